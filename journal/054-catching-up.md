@@ -39,4 +39,5 @@ return that fails at any step costs nothing. The price is the rebuild traffic th
   author, and the returning holder is rewound to where the histories part. If its author is unknown to the owner, it is refused and rebuilt.
 - *Parities return first.* A data lane's heir keeps the log for the parities too, and that log goes when the heir gives the lane back.
 - *The planner must leave the node's stripes alone.* An empty node looks like the best place for any rebuild, and a new lane of a stripe displaces the dormant one.
+- *A learner must outrun the writes.* The log goes at the rate of a repair, and each new write earns one more delta outside that limit.
 - *Probation was meant for empty nodes*, to which a mistake sends a whole rebuild. A node with dormant lanes waits 100 ms instead, which still doubles at each relapse.

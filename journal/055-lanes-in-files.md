@@ -15,7 +15,7 @@ away from its data lanes spoils every lane that is decoded from it.
 These were reasoned, not raced against each other. What the choice costs is measured in [performance.md](../docs/performance.md).
 
 **Many at once.** If three nodes of a 4+2 stripe are killed within a few milliseconds, the controller may hear of two deaths first, and replace them. The stripe then has no slack
-and two empty heirs, although all three nodes are about to return. So a node that keeps its lanes is replaced only 40 ms after its death. That costs nothing, since its heir would have to
+and two empty heirs, although all three nodes are about to return. So a node that keeps its lanes is replaced only 100 ms after its death. That costs little, since its heir would have to
 outwait a lease of 60 ms. With under k whole lanes nothing is replaced and nothing is saved, so the lanes in the directories are current, and the stripe is simply reopened. It waits
 a second for stragglers first, because a holder that is left out must catch up afterwards.
 
@@ -31,5 +31,20 @@ be stopped halfway, so the files are copied at the chosen point, and put back wh
 - The wait for stragglers was restarted by every plan that was drafted and thrown away, so some stripes were never reopened. It now belongs to the stripe's epoch.
 - An old file of checksums passed the digest when it differed only beyond the lane's length, and spoiled the lane when that grew again.
 
+**What an independent check found.** Its reader went through the code for holes and then aimed real faults at them. Seven of 26 scenarios failed, on code that passed 12,000 seeds.
+
+- One version of the map could both reopen a place and start a return to it, so that two nodes had one incarnation and neither could fence the other. Seven of eight nodes aborted.
+  Planned moves had the same hole. Both now start in one function, and a map with such a pair is invalid.
+- `accept-loss` emptied the data lanes that restarted nodes still had. The simulator's oracle had excused that, since it called such a stripe lost.
+- A restarted controller could not tell that its map was the latest, because restarted nodes had no map. Our first answer, to count them by their lanes, would have let a restored
+  store reopen stale pages beside the living holders. So the directory now has the map too, and a restarted node knows all that it knew before.
+- We had guessed that 40 ms covers a loop of `kill -9`. On a busy machine one took 160 ms, two nodes were replaced, and two real deaths then lost data. The wait is now 100 ms, and a
+  second death in a stripe waits for a second. This narrows the case and cannot close it: once writes have been saved without a node, its pages are old, and the deltas that it lacks die with the owners' processes.
+- `rsync --inplace --delete` removes the newer of the two clock files. The directory now records that file's inode as well.
+- Each lane's log kept the length of its largest change until a later tick, and one connection took a node of 128 MiB to 619 MiB. A log now shrinks at the commit or rollback.
+- The rebuild paused for any returning holder, even one that lost ground to the writes. It then took over 30 s to be protected, against 5.6 s from an empty directory.
+
+The refusal of old pages also hid a planted bug, by turning it into a needless rebuild. The simulator now fails if that path is reached with nothing rolled back.
+
 **What it does not check.** A parity's pages have no checksums of their own, since its checksums are the parity of the data pages'. Damage there never gives a wrong answer, because a decoded page is verified, but
-only the scrub repairs it. And the map is not in the directory: the controllers' store, or one running node, must outlive the rest.
+only the scrub repairs it. To scrub after every restart would cost as much traffic as rebuilding the parities, so a node does that only once one of its restored data pages has failed.

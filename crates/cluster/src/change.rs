@@ -164,6 +164,9 @@ impl ClusterMap {
         let place = stripe.places.get(usize::from(incoming.place));
         require(place.is_some_and(|holder| holder.is_some() || incoming.has_pages))?;
         require(!incoming.holder.stand_in)?;
+        require(
+            place.into_iter().flatten().all(|it| it.incarnation < incoming.holder.incarnation),
+        )?;
         require(stripe.places.iter().flatten().all(|holder| holder.node != incoming.holder.node))
     }
 }

@@ -79,6 +79,21 @@ impl Controller {
         for (session, error) in incompatible.collect::<Vec<_>>() {
             self.reject(session, error.to_string());
         }
+        let strays = self.non_members().filter(|(_, record)| self.has_foreign_lanes(record));
+        let strays = strays.filter_map(|(_, it)| Some((it.session?.session, it.reported_map?.0)));
+        for (session, cluster) in strays.collect::<Vec<_>>() {
+            let is_ours = self.map().is_some_and(|map| map.cluster == cluster);
+            let fault = if is_ours {
+                "from a timeline that its store has lost"
+            } else {
+                "which is not this one"
+            };
+            let reason = format!(
+                "its state directory holds lanes of cluster {cluster}, {fault}: check --controller, \
+                 or empty the directory to give those lanes up"
+            );
+            self.reject(session, reason);
+        }
         let duplicates = self.non_members().filter(|(_, record)| self.is_duplicate(record));
         let duplicates = duplicates
             .filter_map(|(_, it)| Some((it.session?.session, it.profile.peer_address.clone())));
@@ -88,6 +103,14 @@ impl Controller {
                 format!("another node has the address {address}: set --peer-advertise"),
             );
         }
+    }
+
+    /// Whether the node was restarted with lanes and a map that cannot be merged with this one.
+    fn has_foreign_lanes(&self, record: &NodeRecord) -> bool {
+        record.profile.keeps_lanes
+            && !record.kept.is_empty()
+            && record.map_relation(self.map().map(Arc::as_ref)) == MapRelation::Forked
+            && !self.timeline.is_reconciling(self.now)
     }
 
     /// Checks that the node's release can hold the map.

@@ -262,9 +262,8 @@ impl FailureDetector {
     }
 
     fn count_quorum(&self, evidence: &Evidence, dead: &BTreeSet<NodeId>) -> QuorumCount {
-        // A restarted node has no map, but its lanes are those that this map names. That is weaker
-        // evidence, so it counts only if no member is left to ask.
-        let restarted = if evidence.heard.is_empty() { evidence.restarted(dead).len() } else { 0 };
+        // A member that was restarted on its state directory knows as much as it did before.
+        let restarted = evidence.restarted(dead).len();
         let mut quorum = QuorumCount {
             heard: restarted,
             expected: restarted,

@@ -123,7 +123,8 @@ impl<'a> Evidence<'a> {
         }
         let heard = self.nodes.heard(self.awake_since, self.now);
         let mut latest = BTreeMap::new();
-        for (_, record) in heard {
+        // A departed node's last heartbeats may still be arriving, after its successor has joined.
+        for (_, record) in heard.filter(|(_, record)| !record.has_departed) {
             for port in exclusive_ports(&record.profile) {
                 let spoke_at = latest.entry(port).or_insert(record.last_heard_at);
                 *spoke_at = record.last_heard_at.max(*spoke_at);
@@ -141,9 +142,13 @@ impl<'a> Evidence<'a> {
         proven.map(|(&node, _)| node).collect()
     }
 
-    /// The members among `dead` that have been restarted: a heard node has kept one of their lanes.
+    /// The members among `dead` that have been restarted: a heard node has kept one of their lanes,
+    /// and their map, which this one descends from.
     pub fn restarted(&self, dead: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let kept = self.nodes.heard(self.awake_since, self.now).flat_map(|(_, it)| &it.kept);
+        let heard = self.nodes.heard(self.awake_since, self.now).map(|(_, record)| record);
+        let agrees =
+            |it: &&NodeRecord| matches!(it.map_relation(Some(self.map)), MapRelation::Ours(_));
+        let kept = heard.filter(agrees).flat_map(|record| &record.kept);
         let holders = kept.filter_map(|&(lane, origin)| {
             self.map.holder(lane).filter(|holder| holder.origin() == origin)
         });

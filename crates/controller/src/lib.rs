@@ -391,6 +391,9 @@ impl Controller {
         self.change_logger.log(old, new, |node| self.detector.liveness(node), self.now);
         for (&node, record) in &mut self.nodes.records {
             record.forget_past_incarnations(node, Some(new));
+            let is_gone =
+                new.members.get(&node).is_none_or(|it| it.state == cluster::MemberState::Dead);
+            record.has_departed |= is_gone && old.members.contains_key(&node);
         }
         let skipped = !new.history.between(old.version()).is_empty();
         if skipped || old.members.keys().any(|node| !new.members.contains_key(node)) {

@@ -64,6 +64,8 @@ pub(crate) struct NodeRecord {
     /// The map that the node had at its last heartbeat, if any.
     pub reported_map: Option<(ClusterId, MapVersion)>,
     pub is_forked: bool,
+    /// Whether a map has called the node dead, or dropped it.
+    pub has_departed: bool,
     pub whole: Vec<(LaneId, MapVersion)>,
     pub kept: Vec<(LaneId, MapVersion)>,
     pub suspicions: Vec<PeerSuspicion>,
@@ -92,6 +94,7 @@ impl NodeRecord {
             late_at: None,
             reported_map: None,
             is_forked: false,
+            has_departed: false,
             whole: Vec::new(),
             kept: Vec::new(),
             suspicions: Vec::new(),

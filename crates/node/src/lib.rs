@@ -48,10 +48,11 @@ mod settings;
 mod stats;
 mod transport;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::timeouts::{HEARTBEAT_INTERVAL, NODE_PAUSE_THRESHOLD};
-use cluster::{ClockReading, ClusterMap, MonoTime, NodeId, NodeStats};
+use cluster::{ClockReading, ClusterMap, MapUpdate, MonoTime, NodeId, NodeStats};
 use lease::LeaseMode;
 use probes::{RarePath, reach};
 use stripe::VerifyPages;
@@ -121,6 +122,9 @@ impl Node {
         settings.profile.keeps_lanes = true;
         let mut node = Self::new(settings, now);
         node.lanes.restore(state);
+        if let Some(map) = node.lanes.restored_map() {
+            node.handle_update(MapUpdate::Snapshot(Arc::new(map)));
+        }
         node
     }
 

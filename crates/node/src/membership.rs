@@ -98,6 +98,7 @@ impl Node {
             );
             return self.membership.rejection = Some(reason);
         }
+        self.lanes.save_map(map);
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.id));
         if is_member {
             let stripe_peers = map.stripe_peers(self.id);

@@ -229,13 +229,9 @@ impl LanePages {
 
     /// Whether the holder should call [`Self::checkpoint`], as soon as no change is under way.
     #[inline]
-    pub fn wants_checkpoint(&self) -> bool {
-        self.files.as_ref().is_some_and(|it| it.log.wants_checkpoint()) && self.is_restorable()
-    }
-
-    /// Whether a burst has left the log so long that checkpoints should be written to shorten it.
-    pub fn has_bloated_log(&self) -> bool {
-        self.files.as_ref().is_some_and(|files| files.log.is_bloated())
+    pub fn wants_checkpoint(&self, unsaved_bytes: impl FnOnce() -> usize) -> bool {
+        self.files.as_ref().is_some_and(|it| it.log.wants_checkpoint(unsaved_bytes()))
+            && self.is_restorable()
     }
 
     /// Commits the change that is under way by starting the log afresh, with the streams' records.

@@ -42,6 +42,8 @@ pub struct World {
     pub loss_oracle: LossOracle,
     /// Whether any bit has been flipped.
     pub flipped: bool,
+    /// Whether a state directory or the store has been set back, so that a holder may have old pages.
+    pub rolled_back: bool,
     pub turns: u64,
     pub reached: [u64; RarePath::ALL.len()],
 }
@@ -63,6 +65,7 @@ impl World {
             nemesis: Nemesis::new(scenario.clone(), rng.fork()),
             loss_oracle: LossOracle::default(),
             flipped: false,
+            rolled_back: false,
             turns: 0,
             reached: [0; RarePath::ALL.len()],
             scenario,
@@ -213,7 +216,9 @@ impl World {
             }
             tracing::debug!("rare path: {}", path.name());
             self.reached[path as usize] += visits;
-            if SIGNS_OF_DAMAGE.contains(&path) && !self.flipped {
+            // Refusing a holder would likewise hide a bug that had made it miss a saved write.
+            let is_old_without_cause = path == RarePath::OldPagesRefused && !self.rolled_back;
+            if SIGNS_OF_DAMAGE.contains(&path) && !self.flipped || is_old_without_cause {
                 return Err(Violation::Damaged(format!("{} at {actor:?}", path.name())));
             }
             if let ActorId::Node(node_address) = actor {

@@ -1,7 +1,8 @@
 //! The next version of the map, while it is being decided.
 
 use cluster::{
-    ClusterMap, Holder, LaneId, MapChange, MapVersion, MemberState, NodeId, Stripe, StripeId,
+    ClusterMap, Holder, LaneId, MapChange, MapVersion, MemberState, NodeId, PlannedMove, Stripe,
+    StripeId,
 };
 use probes::{RarePath, Rule};
 
@@ -57,6 +58,18 @@ impl MapBuilder {
                 parity.incarnation = version;
             }
         }
+    }
+
+    /// Makes `node` the next holder of `lane`, and returns whether it could. A holder that this same
+    /// version has installed must stay for now: with one incarnation, neither could fence the other.
+    pub fn start_move(&mut self, lane: LaneId, node: NodeId, has_pages: bool) -> bool {
+        let holder = self.new_holder(node);
+        let is_settled = self.map.holder(lane).is_none_or(|it| it.incarnation < self.version);
+        if is_settled {
+            self.stripe_mut(lane.stripe).incoming =
+                Some(PlannedMove { place: lane.place, holder, has_pages });
+        }
+        is_settled
     }
 
     /// The new map and the change that leads to it, or `None` if it does not differ from `old`.

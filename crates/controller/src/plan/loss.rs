@@ -42,6 +42,7 @@ pub(crate) fn accept_loss(
         let is_damaged = (0..k).any(|place| undecodable.contains(&lane(place)));
         if intact.len() < usize::from(k) || is_damaged {
             away().try_for_each(|(_, holder)| check_not_running(holder.node, builder, input))?;
+            check_kept_lanes_are_known(id, builder, input)?;
             let emptied: Vec<u8> = (0..k).filter(|place| !intact.contains(place)).collect();
             given_up
                 .extend(stripe.placed().map(|(_, it)| it.node).filter(|&it| builder.is_away(it)));
@@ -66,6 +67,26 @@ fn check_not_running(node: NodeId, builder: &MapBuilder, input: &PlanInput) -> R
             builder.map.members[&node].profile.client_address
         )),
         _ => Ok(()),
+    }
+}
+
+/// A node that this controller has yet to hear, or to count as living, may have kept a lost lane.
+fn check_kept_lanes_are_known(
+    id: StripeId,
+    builder: &MapBuilder,
+    input: &PlanInput,
+) -> Result<(), String> {
+    let may_have_lanes = |node: NodeId| match input.reports.get(&node).filter(|it| it.heard) {
+        Some(report) => report.kept.iter().any(|(lane, _)| lane.stripe == id),
+        None => !builder.is_away(node),
+    };
+    let mut members = builder.map.members.iter().filter(|(_, it)| it.profile.keeps_lanes);
+    match members.find(|&(&node, _)| !input.is_living(node) && may_have_lanes(node)) {
+        Some((_, member)) => Err(format!(
+            "{} may have kept lanes that would be given up, and is not in service yet: try again",
+            member.profile.client_address
+        )),
+        None => Ok(()),
     }
 }
 

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use cluster::{Holder, LaneId, NodeId, PlannedMove, PodId, Stripe};
+use cluster::{Holder, LaneId, NodeId, PodId, Stripe};
 
 use super::placement::{LaneKind, MemberLoad};
 use super::{MapBuilder, Placement, PlanInput};
@@ -205,14 +205,9 @@ impl MovePlanner<'_> {
 
     fn start(&mut self, LaneMove { lane, from, to }: LaneMove) {
         self.started += 1;
-        let incoming = PlannedMove {
-            place: lane.place,
-            holder: self.builder.new_holder(to),
-            has_pages: false,
-        };
-        let stripe = self.builder.stripe_mut(lane.stripe);
-        stripe.incoming = Some(incoming);
-        self.placement.record_move(from, to, lane, stripe);
+        if self.builder.start_move(lane, to, false) {
+            self.placement.record_move(from, to, lane, self.builder.map.stripe(lane.stripe));
+        }
     }
 }
 

@@ -122,7 +122,11 @@ impl RepairPlanner<'_> {
             Liveness::Dead { since }
                 if self.builder.map.members[&holder.node].profile.keeps_lanes =>
             {
-                self.timers.may_replace_dead(since, self.input.now)
+                let others = self.stripe(lane.stripe).placed().filter(|&(at, _)| at != lane.place);
+                let sound =
+                    others.filter(|(_, it)| it.whole && self.input.is_living(it.node)).count();
+                let is_alone = sound + 1 == self.builder.map.code.width();
+                self.timers.may_replace_dead(lane.stripe, is_alone, since, self.input.now)
             }
             Liveness::Dead { .. } => true,
             Liveness::Absent { since, .. } if !self.input.evictions_suspended => {

@@ -86,9 +86,10 @@ pub(crate) fn reopen_stripes(
             away().filter_map(|(place, _)| successor(place)).collect();
         let living = whole().count() - away().count();
         let is_complete = successors.len() == away().count();
+        let at_hand = living + successors.len();
         if living < k
-            && living + successors.len() >= k
-            && (is_complete || timers.may_reopen(id, stripe.epoch, input.now))
+            && at_hand >= k
+            && (is_complete || timers.may_reopen(id, stripe.epoch, at_hand > k, input.now))
         {
             reopen(id, &successors, builder);
         }
@@ -137,8 +138,7 @@ pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
                 && placement.may_return(node, LaneId { stripe: id, place }, stripe)
         };
         if let Some(KeptCopy { place, node, .. }) = kept.in_stripe(id).filter(may_return).max() {
-            let holder = builder.new_holder(node);
-            builder.stripe_mut(id).incoming = Some(PlannedMove { place, holder, has_pages: true });
+            builder.start_move(LaneId { stripe: id, place }, node, true);
         }
     }
 }

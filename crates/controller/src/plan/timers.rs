@@ -18,8 +18,10 @@ const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 
 /// A node with a state directory is replaced only this long after its death. If many are killed at
 /// once, the rest are known to be dead by then, and their stripes wait for all of them with no
-/// slack spent. Its successors would have to outwait its leases for longer than this anyway.
-const MASS_DEATH_WINDOW: Duration = Duration::from_millis(40);
+/// slack spent. Its leases run out meanwhile, which its successors would have had to wait for.
+const MASS_DEATH_WINDOW: Duration = Duration::from_millis(100);
+/// The same, if the stripe has lost another lane too and would be left with no slack.
+const LAST_SLACK_MASS_DEATH_WINDOW: Duration = Duration::from_secs(1);
 /// Once a stripe could be reopened, it waits this long for the rest of its holders to be restarted.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 
@@ -95,16 +97,33 @@ impl EvictionTimers {
     }
 
     /// Whether a node with a state directory, which died `since`, has been waited for long enough.
-    pub(super) fn may_replace_dead(&mut self, since: MonoTime, now: MonoTime) -> bool {
-        self.is_due(since + MASS_DEATH_WINDOW, now)
+    /// `is_alone` says that the stripe has every other lane.
+    pub(super) fn may_replace_dead(
+        &mut self,
+        id: StripeId,
+        is_alone: bool,
+        since: MonoTime,
+        now: MonoTime,
+    ) -> bool {
+        let has_slack = self.stripes[usize::from(id.0)].slack_since.is_some();
+        let window =
+            if has_slack || is_alone { MASS_DEATH_WINDOW } else { LAST_SLACK_MASS_DEATH_WINDOW };
+        self.is_due(since + window, now)
     }
 
     /// Whether a stripe that could be reopened has waited long enough for its other holders.
-    pub(super) fn may_reopen(&mut self, id: StripeId, epoch: MapVersion, now: MonoTime) -> bool {
+    pub(super) fn may_reopen(
+        &mut self,
+        id: StripeId,
+        epoch: MapVersion,
+        has_slack: bool,
+        now: MonoTime,
+    ) -> bool {
         let timer = &mut self.stripes[usize::from(id.0)].reopenable_since;
         timer.take_if(|&mut (_, then)| then != epoch);
         let (since, _) = *timer.get_or_insert((now, epoch));
-        self.is_due(since + REOPEN_DELAY, now)
+        // The late holders will be replaced, before anyone knows whether the restored lanes are sound.
+        self.is_due(since + if has_slack { REOPEN_DELAY } else { LAST_SLACK_EVICTION_TIMEOUT }, now)
     }
 
     fn is_due(&mut self, due: MonoTime, now: MonoTime) -> bool {

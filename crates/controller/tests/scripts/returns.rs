@@ -41,6 +41,9 @@ fn restart(cluster: &mut TestCluster, node: usize) -> usize {
     let new = cluster.nodes.len() - 1;
     (cluster.nodes[new].kept, cluster.nodes[new].rebuilds) =
         (cluster.nodes[node].kept.clone(), false);
+    let map =
+        cluster.nodes[node].log.map().cloned().filter(|_| !cluster.nodes[node].kept.is_empty());
+    map.into_iter().for_each(|map| _ = cluster.nodes[new].log.apply(MapUpdate::Snapshot(map)));
     new
 }
 
@@ -141,19 +144,31 @@ fn a_stripe_is_reopened_as_soon_as_all_its_holders_are_restarted() {
 }
 
 #[test]
-fn with_only_k_holders_restarted_a_stripe_waits_a_second_for_the_rest() {
-    let mut cluster = keeping_lanes(6);
-    kill(&mut cluster, 0..6);
-    (0..3).for_each(|node| _ = restart(&mut cluster, node));
-    cluster.run(ms(30_000));
-    assert_eq!(reopened(&cluster), 0);
+fn a_stripe_waits_a_second_for_its_last_holders_and_ten_if_it_would_have_no_slack() {
+    for (restarted, wait_ms) in [(5, 1000), (4, 10_000)] {
+        let mut cluster = keeping_lanes(6);
+        kill(&mut cluster, 0..6);
+        (0..3).for_each(|node| _ = restart(&mut cluster, node));
+        cluster.run(ms(30_000));
+        assert_eq!(reopened(&cluster), 0);
 
-    restart(&mut cluster, 3);
-    let waited = cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
-    assert!((ms(1000)..ms(1500)).contains(&waited), "{waited:?}");
-    cluster.run(ms(500));
-    assert!(cluster.map().stripes.iter().all(|stripe| !stripe.halted));
-    assert_eq!(cluster.status().slack, 0);
+        (3..restarted).for_each(|node| _ = restart(&mut cluster, node));
+        let waited = cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
+        assert!((ms(wait_ms)..ms(wait_ms + 500)).contains(&waited), "{waited:?}");
+        cluster.run(ms(500));
+        assert!(cluster.map().stripes.iter().all(|stripe| !stripe.halted));
+        assert_eq!(cluster.status().slack as usize, restarted - 4);
+    }
+}
+
+#[test]
+fn restarted_nodes_confirm_a_restarted_controllers_map_beside_one_survivor_and_two_silent_hosts() {
+    let mut cluster = keeping_lanes(8);
+    cluster.set(0..2, Paused);
+    kill(&mut cluster, 3..8);
+    cluster.restart_controllers();
+    (3..8).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
 }
 
 #[test]
@@ -185,6 +200,23 @@ fn nodes_that_die_within_the_mass_death_window_are_all_waited_for() {
 }
 
 #[test]
+fn a_place_that_is_reopened_is_not_given_back_in_the_same_version() {
+    let mut cluster = keeping_lanes(8);
+    kill(&mut cluster, [0]);
+    cluster.hold_rebuilds(false);
+    cluster.settle();
+    kill(&mut cluster, 1..8);
+    cluster.restart_controllers();
+    (0..8).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.until("all is reopened", |cluster| reopened(cluster) > 0);
+    for stripe in &cluster.map().stripes {
+        if let Some(PlannedMove { place, holder, .. }) = stripe.incoming {
+            assert!(stripe.places[usize::from(place)].unwrap().incarnation < holder.incarnation);
+        }
+    }
+}
+
+#[test]
 fn nodes_that_restart_one_by_one_move_no_lane_for_balance() {
     let mut cluster = keeping_lanes(8);
     kill(&mut cluster, 0..8);
@@ -209,4 +241,15 @@ fn a_restarted_controller_reopens_stripes_although_it_hears_none_of_the_map_s_me
     cluster.until("the dead machines are replaced", |it| it.lanes(0) + it.lanes(1) == 0);
     cluster.settle();
     assert!(reopened(&cluster) >= 4 * cluster.map().stripes.len());
+}
+
+#[test]
+fn nodes_that_are_stopped_one_after_another_leave_their_stripes_some_slack() {
+    let mut cluster = keeping_lanes(8);
+    for node in 0..8 {
+        kill(&mut cluster, [node]);
+        cluster.run(ms(200));
+    }
+    let map = cluster.map();
+    assert!(map.stripes.iter().all(|it| it.placed().filter(|(_, it)| it.whole).count() > 4));
 }

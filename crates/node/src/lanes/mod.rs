@@ -60,6 +60,8 @@ pub struct Lanes {
     state_dir_free_bytes: fn(&StateDir) -> u64,
     /// The cluster whose lanes were found in the state directory, if any were.
     restored_cluster: Option<ClusterId>,
+    /// Whether there are restored lanes, which no sign of damage has yet caused to be scrubbed.
+    has_unscrubbed_files: bool,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
 }
@@ -83,6 +85,7 @@ impl Lanes {
             counters: RepairCounters::default(),
             state_dir_free_bytes: StateDir::free_bytes,
             restored_cluster: None,
+            has_unscrubbed_files: false,
             heartbeat_due: false,
         }
     }

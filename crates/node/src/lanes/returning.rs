@@ -4,7 +4,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cluster::{ClusterId, LaneId, MapVersion, MonoTime, StripeId};
+use cluster::{
+    ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, ProtocolVersion, StripeId, wire,
+};
 use stripe::{EmptyLane, LaneLabel};
 
 use super::Lanes;
@@ -35,10 +37,29 @@ impl Lanes {
             };
             self.table.dormant.insert(id, kept, &mut self.table.deferred_free);
             self.restored_cluster = Some(ClusterId(label.cluster));
+            self.has_unscrubbed_files = true;
         }
         self.table.resources.active_lane = state.active_lane;
         self.state_dir_free_bytes = state.free_bytes;
         self.table.state_dir = Some(state.dir);
+    }
+
+    /// Writes the map to the state directory, if there is one. A restarted node thus knows all that
+    /// it had acted on, and can correct a store that has been emptied or restored meanwhile.
+    pub fn save_map(&self, map: &ClusterMap) {
+        let Some(dir) = &self.table.state_dir else { return };
+        let version = map.settings.cluster_version;
+        let mut bytes = version.0.to_le_bytes().to_vec();
+        wire::encode(map, version, &mut bytes).expect("a map keeps to its cluster version");
+        dir.save_map(&bytes);
+    }
+
+    /// The map that the restored lanes were last held under.
+    pub fn restored_map(&self) -> Option<ClusterMap> {
+        let bytes = self.table.state_dir.as_ref()?.load_map()?;
+        let (version, map) = bytes.split_first_chunk()?;
+        let map = wire::decode(map, ProtocolVersion(u16::from_le_bytes(*version))).ok();
+        map.filter(|map: &ClusterMap| Some(map.cluster) == self.restored_cluster)
     }
 
     /// The cluster whose lanes were in the state directory, if there were any.

@@ -41,6 +41,11 @@ impl ScrubScheduler {
             return;
         }
         self.round = round;
+        self.scrub_all(table);
+    }
+
+    /// Starts to scrub every parity lane at full speed.
+    pub fn scrub_all(&mut self, table: &mut LaneTable) {
         self.pending.clear();
         for (&id, lane) in &mut table.held {
             if let LaneRole::Parity(parity) = &mut lane.role {

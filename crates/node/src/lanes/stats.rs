@@ -71,6 +71,12 @@ impl Lanes {
         }
         memory.dormant = self.table.dormant.iter().map(|(_, it)| it.lane.size_bytes()).sum();
         memory.buffers += memory.dormant + self.table.deferred_free.size_bytes();
+        // Parity pages cannot be checked locally. Damage to a restored data page is the only sign
+        // that the directory's other files may be damaged too.
+        if counts.damaged_data_pages > 0 && std::mem::take(&mut self.has_unscrubbed_files) {
+            tracing::warn!("the state directory had damaged pages; scrubbing this node's parities");
+            self.scrub.scrub_all(&mut self.table);
+        }
         let reserved_bytes = self.table.resources.reservations.total_bytes();
         memory.room = self.table.limits.lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
         if let Some(dir) = &self.table.state_dir {

@@ -249,7 +249,7 @@ impl Owner {
             self.pages.resize_to(self.length);
             self.pages.release_room(self.reserved_bytes);
             self.unstable.shrink_buffers();
-            if self.pages.write_back() || self.pages.has_bloated_log() {
+            if self.pages.write_back() {
                 self.checkpoint();
             }
         }
@@ -389,12 +389,13 @@ impl Owner {
     }
 
     /// Whether to do background repair for the lane at `place`. A rebuild pauses while the place's
-    /// former holder is catching up, since replaying deltas takes a small fraction of the time.
+    /// former holder is catching up, if that is the quicker way to make the place whole.
     fn should_repair(&self, scope: RepairScope, place: u8, io: &dyn LaneIo) -> bool {
         let is_next = || self.config.next_to_be_whole().is_some_and(|it| it.place == place);
         let is_returning =
             self.config.returning().is_some_and(|it| it.place == place && io.is_reachable(it));
-        (scope == RepairScope::All || is_next()) && !is_returning
+        let is_replay_quicker = || (self.replay_log_bytes() as u64) < self.unrepaired_bytes();
+        (scope == RepairScope::All || is_next()) && !(is_returning && is_replay_quicker())
     }
 
     fn incarnation(&self) -> Incarnation {

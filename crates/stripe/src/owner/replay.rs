@@ -104,6 +104,17 @@ impl Owner {
         sent > before
     }
 
+    /// Sends the learner one delta for each of `count` that have just been saved. These are not
+    /// limited by the rate of repairs, or the learner of a busy lane might never catch up.
+    pub(super) fn keep_pace_with_writes(&mut self, count: u64, io: &mut dyn LaneIo) {
+        if let Some(Learner::Replaying { id, sent }) = self.learner
+            && io.is_reachable(id)
+        {
+            (1..=count).for_each(|step| io.send(id, &self.delta_at(Position(sent.0 + step))));
+            self.learner = Some(Learner::Replaying { id, sent: Position(sent.0 + count) });
+        }
+    }
+
     /// Starts to keep saved deltas, for the holder that has just lost `place`.
     pub(super) fn await_return(&mut self, place: u8) {
         let start = self.stable();

@@ -122,14 +122,16 @@ impl Owner {
             let (lane, author) = (self.place, self.incarnation());
             self.pages.log(|_| LogRecord::Mark { lane, author, stable });
         }
+        let newly_saved = stable.0.saturating_sub(self.stable().0);
         self.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
+        self.keep_pace_with_writes(newly_saved, io);
         self.unmarked_bytes += before - self.unstable.size_bytes();
     }
 
     #[inline]
     pub(super) fn checkpoint_if_due(&mut self) {
         self.pages.set_complete(self.absent.is_empty());
-        if self.pages.wants_checkpoint() {
+        if self.pages.wants_checkpoint(|| self.unstable.size_bytes()) {
             self.checkpoint();
         }
     }

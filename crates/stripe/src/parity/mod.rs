@@ -384,7 +384,10 @@ impl Parity {
             return Poll::Pending;
         }
         self.apply_pending();
-        if self.pages.wants_checkpoint() {
+        if self
+            .pages
+            .wants_checkpoint(|| self.streams.iter().map(DeltaStream::unstable_bytes).sum())
+        {
             self.checkpoint();
         }
         if self.is_whole() {
@@ -430,7 +433,7 @@ impl Parity {
             self.pages.release_room(self.reserved_bytes());
             self.pages.use_huge_pages();
         }
-        if self.pages.write_back() || self.pages.has_bloated_log() {
+        if self.pages.write_back() {
             self.checkpoint();
         }
         self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());

@@ -6,7 +6,8 @@
 //! - The file `identity` is locked while a node runs. It holds the boot's id and its own inode, which
 //!   a copy does not share. Each lane's log holds its own inode too.
 //! - An empty file `clock-N` is renamed as time passes. An old copy that is put back over the
-//!   directory, inodes and all, brings a second one with it.
+//!   directory, inodes and all, brings a second one with it. If the present one is removed as well,
+//!   the other has the wrong inode.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
@@ -35,7 +36,8 @@ pub struct DirIdentity {
     /// Holds the lock.
     file: File,
     path: PathBuf,
-    contents: String,
+    /// The boot's id and the file's own inode, as the file gives them.
+    preamble: String,
     /// The N of the file `clock-N`: a logical clock, not a time.
     clock: u64,
 }
@@ -50,19 +52,20 @@ impl DirIdentity {
         }
         let (mut found, boot_line) = (Vec::new(), format!("boot {boot_id}\n"));
         file.read_to_end(&mut found)?;
-        let contents = format!("{boot_line}inode {}\n", file_id(&file)?);
-        let clocks = clock_numbers(path)?;
+        let (preamble, clocks) =
+            (format!("{boot_line}inode {}\n", file_id(&file)?), clock_numbers(path)?);
+        let clock = clocks.iter().copied().max().unwrap_or(0);
+        let identity = Self { file, path: path.into(), preamble, clock };
         let verdict = if found.starts_with(b"boot ") && !found.starts_with(boot_line.as_bytes()) {
             Err(Distrust::AnotherBoot)
-        } else if found != contents.as_bytes() {
+        } else if !found.starts_with(identity.preamble.as_bytes()) {
             Err(Distrust::Copy)
-        } else if clocks.len() != 1 {
+        } else if clocks.len() != 1 || found != identity.contents()?.as_bytes() {
             Err(Distrust::Old)
         } else {
             Ok(())
         };
-        let clock = clocks.into_iter().max().unwrap_or(0);
-        Ok((Self { file, path: path.into(), contents, clock }, verdict))
+        Ok((identity, verdict))
     }
 
     /// Rewrites the identity and the clock, so that the next start trusts the directory. The caller
@@ -72,8 +75,9 @@ impl DirIdentity {
             fs::remove_file(self.clock_path(clock))?;
         }
         open_private(&self.clock_path(self.clock), true)?;
-        self.file.write_all_at(self.contents.as_bytes(), 0)?;
-        self.file.set_len(self.contents.len() as u64)
+        let contents = self.contents()?;
+        self.file.write_all_at(contents.as_bytes(), 0)?;
+        self.file.set_len(contents.len() as u64)
     }
 
     pub fn advance_clock(&mut self) -> io::Result<()> {
@@ -85,6 +89,11 @@ impl DirIdentity {
     /// The free space in the directory's file system.
     pub fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.file).map_or(0, |it| it.f_bavail * it.f_frsize)
+    }
+
+    fn contents(&self) -> io::Result<String> {
+        let clock_inode = fs::metadata(self.clock_path(self.clock))?.ino();
+        Ok(format!("{}clock {clock_inode}\n", self.preamble))
     }
 
     fn clock_path(&self, clock: u64) -> PathBuf {

@@ -20,7 +20,10 @@
 //! loses no store that it has executed, so nothing is ever flushed: the compiler must only be kept from
 //! reordering the steps. To restore a lane is to apply the `Undo` records after the last commit.
 
+use std::fs::File;
+use std::io::Read;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence};
 
 use serde::{Deserialize, Serialize};
@@ -129,6 +132,14 @@ impl LaneLog {
         Some(Self { region, live: 0..0, committed_end: 0, checkpoint_bytes: 0 })
     }
 
+    /// Whether the file at `path` is a log of this format with no live records.
+    pub fn is_abandoned(path: &Path) -> bool {
+        let mut header = [0; BOUNDS_OFFSET + 8];
+        File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
+            && header[8..12] == FILE_FORMAT.to_le_bytes()
+            && header[BOUNDS_OFFSET..] == [0; 8]
+    }
+
     pub fn open(region: FileRegion) -> Result<Self, LogError> {
         let header = region.bytes().first_chunk::<HEADER_BYTES>().ok_or(LogError::Incomplete)?;
         let word = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
@@ -182,10 +193,13 @@ impl LaneLog {
         self.region.bytes().len()
     }
 
-    /// Whether the log has no checkpoint, or has grown long enough for the next.
+    /// Whether the log has no checkpoint, has grown long enough for the next, or is far longer than
+    /// a lane with `unsaved_bytes` of deltas needs.
     #[inline]
-    pub fn wants_checkpoint(&self) -> bool {
-        !self.is_kept() || self.live.len() > CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes)
+    pub fn wants_checkpoint(&self, unsaved_bytes: usize) -> bool {
+        !self.is_kept()
+            || self.live.len() > CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes)
+            || self.is_bloated(unsaved_bytes)
     }
 
     /// Adds a record. Any record but an `Undo` commits the change that is under way.
@@ -202,26 +216,39 @@ impl LaneLog {
     #[inline]
     pub fn roll_back(&mut self) {
         self.publish(self.live.start..self.committed_end);
+        if self.is_bloated(self.live.len()) {
+            self.region.resize(self.live.end.max(HEADER_BYTES));
+        }
     }
 
     /// Replaces all the records, which commits the change that is under way. The new ones go before
     /// the old if they fit there, and else after them.
     pub fn checkpoint(&mut self, records: &[LogRecord<'_>]) {
         let most_bytes: usize = records.iter().map(LogRecord::max_bytes).sum();
-        let fits_before = !self.is_kept() || HEADER_BYTES + most_bytes <= self.live.start;
-        let start = if fits_before { HEADER_BYTES } else { self.live.end };
-        let end = records.iter().fold(start, |end, record| self.write(end, record));
-        self.publish(start..end);
-        (self.committed_end, self.checkpoint_bytes) = (self.live.end, end - start);
-        if fits_before && self.size_bytes() > 4 * CHECKPOINT_BYTES + 2 * most_bytes {
-            self.region.resize(end);
+        let fits_before =
+            |log: &Self| !log.is_kept() || HEADER_BYTES + most_bytes <= log.live.start;
+        self.write_checkpoint(
+            if fits_before(self) { HEADER_BYTES } else { self.live.end },
+            records,
+        );
+        // A node has many logs, so none may keep the length that one large change gave it.
+        if self.is_bloated(self.checkpoint_bytes) && fits_before(self) {
+            self.write_checkpoint(HEADER_BYTES, records);
+        }
+        if self.size_bytes() > self.live.end + 3 * CHECKPOINT_BYTES {
+            self.region.resize(self.live.end);
         }
     }
 
-    /// Whether a burst of writes has left the file far longer than the records need. Within two
-    /// checkpoints the records return to the start, and the file is truncated.
-    pub fn is_bloated(&self) -> bool {
-        self.size_bytes() > 8 * CHECKPOINT_BYTES + 4 * self.checkpoint_bytes
+    fn write_checkpoint(&mut self, start: usize, records: &[LogRecord<'_>]) {
+        let end = records.iter().fold(start, |end, record| self.write(end, record));
+        self.publish(start..end);
+        (self.committed_end, self.checkpoint_bytes) = (self.live.end, end - start);
+    }
+
+    #[inline]
+    fn is_bloated(&self, needed_bytes: usize) -> bool {
+        self.size_bytes() > 4 * CHECKPOINT_BYTES + 8 * needed_bytes
     }
 
     /// Stops keeping the log. The lane cannot be restored until the next checkpoint.

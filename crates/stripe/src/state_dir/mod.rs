@@ -13,12 +13,13 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use probes::{RarePath, reach};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use self::file_region::{FileRegion, FileUsage};
 use self::identity::{DirIdentity, Distrust, file_id};
@@ -28,6 +29,8 @@ use crate::{DormantLane, EmptyLane, Geometry};
 
 /// The log is removed first and made last, so that a lane with a log has all three.
 const EXTENSIONS: [&str; 3] = ["log", "pages", "sums"];
+const MAP_FILE: &str = "map";
+const MAP_DRAFT_FILE: &str = "map-draft";
 
 /// Says which lane a set of files holds. This crate stores the label, and only the node interprets
 /// it.
@@ -136,6 +139,27 @@ impl StateDir {
         Ok((dir, restored))
     }
 
+    /// Keeps the node's map, encoded, for the next process. If that fails, no map is kept.
+    pub fn save_map(&self, map: &[u8]) {
+        let (path, draft) = (self.path.join(MAP_FILE), self.path.join(MAP_DRAFT_FILE));
+        let save = || {
+            let mut file = open_private(&draft, true)?;
+            file.set_len(0)?;
+            file.write_all(&[&XxHash3_64::oneshot(map).to_le_bytes(), map].concat())?;
+            fs::rename(&draft, &path)
+        };
+        if save().is_err() {
+            _ = (fs::remove_file(&draft), fs::remove_file(&path));
+        }
+    }
+
+    /// The bytes last passed to [`Self::save_map`], unless they are gone or damaged.
+    pub fn load_map(&self) -> Option<Vec<u8>> {
+        let bytes = fs::read(self.path.join(MAP_FILE)).ok()?;
+        let (hash, map) = bytes.split_first_chunk()?;
+        (*hash == XxHash3_64::oneshot(map).to_le_bytes()).then(|| map.to_vec())
+    }
+
     /// Makes the files of a new lane.
     pub fn create_lane(&mut self, label: LaneLabel) -> io::Result<EmptyLane> {
         let stem = self.path.join(self.next_number.to_string());
@@ -165,6 +189,10 @@ impl StateDir {
     }
 
     fn restore_lane(&self, stem: &Path) -> Result<(LaneLabel, DormantLane), LogError> {
+        // An incomplete lane's files may be sparse, and to map them would allocate the rest.
+        if LaneLog::is_abandoned(&stem.with_extension("log")) {
+            return Err(LogError::Incomplete);
+        }
         let (mut planes, log, file_id) =
             self.map_files(stem, false).map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound if !stem.with_extension("log").exists() => {

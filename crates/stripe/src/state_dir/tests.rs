@@ -375,3 +375,23 @@ mod golden {
         assert_eq!(check_against(&write_lane().2, lane), Position(4));
     }
 }
+
+#[test]
+fn a_log_gives_back_the_room_of_a_large_change_without_waiting_for_a_tick() {
+    let (path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    lane.change(1000, 0, &[1], || true);
+    for commits in [false, true] {
+        let mut buffers = DeltaBuffers::default();
+        let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.owner_io);
+        (0..15).for_each(|round| txn.write(0, &[round + 2; 1000]).unwrap());
+        (0..100).for_each(|_| txn.write(0, &[16; 1000]).unwrap());
+        if commits {
+            txn.commit();
+        } else {
+            drop(txn);
+        }
+        lane.deliver();
+        assert!(fs::metadata(path.path().join("0.log")).unwrap().len() < 100 << 10);
+    }
+}

@@ -1,5 +1,7 @@
 //! Holders that come back with their pages.
 
+use stripewell_stripe::RepairScope;
+
 use crate::fixture::{K, P, Q, TestStripe};
 use crate::{NODE_P, NODE_Q};
 
@@ -109,4 +111,34 @@ fn a_stripe_that_is_reopened_on_its_pages_keeps_what_was_saved_and_mends_a_torn_
     stripe.assert_coded();
     stripe.replace(&[0, P]);
     assert_eq!(stripe.read(0, 10), 9);
+}
+
+#[test]
+fn a_learner_keeps_pace_with_new_writes_without_any_bandwidth_for_repairs() {
+    let mut stripe = TestStripe::new();
+    stripe.replace(&[Q]);
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.deliver();
+    stripe.bring_back(NODE_Q);
+    let before = stripe.parity(NODE_Q).bytes()[20];
+    for offset in [20, 30] {
+        stripe.write(0, offset, &[8]).unwrap();
+        stripe.deliver();
+    }
+    assert_ne!(stripe.parity(NODE_Q).bytes()[20], before);
+}
+
+#[test]
+fn a_rebuild_pauses_for_a_returning_holder_only_if_the_replay_is_shorter() {
+    for (writes, is_paused) in [(1, true), (2000, false)] {
+        let mut stripe = TestStripe::new();
+        stripe.replace(&[0]);
+        stripe.read(0, 10);
+        for count in 0..writes {
+            stripe.write(stripe.at(0), 10, &[100 + count as u8 % 2]).unwrap();
+            stripe.deliver();
+        }
+        stripe.bring_back(0);
+        assert_eq!(stripe.start_rebuild(stripe.at(0), RepairScope::All), !is_paused);
+    }
 }

@@ -66,6 +66,10 @@ impl World {
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {
+                self.rolled_back |= matches!(
+                    tampering,
+                    Tampering::OverwriteWithCopy | Tampering::OverwriteLanesWithCopy
+                );
                 self.flipped |= self.processes.tamper(node_address, tampering)
                     && tampering == Tampering::ScribbleOnPages;
             }
@@ -84,7 +88,10 @@ impl World {
             Fault::StepClock(actor) => self.processes.step_clock(actor),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
             Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
-            Fault::RestoreStore(version) => self.store.restore(version),
+            Fault::RestoreStore(version) => {
+                self.rolled_back = true;
+                self.store.restore(version);
+            }
             Fault::EmptyStore => self.store.empty(),
             Fault::Flip(lane) => self.flip(lane),
             Fault::AdminRequest(order) => drop(self.admin_request(order)),

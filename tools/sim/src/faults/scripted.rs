@@ -39,6 +39,8 @@ pub enum ScriptedScenario {
     /// A new owner's cut reaches only the parity that has nothing to undo. The owner then writes,
     /// and dies.
     HalfCut,
+    /// A new parity is folded from pages with writes that the other parity lacks. Their owner dies.
+    UnsavedFold,
     /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
     /// once more.
     StaleResidual,
@@ -95,6 +97,7 @@ impl ScriptedScenario {
         Self::EvictAfterHalt,
         Self::HalfCut,
         Self::HalfCut,
+        Self::UnsavedFold,
         Self::StaleResidual,
         Self::StaleResidual,
         Self::EvictedParityAsks,
@@ -149,6 +152,14 @@ impl ScriptedScenario {
                 script.now(Fault::Stall(vec![owner], vec![roles.parities[0]], millis(500)));
                 let death = script.trips(3, 8);
                 script.at(death, Fault::End(owner, MachineState::Stopped));
+            }
+            Self::UnsavedFold => {
+                script.load_burst(Duration::ZERO, 10);
+                script.now(Fault::Stall(vec![owner], vec![roles.parities[1]], whole_run));
+                let first_death = millis(10) + script.trips(2, 4);
+                script.at(first_death, Fault::End(roles.parities[0], MachineState::Stopped));
+                let second_death = millis(150) + script.rng.within(millis(300));
+                script.at(second_death, Fault::End(owner, MachineState::Stopped));
             }
             Self::StaleResidual => {
                 // At this rate, an owner answers one parity's request for pages, and then none for
@@ -227,6 +238,7 @@ impl ScriptedScenario {
             | Self::LeaseWithoutStore
             | Self::StoreForgetsEviction
             | Self::ForkedMap
+            | Self::UnsavedFold
             | Self::EvictedParityAsks
             | Self::DroppedNodeReturns
             | Self::TamperedRestart(_) => {}
