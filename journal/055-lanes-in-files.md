@@ -40,7 +40,8 @@ be stopped halfway, so the files are copied at the chosen point, and put back wh
   store reopen stale pages beside the living holders. So the directory now has the map too, and a restarted node knows all that it knew before.
 - We had guessed that 40 ms covers a loop of `kill -9`. On a busy machine one took 160 ms, two nodes were replaced, and two real deaths then lost data. The wait is now 100 ms, and a
   second death in a stripe waits for a second. This narrows the case and cannot close it: once writes have been saved without a node, its pages are old, and the deltas that it lacks die with the owners' processes.
-- `rsync --inplace --delete` removes the newer of the two clock files. The directory now records that file's inode as well.
+- `rsync --inplace --delete` removes the newer of the two clock files. The directory now records that file's inode as well. One seed in 40,000 then put back a copy only 12 ms old, with every parity
+  lost, and read a stale value after `accept-loss`. So the identity file's time is set to zero, which any plain overwrite changes.
 - Each lane's log kept the length of its largest change until a later tick, and one connection took a node of 128 MiB to 619 MiB. A log now shrinks at the commit or rollback.
 - The rebuild paused for any returning holder, even one that lost ground to the writes. It then took over 30 s to be protected, against 5.6 s from an empty directory.
 

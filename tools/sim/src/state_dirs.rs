@@ -96,7 +96,7 @@ impl MidTurnKill {
         if let Some(snapshot) = self.snapshot.take() {
             fs::remove_dir_all(&self.dir).unwrap();
             fs::rename(links_of(&self.dir), &self.dir).unwrap();
-            snapshot.write(|_| true);
+            snapshot.write(|path| !path.ends_with("identity"));
         }
     }
 }

@@ -8,11 +8,14 @@
 //! - An empty file `clock-N` is renamed as time passes. An old copy that is put back over the
 //!   directory, inodes and all, brings a second one with it. If the present one is removed as well,
 //!   the other has the wrong inode.
+//! - A copy that is less than a tick old has the same clock. To put it back changes the time of
+//!   `identity`, which is otherwise zero.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use super::{StateDirError, open_private};
 
@@ -55,12 +58,13 @@ impl DirIdentity {
         let (preamble, clocks) =
             (format!("{boot_line}inode {}\n", file_id(&file)?), clock_numbers(path)?);
         let clock = clocks.iter().copied().max().unwrap_or(0);
+        let is_overwritten = file.metadata()?.modified()? != UNIX_EPOCH;
         let identity = Self { file, path: path.into(), preamble, clock };
         let verdict = if found.starts_with(b"boot ") && !found.starts_with(boot_line.as_bytes()) {
             Err(Distrust::AnotherBoot)
         } else if !found.starts_with(identity.preamble.as_bytes()) {
             Err(Distrust::Copy)
-        } else if clocks.len() != 1 || found != identity.contents()?.as_bytes() {
+        } else if clocks.len() != 1 || is_overwritten || found != identity.contents()?.as_bytes() {
             Err(Distrust::Old)
         } else {
             Ok(())
@@ -77,7 +81,8 @@ impl DirIdentity {
         open_private(&self.clock_path(self.clock), true)?;
         let contents = self.contents()?;
         self.file.write_all_at(contents.as_bytes(), 0)?;
-        self.file.set_len(contents.len() as u64)
+        self.file.set_len(contents.len() as u64)?;
+        self.file.set_modified(UNIX_EPOCH)
     }
 
     pub fn advance_clock(&mut self) -> io::Result<()> {

@@ -66,10 +66,7 @@ impl World {
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {
-                self.rolled_back |= matches!(
-                    tampering,
-                    Tampering::OverwriteWithCopy | Tampering::OverwriteLanesWithCopy
-                );
+                self.rolled_back |= tampering == Tampering::OverwriteLanesWithCopy;
                 self.flipped |= self.processes.tamper(node_address, tampering)
                     && tampering == Tampering::ScribbleOnPages;
             }
