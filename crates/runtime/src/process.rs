@@ -126,7 +126,7 @@ fn sum_status_fields(names: &[&str]) -> u64 {
 /// Resident memory then follows what is in use, and the cost is spread over the calls that free it.
 /// One periodic purge of everything would stall the event loop (`journal/040`).
 #[allow(unsafe_code)]
-fn purge_freed_pages_at_once() {
+pub fn purge_freed_pages_at_once() {
     // SAFETY: it takes no pointer, and no other thread is running yet.
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
 }

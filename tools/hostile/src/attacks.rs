@@ -6,10 +6,10 @@ use anyhow::ensure;
 
 use crate::client::{Pipeline, PipelineClient, ReadPolicy};
 use crate::cluster::{ClusterShape, InProcessCluster};
+use crate::lua;
 use crate::random::Random;
 use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
 use crate::signatures::{self, Signature};
-use crate::{lua, usage};
 
 const ATTACKS_PER_SEED: usize = 60;
 /// An attack's clients hang up once the nodes have spent this much CPU time on it.
@@ -54,7 +54,9 @@ pub fn run_seed(
 ) -> anyhow::Result<Duration> {
     let mut random = Random::new(seed);
     let memory_bytes = random.pick(&[128, 256, 1024, 1024, 8192]) << 20;
-    let shape = ClusterShape { memory_bytes, stripes: random.pick(&[2, 8, 160]) };
+    // A draw would change the attacks of every seed, so the number decides.
+    let has_state_dirs = seed % 6 >= 4;
+    let shape = ClusterShape { memory_bytes, stripes: random.pick(&[2, 8, 160]), has_state_dirs };
     log(&format!("{shape:?}"));
     let mut cluster = InProcessCluster::form(shape)?;
     cluster.max_turn = Duration::from_millis(options.max_turn_ms);
@@ -252,7 +254,6 @@ impl Attacker<'_> {
         self.cluster.serve(&mut clients, cpu_time)?;
         if clients.len() > 1 {
             clients.into_iter().for_each(PipelineClient::hang_up);
-            usage::trim_heap();
         }
         Ok(())
     }

@@ -34,6 +34,8 @@ pub struct ClusterShape {
     pub memory_bytes: u64,
     /// How many stripes there are.
     pub stripes: u16,
+    /// Whether the nodes run with `--state-dir`.
+    pub has_state_dirs: bool,
 }
 
 /// A cluster whose nodes' turns are all checked for time and memory.
@@ -53,18 +55,20 @@ pub struct InProcessCluster {
 
 impl InProcessCluster {
     /// Forms a cluster, and lets it settle.
-    pub fn form(ClusterShape { memory_bytes, stripes }: ClusterShape) -> anyhow::Result<Self> {
+    pub fn form(shape: ClusterShape) -> anyhow::Result<Self> {
         let now = ClockReading { instant: MonoTime(1), unix_us: 1_800_000_000_000_000 };
         let bootstrap = BootstrapConfig {
             code: CODE,
             nodes: NODES,
-            stripes: Some(stripes),
+            stripes: Some(shape.stripes),
             pod_hosts: 24,
             hash_key: 1,
         };
         let mut cluster = Self {
             now,
-            nodes: (0..NODES).map(|index| NodeProcess::new(index, memory_bytes, now)).collect(),
+            nodes: (0..NODES)
+                .map(|index| NodeProcess::new(index, shape, now))
+                .collect::<Result<_, _>>()?,
             controller: Controller::new(bootstrap, 1, now),
             sessions: BTreeMap::new(),
             sessions_made: 0,

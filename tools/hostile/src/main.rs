@@ -33,6 +33,7 @@ struct Args {
 }
 
 fn main() -> ExitCode {
+    runtime::process::purge_freed_pages_at_once();
     let args = Args::parse();
     let passed = args.seed.map_or_else(|| run_seeds(&args), |seed| replay(seed, args.options));
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -6,8 +6,13 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use cluster::{ClockReading, NodeProfile};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, SizeProfile};
+use node::{
+    CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RestoredState, SizeProfile,
+};
+use stripe::StateDir;
+use tempfile::TempDir;
 
+use crate::cluster::ClusterShape;
 use crate::socket::Socket;
 use crate::usage::{HeapUse, measure_turn, thread_cpu_time};
 
@@ -37,6 +42,20 @@ pub struct NodeProcess {
     /// Clients are read in rotation, from the one after this.
     last_read: ConnId,
     pub longest_turn: Duration,
+    /// Dropping this removes the directory.
+    _state_dir: Option<TempDir>,
+}
+
+fn empty_state(dir: &TempDir) -> anyhow::Result<RestoredState> {
+    let (dir, found) =
+        StateDir::open(&dir.path().join("state"), SizeProfile::Real.geometry(), "boot")?;
+    Ok(RestoredState {
+        dir,
+        lanes: found.lanes,
+        crashing_lanes: Vec::new(),
+        free_bytes: StateDir::free_bytes,
+        active_lane: Default::default(),
+    })
 }
 
 fn stopwatch_us() -> u64 {
@@ -45,7 +64,8 @@ fn stopwatch_us() -> u64 {
 }
 
 impl NodeProcess {
-    pub fn new(index: usize, memory_bytes: u64, now: ClockReading) -> Self {
+    pub fn new(index: usize, shape: ClusterShape, now: ClockReading) -> anyhow::Result<Self> {
+        let memory_bytes = shape.memory_bytes;
         let profile = NodeProfile {
             keeps_lanes: false,
             client_address: format!("node{index}:1"),
@@ -77,8 +97,14 @@ impl NodeProcess {
             size_profile: SizeProfile::Real,
         };
         let mut heap = HeapUse::default();
-        Self {
-            node: heap.count(|| Node::new(settings, now)),
+        let new_dir = || TempDir::with_prefix_in("stripewell-hostile-", "/dev/shm");
+        let state_dir = shape.has_state_dirs.then(new_dir).transpose()?;
+        let node = heap.count(|| match &state_dir {
+            Some(dir) => empty_state(dir).map(|state| Node::restored(settings, state, now)),
+            None => Ok(Node::new(settings, now)),
+        })?;
+        Ok(Self {
+            node,
             profile,
             heap,
             arrivals: Vec::new(),
@@ -87,7 +113,8 @@ impl NodeProcess {
             unsent: BTreeSet::new(),
             last_read: ConnId(0),
             longest_turn: Duration::ZERO,
-        }
+            _state_dir: state_dir,
+        })
     }
 
     /// Completes a connection that the node asked to open. `None` means that it was refused.

@@ -1,13 +1,14 @@
 //! Measuring the CPU time and the memory that a piece of code uses.
 
-#![allow(unsafe_code, reason = "an allocator, and two calls to the C library")]
+#![allow(unsafe_code, reason = "an allocator, and a call to the C library")]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A turn that has used this much CPU time counts as a hang.
@@ -37,7 +38,7 @@ impl HeapUse {
     }
 }
 
-/// A global allocator that counts bytes. The script interpreter allocates through it too.
+/// The product's allocator, with a count of bytes. The script interpreter allocates through it too.
 struct CountingAllocator;
 
 #[global_allocator]
@@ -48,30 +49,30 @@ fn note(change: isize) {
     HEAP.set(HeapUse { bytes: bytes + change, peak_bytes: peak_bytes.max(bytes + change) });
 }
 
-// SAFETY: every call goes to the system's allocator unchanged, and `note` does not allocate.
+// SAFETY: every call goes to mimalloc unchanged, and `note` does not allocate.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note(layout.size() as isize);
         // SAFETY: the caller keeps the same contract.
-        unsafe { System.alloc(layout) }
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         note(layout.size() as isize);
         // SAFETY: the caller keeps the same contract.
-        unsafe { System.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         note(size as isize - layout.size() as isize);
         // SAFETY: the caller keeps the same contract.
-        unsafe { System.realloc(block, layout, size) }
+        unsafe { MiMalloc.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         note(-(layout.size() as isize));
         // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(block, layout) }
+        unsafe { MiMalloc.dealloc(block, layout) }
     }
 }
 
@@ -108,16 +109,6 @@ pub fn exit_on_hang() {
             }
         }
     });
-}
-
-/// Returns free memory to the kernel now. Many clients' sockets take hundreds of megabytes, and
-/// `free` would otherwise do this in the middle of some node's turn.
-pub fn trim_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it takes no pointer, and touches only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
-    }
 }
 
 pub fn thread_cpu_time() -> Duration {

@@ -7,7 +7,11 @@ use stripewell_hostile::{ClusterShape, InProcessCluster, Request};
 const KEY: &[u8] = b"{t}";
 
 fn cluster(memory_mib: u64) -> anyhow::Result<InProcessCluster> {
-    InProcessCluster::form(ClusterShape { memory_bytes: memory_mib << 20, stripes: 2 })
+    InProcessCluster::form(ClusterShape {
+        memory_bytes: memory_mib << 20,
+        stripes: 2,
+        has_state_dirs: false,
+    })
 }
 
 #[test]

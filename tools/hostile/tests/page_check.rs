@@ -11,8 +11,12 @@ const KEY: &[u8] = b"{t}";
 const TEN_MINUTES: Duration = Duration::from_secs(10 * 60);
 
 fn cluster_with_lane_of(mib: u64) -> InProcessCluster {
-    let mut cluster =
-        InProcessCluster::form(ClusterShape { memory_bytes: 64 << 30, stripes: 2 }).unwrap();
+    let mut cluster = InProcessCluster::form(ClusterShape {
+        memory_bytes: 64 << 30,
+        stripes: 2,
+        has_state_dirs: false,
+    })
+    .unwrap();
     for index in 0..mib {
         let set = Request::of(&format!("SET {{t}}{index}")).with(vec![b'a'; 1 << 20]);
         assert_eq!(cluster.call(KEY, &[set]).unwrap(), b"+OK\r\n");
