@@ -65,7 +65,10 @@ impl FreeMap {
     pub(crate) fn initialize(&mut self, top: u32) {
         let unknown = (top > HEAP_START).then_some((HEAP_START, top)).into_iter().collect();
         let fresh = Self { top, unknown, unknown_bytes: top - HEAP_START, ..Self::default() };
-        let former = Box::new(std::mem::replace(self, fresh));
+        let mut former = Box::new(std::mem::replace(self, fresh));
+        // The undo log stays flat. If each former map kept its own, one transaction could nest
+        // thousands of them, and dropping those would overflow the stack.
+        self.undo_log = std::mem::take(&mut former.undo_log);
         self.undo_log.push(FreeMapUndo::Initialized { former });
     }
 
@@ -123,7 +126,32 @@ impl FreeMap {
                 self.unknown.insert(from.start, from.end);
                 self.unknown_bytes += block.size();
             }
-            FreeMapUndo::Initialized { former } => *self = *former,
+            FreeMapUndo::Initialized { former } => {
+                *self = Self { undo_log: std::mem::take(&mut self.undo_log), ..*former };
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_may_reset_the_map_any_number_of_times() {
+        let mut map = FreeMap::default();
+        let reset_often = |map: &mut FreeMap| {
+            for number in 1..=200_000 {
+                map.initialize(HEAP_START);
+                map.set_top(HEAP_START + number);
+            }
+        };
+        reset_often(&mut map);
+        map.commit();
+        map.set_top(HEAP_START);
+        reset_often(&mut map);
+        map.set_top(HEAP_START);
+        map.roll_back();
+        assert_eq!(map.top(), HEAP_START + 200_000);
     }
 }
