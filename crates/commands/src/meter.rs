@@ -32,13 +32,14 @@ const SHORT_RUN_US: u64 = 2_000;
 /// sent to the fair queue.
 pub const TRIAL_US: u64 = 500;
 /// A commit cannot be stopped, so its time is set aside beforehand: to check and seal each page,
-/// to copy each changed byte for every follower, and to note each key as unsaved. Journal 040 has the
-/// measurements.
+/// to copy each changed byte for every follower and into a state directory's log, and to note each
+/// key as unsaved. Journal 040 has the measurements.
 const COMMIT_NS_PER_PAGE: usize = 150;
-const COMMIT_NS_PER_KIB: usize = 512;
+const COMMIT_NS_PER_KIB: usize = 2048;
 const COMMIT_NS_PER_KEY_ACCESS: usize = 150;
-/// Each follower applies a delta in one turn, which no meter times.
-const MAX_CHANGED_BYTES: usize = 9 << 20;
+/// Each follower applies a delta in one turn, which no meter times, and a state directory's log copies
+/// it twice more. This is as little as will always rewrite the longest value.
+const MAX_CHANGED_BYTES: usize = 3 << 20;
 /// Two kinds of request can run out of time through no fault of their own, and so are retried, each
 /// time in a new turn. The first has seen a gap this long between two readings: no step takes that
 /// long, but a hypervisor's pause may be counted as the thread's CPU time. The second is a large
@@ -60,7 +61,7 @@ const REPLY_ITEM_NS: usize = 8_000;
 const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
-const TOO_MANY_CHANGES: &str = "ERR a request may change at most 9 MiB; nothing was changed";
+const TOO_MANY_CHANGES: &str = "ERR a request may change at most 3 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply or scratch space, \
                          and less on a node with under 4 GiB; nothing was changed";
 

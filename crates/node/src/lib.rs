@@ -222,7 +222,9 @@ impl Node {
         clients.handle_turn_time(busy);
         let busy = busy + clients.resume(&mut context, actions);
         context.lanes.run_background_work(context.txn_options, load, busy);
-        self.flush_lanes();
+        // A slow request and a large delta do not share a turn. The next turn runs no request.
+        let has_time = !self.clients.has_overrun();
+        self.lanes.flush(self.now.instant, has_time, |lane| self.clients.wake(lane));
 
         if self.lanes.has_failed() {
             self.give_up_lanes();
@@ -347,8 +349,9 @@ impl Node {
         }
     }
 
+    /// Flushes the lanes, but leaves large deltas for the end of the turn.
     fn flush_lanes(&mut self) {
-        self.lanes.flush(self.now.instant, |lane| self.clients.wake(lane));
+        self.lanes.flush(self.now.instant, false, |lane| self.clients.wake(lane));
     }
 
     /// Borrows the client connections separately from the parts that their requests use.

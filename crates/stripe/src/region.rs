@@ -78,10 +78,7 @@ impl MemoryRegion {
             Self::File(file) => file.map(),
             Self::Heap(_) => return,
         };
-        #[cfg(target_os = "linux")]
-        if range.len() >= MIN_POPULATE_BYTES {
-            let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, range.len());
-        }
+        populate(map, range);
     }
 
     /// Makes a range safe to touch. Only a file's bytes are not so from the start.
@@ -160,6 +157,14 @@ fn release(map: &mut MmapMut, from: usize, to: usize) {
         // the exclusive borrow means that nothing else refers to them while they change.
         unsafe { map.unchecked_advise_range(UncheckedAdvice::DontNeed, boundary, to - boundary) }
             .expect("the range lies within the mapping");
+    }
+}
+
+/// Maps a long range with one system call, which costs much less than a fault for each page.
+pub fn populate(map: &MmapMut, range: Range<usize>) {
+    #[cfg(target_os = "linux")]
+    if range.len() >= MIN_POPULATE_BYTES {
+        let _ = map.advise_range(memmap2::Advice::PopulateWrite, range.start, range.len());
     }
 }
 

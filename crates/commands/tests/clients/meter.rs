@@ -135,24 +135,24 @@ fn queue_large_write(clients: &mut TestClients, megabytes: usize) {
 
 #[test]
 fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
-    let mut clients = timed(|clients| queue_large_write(clients, 8));
+    let mut clients = timed(|clients| queue_large_write(clients, 3));
     let mut retries = 0;
     let (reply, longest_us) = offer(&mut clients, &["exec"], |_| retries += 1);
     assert_eq!((reply, retries), (format!("-{OUT_OF_TIME}\r\n").into_bytes(), 3));
     assert!(longest_us < 22_000, "{longest_us}");
     assert_eq!(clients.ask("dbsize"), "0");
 
-    queue_large_write(&mut clients, 8);
+    queue_large_write(&mut clients, 3);
     let (reply, _) = offer(&mut clients, &["exec"], |_| clocks::set_steps(1, 1));
-    assert!(reply.starts_with(b"*1008\r\n"));
-    assert_eq!(clients.ask("dbsize"), "8");
+    assert!(reply.starts_with(b"*1003\r\n"));
+    assert_eq!(clients.ask("dbsize"), "3");
 }
 
 #[test]
 fn a_write_too_large_for_a_followers_turn_is_refused() {
     let mut clients = TestClients::new();
-    queue_large_write(&mut clients, 10);
-    assert_contains(clients.ask("exec"), "may change at most 9 MiB");
+    queue_large_write(&mut clients, 4);
+    assert_contains(clients.ask("exec"), "may change at most 3 MiB");
     assert_eq!(clients.ask("dbsize"), "0");
 }
 

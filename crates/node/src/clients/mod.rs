@@ -268,6 +268,11 @@ impl ClientConns {
         }
     }
 
+    /// Whether requests took too long in this turn. That is never so in two turns in a row.
+    pub fn has_overrun(&self) -> bool {
+        matches!(self.slice_state, SliceState::Overran)
+    }
+
     /// Keeps requests from running until a whole turn has passed.
     pub fn skip_turn(&mut self) {
         (self.slice_state, self.runner.slice_ends_us) = (SliceState::Overran, Some(0));

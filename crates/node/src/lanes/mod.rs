@@ -48,6 +48,10 @@ use crate::limits::NodeLimits;
 use crate::load::NodeLoad;
 use crate::transport::{Envelope, Outbox, PeerMessage};
 
+/// How much of their deltas a node's parities apply in one flush. With a state directory, each byte
+/// is also copied to the log twice, as an undo record and as a delta.
+const APPLY_BUDGET_BYTES: usize = 512 << 10;
+
 pub struct Lanes {
     table: LaneTable,
     leases: LeaseTable,
@@ -215,11 +219,15 @@ impl Lanes {
     }
 
     /// Has each dirty lane write its pending messages to the outbox, and passes its id to `changed`.
-    pub fn flush(&mut self, now: MonoTime, mut changed: impl FnMut(LaneId)) {
+    ///
+    /// Many owners can each send a large delta at once, so the parities share [`APPLY_BUDGET_BYTES`].
+    /// One that does not fit stays dirty, and goes first next time. If `has_time`, the last to run
+    /// may pass the budget, so that a delta of any size is applied in the end.
+    pub fn flush(&mut self, now: MonoTime, has_time: bool, mut changed: impl FnMut(LaneId)) {
         self.table.resources.buffers.prefetch_queue.issue();
         self.flush_leases(now);
         let LaneTable { held, resources, dirty, .. } = &mut self.table;
-        let mut growing = Vec::new();
+        let (mut unfinished, mut budget_bytes) = (Vec::new(), APPLY_BUDGET_BYTES);
         let mut too_old = Vec::new();
         for id in dirty.drain(..) {
             changed(id);
@@ -227,7 +235,13 @@ impl Lanes {
             let state = lane.state;
             match lane.role_and_io(resources) {
                 (LaneRole::Parity(parity), mut io) => {
-                    growing.extend(parity.flush(&mut io).is_pending().then_some(id));
+                    let pending_bytes = parity.pending_bytes();
+                    if pending_bytes <= budget_bytes || has_time && budget_bytes > 0 {
+                        budget_bytes = budget_bytes.saturating_sub(pending_bytes);
+                        unfinished.extend(parity.flush(&mut io).is_pending().then_some(id));
+                    } else {
+                        unfinished.push(id);
+                    }
                 }
                 (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
@@ -249,7 +263,7 @@ impl Lanes {
                 (lane.state, self.heartbeat_due) = (LaneState::Finished, true);
             }
         }
-        growing.into_iter().for_each(|id| self.table.mark_dirty(id));
+        unfinished.into_iter().for_each(|id| self.table.mark_dirty(id));
         for id in too_old {
             self.table.give_up(id);
             self.heartbeat_due = true;

@@ -373,8 +373,8 @@ impl Parity {
     }
 
     /// Applies the deltas received since the last call, and acknowledges them with one message to
-    /// each owner. If the deltas need much fresh memory, this only faults some of it in, and
-    /// returns `Pending` to be called again.
+    /// each owner. If the deltas are large, or need much fresh memory, this does only a part of the
+    /// work, and returns `Pending` to be called again.
     pub fn flush(&mut self, io: &mut dyn LaneIo) -> Poll<()> {
         if self.is_growing() {
             let geometry = self.pages.geometry();
@@ -383,11 +383,11 @@ impl Parity {
             self.pages.populate(step);
             return Poll::Pending;
         }
-        self.apply_pending();
-        if self
-            .pages
-            .wants_checkpoint(|| self.streams.iter().map(DeltaStream::unstable_bytes).sum())
-        {
+        if self.apply_up_to(self.step_bytes()).is_pending() {
+            return Poll::Pending;
+        }
+        let unsaved_bytes = || self.streams.iter().map(DeltaStream::unstable_bytes).sum();
+        if self.pages.wants_checkpoint(unsaved_bytes) {
             self.checkpoint();
         }
         if self.is_whole() {
@@ -402,6 +402,16 @@ impl Parity {
             }
         }
         Poll::Ready(())
+    }
+
+    /// The size of the deltas that have been received and not yet applied.
+    pub fn pending_bytes(&self) -> usize {
+        self.streams.iter().flat_map(|it| it.unstable.above(it.applied)).map(<[u8]>::len).sum()
+    }
+
+    /// The most that one flush applies, unless a single delta is larger.
+    fn step_bytes(&self) -> usize {
+        self.pages.geometry().unsaved_bytes
     }
 
     /// Whether the pending deltas need much fresh memory.
@@ -422,7 +432,7 @@ impl Parity {
 
     /// Periodic maintenance: frees memory, and resumes a paused scrub.
     pub fn tick(&mut self) {
-        if self.is_growing() {
+        if self.is_growing() || self.pending_bytes() > self.step_bytes() {
             return;
         }
         self.apply_pending();
@@ -558,11 +568,22 @@ impl Parity {
 
     /// Adds the waiting deltas to the pages. Call this before anything reads the pages.
     fn apply_pending(&mut self) {
+        _ = self.apply_up_to(usize::MAX);
+    }
+
+    /// Adds waiting deltas to the pages: at least one, and further ones up to `max_bytes` in all.
+    fn apply_up_to(&mut self, max_bytes: usize) -> Poll<()> {
+        let mut applied_bytes = 0;
         for stream in self.streams.iter_mut().filter(|it| it.applied != it.unstable.position()) {
-            let added = std::mem::replace(&mut stream.applied, stream.unstable.position());
+            let added = stream.applied;
             let (lane, author, stable) =
                 (stream.lane as u8, stream.author, stream.unstable.stable());
             for (extents, length) in stream.unstable.with_lengths_above(added, stream.length) {
+                if applied_bytes > 0 && applied_bytes + extents.len() > max_bytes {
+                    return Poll::Pending;
+                }
+                applied_bytes += extents.len();
+                stream.applied.0 += 1;
                 delta::extents(extents)
                     .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
                 self.pages.grow_to(length);
@@ -576,6 +597,7 @@ impl Parity {
                 });
             }
         }
+        Poll::Ready(())
     }
 
     fn checkpoint(&mut self) {

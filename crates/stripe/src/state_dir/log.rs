@@ -32,6 +32,7 @@ use twox_hash::XxHash3_64;
 use super::LaneLabel;
 use super::file_region::FileRegion;
 use crate::delta::Plane;
+use crate::region::populate;
 use crate::{Incarnation, Position};
 
 const MAGIC: [u8; 8] = *b"swlanlog";
@@ -263,6 +264,7 @@ impl LaneLog {
         let limit = start + record.max_bytes();
         if limit > self.size_bytes() {
             self.region.allocate(0..limit.next_multiple_of(GROWTH_BYTES));
+            populate(self.region.map(), self.size_bytes()..limit);
             self.region.resize(limit);
         }
         let (frame, space) = self.region.bytes_mut()[start..limit].split_at_mut(FRAME_BYTES);

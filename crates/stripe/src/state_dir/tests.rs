@@ -275,6 +275,29 @@ proptest! {
     }
 }
 
+#[test]
+fn a_parity_applies_large_deltas_one_flush_at_a_time() {
+    let (_path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let length = GEOMETRY.unsaved_bytes;
+    lane.change(length as u32, 0, &vec![1; length], || true);
+    lane.deliver();
+    (2..5).for_each(|fill| lane.change(length as u32, 0, &vec![fill; length], || true));
+    for bytes in std::mem::take(&mut lane.owner_io.sent) {
+        let message = postcard::from_bytes(&bytes).unwrap();
+        lane.parity.handle_message(OWNER, message, &mut lane.parity_io);
+    }
+
+    for left in [2, 1] {
+        lane.parity.tick();
+        assert!(lane.parity.flush(&mut lane.parity_io).is_pending());
+        assert_eq!(lane.parity.pending_bytes() / length, left);
+        assert!(lane.parity_io.sent.is_empty(), "a delta was acknowledged before it was applied");
+    }
+    assert!(lane.parity.flush(&mut lane.parity_io).is_ready());
+    assert_eq!(lane.parity_io.sent.len(), 1);
+}
+
 /// The next owner but one knows only its predecessor, and would refuse to catch an older name up.
 #[test]
 fn a_parity_remembers_a_new_owner_that_has_written_nothing() {
@@ -374,6 +397,23 @@ mod golden {
         let lane = logged.into_dormant(LanePages::in_files(GEOMETRY, planes, files));
         assert_eq!(check_against(&write_lane().2, lane), Position(4));
     }
+}
+
+#[test]
+fn a_large_delta_is_not_copied_into_a_checkpoint_straight_after_it_is_logged() {
+    const DELTA_BYTES: u64 = 40_000;
+    let (path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    lane.change(1000, 0, &[1], || true);
+    lane.deliver();
+    let mut buffers = DeltaBuffers::default();
+    let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.owner_io);
+    (0..DELTA_BYTES / 1000).for_each(|round| txn.write(0, &[round as u8 + 2; 1000]).unwrap());
+    txn.commit();
+
+    // The log holds the undo records and the delta, and no third copy.
+    let log_bytes = fs::metadata(path.path().join("0.log")).unwrap().len();
+    assert!((2 * DELTA_BYTES..3 * DELTA_BYTES).contains(&log_bytes), "{log_bytes}");
 }
 
 #[test]

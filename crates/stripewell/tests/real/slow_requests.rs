@@ -65,7 +65,7 @@ fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
     with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
         let (mut client, tag) = connect(cluster)?;
         let pairs: Vec<_> =
-            (0..2000).map(|n| [format!("{{{tag}}}{n}"), format!("{n:04}").repeat(1024)]).collect();
+            (0..700).map(|n| [format!("{{{tag}}}{n}"), format!("{n:04}").repeat(1024)]).collect();
         let words = pairs.iter().flatten().map(String::as_str);
         let mset: Vec<_> = ["MSET"].into_iter().chain(words).collect();
         let reply = client.call(&mset)?;
