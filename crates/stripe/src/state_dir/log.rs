@@ -198,9 +198,10 @@ impl LaneLog {
     /// a lane with `unsaved_bytes` of deltas needs.
     #[inline]
     pub fn wants_checkpoint(&self, unsaved_bytes: usize) -> bool {
-        !self.is_kept()
-            || self.live.len() > CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes)
-            || self.is_bloated(unsaved_bytes)
+        // A checkpoint copies every unsaved delta. Straight after a large one, it would lengthen an
+        // already long turn and hardly shorten the log, while once that is saved it costs nothing.
+        let due_bytes = CHECKPOINT_BYTES.max(2 * self.checkpoint_bytes).max(3 * unsaved_bytes);
+        !self.is_kept() || self.live.len() > due_bytes || self.is_bloated(unsaved_bytes)
     }
 
     /// Adds a record. Any record but an `Undo` commits the change that is under way.
