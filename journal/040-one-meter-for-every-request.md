@@ -133,9 +133,46 @@ A large delta now moves into the unsaved log without a copy, and that turn takes
 **A parity took a large delta in one turn.** It now faults the pages in over several, and its longest turn for 8 MiB went from 17 ms to 14
 (from 4,080 page faults to 2,430). Reading peers has a slice of 8 ms, since many can finish a large delta at once.
 
+## What a third attack found
+
+These figures are from optimised test builds on the same machine, at a load of 50 to 85, and each is from one run of 4 to 8 s.
+
+**A state directory tripled the cost of a large write.** An owner copied the delta into the log, and again into the checkpoint that it set off.
+A parity did the same after an undo record, for every delta that had arrived, in one turn. Scripts that each change the same amount:
+
+| longest turn in ms (and turns over 50) | 5 nodes at 2+2, 15 clients | 9 nodes at 6+2, two stripes, 27 clients |
+|---|---|---|
+| 8 MB | 132 (75) | |
+| 4 MB | 82 (48) | |
+| 3 MB | 39 (0) | 37 (0) |
+| and parities apply 512 KiB and one more delta in a turn, never after a slow request | 35 (0) | 51 (1) |
+| and no checkpoint unless it cuts the log to a third, and the log is mapped in one call (chosen) | 31 (0) | 42 (0) |
+
+The machine's speed changed between rows by more than some of these steps did, so the last three rows do not rank them. The limit did the
+most: a request may now change 3 MiB, the least that always rewrites the longest value, and the `MSET` of 2,000 values of 4 KiB that
+once set it at 9 must be split. The other steps stay because a limit on one request does not bound how many deltas meet in a turn. We had guessed that
+the budget would be enough, but a parity's checkpoint copied the unsaved deltas of all six owners. A commit now has 2 ms set aside for each MiB.
+Without a state directory, the first column's longest turn is 31 ms too.
+
+**Any prediction can be made wrong.** `MGET` has the `Fast` flag, so 200 new connections that each named a value of 1 MiB 100 times all
+skipped the fair queue, and a `GET` waited 5.5 s. Taking the flag away would have mended one command, and two cheap scripts before a costly one fool the
+prediction as well. So a request that skips the queue now runs on trial, and is rolled back and queued after half a millisecond. Woken connections
+also get as much time as the fair queue last took, where they had one slice for each costly request.
+
+The median wait was then 8 ms, but one `GET` still took 5.5 s. A request that had waited for a lease was exempt from the queue, so a
+lapse of the lease, which a test then caused on purpose, let the whole crowd through. Those run on trial too, and the longest wait was 40 ms. Requests that wait for pages or
+for followers are still exempt, since they would lose their deadline or their place among the writers.
+
+**A hangup can hide behind input.** The node stops reading at 256 KiB, so it never saw the close of a client that had padded its `KEYS`. Reading
+further only moves the bound, and a closed socket with unsent data still answers keepalives. So a sweep with a full buffer behind it now ends after the same 3 s.
+
+**A client chose the depth of a recursion.** Each emptying of a lane boxed the former free map with its undo log inside the new one, so a
+transaction of 14,000 `RENAME`s took 912 KiB of stack to drop. The log is now flat.
+
+The fuzzer had used neither the product's allocator nor a state directory. It now has the first always, and the second in a third of its seeds.
+
 ## What is left
 
-- An owner's commit copies the delta to each follower's link. The longest of 20 writes of 8 MiB took 54 ms, and 15 at once gave turns of
-  51 to 67 ms, against 38 to 69 before. The links would have to share the delta's buffer.
+- A parity's checkpoint is not divided. While all of a stripe's owners write as much as they may, one now and then copies a delta of each.
 - Nothing bounds the sum that many owners send to one parity. That would take a credit from each follower before a large commit, and so a
   round trip more, and a way to take credit back from a node that has stopped.
