@@ -216,3 +216,18 @@ fn a_write_is_not_acknowledged_on_the_strength_of_an_epoch_that_few_holders_know
     world.audit().unwrap();
     world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }
+
+#[test]
+fn restarted_nodes_bring_the_map_back_to_a_store_that_was_emptied_while_all_were_down() {
+    let mut world = cluster(6, |it| it.keeps_lanes = true);
+    let (before, nodes) = (world.map().cluster, (0..6).map(NodeAddress).map(ActorId::Node));
+    let controllers = (0..world.scenario.controllers).map(ActorId::Controller);
+    let all = Vec::from_iter(controllers.chain(nodes));
+    all.iter().for_each(|&actor| world.inject(Fault::End(actor, MachineState::Stopped)));
+    world.inject(Fault::EmptyStore);
+    all.iter().for_each(|&actor| world.inject(Fault::Start(actor)));
+    world.wait(5000);
+    assert_eq!(world.map().cluster, before);
+    assert!(!world.map().stripes[0].halted);
+    world.audit().unwrap();
+}

@@ -27,16 +27,22 @@ impl DirSnapshot {
         Ok(self.0.iter().try_for_each(|(name, bytes)| fs::write(dir.join(name), bytes))?)
     }
 
-    /// Puts a directory back exactly as it was, as `rsync --inplace --delete` does. Nothing in the
+    /// Puts the lanes' files back exactly as they were, and leaves the others. Nothing in the
     /// directory then shows that it is old.
     pub fn roll_back(&self, dir: &Path) -> Result<()> {
+        self.mirror_into(dir, |name| name.extension().is_some())
+    }
+
+    /// Makes the chosen files those of the snapshot, as `rsync --inplace --delete` does.
+    pub fn mirror_into(&self, dir: &Path, is_chosen: impl Fn(&Path) -> bool) -> Result<()> {
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
-            if !self.0.contains_key(&entry.file_name()) {
+            if is_chosen(entry.file_name().as_ref()) && !self.0.contains_key(&entry.file_name()) {
                 fs::remove_file(entry.path())?;
             }
         }
-        self.copy_into(dir)
+        let mut files = self.0.iter().filter(|(name, _)| is_chosen(name.as_ref()));
+        Ok(files.try_for_each(|(name, bytes)| fs::write(dir.join(name), bytes))?)
     }
 }
 

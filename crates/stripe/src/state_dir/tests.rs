@@ -435,3 +435,13 @@ fn a_log_gives_back_the_room_of_a_large_change_without_waiting_for_a_tick() {
         assert!(fs::metadata(path.path().join("0.log")).unwrap().len() < 100 << 10);
     }
 }
+
+#[test]
+fn a_copy_that_is_less_than_a_tick_old_is_found_out() {
+    let (path, mut dir) = new_dir();
+    drop((MirroredLane::new(|label| dir.create_lane(label).unwrap()), dir));
+    let identity = path.path().join("identity");
+    fs::write(&identity, fs::read(&identity).unwrap()).unwrap();
+    let (_, restored) = StateDir::open(path.path(), GEOMETRY, BOOT).unwrap();
+    assert_eq!(restored.distrust, Some(Distrust::Old));
+}

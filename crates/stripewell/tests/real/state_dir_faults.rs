@@ -94,6 +94,13 @@ fn an_old_copy_that_is_put_back_over_the_directory_is_found_out() {
 }
 
 #[test]
+fn an_old_copy_that_rsync_puts_back_is_found_out() {
+    // rsync passes over a file that has not changed.
+    let rsync = |dir: &Path, old: &DirSnapshot| old.mirror_into(dir, |name| name != "identity");
+    is_found_out(rsync, "because an older copy has been put back over it");
+}
+
+#[test]
 fn a_directory_that_is_rolled_back_in_place_gives_no_wrong_answer() {
     // The node cannot tell when it starts. It learns it from its peers, or is caught up by them.
     spoil_under_load(
@@ -143,6 +150,8 @@ fn damaged_pages_are_found_out_and_repaired() {
         oracle.disconnect();
         oracle.churn()?;
         await_rest(cluster)?;
+        let first = cluster.supervised(ProcessId::Node(0)).process();
+        wait_to_print(first, "scrubbing this node's parities")?;
         cluster.run(&["scrub"])?;
         let found = cluster.statuses()?.nodes.iter().map(|it| it.damaged_pages()).sum::<u64>();
         ensure!(found > 0, "no damage was reported");
