@@ -118,12 +118,12 @@ impl Controller {
         self.map().map_or(Ok(()), |map| record.profile.versions.check(map.settings.cluster_version))
     }
 
-    /// Whether the node has no map, and claims an address from which a member still sends
+    /// Whether the node has just been started, and claims an address from which a member still sends
     /// heartbeats.
     fn is_duplicate(&self, record: &NodeRecord) -> bool {
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
-        record.reported_map.is_none()
+        (record.reported_map.is_none() || !record.kept.is_empty())
             && occupant
                 .is_some_and(|it| it.last_heard_at >= record.steady_since + NEW_NODE_GRACE_PERIOD)
     }

@@ -145,12 +145,18 @@ impl Controller {
         let mut builder = MapBuilder::new(map.clone(), version);
 
         plan::update_member_states(&mut builder, &input);
-        for (node, profile) in candidates.into_iter().take(MAX_JOINS_PER_CHANGE) {
+        // No loss is accepted until every node that has kept lanes is a member.
+        let max_joins =
+            if self.admin_requests.any_accepts_loss() { usize::MAX } else { MAX_JOINS_PER_CHANGE };
+        for (node, profile) in candidates.into_iter().take(max_joins) {
             input
                 .reports
                 .insert(node, member_report(Liveness::Living, self.nodes.records.get(&node)));
             plan::admit(&mut builder, node, profile);
         }
+        input.has_unadmitted_lanes = self
+            .non_members()
+            .any(|(node, record)| !record.kept.is_empty() && !input.reports.contains_key(&node));
         if self.map_quorum == MapQuorum::Awaited {
             let is_accepted = self.admin_requests.accept_loss_alone(&mut builder, &input);
             return if is_accepted { builder } else { MapBuilder::new(map.clone(), version) };
@@ -201,7 +207,14 @@ fn plan_input<'a>(
     let reports = evidence.map.members.keys().map(describe).collect();
     let (congested, unwitnessed) =
         (detector.congestion.pods().collect(), detector.unwitnessed(evidence));
-    PlanInput { now: evidence.now, evictions_suspended, congested, reports, unwitnessed }
+    PlanInput {
+        now: evidence.now,
+        evictions_suspended,
+        congested,
+        reports,
+        unwitnessed,
+        has_unadmitted_lanes: false,
+    }
 }
 
 fn member_report(liveness: Liveness, record: Option<&NodeRecord>) -> MemberReport<'_> {

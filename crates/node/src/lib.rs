@@ -357,7 +357,7 @@ impl Node {
     /// Borrows the client connections separately from the parts that their requests use.
     #[inline]
     fn split_borrows(&mut self) -> (&mut ClientConns, NodeContext<'_>, &mut ActionQueue) {
-        let (settings, map, now) = (&self.settings, self.membership.latest_map(), self.now);
+        let (settings, map, now) = (&self.settings, self.membership.map_for_clients(), self.now);
         let txn_options = TxnOptions {
             now: now.instant,
             unix_ms: now.unix_us / 1000,

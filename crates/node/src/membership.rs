@@ -15,6 +15,8 @@ pub struct Membership {
     maps: MapLog,
     /// Whether the latest map lists this node, under its present id.
     is_member: bool,
+    /// Whether any map has listed this process, under any id.
+    has_joined: bool,
     rejection: Option<String>,
 }
 
@@ -28,6 +30,13 @@ impl Membership {
     #[inline]
     pub fn latest_map(&self) -> Option<&ClusterMap> {
         self.maps.map().map(Arc::as_ref)
+    }
+
+    /// The map that clients are answered from. One that was restored from a state directory will not
+    /// do, since it gives this address to a node that is gone.
+    #[inline]
+    pub fn map_for_clients(&self) -> Option<&ClusterMap> {
+        self.latest_map().filter(|_| self.has_joined)
     }
 
     pub fn update_from(&self, version: MapVersion) -> Option<MapUpdate> {
@@ -98,7 +107,9 @@ impl Node {
             );
             return self.membership.rejection = Some(reason);
         }
-        self.lanes.save_map(map);
+        if self.settings.profile.versions.contains(map.settings.cluster_version) {
+            self.lanes.save_map(map);
+        }
         let (now, is_member) = (self.now.instant, map.members.contains_key(&self.id));
         if is_member {
             let stripe_peers = map.stripe_peers(self.id);
@@ -119,6 +130,7 @@ impl Node {
                 self.rejoin_as_new_node();
             }
             (false, true) => {
+                self.membership.has_joined = true;
                 tracing::info!(node = %self.id, "joined the cluster");
                 self.send_heartbeat();
             }

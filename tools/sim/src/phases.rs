@@ -96,7 +96,9 @@ impl World {
         if storm == FaultPhase::Decay || self.rng.chance(0.1) {
             self.scrub()?;
         }
-        self.audit()
+        self.audit()?;
+        self.loss_oracle.forget_finished_moves(&self.map());
+        Ok(())
     }
 
     fn await_page_checks(&mut self) -> Result<(), Violation> {

@@ -40,6 +40,8 @@ const MAX_SCAN_COUNT: usize = 10_000;
 /// `SCAN` returns early once it has found this much, which is within any node's limit on a reply.
 const MAX_SCAN_BYTES: usize = 1 << 20;
 const KEYS_PER_TRANSACTION: usize = 256;
+const LANES_AWAITED: &str =
+    "TRYAGAIN This node has been restarted, and has yet to take up its lanes";
 const LANE_MOVED: &str = "TRYAGAIN A lane is moving to another node";
 
 /// The data lanes that this node serves, in order.
@@ -48,6 +50,19 @@ fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {
     let stripes = (0..map.stripes.len()).map(|index| StripeId(index as u16));
     let lanes =
         stripes.flat_map(|stripe| (0..map.code.k).map(move |place| LaneId { stripe, place }));
+    // Clients know nodes by their addresses. They would take an answer from this node to cover the
+    // lanes that it had before it was restarted, and has yet to take up.
+    let address = map.members.get(&context.host.id()).map(|it| &it.profile.client_address);
+    let is_awaited = |lane| {
+        let owner = map.owner(lane).node;
+        let profile = &map.members[&owner].profile;
+        owner != context.host.id()
+            && profile.keeps_lanes
+            && Some(&profile.client_address) == address
+    };
+    if lanes.clone().any(is_awaited) {
+        return fail(LANES_AWAITED);
+    }
     Ok(lanes.filter(|lane| map.route(*lane) == here).collect())
 }
 

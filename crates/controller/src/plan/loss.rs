@@ -76,6 +76,9 @@ fn check_kept_lanes_are_known(
     builder: &MapBuilder,
     input: &PlanInput,
 ) -> Result<(), String> {
+    if input.has_unadmitted_lanes {
+        return Err("a restarted node has kept lanes, and has yet to join: try again".to_owned());
+    }
     let may_have_lanes = |node: NodeId| match input.reports.get(&node).filter(|it| it.heard) {
         Some(report) => report.kept.iter().any(|(lane, _)| lane.stripe == id),
         None => !builder.is_away(node),

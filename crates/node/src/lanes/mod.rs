@@ -66,6 +66,8 @@ pub struct Lanes {
     restored_cluster: Option<ClusterId>,
     /// Whether there are restored lanes, which no sign of damage has yet caused to be scrubbed.
     has_unscrubbed_files: bool,
+    /// Whether the state directory had no room for the latest map.
+    is_map_unsaved: bool,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
 }
@@ -90,6 +92,7 @@ impl Lanes {
             state_dir_free_bytes: StateDir::free_bytes,
             restored_cluster: None,
             has_unscrubbed_files: false,
+            is_map_unsaved: false,
             heartbeat_due: false,
         }
     }
@@ -282,6 +285,9 @@ impl Lanes {
 
     pub fn tick(&mut self, node: NodeId, map: Option<&ClusterMap>, now: MonoTime) {
         if let Some(map) = map {
+            if self.is_map_unsaved {
+                self.save_map(map);
+            }
             self.table.dormant.expire(map, node, now, &mut self.table.deferred_free);
         }
         self.table.tick(now);

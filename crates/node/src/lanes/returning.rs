@@ -46,12 +46,12 @@ impl Lanes {
 
     /// Writes the map to the state directory, if there is one. A restarted node thus knows all that
     /// it had acted on, and can correct a store that has been emptied or restored meanwhile.
-    pub fn save_map(&self, map: &ClusterMap) {
+    pub fn save_map(&mut self, map: &ClusterMap) {
         let Some(dir) = &self.table.state_dir else { return };
         let version = map.settings.cluster_version;
         let mut bytes = version.0.to_le_bytes().to_vec();
         wire::encode(map, version, &mut bytes).expect("a map keeps to its cluster version");
-        dir.save_map(&bytes);
+        self.is_map_unsaved = dir.save_map(&bytes).is_err();
     }
 
     /// The map that the restored lanes were last held under.
@@ -109,7 +109,10 @@ impl LaneTable {
     /// Drops a lane whose pages are too old for the owners to catch up.
     pub fn give_up(&mut self, id: LaneId) {
         let Some(lane) = self.held.remove(&id) else { return };
-        self.has_failed |= lane.state == LaneState::Whole;
+        let (is_whole, is_reopened) =
+            (lane.state == LaneState::Whole, lane.origin != lane.incarnation());
+        assert!(is_reopened || !is_whole, "a holder that never left has every saved write");
+        self.has_failed |= is_whole;
         lane.discard(&mut self.deferred_free);
     }
 

@@ -219,7 +219,7 @@ impl LaneLog {
     pub fn roll_back(&mut self) {
         self.publish(self.live.start..self.committed_end);
         if self.is_bloated(self.live.len()) {
-            self.region.resize(self.live.end.max(HEADER_BYTES));
+            self.truncate();
         }
     }
 
@@ -238,8 +238,13 @@ impl LaneLog {
             self.write_checkpoint(HEADER_BYTES, records);
         }
         if self.size_bytes() > self.live.end + 3 * CHECKPOINT_BYTES {
-            self.region.resize(self.live.end);
+            self.truncate();
         }
+    }
+
+    /// Frees all that follows the live records. There are none if the log has just spilled.
+    fn truncate(&mut self) {
+        self.region.resize(self.live.end.max(HEADER_BYTES));
     }
 
     fn write_checkpoint(&mut self, start: usize, records: &[LogRecord<'_>]) {

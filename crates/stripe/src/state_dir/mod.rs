@@ -139,18 +139,13 @@ impl StateDir {
         Ok((dir, restored))
     }
 
-    /// Keeps the node's map, encoded, for the next process. If that fails, no map is kept.
-    pub fn save_map(&self, map: &[u8]) {
-        let (path, draft) = (self.path.join(MAP_FILE), self.path.join(MAP_DRAFT_FILE));
-        let save = || {
-            let mut file = open_private(&draft, true)?;
-            file.set_len(0)?;
-            file.write_all(&[&XxHash3_64::oneshot(map).to_le_bytes(), map].concat())?;
-            fs::rename(&draft, &path)
-        };
-        if save().is_err() {
-            _ = (fs::remove_file(&draft), fs::remove_file(&path));
-        }
+    /// Keeps the node's map, encoded, for the next process. If that fails, the earlier map stays.
+    pub fn save_map(&self, map: &[u8]) -> io::Result<()> {
+        let draft = self.path.join(MAP_DRAFT_FILE);
+        let mut file = open_private(&draft, true)?;
+        file.set_len(0)?;
+        file.write_all(&[&XxHash3_64::oneshot(map).to_le_bytes(), map].concat())?;
+        fs::rename(draft, self.path.join(MAP_FILE))
     }
 
     /// The bytes last passed to [`Self::save_map`], unless they are gone or damaged.

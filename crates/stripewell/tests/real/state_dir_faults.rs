@@ -290,6 +290,14 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
         let mut grow = |slot: Slot| {
             client.ask(slot, cmd("SET").arg(slot.key("big")).arg(vec![1_u8; 256 << 10])).map(drop)
         };
+        let mut other_client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+        let mut overwrite = |fill: u8| {
+            other_client.ask(
+                Slot(1),
+                cmd("SETRANGE").arg(Slot(1).key("old")).arg(0).arg(vec![fill; 900 << 10]),
+            )
+        };
+        wait_for("a large value", TEST_TIMEOUT, || Ok(overwrite(1)?))?;
         let ballast = testkit::tmpfs_dir()?;
         let mut file = File::create(ballast.path().join("ballast"))?;
         while file.write_all(&[1; 4096]).is_ok() {}
@@ -300,6 +308,8 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
                 matches!(&outcome, Err(RequestError::Refused(why)) if why.starts_with("OOM"));
             ensure!(is_oom, "a write that needs room gave {outcome:?}");
         }
+        // This needs no room in the lane, but much in its log.
+        (2..6).for_each(|fill| _ = overwrite(fill));
         await_writes(load)?;
         load.cold_data().read_back()?;
         cluster.check_alive()?;

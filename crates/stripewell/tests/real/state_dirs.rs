@@ -169,6 +169,35 @@ fn a_halted_cluster_advises_a_restart_of_each_node_that_is_still_away() {
 }
 
 #[test]
+fn a_restarted_node_acknowledges_no_flush_until_it_has_taken_up_its_lanes() {
+    with_cluster(narrow_plan(), |cluster, oracle| {
+        let address = cluster.address(0);
+        let is_refused = |with: &str| {
+            testkit::wait_for(with, testkit::TEST_TIMEOUT, || {
+                let mut node =
+                    redis::Client::open(format!("redis://{address}"))?.get_connection()?;
+                match redis::cmd("FLUSHALL").exec(&mut node) {
+                    Ok(()) => Ok(false),
+                    Err(error) => (error.code() == Some(with)).then_some(true).context(error),
+                }
+            })
+        };
+        cluster.parts().into_iter().rev().for_each(|process| cluster.kill(process));
+        cluster.restart(ProcessId::Node(0))?;
+        ensure!(is_refused("CLUSTERDOWN")?, "it answered from its old map");
+
+        cluster.restart(ProcessId::Controller(0))?;
+        cluster.restart(ProcessId::Node(1))?;
+        ensure!(is_refused("TRYAGAIN")?, "it answered for lanes that it had not taken up");
+
+        cluster.restart(ProcessId::Node(2))?;
+        cluster.wait_until("protected")?;
+        oracle.disconnect();
+        oracle.check()
+    });
+}
+
+#[test]
 fn every_process_is_restarted_at_once_although_two_machines_have_died() {
     with_cluster(
         ClusterPlan { keeps_lanes: true, ..ClusterPlan::new(BINARY) },

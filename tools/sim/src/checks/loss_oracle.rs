@@ -22,7 +22,7 @@ pub struct LossOracle {
     pub slack_kept_until: TrueTime,
     /// Stripes that have really had more than m failures at once.
     doomed: BTreeSet<StripeId>,
-    /// The places that have ever had an incoming holder.
+    /// The places that have had an incoming holder since the cluster was last at rest.
     moved: BTreeSet<LaneId>,
     versions: BTreeMap<NodeAddress, (NodeId, MapVersion)>,
 }
@@ -30,6 +30,12 @@ pub struct LossOracle {
 impl LossOracle {
     pub fn is_unrecoverable(&self, stripe: StripeId) -> bool {
         self.doomed.contains(&stripe)
+    }
+
+    /// Forgets the moves in each stripe that is sound, once the cluster is at rest.
+    pub fn forget_finished_moves(&mut self, map: &ClusterMap) {
+        self.moved
+            .retain(|lane| map.stripes.get(usize::from(lane.stripe.0)).is_some_and(|it| it.halted));
     }
 
     pub fn has_moved(&self, lane: LaneId) -> bool {
