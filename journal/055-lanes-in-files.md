@@ -45,6 +45,9 @@ be stopped halfway, so the files are copied at the chosen point, and put back wh
 - Each lane's log kept the length of its largest change until a later tick, and one connection took a node of 128 MiB to 619 MiB. A log now shrinks at the commit or rollback.
 - The rebuild paused for any returning holder, even one that lost ground to the writes. It then took over 30 s to be protected, against 5.6 s from an empty directory.
 
+A second reader then went through those fixes, and found that two had opened holes of their own. A log that ran out of room in a checkpoint was shrunk to nothing, header and all, so one
+large write on a full tmpfs stopped three nodes. And a restarted node answered clients from its saved map, in which it owned nothing, so it acknowledged a `FLUSHALL` that deleted no key.
+
 The refusal of old pages also hid a planted bug, by turning it into a needless rebuild. The simulator now fails if that path is reached with nothing rolled back.
 
 **What it does not check.** A parity's pages have no checksums of their own, since its checksums are the parity of the data pages'. Damage there never gives a wrong answer, because a decoded page is verified, but

@@ -1,11 +1,11 @@
 //! A lane's write-ahead log, which lets its files be opened after a kill at any instruction.
 //!
 //! ```text
-//! | "swlanlog" | format: u32 | !format: u32 | start: u32 | end: u32 | ... | the live records | ...
+//! | "swlanlog" | format: u32 | check: u32 | start: u32 | end: u32 | ... | the live records | ...
 //! record  | length: u32 | checksum: u32 | a `LogRecord`, in postcard's encoding |
 //! ```
 //!
-//! The first 16 bytes mean the same in every format. The format is also stored inverted, so that
+//! The first 16 bytes mean the same in every format. The format is also stored four times inverted, so that
 //! damage to it is not mistaken for another release's work, which a node refuses to start on.
 //!
 //! The live records begin with a *checkpoint*: the lane's label, and each stream's position and
@@ -128,7 +128,7 @@ impl LaneLog {
         region.try_allocate(0..HEADER_BYTES).then_some(())?;
         region.resize(HEADER_BYTES);
         region.bytes_mut()[8..12].copy_from_slice(&FILE_FORMAT.to_le_bytes());
-        region.bytes_mut()[12..16].copy_from_slice(&(!FILE_FORMAT).to_le_bytes());
+        region.bytes_mut()[12..16].copy_from_slice(&[!FILE_FORMAT as u8; 4]);
         region.bytes_mut()[..8].copy_from_slice(&MAGIC);
         Some(Self { region, live: 0..0, committed_end: 0, checkpoint_bytes: 0 })
     }
@@ -145,7 +145,8 @@ impl LaneLog {
         let header = region.bytes().first_chunk::<HEADER_BYTES>().ok_or(LogError::Incomplete)?;
         let word = |offset: usize| u32::from_le_bytes(header.as_chunks().0[offset / 4]);
         let live = word(BOUNDS_OFFSET) as usize..word(BOUNDS_OFFSET + 4) as usize;
-        let format = Some(word(8)).filter(|&format| header[..8] == MAGIC && word(12) == !format);
+        let is_sound = |&format: &u8| header[..8] == MAGIC && header[12..16] == [!format; 4];
+        let format = u8::try_from(word(8)).ok().filter(is_sound).map(u32::from);
         match format {
             Some(format) if format != FILE_FORMAT => Err(LogError::UnknownFormat(format)),
             _ if live == (0..0) => Err(LogError::Incomplete),

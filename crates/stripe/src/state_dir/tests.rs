@@ -318,8 +318,7 @@ fn a_parity_remembers_a_new_owner_that_has_written_nothing() {
 fn a_newer_format_is_refused_whatever_follows_its_number() {
     let (path, dir) = new_dir();
     drop(dir);
-    let header =
-        [&b"swlanlog"[..], &2_u32.to_le_bytes(), &(!2_u32).to_le_bytes(), &[0; 48]].concat();
+    let header = [&b"swlanlog"[..], &2_u32.to_le_bytes(), &[!2; 4], &[0; 48]].concat();
     for (extension, bytes) in EXTENSIONS.into_iter().zip([&header[..], &[], &[]]) {
         fs::write(path.path().join("0").with_extension(extension), bytes).unwrap();
     }
@@ -444,4 +443,19 @@ fn a_copy_that_is_less_than_a_tick_old_is_found_out() {
     fs::write(&identity, fs::read(&identity).unwrap()).unwrap();
     let (_, restored) = StateDir::open(path.path(), GEOMETRY, BOOT).unwrap();
     assert_eq!(restored.distrust, Some(Distrust::Old));
+}
+
+#[test]
+fn a_log_that_spills_in_a_checkpoint_keeps_its_header() {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
+    let file = File::from(memfd_create("log", MemfdFlags::ALLOW_SEALING).unwrap());
+    let region = FileRegion::open(file.try_clone().unwrap(), 1 << 20, Default::default());
+    let mut log = LaneLog::create(region.unwrap()).unwrap();
+    fcntl_add_seals(&file, SealFlags::GROW).unwrap();
+    let (author, stable, extents) = (OWNER.incarnation, Position(0), &[1; 200 << 10]);
+    let delta = LogRecord::Delta { lane: 0, author, stable, length: 0, sums_digest: 0, extents };
+    log.checkpoint(&[delta]);
+    assert!(log.has_spilled() && !log.is_kept());
+    log.abandon();
 }

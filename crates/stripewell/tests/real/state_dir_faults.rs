@@ -1,7 +1,7 @@
 //! A state directory that cannot be trusted is found out, said so, and gives no wrong answer.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -212,7 +212,7 @@ fn a_directory_of_another_cluster_is_refused_and_left_alone() {
 #[test]
 fn a_directory_in_a_newer_format_is_refused_and_left_alone() {
     let set_format = |dir: &Path, format: u32| {
-        let words = [format, !format].map(u32::to_le_bytes);
+        let words = [format.to_le_bytes(), [!format as u8; 4]];
         for_each_file(dir, "log", |log| overwrite(log, 8, words.as_flattened()))
     };
     with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
@@ -290,14 +290,6 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
         let mut grow = |slot: Slot| {
             client.ask(slot, cmd("SET").arg(slot.key("big")).arg(vec![1_u8; 256 << 10])).map(drop)
         };
-        let mut other_client = ClusterClient::new(load.target(), TEST_TIMEOUT);
-        let mut overwrite = |fill: u8| {
-            other_client.ask(
-                Slot(1),
-                cmd("SETRANGE").arg(Slot(1).key("old")).arg(0).arg(vec![fill; 900 << 10]),
-            )
-        };
-        wait_for("a large value", TEST_TIMEOUT, || Ok(overwrite(1)?))?;
         let ballast = testkit::tmpfs_dir()?;
         let mut file = File::create(ballast.path().join("ballast"))?;
         while file.write_all(&[1; 4096]).is_ok() {}
@@ -308,8 +300,6 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
                 matches!(&outcome, Err(RequestError::Refused(why)) if why.starts_with("OOM"));
             ensure!(is_oom, "a write that needs room gave {outcome:?}");
         }
-        // This needs no room in the lane, but much in its log.
-        (2..6).for_each(|fill| _ = overwrite(fill));
         await_writes(load)?;
         load.cold_data().read_back()?;
         cluster.check_alive()?;
@@ -330,6 +320,37 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
         await_status(cluster, "every lane to be kept again", |status| unkept(status) == 0)?;
         kill_at_once(cluster, cluster.nodes());
         start(cluster, cluster.nodes())
+    });
+}
+
+#[test]
+fn a_large_overwrite_that_a_full_tmpfs_has_no_room_to_log_stops_no_node() {
+    if !has_own_small_tmpfs() {
+        return;
+    }
+    under_load(plan(), |cluster, load| {
+        let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+        let mut overwrite = |fill: u8| {
+            client
+                .ask(
+                    Slot(1),
+                    cmd("SETRANGE").arg(Slot(1).key("big")).arg(0).arg(vec![fill; 900 << 10]),
+                )
+                .map(drop)
+        };
+        wait_for("a large value", TEST_TIMEOUT, || Ok(overwrite(1)?))?;
+        let ballast = testkit::tmpfs_dir()?;
+        let mut file = File::create(ballast.path().join("ballast"))?;
+        // The log spills in the undo records or in the delta, depending on the room.
+        for (fill, room_kib) in (2..).zip((0..4000).step_by(250)) {
+            while file.write_all(&[1; 4096]).is_ok() {}
+            file.set_len(file.metadata()?.len().saturating_sub(room_kib << 10))?;
+            file.seek(SeekFrom::End(0))?;
+            _ = overwrite(fill);
+            cluster.check_alive()?;
+        }
+        drop((file, ballast));
+        await_writes(load)
     });
 }
 
