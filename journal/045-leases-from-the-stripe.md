@@ -53,7 +53,7 @@ partition, and restart two nodes so that the controller finds a majority on the 
   *an owner trusting an epoch that few others have*. So a lease now also needs a quorum of the last epoch that k whole holders confirmed. The model now forks, and catches that rule's absence.
   One run in two still lost one key. A write that was already waiting for a cut-off parity was acknowledged the moment that the lost fork dropped that parity. So acknowledgements wait for the confirmation too.
 - At 2+2, both sides rebuilt the same stripes and acknowledged writes. No rule among the holders can stop that: a code that survives m failures with k at most m must go on with half of them.
-  So `hear-majority` *was* needed for such codes, and was too weak, since the dead did not count against it. Now they do, for any code with k under m+2. The promise says what is left.
+  So `hear-majority` *was* needed for such codes, and was too weak, since the dead did not count against it. Now they do, for any code with k under m+2, and it is a planted bug again. The promise says what is left.
 - `accept-loss` counted only the present holders among the silent, while one that had been replaced unawares could complete their quorum.
 
 **The price.** An owner that reaches fewer than m other holders refuses reads, where a controller's lease would have let it answer. At 4+2 that takes four

@@ -56,7 +56,6 @@ lanes to be collapsed into them either. So a long-running node may pay up to the
   bound, but the logs go on growing until the node has caught up, and a node with a hot key has more than its share.
   After a real death the logs are wasted: they reached 768 MiB in all at 4 GiB a node, or 0.035x.
 - **A saturated node catches up slowly.** One pause took 20 s, and replayed 239 MB, while the machine had no core to spare. A
-  replay gets a bounded share of each turn, and writes do not. Letting it always keep pace with the writes would mend that, but a slow
-  learner could then hold writes up. It was left as it is.
+  replay gets a bounded share of each turn, and writes do not. It now keeps pace with the writes ([054](054-catching-up.md)).
 - **With no spare host,** four pauses of 0.8 s kept keys waiting for 1.2, 1.4, 1.7 and 2.2 s, where it was 2, 3, 5 and 9 s. What still
   grows is the probation, which doubles from 0.1 s and stops at 0.8 s.

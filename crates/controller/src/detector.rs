@@ -129,11 +129,12 @@ impl QuorumCount {
     ///
     /// Dead members may have known of a later map. With a code that cannot tolerate forks this
     /// check is the only guard, so there the dead count against the majority, unless every other
-    /// member is accounted for.
+    /// member is accounted for. [hear-majority]
     pub fn has_majority(self, code: ErasureCode) -> bool {
         let counted_dead = if code.bears_forks() { 0 } else { self.dead };
         2 * self.heard > self.expected + counted_dead
             || self.heard == self.expected && (self.heard == self.needed || code.bears_forks())
+            || !probes::follows_rule(probes::Rule::HearMajority)
     }
 
     /// Whether so few members are heard that the controller itself is probably cut off.

@@ -63,6 +63,8 @@ named! {
         RestartParity = "restart-parity",
         /// A lane is replaced only if k whole lanes remain on living nodes.
         EvictAtMostM = "evict-at-most-m",
+        /// A controller acts on a map that it finds in the store only once it hears most of its members.
+        HearMajority = "hear-majority",
     }
 }
 

@@ -67,7 +67,9 @@ fn a_greedy_script_is_rolled_back() {
         "redis.call('set', '{k}2', ('a'):rep(1e6)) local t = {} while true do redis.call('append', '{k}2', 'a') \
          t[#t + 1] = redis.pcall('get', '{k}2') t[#t + 1] = t[#t] .. 1 t[#t + 1] = t[#t] .. 1 end",
     ] {
-        is_rolled_back(&mut TestClients::new(), misbehaviour, "32 MiB");
+        let mut clients = TestClients::new();
+        is_rolled_back(&mut clients, misbehaviour, "32 MiB");
+        assert!(clients.clients.held_bytes() < 1 << 20);
     }
 }
 

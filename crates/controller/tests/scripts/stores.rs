@@ -81,6 +81,14 @@ fn with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind
     cluster.settle();
 }
 
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "assertion `left == right` failed")]
+fn a_controller_that_does_not_wait_for_a_majority_is_caught() {
+    probes::plant_bug(Some(probes::Rule::HearMajority));
+    with_a_narrow_code_the_dead_do_not_make_a_majority_of_those_who_may_be_behind();
+}
+
 #[test]
 fn a_controller_that_slept_through_a_restore_asks_the_nodes_first() {
     let mut cluster = TestCluster::of(8);

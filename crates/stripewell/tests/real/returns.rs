@@ -17,8 +17,8 @@ use crate::program::BINARY;
 /// At this rate a node's share of [`small_writes`] takes a minute to rebuild, as a real node's would.
 const SLOW_REPAIR_BYTES_PER_S: u64 = 128 << 10;
 
-/// Much data and small writes. Deltas are replayed at the rate of repair, so a node can catch up
-/// under [`with_slow_repair`] only if they come more slowly than that.
+/// Much data and small writes. What a node has missed is replayed at the rate of repair, so under
+/// [`with_slow_repair`] it must be little.
 pub fn small_writes() -> Workload {
     Workload { kinds: vec![KeyKind::Counter], cold_data_bytes: 64 << 20, ..usual_workload() }
 }
