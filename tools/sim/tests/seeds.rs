@@ -12,8 +12,13 @@ const MAX_SEARCH_SEEDS: u64 = 20_000;
 
 /// Seeds that once caught the bugs that are hardest to find. If a change to the code invalidates
 /// one, the search only takes longer, and the test prints the new seed.
-const CAUGHT_BY: &[(Rule, u64)] =
-    &[(Rule::CutConfirmed, 126), (Rule::OneEpoch, 68), (Rule::WholeWhenStable, 684)];
+const CAUGHT_BY: &[(Rule, u64)] = &[
+    (Rule::CutConfirmed, 67),
+    (Rule::AnswerInStream, 319),
+    (Rule::OneEpoch, 603),
+    (Rule::VerifyRestored, 405),
+    (Rule::LeaseSameEpoch, 1057),
+];
 
 /// While a lane has data, rebuilding it waits for the same nodes that these rules wait for, so
 /// dropping one seldom shows here. The `lease` crate's tests catch them, on lanes with no data.
