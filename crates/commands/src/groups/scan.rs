@@ -52,13 +52,11 @@ fn own_lanes(context: &RequestContext) -> CommandResult<Vec<LaneId>> {
         stripes.flat_map(|stripe| (0..map.code.k).map(move |place| LaneId { stripe, place }));
     // Clients know nodes by their addresses. They would take an answer from this node to cover the
     // lanes that it had before it was restarted, and has yet to take up.
-    let address = map.members.get(&context.host.id()).map(|it| &it.profile.client_address);
+    let address = &map.members.get(&context.host.id()).ok_or(NOT_FORMED)?.profile.client_address;
     let is_awaited = |lane| {
         let owner = map.owner(lane).node;
         let profile = &map.members[&owner].profile;
-        owner != context.host.id()
-            && profile.keeps_lanes
-            && Some(&profile.client_address) == address
+        owner != context.host.id() && profile.keeps_lanes && profile.client_address == *address
     };
     if lanes.clone().any(is_awaited) {
         return fail(LANES_AWAITED);

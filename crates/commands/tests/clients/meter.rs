@@ -151,7 +151,8 @@ fn a_large_write_has_time_set_aside_for_its_commit_and_a_few_attempts() {
 #[test]
 fn a_write_too_large_for_a_followers_turn_is_refused() {
     let mut clients = TestClients::new();
-    queue_large_write(&mut clients, 4);
+    queue_large_write(&mut clients, 3);
+    clients.send(&[b"set".to_vec(), b"{k}last".to_vec(), vec![b'v'; 300_000]]);
     assert_contains(clients.ask("exec"), "may change at most 3 MiB");
     assert_eq!(clients.ask("dbsize"), "0");
 }
