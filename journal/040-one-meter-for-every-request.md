@@ -176,3 +176,6 @@ The fuzzer had used neither the product's allocator nor a state directory. It no
 - A parity's checkpoint is not divided. While all of a stripe's owners write as much as they may, one now and then copies a delta of each.
 - Nothing bounds the sum that many owners send to one parity. That would take a credit from each follower before a large commit, and so a
   round trip more, and a way to take credit back from a node that has stopped.
+
+**The budget for applying deltas had a price in memory.** Peers are always read, so what a parity puts off waits in its memory, and full nodes of 128 MiB peaked at 131 to 146 MiB, against
+115 to 119 before. Once a 64th of `--memory` is waiting, it is now all applied at once. They then peaked at 117.

@@ -48,6 +48,8 @@ be stopped halfway, so the files are copied at the chosen point, and put back wh
 A second reader then went through those fixes, and found that two had opened holes of their own. A log that ran out of room in a checkpoint was shrunk to nothing, header and all, so one
 large write on a full tmpfs stopped three nodes. And a restarted node answered clients from its saved map, in which it owned nothing, so it acknowledged a `FLUSHALL` that deleted no key.
 
+One seed in 100,000 flipped a bit in an undo record, which had no checksum, to save time. The page's own checksum found that, but a parity's would not have. Every record now has one.
+
 The refusal of old pages also hid a planted bug, by turning it into a needless rebuild. The simulator now fails if that path is reached with nothing rolled back.
 
 **What it does not check.** A parity's pages have no checksums of their own, since its checksums are the parity of the data pages'. Damage there never gives a wrong answer, because a decoded page is verified, but

@@ -35,6 +35,8 @@ pub struct NodeLimits {
     /// The deltas that are kept for absent holders may take this much, or 3% of what the
     /// lanes take if that is more.
     pub replay_log_bytes: usize,
+    /// How much of the deltas that parities have received may wait for a later turn.
+    pub pending_delta_bytes: usize,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// Whether all that the state directory holds counts towards `lane_bytes`. It does not for
@@ -80,6 +82,7 @@ impl NodeLimits {
                 client_bytes: share(256 << 20),
                 tolerated_bytes: share(4 << 20),
                 replay_log_bytes: share(32 << 20),
+                pending_delta_bytes: share(256 << 20) / 2,
                 page_check_pass: Duration::from_secs(4 * 60),
                 // An eighth of memory is for buffers: two shares for clients, one for deltas in
                 // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
@@ -97,6 +100,7 @@ impl NodeLimits {
                 client_bytes: 1 << 20,
                 tolerated_bytes: 0,
                 replay_log_bytes: 24 << 10,
+                pending_delta_bytes: 1 << 20,
                 page_check_pass: Duration::from_secs(1),
                 lane_bytes: memory,
                 counts_state_files: false,

@@ -87,6 +87,14 @@ impl HeldLane {
         }
     }
 
+    /// The size of the deltas that it has received and not yet applied.
+    pub fn pending_bytes(&self) -> usize {
+        match &self.role {
+            LaneRole::Data(_) => 0,
+            LaneRole::Parity(parity) => parity.pending_bytes(),
+        }
+    }
+
     pub fn reserved_bytes(&self) -> u64 {
         match &self.role {
             LaneRole::Data(data) => data.owner.reserved_bytes().into(),

@@ -229,7 +229,11 @@ impl Lanes {
     pub fn flush(&mut self, now: MonoTime, has_time: bool, mut changed: impl FnMut(LaneId)) {
         self.table.resources.buffers.prefetch_queue.issue();
         self.flush_leases(now);
-        let LaneTable { held, resources, dirty, .. } = &mut self.table;
+        let LaneTable { held, resources, dirty, limits, .. } = &mut self.table;
+        // Peers are always read, so what is put off waits in memory. Too much of it is applied at once.
+        let is_overfull =
+            dirty.iter().filter_map(|id| Some(held.get(id)?.pending_bytes())).sum::<usize>()
+                > limits.pending_delta_bytes;
         let (mut unfinished, mut budget_bytes) = (Vec::new(), APPLY_BUDGET_BYTES);
         let mut too_old = Vec::new();
         for id in dirty.drain(..) {
@@ -238,6 +242,9 @@ impl Lanes {
             let state = lane.state;
             match lane.role_and_io(resources) {
                 (LaneRole::Parity(parity), mut io) => {
+                    if is_overfull {
+                        while parity.flush(&mut io).is_pending() {}
+                    }
                     let pending_bytes = parity.pending_bytes();
                     if pending_bytes <= budget_bytes || has_time && budget_bytes > 0 {
                         budget_bytes = budget_bytes.saturating_sub(pending_bytes);

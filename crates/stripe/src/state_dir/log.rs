@@ -167,7 +167,7 @@ impl LaneLog {
             let (body, after) =
                 after.split_at_checked(frame as u32 as usize).ok_or(LogError::Damaged)?;
             let record = postcard::from_bytes(body).map_err(|_| LogError::Damaged)?;
-            if (frame >> 32) as u32 != checksum(&record, body) {
+            if (frame >> 32) as u32 != checksum(body) {
                 return Err(LogError::Damaged);
             }
             records.push(record);
@@ -276,7 +276,7 @@ impl LaneLog {
         }
         let (frame, space) = self.region.bytes_mut()[start..limit].split_at_mut(FRAME_BYTES);
         let body = postcard::to_slice(record, space).expect("a record keeps within its bound");
-        let word = u64::from(checksum(record, body)) << 32 | body.len() as u64;
+        let word = u64::from(checksum(body)) << 32 | body.len() as u64;
         frame.copy_from_slice(&word.to_le_bytes());
         start + FRAME_BYTES + body.len()
     }
@@ -298,8 +298,7 @@ impl LaneLog {
     }
 }
 
-/// Damage to an `Undo` record shows in the pages' own checksums, so time is not spent on one here.
 #[inline]
-fn checksum(record: &LogRecord<'_>, body: &[u8]) -> u32 {
-    if matches!(record, LogRecord::Undo { .. }) { 0 } else { XxHash3_64::oneshot(body) as u32 }
+fn checksum(body: &[u8]) -> u32 {
+    XxHash3_64::oneshot(body) as u32
 }
