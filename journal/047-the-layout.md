@@ -59,3 +59,25 @@ figures in docs/results were measured with it, and would now read about 0.006 hi
 
 **Wrong guess.** That etcd's `protoc` needed the build script. It is fetched as a build dependency, but cargo downloads and
 unpacks those even for a package that has no build script.
+
+## What the changes since cost
+
+`bcef162` was compared with `1739840`, which has this layout, the hardening, the new leases and returning nodes. They took turns on a quiet 32-core
+machine, with the same `bench`: `up` with eight nodes at 4+2 on 16 cores, no state directories, 2.01 GB raw and Zipf keys. Faults came
+at 22,000 requests a second a node. No answer was wrong or missing. Cells are medians, with the range of six clusters, or three for a fault.
+
+| | `bcef162` | `1739840` |
+|---|---|---|
+| memory over raw data, loaded | 1.588x (1.585–1.590) | **1.613x** (1.610–1.615) |
+| operations a server CPU second | 30.5k (28.2–32.0) | 28.4k (27.0–30.9) |
+| the same, 16 deep | 123k (110–137) | 117k (110–127) |
+| the longest read after `kill -9` | 63 ms (60–148) | 101 ms (74–107) |
+| the longest write | 258 ms (249–328) | 111 ms (75–112) |
+| the longest read after `SIGSTOP` | 838 ms (762–1,088) | 773 ms (736–809) |
+| the longest write | 800 ms (784–1,010) | 786 ms (716–795) |
+
+Memory grew by 0.025x, or 6 MB a node. The linker script explains 0.006 of that. Most of the rest is anonymous memory, since the
+program's pages came to 82 MB in all at `c71ee14`. What holds it has not been found. At that commit, rewrites flat out peaked at 1.687x, 1.685x and 1.684x.
+
+Operations a CPU second fell by 7% and 5% in the median. The ranges overlap, so a small cost is likely but not shown.
+Writes come back sooner after a crash.
