@@ -43,12 +43,17 @@ pub fn parse_in_base(text: &[u8], base: u32) -> Option<f64> {
         (sign, [b'0', b'x' | b'X', digits @ ..]) if base == 16 => (sign, digits),
         other => other,
     };
-    // Summing in integers rounds only once. A number of over 128 bits saturates.
-    let sum = digits.iter().try_fold(0, |sum: u128, digit| {
+    // Summing in integers rounds only once. Digits that do not fit can only break a tie.
+    let (mut sum, mut scale) = (0_u128, sign);
+    for digit in digits {
         let digit = char::from(*digit).to_digit(base)?;
-        Some(sum.saturating_mul(base.into()).saturating_add(digit.into()))
-    })?;
-    (!digits.is_empty()).then_some(sign * sum as f64)
+        if sum >> 120 == 0 {
+            sum = sum * u128::from(base) + u128::from(digit);
+        } else {
+            (sum, scale) = (sum | u128::from(digit != 0), scale * f64::from(base));
+        }
+    }
+    (!digits.is_empty()).then_some(scale * sum as f64)
 }
 
 /// Pays for printing `value` with this many digits. That takes arithmetic on long integers, whose

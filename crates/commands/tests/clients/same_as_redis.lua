@@ -75,7 +75,7 @@ redis.set_repl(4)
 redis.set_repl()
 return {getmetatable('').__index == string, getmetatable('') == getmetatable('x'), getmetatable('').__index.upper('a')}
 math.randomseed(1) local wrong = 0 for i = 1, 500 do local x = math.random() * 10 ^ math.random(-30, 30) if cjson.decode(string.format('%.17g', x)) ~= x then wrong = wrong + 1 end end return wrong
-local r = {} for i, s in ipairs{'1e999', '-inf', 'Infinity', 'nan', '+1', '007', '0x1F', '1.', '-.5', '-0', '1E+2', '12345678901234567890', '1e-999'} do r[i] = tostring(cjson.decode(s)) end return r
+local r = {} for i, s in ipairs{'1e999', '-inf', 'Infinity', 'nan', '+1', '007', '0x1F', '0x123456789abcdef0123456789abcdef0123456789', '1.', '-.5', '-0', '1E+2', '12345678901234567890', '1e-999'} do r[i] = tostring(cjson.decode(s)) end return r
 return cjson.decode('["a\tb\n", "\255\254", "\\ud83d\\ude00\\u0000\\u00e9\\b\\f\\n\\r\\t\\/\\\\\\"", "", [], {}, [[1], 2]] \0x')
 return cjson.decode('"' .. ('x'):rep(4096) .. '\\n' .. ('y'):rep(9000) .. '"')
 local r = {} for i, s in ipairs{'', ' ', '{', '[', '[1,]', '[1 2]', '[1}', '{"a"}', '{"a":1,}', '{1:2}', '{"a":1]', '{"a":}', '1 "x"', '1e', '0x', '-', '+', '.5', 'nul', 'x', '[true null]', ':', '"a', '"a\\x"', '"\\u12"', '"\\ud83d"', '"\\ude00"', '"\\ud83d\\u0041"', '"a\0"', '\0a', '"\\'} do r[i] = select(2, pcall(cjson.decode, s)) end return r
