@@ -13,19 +13,63 @@
 //! index block 0         0            0         level
 //! ```
 //!
-//! Format 1 has two kinds of record, and never sets the bit for compression. The other thirteen kinds
-//! are free for collections and dictionaries.
+//! [`RecordKind`] lists the kinds of record. Format 1 never sets the bit for compression.
 
 use arrayvec::ArrayVec;
 
-use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
+use crate::entry::{MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index_layout::{INDEX_TRAILER_BYTES, IndexBlockId, IndexLevel};
 
 const KIND_SHIFT: u8 = 4;
 const INDEX_KIND: u8 = 0;
-const STRING_KIND: u8 = 1;
-const HASH_KIND: u8 = 2;
 const EXPIRES_FLAG: u8 = 1 << 2;
+
+/// What a record's value is. The numbers are those of the tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    String = 1,
+    Hash = 2,
+    Set = 3,
+    SortedSet = 4,
+    /// A packed hash in which some field has an expiry.
+    ExpiringHash = 5,
+}
+
+impl RecordKind {
+    /// The kind of record that holds a whole value of `kind`.
+    #[inline]
+    pub fn packed(kind: ValueKind) -> Self {
+        match kind {
+            ValueKind::String => Self::String,
+            ValueKind::Hash => Self::Hash,
+            ValueKind::Set => Self::Set,
+            ValueKind::SortedSet => Self::SortedSet,
+        }
+    }
+
+    /// The type that clients see.
+    #[inline]
+    pub fn value_kind(self) -> ValueKind {
+        match self {
+            Self::String => ValueKind::String,
+            Self::Hash | Self::ExpiringHash => ValueKind::Hash,
+            Self::Set => ValueKind::Set,
+            Self::SortedSet => ValueKind::SortedSet,
+        }
+    }
+
+    /// A prefetch decodes bytes that it has not verified, so an unknown number must not panic.
+    #[inline]
+    fn decode(tag: u8) -> Self {
+        match tag >> KIND_SHIFT {
+            2 => Self::Hash,
+            3 => Self::Set,
+            4 => Self::SortedSet,
+            5 => Self::ExpiringHash,
+            _ => Self::String,
+        }
+    }
+}
 
 /// The widths of the variable-size fields in a record's trailer.
 #[derive(Clone, Copy)]
@@ -140,16 +184,16 @@ impl TrailerReader {
 /// What a record's trailer says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordMeta {
-    pub kind: ValueKind,
+    pub kind: RecordKind,
     pub key_bytes: u32,
     pub value_bytes: u32,
     pub expires_at_ms: Option<u64>,
 }
 
 impl RecordMeta {
-    pub fn of(key: &[u8], entry: KeyEntry<'_>) -> Self {
-        let (key_bytes, value_bytes) = (key.len() as u32, entry.value.len() as u32);
-        Self { kind: entry.kind, key_bytes, value_bytes, expires_at_ms: entry.expires_at_ms }
+    #[inline]
+    pub fn of(kind: RecordKind, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) -> Self {
+        Self { kind, key_bytes: key.len() as u32, value_bytes: value.len() as u32, expires_at_ms }
     }
 
     pub fn raw_bytes(self) -> u32 {
@@ -185,10 +229,7 @@ impl RecordMeta {
     /// The bytes that follow the value in the record: the key and the trailer.
     pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + 13 }> {
         let form = LENGTH_FORMS[self.form()];
-        let kind = match self.kind {
-            ValueKind::String => STRING_KIND,
-            ValueKind::Hash => HASH_KIND,
-        };
+        let kind = self.kind as u8;
         let tag =
             kind << KIND_SHIFT | self.expires_at_ms.map_or(0, |_| EXPIRES_FLAG) | self.form() as u8;
         let expiry = self.expires_at_ms.unwrap_or(0).to_le_bytes();
@@ -207,7 +248,7 @@ impl RecordMeta {
         bits.take(8);
         let form = LENGTH_FORMS[usize::from(tag) % LENGTH_FORMS.len()];
         Self {
-            kind: if tag >> KIND_SHIFT == HASH_KIND { ValueKind::Hash } else { ValueKind::String },
+            kind: RecordKind::decode(tag),
             key_bytes: bits.take(form.key_bits) as u32,
             value_bytes: bits.take(form.value_bits) as u32,
             expires_at_ms: (tag & EXPIRES_FLAG != 0).then(|| bits.take(8 * form.expiry_bytes)),

@@ -10,8 +10,12 @@ pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 pub enum ValueKind {
     /// Plain bytes.
     String,
-    /// Fields and their values. Read and change them through the hash operations of `Keyspace`.
+    /// Fields and their values.
     Hash,
+    /// Distinct members.
+    Set,
+    /// Distinct members, in the order of their scores.
+    SortedSet,
 }
 
 /// What a key holds.
@@ -21,6 +25,6 @@ pub struct KeyEntry<'a> {
     pub kind: ValueKind,
     /// The key is gone once the Unix time in milliseconds is beyond this.
     pub expires_at_ms: Option<u64>,
-    /// The value as it is stored.
+    /// The value as it is stored. Only the operations on collections can interpret a collection's.
     pub value: &'a [u8],
 }

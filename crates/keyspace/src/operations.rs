@@ -1,6 +1,6 @@
 //! The operations on whole keys that a transaction may use.
 
-use crate::block::{ByteRange, RecordMeta};
+use crate::block::{ByteRange, RecordKind, RecordMeta};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index::KeyLocation;
 use crate::key::LookupKey;
@@ -47,12 +47,22 @@ impl<'m> Keyspace<'m> {
         &mut self,
         key: impl Into<LookupKey<'k>>,
     ) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
-        let key = key.into();
+        Ok(self.read_record(key.into())?.map(|(meta, value)| KeyEntry {
+            kind: meta.kind.value_kind(),
+            expires_at_ms: meta.expires_at_ms,
+            value,
+        }))
+    }
+
+    /// The trailer and the value of the record of `key`, unless it has expired.
+    #[inline]
+    pub(crate) fn read_record(
+        &mut self,
+        key: LookupKey<'_>,
+    ) -> Result<Option<(RecordMeta, &[u8])>, TxnAbort> {
         let found = self.with_table(|table| table.look_up_live(key))?;
         let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
-        let RecordMeta { kind, expires_at_ms, value_bytes, .. } = record.meta;
-        let value = self.memory.read(record.value().start, value_bytes)?;
-        Ok(Some(KeyEntry { kind, expires_at_ms, value }))
+        Ok(Some((record.meta, self.memory.read(record.value().start, record.meta.value_bytes)?)))
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
@@ -74,11 +84,27 @@ impl<'m> Keyspace<'m> {
         key: impl Into<LookupKey<'k>>,
         entry: KeyEntry<'_>,
     ) -> Result<(), TxnAbort> {
-        let key = key.into();
-        assert!(key.bytes().len() <= MAX_KEY_BYTES && entry.value.len() <= MAX_VALUE_BYTES);
+        self.put_record(
+            key.into(),
+            RecordKind::packed(entry.kind),
+            entry.value,
+            entry.expires_at_ms,
+        )
+    }
+
+    #[inline]
+    pub(crate) fn put_record(
+        &mut self,
+        key: LookupKey<'_>,
+        kind: RecordKind,
+        value: &[u8],
+        expires_at_ms: Option<u64>,
+    ) -> Result<(), TxnAbort> {
+        assert!(key.bytes().len() <= MAX_KEY_BYTES && value.len() <= MAX_VALUE_BYTES);
+        let meta = RecordMeta::of(kind, key.bytes(), value, expires_at_ms);
         self.with_table(|table| match table.look_up(key)? {
-            (hash, Some(found)) => table.replace(hash, found, key.bytes(), entry),
-            (hash, None) => table.insert(hash, key.bytes(), entry),
+            (hash, Some(found)) => table.replace(hash, found, key.bytes(), meta, value),
+            (hash, None) => table.insert(hash, key.bytes(), meta, value),
         })
     }
 
@@ -116,12 +142,7 @@ impl<'m> Keyspace<'m> {
                 table.rewrite_meta(hash, found.record, key.bytes(), meta)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
-                table.replace(
-                    hash,
-                    found,
-                    key.bytes(),
-                    KeyEntry { kind: meta.kind, expires_at_ms, value },
-                )?;
+                table.replace(hash, found, key.bytes(), meta, value)?;
             }
             Ok(true)
         })

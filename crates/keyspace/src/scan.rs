@@ -30,7 +30,7 @@ impl HashTable<'_> {
                 if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {
                     continue;
                 }
-                visit(self.heap.bytes(record.key())?, record.meta.kind);
+                visit(self.heap.bytes(record.key())?, record.meta.kind.value_kind());
             }
             cursor = next;
             if cursor == 0 || looked_at >= count {

@@ -1,7 +1,6 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
 use crate::block::{ByteRange, HeapRecord, RecordMeta};
-use crate::entry::KeyEntry;
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
 use crate::key::LookupKey;
@@ -55,12 +54,12 @@ impl<'t> HashTable<'t> {
         &mut self,
         hash: KeyHash,
         key: &[u8],
-        entry: KeyEntry<'_>,
+        meta: RecordMeta,
+        value: &[u8],
     ) -> Result<(), TxnAbort> {
         self.heap.create_index()?;
-        let meta = RecordMeta::of(key, entry);
         let span = self.heap.allocate(meta.size())?.ok_or(TxnAbort::Full)?;
-        self.write_record(HeapRecord { span, meta }, key, entry.value)?;
+        self.write_record(HeapRecord { span, meta }, key, value)?;
         self.count_change(hash, None, Some(meta));
         self.heap.index_insert(hash, span.end, self.seed)
     }
@@ -70,15 +69,15 @@ impl<'t> HashTable<'t> {
         hash: KeyHash,
         KeyLocation { entry_offset, record: old }: KeyLocation,
         key: &[u8],
-        entry: KeyEntry<'_>,
+        meta: RecordMeta,
+        value: &[u8],
     ) -> Result<(), TxnAbort> {
-        let meta = RecordMeta::of(key, entry);
         if meta.size() == old.meta.size() && meta.value_bytes == old.meta.value_bytes {
-            self.heap.memory.write(old.value().start, entry.value)?;
+            self.heap.memory.write(old.value().start, value)?;
             return self.rewrite_meta(hash, old, key, meta);
         }
         let span = self.heap.reallocate(old.span, meta.size())?;
-        self.write_record(HeapRecord { span, meta }, key, entry.value)?;
+        self.write_record(HeapRecord { span, meta }, key, value)?;
         if span.end != old.span.end {
             self.heap.repoint(entry_offset, span.end)?;
         }

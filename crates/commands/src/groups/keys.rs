@@ -37,6 +37,8 @@ pub fn kind_name(kind: ValueKind) -> &'static str {
     match kind {
         ValueKind::String => "string",
         ValueKind::Hash => "hash",
+        ValueKind::Set => "set",
+        ValueKind::SortedSet => "zset",
     }
 }
 
