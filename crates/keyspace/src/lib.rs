@@ -5,7 +5,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `hash` and `operations`: what a transaction may do with fields and with keys.
+//! 1. `value`, `hash` and `operations`: what a transaction may do with whole values, fields and keys.
 //! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, and walks over all keys.
 //! 3. `table`: keeps the records, the index and the counts in step.
 //! 4. `index`: finds a key's record, by linear hashing.
@@ -30,6 +30,7 @@ mod plain;
 mod scan;
 mod superblock;
 mod table;
+mod value;
 
 pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
@@ -41,3 +42,4 @@ pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use operations::{Keyspace, KeyspaceUsage};
 pub use plain::{PlainMemory, TxnCost};
 pub use superblock::{FormatError, LANE_FORMAT, Superblock};
+pub use value::{HashField, Value, ValuePiece};

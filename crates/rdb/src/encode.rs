@@ -1,0 +1,75 @@
+//! Writes one value, in the plain encodings. A server packs a small collection itself as it loads it.
+
+use std::io::{self, Write};
+
+use keyspace::{HashField, Value};
+
+use crate::format::{self, Dialect};
+
+/// The byte that announces what [`write_value`] writes.
+pub fn type_code(value: &Value, dialect: Dialect) -> u8 {
+    match value {
+        Value::String(_) => format::STRING,
+        Value::Set(_) => format::SET,
+        Value::SortedSet(_) => format::SORTED_SET,
+        Value::Hash(_) if !value.has_expiring_fields() => format::HASH,
+        Value::Hash(_) => match dialect {
+            Dialect::Common => format::HASH,
+            Dialect::Redis => format::REDIS_EXPIRING_HASH,
+            Dialect::Valkey => format::VALKEY_EXPIRING_HASH,
+        },
+    }
+}
+
+pub fn write_value(out: &mut impl Write, value: &Value, dialect: Dialect) -> io::Result<()> {
+    match value {
+        Value::String(bytes) => write_string(out, bytes),
+        Value::Hash(fields) => write_hash(out, fields, type_code(value, dialect)),
+        Value::Set(members) => {
+            write_length(out, members.len() as u64)?;
+            members.iter().try_for_each(|member| write_string(out, member))
+        }
+        Value::SortedSet(members) => {
+            write_length(out, members.len() as u64)?;
+            members.iter().try_for_each(|(member, score)| {
+                write_string(out, member)?;
+                out.write_all(&score.to_le_bytes())
+            })
+        }
+    }
+}
+
+fn write_hash(out: &mut impl Write, fields: &[HashField], code: u8) -> io::Result<()> {
+    let earliest_ms = fields.iter().filter_map(|field| field.expires_at_ms).min().unwrap_or(0);
+    if code == format::REDIS_EXPIRING_HASH {
+        out.write_all(&earliest_ms.to_le_bytes())?;
+    }
+    write_length(out, fields.len() as u64)?;
+    for HashField { name, value, expires_at_ms } in fields {
+        if code == format::REDIS_EXPIRING_HASH {
+            write_length(out, expires_at_ms.map_or(0, |at_ms| at_ms - earliest_ms + 1))?;
+        }
+        write_string(out, name)?;
+        write_string(out, value)?;
+        if code == format::VALKEY_EXPIRING_HASH {
+            out.write_all(&expires_at_ms.map_or(-1, u64::cast_signed).to_le_bytes())?;
+        }
+    }
+    Ok(())
+}
+
+pub fn write_string(out: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    write_length(out, bytes.len() as u64)?;
+    out.write_all(bytes)
+}
+
+fn write_length(out: &mut impl Write, length: u64) -> io::Result<()> {
+    let (tag, bytes) = match length {
+        0..0x40 => return out.write_all(&[length as u8]),
+        0x40..0x4000 => (0x40 | (length >> 8) as u8, 1),
+        0x4000..=0xffff_ffff => (0x80, 4),
+        _ => (0x81, 8),
+    };
+    out.write_all(&[tag])?;
+    out.write_all(&length.to_be_bytes()[8 - bytes..])
+}

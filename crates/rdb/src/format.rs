@@ -1,0 +1,130 @@
+//! Versions, and the byte that says how a value is encoded.
+
+use crate::error::{RdbError, RdbResult};
+
+/// A family of RDB versions. Redis and Valkey each added the expiry of hash fields after they parted,
+/// in encodings that the other does not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    /// Up to version 11, which both read. A hash's fields cannot expire.
+    Common,
+    /// Version 12, of Redis 7.4 and later.
+    Redis,
+    /// Version 80, of Valkey 9.
+    Valkey,
+}
+
+impl Dialect {
+    pub(crate) fn of_version(version: u16) -> RdbResult<Self> {
+        match version {
+            1..=11 => Ok(Self::Common),
+            12 => Ok(Self::Redis),
+            80 => Ok(Self::Valkey),
+            _ => Err(RdbError::UnknownVersion(version)),
+        }
+    }
+
+    /// The version to write. A server reads every version up to its own, and 9 is that of Redis 5.
+    pub(crate) fn version(self) -> u16 {
+        match self {
+            Self::Common => 9,
+            Self::Redis => 12,
+            Self::Valkey => 80,
+        }
+    }
+}
+
+pub const STRING: u8 = 0;
+pub const SET: u8 = 2;
+pub const HASH: u8 = 4;
+pub const SORTED_SET: u8 = 5;
+pub const VALKEY_EXPIRING_HASH: u8 = 22;
+pub const REDIS_EXPIRING_HASH: u8 = 24;
+
+/// How a value is laid out.
+#[derive(Clone, Copy)]
+pub enum Encoding {
+    String,
+    /// A count, and then that many members.
+    Counted(MemberLayout),
+    /// One string, in which the members are packed.
+    Packed(Container, MemberLayout),
+    Unsupported(UnsupportedEncoding),
+}
+
+/// What each member of a collection consists of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MemberLayout {
+    Name,
+    NameAndTextScore,
+    NameAndBinaryScore,
+    Field,
+    /// A field, and then a time in eight bytes, which is -1 for none.
+    ValkeyExpiringField,
+    /// The hash begins with its earliest expiry. When counted, a field follows its own expiry, which is
+    /// relative to that. When packed, it is followed by an absolute one. Zero is for none.
+    RedisExpiringField,
+}
+
+#[derive(Clone, Copy)]
+pub enum Container {
+    Intset,
+    Ziplist,
+    Listpack,
+}
+
+#[derive(Clone, Copy)]
+pub enum UnsupportedEncoding {
+    /// A count, and then that many strings.
+    ListOfStrings,
+    /// One string.
+    PackedList,
+    /// A count, and then that many pairs of a number and a string.
+    Quicklist,
+    Stream {
+        revision: u8,
+    },
+    Module,
+}
+
+impl Encoding {
+    pub fn of(code: u8, dialect: Dialect) -> RdbResult<Self> {
+        use Container::{Intset, Listpack, Ziplist};
+        use MemberLayout::*;
+        use UnsupportedEncoding::*;
+        Ok(match (code, dialect) {
+            (STRING, _) => Self::String,
+            (SET, _) => Self::Counted(Name),
+            (3, _) => Self::Counted(NameAndTextScore),
+            (HASH, _) => Self::Counted(Field),
+            (SORTED_SET, _) => Self::Counted(NameAndBinaryScore),
+            (11, _) => Self::Packed(Intset, Name),
+            (12, _) => Self::Packed(Ziplist, NameAndTextScore),
+            (13, _) => Self::Packed(Ziplist, Field),
+            (16, _) => Self::Packed(Listpack, Field),
+            (17, _) => Self::Packed(Listpack, NameAndTextScore),
+            (20, _) => Self::Packed(Listpack, Name),
+            (VALKEY_EXPIRING_HASH, Dialect::Valkey) => Self::Counted(ValkeyExpiringField),
+            (REDIS_EXPIRING_HASH, Dialect::Redis) => Self::Counted(RedisExpiringField),
+            (25, Dialect::Redis) => Self::Packed(Listpack, RedisExpiringField),
+            (1 | 14, _) => Self::Unsupported(ListOfStrings),
+            (10, _) => Self::Unsupported(PackedList),
+            (18, _) => Self::Unsupported(Quicklist),
+            (15, _) => Self::Unsupported(Stream { revision: 1 }),
+            (19, _) => Self::Unsupported(Stream { revision: 2 }),
+            (21, _) => Self::Unsupported(Stream { revision: 3 }),
+            (7, _) => Self::Unsupported(Module),
+            _ => return Err(RdbError::UnknownType(code)),
+        })
+    }
+}
+
+impl UnsupportedEncoding {
+    pub fn type_name(self) -> &'static str {
+        match self {
+            Self::ListOfStrings | Self::PackedList | Self::Quicklist => "list",
+            Self::Stream { .. } => "stream",
+            Self::Module => "module's value",
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Redis's serialization: the payloads of `DUMP` and `RESTORE`, and whole RDB files.
+//!
+//! It reads what Redis writes up to RDB version 12, and what Valkey writes up to 80. Strings, hashes,
+//! sets and sorted sets become a [`Value`], whatever their encoding. Other types are named and skipped.
+//!
+//! No input is trusted. Memory is allocated for the bytes that are there, never for a length that
+//! they claim, and a collection is read in pieces, so that its reader can stop between them.
+//!
+//! The modules form layers. Each uses only those that come later in this list:
+//!
+//! 1. `file` and `payload`: the two containers.
+//! 2. `decode`, `encode` and `skip`: one value.
+//! 3. `packed`: listpacks, ziplists and intsets, in which small collections are stored.
+//! 4. `input`, `lzf` and `checksum`: lengths, strings and CRC-64.
+//! 5. `format` and `error`: versions, type codes, and what can be wrong.
+
+mod checksum;
+mod decode;
+mod encode;
+mod error;
+mod file;
+mod format;
+mod input;
+mod lzf;
+mod packed;
+mod payload;
+mod skip;
+
+pub use error::RdbError;
+pub use file::{FileKey, FileReader, FileWriter};
+pub use format::Dialect;
+pub use keyspace::{HashField, Value};
+pub use payload::{PayloadReader, dump};

@@ -1,0 +1,171 @@
+//! Files that real servers wrote, round trips, and damaged input.
+
+mod any_input;
+
+use std::collections::BTreeMap;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use stripewell_rdb::{
+    Dialect, FileReader, FileWriter, HashField, PayloadReader, RdbError, Value, dump,
+};
+
+/// What `samples/write.sh` had each server write.
+const REDIS_6: &[u8] = include_bytes!("samples/redis-6.2.rdb");
+const REDIS_7: &[u8] = include_bytes!("samples/redis-7.0.rdb");
+const REDIS_8: &[u8] = include_bytes!("samples/redis-8.2.rdb");
+const VALKEY_9: &[u8] = include_bytes!("samples/valkey-9.1.rdb");
+const SAMPLES: [&[u8]; 4] = [REDIS_6, REDIS_7, REDIS_8, VALKEY_9];
+
+/// Each key's value or the name of its type, with its database and expiry.
+type Keys = BTreeMap<String, (Result<Value, &'static str>, u64, Option<u64>)>;
+
+fn read_file(file: &[u8]) -> Result<Keys, RdbError> {
+    let (mut reader, mut keys) = (FileReader::new(file)?, Keys::new());
+    while let Some(key) = reader.next_key()? {
+        let value = Value::from_pieces(|| reader.next_piece())?.map(sorted);
+        let value = value.ok_or(key.unsupported_type.unwrap_or("empty"));
+        keys.insert(key.name.escape_ascii().to_string(), (value, key.database, key.expires_at_ms));
+    }
+    Ok(keys)
+}
+
+fn sorted(mut value: Value) -> Value {
+    match &mut value {
+        Value::String(_) => {}
+        Value::Hash(fields) => fields.sort_by(|one, other| one.name.cmp(&other.name)),
+        Value::Set(members) => members.sort(),
+        Value::SortedSet(members) => members.sort_by(|one, other| one.0.cmp(&other.0)),
+    }
+    value
+}
+
+fn text(item: impl ToString) -> Vec<u8> {
+    item.to_string().into_bytes()
+}
+
+fn field(name: impl ToString, value: &str, expires_at_ms: Option<u64>) -> HashField {
+    HashField { name: text(name), value: text(value), expires_at_ms }
+}
+
+/// What `samples/fill.lua` writes.
+fn expected_keys(fields_expire: bool) -> Keys {
+    let items = "0 12 127 -1 4095 -4096 32767 -8388608 2147483647 -9223372036854775808  007 text";
+    let items = || items.split(' ');
+    let scores = items().zip(1..).map(|(item, index)| (item, f64::from(index) * 1.5 - 3.0));
+    let scores = scores.chain([("top", f64::INFINITY), ("bottom", f64::NEG_INFINITY)]);
+    let widths = [63, 64, 125, 126, 251, 4095, 4096, 16377, 16378, 16379, 16384];
+    let expiries = [4102444800001, 4102444900002];
+    let expiry = |index: usize| expiries.get(index - 1).copied().filter(|_| fields_expire);
+    let expiring = |count| Value::Hash((1..=count).map(|it| field(it, "v", expiry(it))).collect());
+    let collections = [
+        ("hash:small", Value::Hash(items().map(|it| field(it, it, None)).collect())),
+        ("hash:wide", Value::Hash(widths.map(|it| field(it, &"x".repeat(it), None)).into())),
+        ("hash:large", Value::Hash((1..=600).map(|it| field(it, "v", None)).collect())),
+        ("expiring:small", expiring(3)),
+        ("expiring:large", expiring(600)),
+        ("set:small", Value::Set(items().map(text).collect())),
+        ("set:16", Value::Set(vec![text(-2), text(3)])),
+        ("set:32", Value::Set(vec![text(-2), text(70_000)])),
+        ("set:64", Value::Set(vec![text(-2), text(5_000_000_000_u64)])),
+        ("set:large", Value::Set((1..=600).map(|it| text(format!("m{it}"))).collect())),
+        ("zset:small", Value::SortedSet(scores.map(|(it, score)| (text(it), score)).collect())),
+        ("zset:large", Value::SortedSet((1..=600).map(|it| (text(it), it as f64 / 4.0)).collect())),
+    ];
+    let string = |value: &str| Ok(Value::String(text(value)));
+    let mut keys = Keys::new();
+    keys.extend(collections.map(|(key, value)| (key.into(), (Ok(sorted(value)), 0, None))));
+    keys.extend(items().zip(1..).map(|(it, at)| (format!("string:{at}"), (string(it), 0, None))));
+    keys.extend(["list", "stream"].map(|name| (name.into(), (Err(name), 0, None))));
+    keys.insert("string:long".into(), (string(&"abc".repeat(7000)), 0, Some(4102444800123)));
+    keys.insert("elsewhere".into(), (string("v"), 3, None));
+    keys
+}
+
+#[test]
+fn files_of_real_servers_are_read() {
+    assert_eq!(read_file(REDIS_6).unwrap(), expected_keys(false));
+    assert_eq!(read_file(REDIS_7).unwrap(), expected_keys(false));
+    assert_eq!(read_file(VALKEY_9).unwrap(), expected_keys(true));
+    let mut with_module = expected_keys(true);
+    with_module.insert("vectors".into(), (Err("module's value"), 0, None));
+    assert_eq!(read_file(REDIS_8).unwrap(), with_module);
+}
+
+#[test]
+fn values_that_are_not_asked_for_are_passed_over() {
+    let mut reader = FileReader::new(VALKEY_9).unwrap();
+    let keys = std::iter::from_fn(|| reader.next_key().unwrap()).count();
+    assert_eq!((keys, reader.function_libraries()), (expected_keys(true).len(), 1));
+}
+
+#[test]
+fn commands_after_the_end_are_not_silently_lost() {
+    assert!(read_file(&[REDIS_6, b"*2\r\n$3\r\nDEL\r\n$4\r\nlist\r\n"].concat()).is_err());
+}
+
+#[test]
+fn a_large_collection_comes_in_small_pieces() {
+    for (member_bytes, most_members) in [(1, 256), (32 << 10, 2)] {
+        let payload = dump(&Value::Set(vec![vec![0; member_bytes]; 300]));
+        let piece = PayloadReader::new(&payload, 1 << 20).unwrap().next_piece().unwrap();
+        assert_eq!(piece.unwrap().member_count(), most_members);
+    }
+}
+
+#[test]
+fn a_string_cannot_expand_beyond_the_limit() {
+    let repeats = [0xe0, 0xff, 0].repeat(10);
+    // One literal byte and ten matches of 264 make 2,641 bytes, which is 0xa51.
+    let read = |claimed: u8, limit| {
+        let body = [&[0, 0xc3, 32, 0x4a, claimed, 0, b'x'][..], &repeats].concat();
+        PayloadReader::new(&any_input::sealed(&body, 9), limit)?.into_value()
+    };
+    assert_eq!(read(0x51, 2641).unwrap(), Some(Value::String(vec![b'x'; 2641])));
+    assert!(matches!(read(0x51, 2640), Err(RdbError::StringTooLong(2640))));
+    assert!(matches!(read(0x50, 2640), Err(RdbError::Malformed(_))));
+}
+
+fn any_value() -> impl Strategy<Value = Value> {
+    let bytes = || prop_oneof![20 => vec(any::<u8>(), 0..70), 1 => vec(Just(7), 16380..16390)];
+    let field = (bytes(), bytes(), prop::option::of(0..1u64 << 48))
+        .prop_map(|(name, value, expires_at_ms)| HashField { name, value, expires_at_ms });
+    let score = prop::num::f64::ANY.prop_filter("a number", |score| !score.is_nan());
+    prop_oneof![
+        bytes().prop_map(Value::String),
+        vec(field, 1..20).prop_map(Value::Hash),
+        vec(bytes(), 1..20).prop_map(Value::Set),
+        vec((bytes(), score), 1..20).prop_map(Value::SortedSet),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn what_is_written_is_read_back(value in any_value(), expiry in prop::option::of(0..1u64 << 48)) {
+        let read_back = PayloadReader::new(&dump(&value), 1 << 20)?.into_value()?;
+        prop_assert_eq!(read_back.as_ref(), Some(&value));
+        for dialect in [Dialect::Redis, Dialect::Valkey] {
+            let mut writer = FileWriter::new(Vec::new(), dialect)?;
+            writer.write_key(b"key", &value, expiry)?;
+            let expected = [("key".into(), (Ok(sorted(value.clone())), 0, expiry))];
+            prop_assert_eq!(read_file(&writer.finish()?)?, expected.into());
+        }
+    }
+
+    #[test]
+    fn a_damaged_or_truncated_file_is_an_error(
+        index in 0..SAMPLES.len(),
+        place: prop::sample::Index,
+        flip in 1..=255u8,
+    ) {
+        let (mut file, offset) = (SAMPLES[index].to_vec(), place.index(SAMPLES[index].len()));
+        prop_assert!(matches!(read_file(&file[..offset]), Err(RdbError::Truncated)));
+        file[offset] ^= flip;
+        prop_assert!(read_file(&file).is_err());
+    }
+
+    #[test]
+    fn no_bytes_cause_a_panic(code in 0..28u8, rest in vec(prop_oneof![0..20u8, any::<u8>()], 0..64)) {
+        any_input::read(&[&[code], &rest[..]].concat());
+    }
+}
