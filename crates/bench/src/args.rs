@@ -80,8 +80,8 @@ pub(crate) struct DataArgs {
     /// Every write expires at this moment
     #[arg(long, value_name = "UNIX_MS", conflicts_with = "expiry")]
     pub expire_at: Option<u64>,
-    /// An earlier benchmark loaded every key, so that a missing one is a wrong answer
-    #[arg(long, conflicts_with_all = ["expiry", "expire_at"])]
+    /// An earlier benchmark loaded every key to outlast this one, so that a missing one is wrong
+    #[arg(long)]
     pub loaded: bool,
     /// The share of the keys that the delete phase removes
     #[arg(long, default_value_t = 0.5, value_parser = parse_share)]

@@ -1,5 +1,6 @@
 //! Builds the programs to be measured.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,8 +28,13 @@ pub fn earlier(commit_or_file: &str) -> anyhow::Result<PathBuf> {
     build(&tree, &tree.join("target"))
 }
 
+/// Whether this `stripewell` has state directories, which earlier ones lack.
+pub fn has_state_dirs(stripewell: &Path) -> bool {
+    printed(stripewell, &["up", "--help"]).is_some_and(|help| help.contains("--state-dir"))
+}
+
 /// What a command prints, if it can be run and succeeds.
-pub fn printed(program: &str, words: &[&str]) -> Option<String> {
+pub fn printed(program: impl AsRef<OsStr>, words: &[&str]) -> Option<String> {
     let output = Command::new(program).args(words).output().ok()?;
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }

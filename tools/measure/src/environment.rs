@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use testkit::redis_server::valkey_program;
 
 use crate::experiment::{Contender, CorePinning};
 use crate::machine::{self, CoreSet};
@@ -98,15 +99,18 @@ fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Resu
         Some(binary) => Some(binary.display().to_string()),
         None => binaries::printed("git", &["describe", "--always", "--dirty", "--exclude=*"]),
     };
-    let redis = binaries::printed("redis-server", &["--version"])
-        .and_then(|line| Some(line.split(' ').find_map(|it| it.strip_prefix("v="))?.to_owned()));
+    let version_of = |server: &Path| {
+        let line = binaries::printed(server, &["--version"])?;
+        Some(line.split(' ').find_map(|it| it.strip_prefix("v="))?.to_owned())
+    };
     let parts = [
         Some(day.to_owned()),
         Some(machine::describe(cores)?),
         Some(format!("{} cores for pinned servers", server_cores.count())),
         ours.map(|version| format!("Stripewell {version}")),
         args.baseline.as_ref().map(|version| format!("baseline `{version}`")),
-        redis.map(|version| format!("Redis {version}")),
+        version_of(Path::new("redis-server")).map(|version| format!("Redis {version}")),
+        version_of(&valkey_program()).map(|version| format!("Valkey {version}")),
         args.quick.then(|| "quick mode, not to be quoted".to_owned()),
     ];
     Ok(parts.into_iter().flatten().collect::<Vec<_>>().join("; "))

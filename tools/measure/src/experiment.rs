@@ -17,14 +17,18 @@ pub enum Contender {
     Baseline,
     /// One unprotected copy
     Redis,
+    /// One unprotected copy
+    Valkey,
     /// Two replicas, and WAIT 2 after writes
     RedisWait,
 }
 
 impl Contender {
     pub const OURS: &[Self] = &[Self::Stripewell, Self::Baseline];
-    pub const SINGLE_COPIES: &[Self] = &[Self::Stripewell, Self::Baseline, Self::Redis];
-    pub const ALL: &[Self] = &[Self::Stripewell, Self::Baseline, Self::Redis, Self::RedisWait];
+    pub const SINGLE_COPIES: &[Self] =
+        &[Self::Stripewell, Self::Baseline, Self::Redis, Self::Valkey];
+    pub const ALL: &[Self] =
+        &[Self::Stripewell, Self::Baseline, Self::Redis, Self::Valkey, Self::RedisWait];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -32,6 +36,7 @@ impl Contender {
             Self::StripewellTls => "with TLS",
             Self::Baseline => "baseline",
             Self::Redis => "Redis",
+            Self::Valkey => "Valkey",
             Self::RedisWait => "Redis x3, WAIT 2",
         }
     }

@@ -20,6 +20,8 @@ pub const MEAN_PAIR_BYTES: u64 = 1100;
 /// How many such pairs surely make a gigabyte.
 pub const KEYS_PER_GB: u64 = 1_005_000_000 / MEAN_PAIR_BYTES;
 
+/// The requests a second that one thread of an open loop keeps on schedule with ease.
+const RATE_PER_THREAD: usize = 2 * NODE_RATE;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A benchmark under way.
@@ -31,7 +33,7 @@ pub struct RunningBench {
 impl RunningBench {
     /// `flags` are split at spaces.
     pub fn start(servers: &RunningCluster, flags: &str) -> anyhow::Result<Self> {
-        if is_open_loop(flags) {
+        if open_loop_rate(flags).is_some() {
             servers.spread_out()?;
         }
         let trust = servers.certificate.iter().map(|it| format!(" --tls-ca {}", it.display()));
@@ -47,7 +49,9 @@ impl RunningBench {
         let cores = trial.load_cores.count();
         let threads = match trial.pinning {
             // In open loop the threads spin, so use only enough to keep the schedule.
-            _ if is_open_loop(flags) => cores.div_ceil(4).min(4),
+            _ if let Some(rate) = open_loop_rate(flags) => {
+                rate.div_ceil(RATE_PER_THREAD).min(cores)
+            }
             CorePinning::Pinned => cores,
             CorePinning::WholeMachine => cores.div_ceil(4),
             CorePinning::SideBySide { .. } => cores.div_ceil(8),
@@ -89,8 +93,8 @@ impl RunningBench {
     }
 }
 
-fn is_open_loop(flags: &str) -> bool {
-    flags.contains("--rate")
+fn open_loop_rate(flags: &str) -> Option<usize> {
+    flags.split_whitespace().skip_while(|&word| word != "--rate").nth(1)?.parse().ok()
 }
 
 impl RunningCluster<'_> {

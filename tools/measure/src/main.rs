@@ -26,10 +26,10 @@ use crate::environment::TestEnvironment;
 use crate::experiment::Contender;
 use crate::results::SuiteResults;
 
-/// The first commit at which the whole system ran end to end (journal/019).
-const BASELINE_COMMIT: &str = "8b8ce71";
+/// The commit whose costs journal/050 takes apart, and against which the goals are set.
+const BASELINE_COMMIT: &str = "bcef162";
 
-/// Measures Stripewell beside Redis, saves every run, and draws tables and charts.
+/// Measures Stripewell beside Redis and Valkey, saves every run, and draws tables and charts.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask measure", after_help = suites::listing())]
 struct Args {
@@ -48,7 +48,7 @@ struct Args {
     /// The `stripewell` to measure [default: this checkout's release build]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: 8b8ce71]
+    /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: bcef162]
     #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = BASELINE_COMMIT)]
     baseline: Option<String>,
     /// How many cores the servers get, while the load gets the others [default: half]

@@ -1,4 +1,4 @@
-//! Starts Redis as a cluster, with no persistence and otherwise mostly default settings.
+//! Starts Redis or Valkey as a cluster, with no persistence and otherwise mostly default settings.
 
 use std::path::Path;
 
@@ -7,6 +7,7 @@ use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
 use crate::environment::Trial;
+use crate::experiment::Contender;
 
 const SLOTS: usize = 16384;
 
@@ -46,7 +47,15 @@ fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result
     // put, or some master would never have the two that WAIT asks for.
     let flags = "--repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
                  --cluster-allow-replica-migration no --cluster-replica-no-failover yes";
-    redis_server::start(trial.server_cores.command("redis-server"), ports, dir, flags)
+    let server = if trial.contender == Contender::Valkey {
+        // This build lacks jemalloc, which is Valkey's default. Debian's Redis has installed it.
+        let mut valkey = trial.server_cores.command(redis_server::valkey_program());
+        valkey.env("LD_PRELOAD", "libjemalloc.so.2");
+        valkey
+    } else {
+        trial.server_cores.command("redis-server")
+    };
+    redis_server::start(server, ports, dir, flags)
 }
 
 fn replicate(nodes: &mut [RawClient], masters: usize) -> anyhow::Result<()> {

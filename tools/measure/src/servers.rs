@@ -3,18 +3,18 @@
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
-use status::ClusterStatus;
 use tempfile::TempDir;
-use testkit::{ChildProcess, OperatorCli, ReservedPort, up, wait_for};
+use testkit::{ChildProcess, OperatorCli, ReservedPort, StatusJson, up, wait_for};
 
 use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning};
 use crate::machine::ProcessGroup;
-use crate::redis_cluster;
+use crate::{binaries, redis_cluster};
 
 const PORTS: Range<u16> = 18_000..20_000;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
@@ -26,10 +26,17 @@ pub struct ClusterShape {
     pub code: &'static str,
     pub stripes: Option<usize>,
     pub pod_hosts: Option<usize>,
+    /// Whether the nodes have state directories, if the program has any.
+    pub keeps_lanes: bool,
 }
 
 impl ClusterShape {
-    pub const USUAL: Self = Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None };
+    pub const USUAL: Self =
+        Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None, keeps_lanes: false };
+    /// The same with state directories, as the units in `deploy/` run it.
+    pub const DEPLOYED: Self = Self { keeps_lanes: true, ..Self::USUAL };
+    /// One pod of Kestrel's.
+    pub const POD: Self = Self { nodes: 24, code: "6+2", ..Self::DEPLOYED };
 }
 
 /// A running cluster. Dropping it kills every process.
@@ -39,12 +46,13 @@ pub struct RunningCluster<'a> {
     pub took_to_start: Duration,
     /// What clients must trust, if they need TLS.
     pub certificate: Option<PathBuf>,
-    shape: ClusterShape,
+    pub shape: ClusterShape,
     operator: OperatorCli,
     processes: Vec<ChildProcess>,
     /// The first port always belongs to a living master, since that node is never a victim.
     ports: Vec<ReservedPort>,
     _dir: TempDir,
+    _state_dir: Option<TempDir>,
 }
 
 impl<'a> RunningCluster<'a> {
@@ -58,17 +66,31 @@ impl<'a> RunningCluster<'a> {
         let operator = OperatorCli { binary: trial.stripewell.into(), env: trust.collect() };
 
         let redis_copies = match trial.contender {
-            Contender::Redis => Some(1),
+            Contender::Redis | Contender::Valkey => Some(1),
             Contender::RedisWait => Some(3),
             Contender::Stripewell | Contender::StripewellTls | Contender::Baseline => None,
         };
+        let keeps_lanes = shape.keeps_lanes
+            && redis_copies.is_none()
+            && binaries::has_state_dirs(trial.stripewell);
+        let state_dir = keeps_lanes.then(testkit::tmpfs_dir).transpose()?;
         let port_count = shape.nodes * redis_copies.map_or(1, |copies| 2 * copies);
         let ports = ReservedPort::reserve_run_within(PORTS, port_count as u16)?;
         let start = Instant::now();
         let processes = match redis_copies {
             Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,
             None => {
-                vec![start_up(trial, shape, &ports[0], certificate.as_deref(), dir.path())?]
+                let mut command = up_command(trial, shape, &ports[0], dir.path());
+                if let Some(state_dir) = &state_dir {
+                    command.arg("--state-dir").arg(state_dir.path());
+                }
+                if let Some(certificate) = &certificate {
+                    command.arg("--tls-ca").arg(certificate).arg("--tls-cert").arg(certificate);
+                    command.arg("--tls-key").arg(certificate.with_extension("key"));
+                }
+                let mut process = ChildProcess::spawn(command, &dir.path().join("up.log"))?;
+                up::wait_until_protected(&mut process, START_TIMEOUT)?;
+                vec![process]
             }
         };
         Ok(Self {
@@ -83,6 +105,7 @@ impl<'a> RunningCluster<'a> {
             operator,
             ports,
             _dir: dir,
+            _state_dir: state_dir,
         })
     }
 
@@ -100,7 +123,7 @@ impl<'a> RunningCluster<'a> {
         self.ports[0].to_string()
     }
 
-    pub fn status(&self) -> anyhow::Result<ClusterStatus> {
+    pub fn status(&self) -> anyhow::Result<StatusJson> {
         Ok(serde_json::from_value(self.operator.status(&self.address())?)?)
     }
 
@@ -129,26 +152,14 @@ impl Drop for RunningCluster<'_> {
     }
 }
 
-fn start_up(
-    trial: &Trial,
-    shape: ClusterShape,
-    first: &ReservedPort,
-    certificate: Option<&Path>,
-    dir: &Path,
-) -> anyhow::Result<ChildProcess> {
-    let ClusterShape { nodes, code, stripes, pod_hosts } = shape;
+fn up_command(trial: &Trial, shape: ClusterShape, first: &ReservedPort, dir: &Path) -> Command {
+    let ClusterShape { nodes, code, stripes, pod_hosts, .. } = shape;
     let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
     for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
         command.args(count.iter().flat_map(|count| [flag.to_owned(), count.to_string()]));
     }
-    if let Some(certificate) = certificate {
-        command.arg("--tls-ca").arg(certificate).arg("--tls-cert").arg(certificate);
-        command.arg("--tls-key").arg(certificate.with_extension("key"));
-    }
-    let mut process = ChildProcess::spawn(command, &dir.join("up.log"))?;
-    up::wait_until_protected(&mut process, START_TIMEOUT)?;
-    Ok(process)
+    command
 }
 
 /// Writes a self-signed certificate for loopback, with its key beside it.

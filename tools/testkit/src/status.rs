@@ -11,6 +11,8 @@ pub struct StatusJson {
     pub health: String,
     /// A sentence that explains the health.
     pub summary: String,
+    /// How many more failures the worst stripe can survive.
+    pub slack: i8,
     /// The controller that answered, if one did.
     pub controller: Option<String>,
     /// The members.
@@ -45,6 +47,7 @@ pub struct StripeJson {
     /// The data places, then the parity places.
     pub places: Vec<Option<LaneJson>>,
     /// Whether one of its lanes is being moved, or taken back.
+    #[serde(default)]
     pub moving: bool,
 }
 

@@ -71,6 +71,7 @@ fn colour(contender: Contender) -> &'static str {
         Contender::StripewellTls => "#1a9e8f",
         Contender::Baseline => "#a9c7f5",
         Contender::Redis => "#8c959f",
+        Contender::Valkey => "#8a6fd1",
         Contender::RedisWait => AMBER,
     }
 }

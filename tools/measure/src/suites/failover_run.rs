@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use bench::{PhaseReport, RequestStats, unix_ms, until};
 use rustix::process::Signal;
-use status::Health;
 use testkit::{TEST_TIMEOUT, wait_for};
 
 use crate::figure::Figure;
@@ -109,7 +108,7 @@ impl FailoverRun {
 fn wait_for_mid_rebuild(servers: &RunningCluster) -> anyhow::Result<()> {
     let is_repairing = || {
         let health = servers.status()?.health;
-        ensure!(health == Health::Repairing, "the cluster is {health}, not in mid-rebuild");
+        ensure!(health == "repairing", "the cluster is {health}, not in mid-rebuild");
         Ok(())
     };
     wait_for("the rebuild to start", TEST_TIMEOUT, is_repairing)?;
@@ -130,7 +129,7 @@ pub fn watch_repair(servers: &RunningCluster, victims: &[String]) -> anyhow::Res
             without_slack += since;
         }
         let mut lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
-        if status.health == Health::Protected && !lanes.any(|it| victims.contains(&it.address)) {
+        if status.health == "protected" && !lanes.any(|it| victims.contains(&it.address)) {
             return Ok(RepairTimes { ended_unix_ms: unix_ms(), without_slack });
         }
         ensure!(start.elapsed() < REPAIR_TIMEOUT, "the repair did not end: {}", status.summary);

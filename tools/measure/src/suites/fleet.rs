@@ -88,7 +88,7 @@ fn lanes(trial: &Trial, stripes: usize) -> anyhow::Result<RunResult> {
         ClusterShape { stripes: Some(stripes), ..ClusterShape::USUAL },
     )?;
     let keys = trial.keys(2 * KEYS_PER_GB);
-    servers.bench(&format!("--phases load --keys {keys}"))?;
+    servers.bench(&format!("--phases load --keys {keys} --expiry 1h"))?;
     let resident_bytes = servers.process_group.resident_bytes() as f64;
     let raw_bytes =
         servers.bench(&format!("--phases verify --keys {keys} --loaded"))?.total.found_bytes;

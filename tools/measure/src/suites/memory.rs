@@ -30,8 +30,8 @@ pub fn suite() -> Suite {
         title: "Memory",
         note: "Eight nodes hold at least 2 GB raw: 24 B keys, and incompressible values of 100 B to \
                4 KB at 4+2 unless said. A rewrite is at a new size. \
-               Every process counts. Redis does not defragment, which \
-               Debian's build cannot do; one that can does better after churn.",
+               Every process counts. Redis and Valkey do not defragment, which \
+               these builds cannot do; one that can does better after churn.",
         pinning: CorePinning::SideBySide { bytes: 20 << 30 },
         experiments: vec![
             ratio("loaded", all, |it| loaded(it, ClusterShape::USUAL), "loaded", 1.60),

@@ -6,6 +6,7 @@ mod fleet;
 mod memory;
 mod returning;
 mod returning_run;
+mod server;
 mod speed;
 
 use anyhow::ensure;
@@ -16,6 +17,7 @@ pub fn all() -> Vec<Suite> {
     vec![
         memory::suite(),
         speed::suite(),
+        server::suite(),
         speed::tls_suite(),
         failover::suite(),
         failover::rebuild_suite(),
