@@ -13,7 +13,7 @@ use crate::state_dir::file_region::FileRegion;
 use crate::state_dir::log::LogRecord;
 use crate::{Geometry, LaneLabel, PrefetchQueue};
 
-const CHECKSUM_BYTES: usize = size_of::<u32>();
+pub const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
 const SPARE_PAGES: usize = 16;
 
@@ -490,7 +490,7 @@ impl PageBuf {
 }
 
 /// How many bytes a page has in a plane.
-fn bytes_per_page(geometry: &Geometry, plane: Plane) -> usize {
+pub fn bytes_per_page(geometry: &Geometry, plane: Plane) -> usize {
     match plane {
         Plane::Bytes => geometry.page_bytes(),
         Plane::Checksums => CHECKSUM_BYTES,

@@ -1,5 +1,6 @@
 //! The holder of a data lane. Each submodule implements one part of its protocol.
 
+mod backup;
 mod credit;
 mod decode;
 mod fold;
@@ -14,6 +15,7 @@ use std::ops::Range;
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
+pub use self::backup::CopyProgress;
 use self::credit::SpaceCredit;
 use self::decode::DecodeTable;
 use self::fold::FoldProgress;
@@ -22,6 +24,7 @@ use self::takeover::Takeover;
 pub use self::transaction::{DeltaBuffers, LaneTxn, TxnError, VerifyPages};
 use crate::delta::UnstableLog;
 use crate::geometry::PageSpan;
+use crate::image::DeltaLog;
 use crate::message::{PagePriority, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
@@ -57,6 +60,8 @@ pub struct Owner {
     followers: Vec<FollowerProgress>,
     learner: Option<Learner>,
     replay_log: Option<ReplayLog>,
+    /// The saved deltas that the backup has yet to take.
+    backup_log: Option<DeltaLog>,
     lineage: Lineage,
     /// The lane length that this node has reserved memory for.
     reserved_bytes: u32,
@@ -165,6 +170,7 @@ impl Owner {
             followers: Vec::new(),
             learner: None,
             replay_log: None,
+            backup_log: None,
             lineage: Lineage::default(),
             reserved_bytes: 0,
             space_refused: false,

@@ -118,6 +118,7 @@ impl Owner {
                 .filter_map(|it| self.unstable.entry(Position(it)));
             saved.for_each(|(delta, length_before)| log.push(delta, length_before));
         }
+        self.log_for_backup(stable);
         if stable > self.stable() {
             let (lane, author) = (self.place, self.incarnation());
             self.pages.log(|_| LogRecord::Mark { lane, author, stable });

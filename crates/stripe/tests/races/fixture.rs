@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripewell_stripe::{
-    DeferredFree, DeltaBuffers, DormantLane, EmptyLane, Epoch, Geometry, HolderEntry, HolderId,
-    Incarnation, LaneIo, LaneMessage, Owner, Parity, Position, RepairScope, SharedBuffers,
-    StripeConfig, TxnError, VerifyPages,
+    CopyProgress, DeferredFree, DeltaBuffers, DormantLane, EmptyLane, Epoch, Geometry, HolderEntry,
+    HolderId, Incarnation, LaneIo, LaneMessage, Owner, Parity, Position, RepairScope,
+    SharedBuffers, StripeConfig, TxnError, VerifyPages,
 };
 
 pub const K: u8 = 3;
@@ -189,6 +189,12 @@ impl TestStripe {
         let _ = self.try_read(node, offset);
         self.deliver();
         self.try_read(node, offset).unwrap()
+    }
+
+    pub fn copy_saved_pages(&mut self, node: u64, first: u32, out: &mut Vec<u8>) -> CopyProgress {
+        let buffers = SharedBuffers::default();
+        let io = &mut TestLaneIo { from: node, links: &mut self.links, buffers };
+        self.owners.get_mut(&node).unwrap().copy_saved_pages(first, out, io)
     }
 
     pub fn retract(&mut self, node: u64) -> bool {

@@ -1,5 +1,6 @@
 //! The protocol's known races, each as a short script. The simulator searches for unknown ones.
 
+mod backup;
 mod fixture;
 mod returning;
 mod worked_examples;

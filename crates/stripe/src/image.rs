@@ -1,0 +1,189 @@
+//! A data lane as a backup holds it: spans of pages, and a log of deltas.
+//!
+//! ```text
+//! span    | position: u64 | lane length: u32 | first page: u32 | pages: u32 | bytes | checksums |
+//! batch   | label: u64 | first position: u64 | size: u32 | delta | delta | ...
+//! delta   | lane length after it: u32 | size: u32 | extents |
+//! ```
+//!
+//! Writes go on while a lane is copied, so each span is of its own position. Applying a delta twice
+//! would undo it. So a replay adds each part of a delta only to the spans that were copied before
+//! that delta. From the last span's position on, the image is the whole lane as
+//! of one position.
+
+use crate::delta::{self, Extent};
+use crate::geometry::PageSpan;
+use crate::pages::{self, LanePages, PageSlice};
+use crate::{Geometry, Position};
+
+const BATCH_HEADER_BYTES: usize = 20;
+
+/// The bytes are not what an owner wrote, or some are missing or out of order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MalformedImage;
+
+/// Encodes saved deltas in batches, each with a label that the node chooses.
+#[derive(Default)]
+pub(crate) struct DeltaLog {
+    bytes: Vec<u8>,
+    /// Where the batch that has no label yet begins, or the length of `bytes` if there is none.
+    open_batch: usize,
+}
+
+impl DeltaLog {
+    #[inline]
+    pub fn push(&mut self, position: Position, delta: &[u8], length_after: u32) {
+        if self.open_batch == self.bytes.len() {
+            self.bytes.extend_from_slice(&[0; BATCH_HEADER_BYTES]);
+            self.bytes[self.open_batch + 8..][..8].copy_from_slice(&position.0.to_le_bytes());
+        }
+        self.bytes.extend_from_slice(&length_after.to_le_bytes());
+        self.bytes.extend_from_slice(&(delta.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(delta);
+    }
+
+    /// Labels the open batch, and returns its size.
+    #[inline]
+    pub fn end_batch(&mut self, label: u64) -> usize {
+        let start = std::mem::replace(&mut self.open_batch, self.bytes.len());
+        let batch = &mut self.bytes[start..];
+        if let Some((header, deltas)) = batch.split_at_mut_checked(BATCH_HEADER_BYTES) {
+            header[..8].copy_from_slice(&label.to_le_bytes());
+            header[16..].copy_from_slice(&(deltas.len() as u32).to_le_bytes());
+        }
+        batch.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn take(&mut self, label: u64) -> Vec<u8> {
+        self.end_batch(label);
+        std::mem::take(self).bytes
+    }
+}
+
+pub(crate) fn write_span(out: &mut Vec<u8>, position: Position, length: u32, pages: PageSlice<'_>) {
+    out.extend_from_slice(&position.0.to_le_bytes());
+    for field in [length, pages.first, pages.span().count] {
+        out.extend_from_slice(&field.to_le_bytes());
+    }
+    out.extend_from_slice(pages.bytes);
+    out.extend_from_slice(pages.checksums);
+}
+
+/// A data lane that is being put together from a backup: first all its spans, then its log.
+pub struct LaneImage {
+    pages: LanePages,
+    /// The position of each span. The last also stands for the zeros beyond it.
+    span_positions: Vec<Position>,
+    /// The position of the last delta that was replayed, once there is one.
+    replayed: Option<Position>,
+    length: u32,
+}
+
+impl LaneImage {
+    /// An image with no spans.
+    pub fn new(geometry: Geometry) -> Self {
+        let pages = LanePages::new(geometry);
+        Self { pages, span_positions: Vec::new(), replayed: None, length: 0 }
+    }
+
+    /// Adds the next spans from [`Owner::copy_saved_pages`](crate::Owner).
+    pub fn add_spans(&mut self, mut spans: &[u8]) -> Result<(), MalformedImage> {
+        let geometry = *self.pages.geometry();
+        while !spans.is_empty() {
+            let position = Position(take_u64(&mut spans)?);
+            self.length = take_u32(&mut spans)?;
+            let span = PageSpan { first: take_u32(&mut spans)?, count: take_u32(&mut spans)? };
+            let span_pages = geometry.background_span_pages;
+            require(span.first as usize == self.span_positions.len() * span_pages as usize)?;
+            require(span.count <= span_pages)?;
+            let bytes = take(&mut spans, geometry.bytes_of(span.count) as usize)?;
+            let checksums = take(&mut spans, span.count as usize * pages::CHECKSUM_BYTES)?;
+            self.pages.grow_to(geometry.bytes_of(span.end()) as u32);
+            self.pages.populate(span);
+            for extent in (PageSlice { first: span.first, bytes, checksums }).extents(&geometry) {
+                self.pages.add(1, extent);
+            }
+            self.span_positions.push(position);
+        }
+        Ok(())
+    }
+
+    /// Applies the next part of the log. Once the image is of one position, it stops at the first
+    /// label above `last_label`. Returns whether it has stopped there.
+    pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, MalformedImage> {
+        let (first_span, last_span) = self.span_position_range()?;
+        while !log.is_empty() {
+            let (label, mut position) = (take_u64(&mut log)?, Position(take_u64(&mut log)?));
+            let mut batch = take_sized(&mut log)?;
+            require(
+                self.replayed.map_or(position.0 <= first_span.0 + 1, |it| it.0 + 1 == position.0),
+            )?;
+            while !batch.is_empty() {
+                let (length, delta) = (take_u32(&mut batch)?, take_sized(&mut batch)?);
+                if position <= last_span {
+                    delta::extents(delta).for_each(|it| self.add_to_earlier_spans(position, it));
+                } else if label <= last_label {
+                    self.pages.xor_delta(delta);
+                    self.length = length;
+                } else {
+                    return Ok(true);
+                }
+                self.replayed = Some(position);
+                position.0 += 1;
+            }
+        }
+        Ok(false)
+    }
+
+    /// The lane's bytes, once every page has been checked against the checksum that its owner, at
+    /// `place` in its stripe, gave it.
+    pub fn verified_bytes(&mut self, place: u8) -> Result<&[u8], MalformedImage> {
+        let (first_span, last_span) = self.span_position_range()?;
+        require(self.replayed.unwrap_or(first_span).max(first_span) >= last_span)?;
+        self.pages.grow_to(self.length);
+        let pages = &self.pages;
+        let is_valid = |page| pages.checksum_matches(place, pages.slice(PageSpan::page(page)));
+        require((0..pages.count()).all(is_valid))?;
+        Ok(&pages.bytes()[..self.length as usize])
+    }
+
+    fn span_position_range(&self) -> Result<(Position, Position), MalformedImage> {
+        let positions = &self.span_positions;
+        positions.first().copied().zip(positions.last().copied()).ok_or(MalformedImage)
+    }
+
+    /// Adds the parts of an extent that lie in spans which were copied before `position`.
+    fn add_to_earlier_spans(&mut self, position: Position, extent: Extent<'_>) {
+        let geometry = self.pages.geometry();
+        let span_bytes =
+            pages::bytes_per_page(geometry, extent.plane) * geometry.background_span_pages as usize;
+        let end = self.span_positions.partition_point(|&copied| copied < position) * span_bytes;
+        let size = end.saturating_sub(extent.offset as usize).min(extent.bytes.len());
+        self.pages.add(1, Extent { bytes: &extent.bytes[..size], ..extent });
+    }
+}
+
+fn require(is_well_formed: bool) -> Result<(), MalformedImage> {
+    is_well_formed.then_some(()).ok_or(MalformedImage)
+}
+
+fn take<'a>(input: &mut &'a [u8], size: usize) -> Result<&'a [u8], MalformedImage> {
+    input.split_off(..size).ok_or(MalformedImage)
+}
+
+fn take_sized<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], MalformedImage> {
+    let size = take_u32(input)?;
+    take(input, size as usize)
+}
+
+fn take_u32(input: &mut &[u8]) -> Result<u32, MalformedImage> {
+    take(input, 4)?.try_into().map(u32::from_le_bytes).map_err(|_| MalformedImage)
+}
+
+fn take_u64(input: &mut &[u8]) -> Result<u64, MalformedImage> {
+    take(input, 8)?.try_into().map(u64::from_le_bytes).map_err(|_| MalformedImage)
+}

@@ -1,0 +1,64 @@
+//! Copies of a lane that are taken while it is being written.
+
+use stripewell_stripe::{CopyProgress, Geometry, LaneImage, MalformedImage};
+
+use crate::NODE_Q;
+use crate::fixture::{LENGTH, TestStripe};
+
+/// Copies lane 0, and calls `meanwhile` before each span.
+fn copy(stripe: &mut TestStripe, mut meanwhile: impl FnMut(&mut TestStripe)) -> LaneImage {
+    stripe.owner(0).start_backup_log();
+    let (mut spans, mut progress) = (Vec::new(), CopyProgress::Next(0));
+    while let CopyProgress::Next(first) = progress {
+        meanwhile(stripe);
+        progress = stripe.copy_saved_pages(0, first, &mut spans);
+    }
+    assert_eq!(progress, CopyProgress::Finished);
+    let mut image = LaneImage::new(Geometry::MINIATURE);
+    image.add_spans(&spans).unwrap();
+    image
+}
+
+#[test]
+fn a_copy_and_its_log_give_the_lane_though_every_span_is_of_another_position() {
+    let (mut stripe, mut fill) = (TestStripe::new(), 1);
+    let mut image = copy(&mut stripe, |stripe| {
+        fill += 1;
+        stripe.write(0, 100, &[fill; 800]).unwrap();
+        stripe.deliver();
+    });
+    assert_eq!(image.verified_bytes(0), Err(MalformedImage), "the log is needed");
+    assert_eq!(image.replay(&stripe.owner(0).take_backup_log(7), 0), Ok(false));
+    assert_eq!(image.verified_bytes(0), Ok(stripe.owner(0).bytes()));
+}
+
+#[test]
+fn a_copy_leaves_out_unsaved_writes_even_if_they_emptied_the_lane() {
+    let mut stripe = TestStripe::new();
+    stripe.stall(0, NODE_Q);
+    stripe.write(0, 10, &[9]).unwrap();
+    stripe.empty(0);
+    let mut image = copy(&mut stripe, TestStripe::deliver);
+    assert_eq!(stripe.owner(0).backup_log_bytes(), 0);
+    assert_eq!(image.verified_bytes(0), Ok(&[1; LENGTH as usize][..]));
+
+    stripe.heal();
+    stripe.deliver();
+    image.replay(&stripe.owner(0).take_backup_log(0), 0).unwrap();
+    assert_eq!(image.verified_bytes(0), Ok(&[][..]));
+}
+
+#[test]
+fn a_replay_stops_at_a_label_and_refuses_a_gap() {
+    let mut stripe = TestStripe::new();
+    let (mut early, mut gapped) = (copy(&mut stripe, |_| {}), copy(&mut stripe, |_| {}));
+    let logs = [5, 6, 7].map(|label| {
+        stripe.write(0, 0, &[label]).unwrap();
+        stripe.deliver();
+        stripe.owner(0).take_backup_log(label.into())
+    });
+    assert_eq!(early.replay(&logs.concat(), 6), Ok(true));
+    assert_eq!(early.verified_bytes(0).unwrap()[0], 6);
+    assert_eq!(gapped.replay(&logs[1], 9), Err(MalformedImage));
+    assert_eq!(gapped.replay(&[&*logs[0], &logs[2]].concat(), 9), Err(MalformedImage));
+}
