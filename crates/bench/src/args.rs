@@ -53,6 +53,16 @@ impl BenchPhase {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum ValueContent {
+    /// Random bytes, which nothing compresses
+    Noise,
+    /// Inventories and sessions in JSON, of about 1 KB, with random ids and tokens
+    Json,
+    /// Those, MessagePack, protobuf and bare tokens, in equal numbers
+    Mixed,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Data")]
 pub(crate) struct DataArgs {
@@ -65,13 +75,22 @@ pub(crate) struct DataArgs {
     /// The length of every key
     #[arg(long, default_value_t = 24)]
     pub key_bytes: usize,
-    /// The shortest value; lengths are log-uniform
+    /// What the values are like
+    #[arg(long, default_value = "noise")]
+    pub values: ValueContent,
+    /// Take the values from this file, which has one record a line
+    #[arg(long, value_name = "FILE", conflicts_with = "values")]
+    pub values_from: Option<PathBuf>,
+    /// Each number gives every field of generated records another name, as a release might
+    #[arg(long, default_value_t = 0)]
+    pub schema: u8,
+    /// The shortest value of noise; lengths are log-uniform
     #[arg(long, default_value_t = 100)]
     pub min_bytes: usize,
-    /// The longest value
+    /// The longest value of noise
     #[arg(long, default_value_t = 4096)]
     pub max_bytes: usize,
-    /// Rewrite a key at its old length instead of a new one
+    /// Rewrite a key with noise of its old length instead of a new one
     #[arg(long)]
     pub keep_size: bool,
     /// Every write expires this long after it is made

@@ -3,6 +3,8 @@
 //! ```text
 //! | writer: 4 B | version: 4 B | noise drawn from the key, the writer, the version and the length |
 //! ```
+//!
+//! Values that are meant to compress are those of [`RecordValues`] instead.
 
 use std::hash::BuildHasher;
 
@@ -11,6 +13,7 @@ use rand::Rng;
 use rustc_hash::FxBuildHasher;
 
 use crate::args::DataArgs;
+use crate::record_values::RecordValues;
 
 const STAMP_BYTES: usize = 8;
 /// Leaves enough noise after the writer and version that a damaged value cannot pass by luck.
@@ -40,6 +43,8 @@ pub(crate) struct Dataset {
     /// log-uniform.
     log_length_span: f64,
     keep_size: bool,
+    /// What the values are, unless they are noise.
+    records: Option<RecordValues>,
 }
 
 impl Dataset {
@@ -58,6 +63,7 @@ impl Dataset {
             min_bytes: args.min_bytes,
             log_length_span: (args.max_bytes as f64 / args.min_bytes as f64).ln(),
             keep_size: args.keep_size,
+            records: RecordValues::new(args)?,
         })
     }
 
@@ -90,9 +96,12 @@ impl Dataset {
         rng: &mut impl Rng,
         value: &'a mut Vec<u8>,
     ) -> &'a [u8] {
+        let stamp = u64::from(self.writer) | u64::from(version.0) << 32;
+        if let Some(records) = &self.records {
+            return records.value(self.salted_hash(key), stamp, value);
+        }
         let draw = if self.keep_size { fraction(self.salted_hash(key)) } else { rng.random() };
         let length = (self.min_bytes as f64 * (draw * self.log_length_span).exp()).round() as usize;
-        let stamp = u64::from(self.writer) | u64::from(version.0) << 32;
 
         value.resize(length.next_multiple_of(8), 0);
         let (words, _) = value.as_chunks_mut();
@@ -105,6 +114,15 @@ impl Dataset {
 
     /// Which write made `value`, or `None` if no write to `key` could have.
     pub fn version_of(&self, key: KeyRank, value: &[u8]) -> Option<WriteVersion> {
+        let stamp = match &self.records {
+            Some(records) => records.stamp_of(self.salted_hash(key), value)?,
+            None => self.stamp_of_noise(key, value)?,
+        };
+        let ours = stamp as u32 == self.writer;
+        Some(if ours { WriteVersion((stamp >> 32) as u32) } else { WriteVersion::EARLIER })
+    }
+
+    fn stamp_of_noise(&self, key: KeyRank, value: &[u8]) -> Option<u64> {
         let (stamp, body) = value.split_first_chunk().filter(|_| value.len() >= MIN_VALUE_BYTES)?;
         let stamp = u64::from_le_bytes(*stamp);
         let (words, tail) = body.as_chunks();
@@ -114,12 +132,7 @@ impl Dataset {
             words.iter().zip(&mut noise).map(|(word, due)| u64::from_le_bytes(*word) ^ due);
         let intact = damage.fold(0, |all, bits| all | bits) == 0
             && noise.next()?.to_le_bytes().starts_with(tail);
-        let ours = stamp as u32 == self.writer;
-        intact.then_some(if ours {
-            WriteVersion((stamp >> 32) as u32)
-        } else {
-            WriteVersion::EARLIER
-        })
+        intact.then_some(stamp)
     }
 
     fn salted_hash(&self, key: KeyRank) -> u64 {
@@ -136,7 +149,7 @@ impl Dataset {
 }
 
 /// The finaliser of SplitMix64.
-fn mix(word: u64) -> u64 {
+pub(crate) fn mix(word: u64) -> u64 {
     let word = (word ^ word >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let word = (word ^ word >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
     word ^ word >> 31
@@ -159,7 +172,11 @@ mod tests {
     }
 
     fn dataset() -> Dataset {
-        Dataset::new(&TestCli::parse_from(["bench"]).data).unwrap()
+        dataset_with(&[])
+    }
+
+    fn dataset_with(flags: &[&str]) -> Dataset {
+        Dataset::new(&TestCli::parse_from([&["bench"], flags].concat()).data).unwrap()
     }
 
     fn value(dataset: &Dataset, key: KeyRank) -> Vec<u8> {
@@ -180,15 +197,29 @@ mod tests {
     }
 
     #[test]
+    fn a_record_tells_its_version_whatever_the_readers_schema() {
+        let ours = dataset_with(&["--values", "mixed", "--schema", "3"]);
+        let theirs = dataset_with(&["--values", "mixed"]);
+        for key in (0..50).map(KeyRank) {
+            assert_eq!(ours.version_of(key, &value(&ours, key)), Some(WriteVersion(5)));
+            assert_eq!(theirs.version_of(key, &value(&ours, key)), Some(WriteVersion::EARLIER));
+        }
+    }
+
+    #[test]
     fn any_flipped_byte_any_cut_and_any_other_key_is_noticed() {
-        let dataset = dataset();
-        let value = value(&dataset, KeyRank(1));
-        assert_eq!(dataset.version_of(KeyRank(2), &value), None);
-        for at in 0..value.len() {
-            let mut flipped = value.clone();
-            flipped[at] ^= 1;
-            assert_eq!(dataset.version_of(KeyRank(1), &flipped), None);
-            assert_eq!(dataset.version_of(KeyRank(1), &value[..at]), None);
+        for flags in [["--values", "noise"], ["--values", "json"], ["--values-from", "Cargo.toml"]]
+        {
+            let dataset = dataset_with(&flags);
+            let value = value(&dataset, KeyRank(1));
+            assert_eq!(dataset.version_of(KeyRank(1), &value), Some(WriteVersion(5)));
+            assert_eq!(dataset.version_of(KeyRank(2), &value), None);
+            for at in 0..value.len() {
+                let mut flipped = value.clone();
+                flipped[at] ^= 1;
+                assert_eq!(dataset.version_of(KeyRank(1), &flipped), None);
+                assert_eq!(dataset.version_of(KeyRank(1), &value[..at]), None);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ mod latencies;
 mod map;
 mod plan;
 mod pool;
+mod record_values;
 mod report;
 mod router;
 mod source;

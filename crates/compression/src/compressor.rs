@@ -1,0 +1,105 @@
+//! The two codecs, behind one interface.
+
+use zstd_safe::{CCtx, DCtx};
+
+use crate::dictionary::Dictionary;
+use crate::lz4;
+
+/// A shorter value is never compressed: it could save only a few bytes.
+pub const MIN_VALUE_BYTES: usize = 32;
+/// Compression must save one part in this many, and [`MIN_SAVED_BYTES`] besides, to be worth
+/// decompressing at every read.
+const MIN_SAVING_RATIO: usize = 16;
+/// More than it takes to record that a value is compressed.
+const MIN_SAVED_BYTES: usize = 4;
+
+/// Every Zstandard frame begins with these bytes, so they are not stored.
+const ZSTD_MAGIC: [u8; 4] = zstd_safe::MAGICNUMBER.to_le_bytes();
+
+/// A format of compressed values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codec {
+    /// LZ4's block format.
+    Fast,
+    /// Zstandard, which also codes the bytes that it finds no match for.
+    Tight,
+}
+
+/// The bytes are not what was compressed, or not with this codec and dictionary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DamagedValue;
+
+/// The working space of the codecs, which is allocated as they need it.
+#[derive(Default)]
+pub struct Compressor {
+    zstd_encoder: Option<CCtx<'static>>,
+    zstd_decoder: Option<DCtx<'static>>,
+    compressed: Vec<u8>,
+}
+
+impl Compressor {
+    /// The compressed form of `value`, unless it saves too little to be worth keeping.
+    pub fn compress(
+        &mut self,
+        codec: Codec,
+        dictionary: &Dictionary,
+        value: &[u8],
+    ) -> Option<&[u8]> {
+        if value.len() < MIN_VALUE_BYTES {
+            return None;
+        }
+        let limit = value.len() - value.len() / MIN_SAVING_RATIO - MIN_SAVED_BYTES;
+        let out = at_least(&mut self.compressed, lz4::worst_case_bytes(value.len()));
+        let range = match codec {
+            Codec::Fast => 0..lz4::compress(dictionary.bytes(), dictionary.lz4_index(), value, out),
+            Codec::Tight => {
+                let encoder = self.zstd_encoder.get_or_insert_with(CCtx::create);
+                ZSTD_MAGIC.len()
+                    ..encoder.compress_using_cdict(out, value, dictionary.zstd_encoder()?).ok()?
+            }
+        };
+        (range.len() <= limit).then(|| &out[range])
+    }
+
+    /// Fills `value`, which must be exactly as long as what was compressed. No input makes this
+    /// panic or take longer than that length allows, but not all damage is noticed.
+    pub fn decompress(
+        &mut self,
+        codec: Codec,
+        dictionary: &Dictionary,
+        compressed: &[u8],
+        value: &mut [u8],
+    ) -> Result<(), DamagedValue> {
+        let length = match codec {
+            Codec::Fast => {
+                lz4_flex::block::decompress_into_with_dict(compressed, value, dictionary.bytes())
+                    .ok()
+            }
+            Codec::Tight => {
+                let frame = at_least(&mut self.compressed, ZSTD_MAGIC.len() + compressed.len());
+                let (magic, rest) = frame.split_at_mut(ZSTD_MAGIC.len());
+                magic.copy_from_slice(&ZSTD_MAGIC);
+                rest.copy_from_slice(compressed);
+                let decoder = self.zstd_decoder.get_or_insert_with(DCtx::create);
+                let dictionary = dictionary.zstd_decoder().ok_or(DamagedValue)?;
+                decoder.decompress_using_ddict(value, frame, dictionary).ok()
+            }
+        };
+        if length == Some(value.len()) { Ok(()) } else { Err(DamagedValue) }
+    }
+
+    /// Frees what a large value left.
+    pub fn shrink_buffers(&mut self) {
+        if self.compressed.len() > 64 << 10 {
+            *self = Self::default();
+        }
+    }
+}
+
+/// The first `length` bytes of `buffer`, which grows if it must and is never cleared.
+fn at_least(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    if buffer.len() < length {
+        buffer.resize(length, 0);
+    }
+    &mut buffer[..length]
+}

@@ -1,0 +1,91 @@
+//! The codecs and the trainer, on generated records and on arbitrary bytes.
+
+mod properties;
+
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use records::RecordShape;
+use stripewell_compression::{Codec, Compressor, Dictionary, MAX_DICTIONARY_BYTES, Samples, train};
+
+use crate::properties::{CODECS, check_garbage, check_round_trip};
+
+static TRAINED: LazyLock<Dictionary> =
+    LazyLock::new(|| train(&samples(&RecordShape::ALL, 0), MAX_DICTIONARY_BYTES).unwrap());
+
+fn samples(shapes: &[RecordShape], schema: u8) -> Samples {
+    let mut samples = Samples::default();
+    (0..1000)
+        .for_each(|seed| samples.push(&shapes[seed % shapes.len()].generate(schema, seed as u64)));
+    samples
+}
+
+fn record() -> impl Strategy<Value = Vec<u8>> {
+    (prop::sample::select(&RecordShape::ALL), any::<u64>())
+        .prop_map(|(shape, seed)| shape.generate(0, seed))
+}
+
+/// Pieces of records, runs, ids and noise, in any order.
+fn patchwork() -> impl Strategy<Value = Vec<u8>> {
+    let piece = prop_oneof![
+        (record(), any::<prop::sample::Index>()).prop_map(|(record, at)| record[at.index(record.len())..].to_vec()),
+        (prop::collection::vec(any::<u8>(), 1..40), 0..600_usize).prop_map(|(bytes, times)| bytes.repeat(times)),
+        prop::collection::vec(any::<u8>(), 0..600),
+        "[0-9a-f]{0,10}(-[0-9a-f]{4}){3}-[0-9a-f]{0,14}|[0-9A-F-]{0,80}|[0-9.,:TZ-]{0,80}|[a-zA-Z0-9+/]{0,600}"
+            .prop_map(|id| format!("\"playerId\":\"{id}\",\"updatedAt\":").into_bytes()),
+    ];
+    prop::collection::vec(piece, 0..12).prop_map(|pieces| pieces.concat())
+}
+
+proptest! {
+    #[test]
+    fn any_value_comes_back(value in patchwork()) {
+        check_round_trip(&TRAINED, &value);
+    }
+
+    #[test]
+    fn any_bytes_make_a_dictionary(mut content in patchwork(), value in patchwork()) {
+        content.truncate(MAX_DICTIONARY_BYTES);
+        check_round_trip(&Dictionary::new(&content), &[&value[..], &content].concat());
+    }
+
+    #[test]
+    fn damage_never_panics_or_shows_another_value(
+        value in record(),
+        flips in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4),
+    ) {
+        for codec in CODECS {
+            let mut compressor = Compressor::default();
+            let mut damaged = compressor.compress(codec, &TRAINED, &value).unwrap_or(&value).to_vec();
+            flips.iter().for_each(|(at, bits)| *at.get_mut(&mut damaged) ^= bits);
+            check_garbage(&TRAINED, &damaged, value.len());
+        }
+    }
+}
+
+#[test]
+fn a_value_of_a_mebibyte_comes_back() {
+    let records = (0..).flat_map(|seed| RecordShape::ALL[seed % 5].generate(0, seed as u64 % 150));
+    check_round_trip(&TRAINED, &records.take(1 << 20).collect::<Vec<_>>());
+    check_round_trip(&TRAINED, &vec![0; 1 << 20]);
+}
+
+#[test]
+fn a_dictionary_suits_its_own_schema_and_training_repeats() {
+    let (old, new) = (samples(&RecordShape::JSON, 0), samples(&RecordShape::JSON, 1));
+    let dictionary = train(&old, 16 << 10).unwrap();
+    assert_eq!(train(&old, 16 << 10).unwrap().id(), dictionary.id());
+
+    let share = |samples: &Samples, codec| samples.score(codec, &dictionary).stored_share();
+    assert!(share(&old, Codec::Fast) < 0.45);
+    assert!(share(&old, Codec::Tight) < share(&old, Codec::Fast));
+    assert!(share(&new, Codec::Fast) > 1.3 * share(&old, Codec::Fast));
+}
+
+#[test]
+fn a_few_samples_make_no_dictionary() {
+    let mut samples = Samples::default();
+    assert!(train(&samples, 4096).is_none());
+    (0..3).for_each(|seed| samples.push(&RecordShape::Session.generate(0, seed)));
+    assert!(train(&samples, 4096).is_none());
+}

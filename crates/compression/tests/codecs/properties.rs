@@ -1,0 +1,34 @@
+//! What must hold for any input. The fuzzer calls these too.
+
+use stripewell_compression::{Codec, Compressor, Dictionary};
+
+pub const CODECS: [Codec; 2] = [Codec::Fast, Codec::Tight];
+
+pub fn check_round_trip(dictionary: &Dictionary, value: &[u8]) {
+    let mut compressor = Compressor::default();
+    for codec in CODECS {
+        let Some(compressed) = compressor.compress(codec, dictionary, value).map(Vec::from) else {
+            continue;
+        };
+        assert!(compressed.len() < value.len());
+        let mut restored = vec![0xAA; value.len() + 1];
+        let mut decompress =
+            |value: &mut [u8]| compressor.decompress(codec, dictionary, &compressed, value);
+        assert!(decompress(&mut restored).is_err(), "a longer value is refused");
+        assert!(decompress(&mut restored[2..]).is_err(), "a shorter value is refused");
+        decompress(&mut restored[1..]).unwrap();
+        assert!(restored[1..] == *value, "{codec:?} changed a value");
+    }
+}
+
+/// Decompressing must not panic, nor leave anything of the buffer's last value in this one.
+pub fn check_garbage(dictionary: &Dictionary, garbage: &[u8], length: usize) {
+    let mut compressor = Compressor::default();
+    for codec in CODECS {
+        let [one, other] = [0, 0xFF].map(|stale| {
+            let mut value = vec![stale; length];
+            compressor.decompress(codec, dictionary, garbage, &mut value).map(|()| value)
+        });
+        assert!(one == other, "{codec:?} showed stale bytes");
+    }
+}
