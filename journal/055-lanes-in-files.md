@@ -54,3 +54,15 @@ The refusal of old pages also hid a planted bug, by turning it into a needless r
 
 **What it does not check.** A parity's pages have no checksums of their own, since its checksums are the parity of the data pages'. Damage there never gives a wrong answer, because a decoded page is verified, but
 only the scrub repairs it. To scrub after every restart would cost as much traffic as rebuilding the parities, so a node does that only once one of its restored data pages has failed.
+
+## A late node, replaced in favour of old pages
+
+The test of rolled-back directories failed once on a crowded machine, with two lanes lost. Its logs showed the nodes starting two
+seconds apart. A stripe with five of its six holders was reopened after a second, and the sixth was replaced in the same version of
+the map. Four milliseconds later, two of the five found their pages to be old. That left three, although only two nodes had failed.
+Eighty reruns did not show it again. Starting the last two nodes late showed it three times in three.
+
+My first guess, that the kills had been more than 0.1 s apart, was wrong. A longer wait before reopening would only have moved the
+window. Instead the positions are now compared as each reply to a fence arrives, so the check no longer needs the missing holder to
+be replaced first, and that holder is kept for three more seconds. If old pages are found, the stripe halts and waits for it, however
+late it is.

@@ -123,6 +123,12 @@ impl Node {
         let mut node = Self::new(settings, now);
         node.lanes.restore(state);
         if let Some(map) = node.lanes.restored_map() {
+            if node.lanes.are_older_than(&map, &node.settings.profile) {
+                tracing::warn!(
+                    "the lanes in the state directory are older than they should be, by the map \
+                     that is saved there; they may have been restored from a copy"
+                );
+            }
             node.handle_update(MapUpdate::Snapshot(Arc::new(map)));
         }
         node

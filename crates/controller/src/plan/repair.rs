@@ -1,6 +1,6 @@
 //! Keeps each stripe protected: marks lanes whole, halts, evicts, and ends planned moves.
 
-use cluster::{Holder, LaneId, Stripe, StripeId};
+use cluster::{Holder, LaneId, MapVersion, Stripe, StripeId};
 use probes::{RarePath, Rule};
 
 use super::{EvictionTimers, Liveness, MapBuilder, Placement, PlanInput};
@@ -26,6 +26,9 @@ impl RepairPlanner<'_> {
         let k = usize::from(self.builder.map.code.k);
         let spare = self.sound_lanes(id).checked_sub(k);
         self.timers.observe(id, spare, self.input.now);
+        if let Some(version) = self.reopened_in(id) {
+            self.timers.observe_reopening(id, version, self.input.now);
+        }
         // With fewer than k holders heard, the stripe may have a later epoch that this map lacks.
         if spare.is_none() && probes::follows_rule(Rule::EvictAtMostM) {
             return self.halt_if_short(id);
@@ -43,6 +46,12 @@ impl RepairPlanner<'_> {
 
     fn stripe(&self, id: StripeId) -> &Stripe {
         self.builder.map.stripe(id)
+    }
+
+    /// The version that last reopened the stripe, if any of that version's holders is left.
+    fn reopened_in(&self, id: StripeId) -> Option<MapVersion> {
+        let reopened = self.stripe(id).placed().filter(|(_, it)| it.reopened_from.is_some());
+        reopened.map(|(_, holder)| holder.incarnation).max()
     }
 
     fn reports_whole(&self, lane: LaneId, holder: Holder) -> bool {
@@ -119,6 +128,11 @@ impl RepairPlanner<'_> {
 
     fn is_given_up(&mut self, lane: LaneId, holder: Holder) -> bool {
         match self.input.liveness(holder.node) {
+            Liveness::Dead { .. } | Liveness::Absent { .. }
+                if self.timers.is_checking_pages(lane.stripe, self.input.now) =>
+            {
+                false
+            }
             Liveness::Dead { since }
                 if self.builder.map.members[&holder.node].profile.keeps_lanes =>
             {

@@ -24,11 +24,16 @@ const MASS_DEATH_WINDOW: Duration = Duration::from_millis(100);
 const LAST_SLACK_MASS_DEATH_WINDOW: Duration = Duration::from_secs(1);
 /// Once a stripe could be reopened, it waits this long for the rest of its holders to be restarted.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
+/// The time that the holders of a reopened stripe get to compare their positions, before one that
+/// is missing is replaced. If some of them have old pages, the missing one is needed after all.
+const REOPEN_CHECK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
     /// Since when, and in which epoch, the stripe could have been reopened without some holder.
     reopenable_since: Option<(MonoTime, MapVersion)>,
+    /// When this controller first saw the stripe's latest reopening, and in which version that was.
+    reopened: Option<(MonoTime, MapVersion)>,
     /// Since when the stripe has had k whole lanes on living nodes.
     decodable_since: Option<MonoTime>,
     /// Since when the stripe has had more than k.
@@ -122,8 +127,21 @@ impl EvictionTimers {
         let timer = &mut self.stripes[usize::from(id.0)].reopenable_since;
         timer.take_if(|&mut (_, then)| then != epoch);
         let (since, _) = *timer.get_or_insert((now, epoch));
-        // The late holders will be replaced, before anyone knows whether the restored lanes are sound.
         self.is_due(since + if has_slack { REOPEN_DELAY } else { LAST_SLACK_EVICTION_TIMEOUT }, now)
+    }
+
+    /// Notes that the stripe was reopened in `version`.
+    pub(super) fn observe_reopening(&mut self, id: StripeId, version: MapVersion, now: MonoTime) {
+        let reopened = &mut self.stripes[usize::from(id.0)].reopened;
+        if reopened.is_none_or(|(_, latest)| latest < version) {
+            *reopened = Some((now, version));
+        }
+    }
+
+    /// Whether the stripe has been reopened too recently for old pages to have been found.
+    pub(super) fn is_checking_pages(&mut self, id: StripeId, now: MonoTime) -> bool {
+        let reopened = self.stripes[usize::from(id.0)].reopened;
+        reopened.is_some_and(|(at, _)| !self.is_due(at + REOPEN_CHECK_TIME, now))
     }
 
     fn is_due(&mut self, due: MonoTime, now: MonoTime) -> bool {

@@ -162,6 +162,20 @@ fn a_stripe_waits_a_second_for_its_last_holders_and_ten_if_it_would_have_no_slac
 }
 
 #[test]
+fn a_late_holder_is_not_replaced_before_the_reopened_ones_could_find_old_pages() {
+    let mut cluster = keeping_lanes(6);
+    let held = whole_lanes(&cluster, 5);
+    kill(&mut cluster, 0..6);
+    let new = Vec::from_iter((0..5).map(|node| restart(&mut cluster, node)));
+    cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
+    cluster.run(ms(1000));
+    cluster.set(new[..2].iter().copied(), Killed);
+    cluster.run(ms(30_000));
+    let late = restart(&mut cluster, 5);
+    cluster.until("it has its lanes again", |cluster| whole_lanes(cluster, late) == held);
+}
+
+#[test]
 fn restarted_nodes_confirm_a_restarted_controllers_map_beside_one_survivor_and_two_silent_hosts() {
     let mut cluster = keeping_lanes(8);
     cluster.set(0..2, Paused);

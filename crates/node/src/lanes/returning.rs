@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use cluster::{
-    ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, ProtocolVersion, StripeId, wire,
+    ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeProfile, ProtocolVersion, StripeId,
+    wire,
 };
 use stripe::{EmptyLane, LaneLabel};
 
@@ -60,6 +61,16 @@ impl Lanes {
         let (version, map) = bytes.split_first_chunk()?;
         let map = wire::decode(map, ProtocolVersion(u16::from_le_bytes(*version))).ok();
         map.filter(|map: &ClusterMap| Some(map.cluster) == self.restored_cluster)
+    }
+
+    /// Whether `map` gives this node's address later pages of some lane than the ones restored. Such
+    /// pages never count as whole, so this only lets the node say why it is being rebuilt.
+    pub fn are_older_than(&self, map: &ClusterMap, profile: &NodeProfile) -> bool {
+        let is_here = |node| map.members[&node].profile.client_address == profile.client_address;
+        self.table.dormant.iter().any(|(id, kept)| {
+            map.holder(id)
+                .is_some_and(|it| it.whole && is_here(it.node) && it.origin() > kept.origin)
+        })
     }
 
     /// The cluster whose lanes were in the state directory, if there were any.

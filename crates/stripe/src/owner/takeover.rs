@@ -184,27 +184,33 @@ impl Owner {
             return;
         }
         takeover.fenced.push((from, stands_at));
-        if takeover.awaited.is_empty() {
-            self.cut(io);
+        let has_all = takeover.awaited.is_empty();
+        if let Some(cut) = self.lowest_position(io).filter(|_| has_all) {
+            self.begin_step(TakeoverStep::Cutting { cut }, ToFollower::Cut { epoch, cut }, io);
         }
     }
 
-    /// Cuts at the lowest position, unless some holder's pages are older than they can lawfully be.
+    /// The lowest position reported so far, unless some holder's pages are older than they can
+    /// lawfully be.
     ///
     /// Every holder has what any knows to be saved, and an owner's own pages have all that it sent. A
     /// holder that has less was opened on old files. It is told so, and its node then gives up its
-    /// lanes, which starts this takeover again without it. [refuse-old-pages]
-    fn cut(&mut self, io: &mut dyn LaneIo) {
-        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return };
+    /// lanes, which starts this takeover again without it. The check does not wait for the last
+    /// reply, since a missing parity must not be replaced in favour of old pages. [refuse-old-pages]
+    fn lowest_position(&mut self, io: &mut dyn LaneIo) -> Option<Position> {
+        let OwnerPhase::TakingOver(takeover) = &mut self.phase else { return None };
         let lane = usize::from(self.place);
         let copy = takeover.copy.as_ref().map(|copy| (copy.stands_at(lane), copy.was_owner(lane)));
         let all = || takeover.fenced.iter().map(|&(_, it)| it).chain(copy.map(|(it, _)| it));
-        let saved = all().map(|it| it.stable).max().expect("a parity has been fenced");
-        let cut = all().map(|it| it.position).min().expect("a parity has been fenced");
+        let (saved, lowest) =
+            (all().map(|it| it.stable).max()?, all().map(|it| it.position).min()?);
         let is_copy_old = copy.is_some_and(|(copy, was_owner)| {
-            copy.position < saved || was_owner && all().any(|it| it.position > copy.position)
+            // An old parity may have deltas of an earlier owner, which a cut has since dropped.
+            let is_ahead =
+                |it: StreamPosition| it.author >= copy.author && it.position > copy.position;
+            copy.position < saved || was_owner && all().any(is_ahead)
         });
-        if (cut < saved || is_copy_old) && follows_rule(Rule::RefuseOldPages) {
+        if (lowest < saved || is_copy_old) && follows_rule(Rule::RefuseOldPages) {
             reach(RarePath::OldPagesRefused);
             for &(parity, _) in takeover.fenced.iter().filter(|(_, it)| it.position < saved) {
                 io.send(parity, &LaneMessage::ToFollower(ToFollower::CannotReplay));
@@ -212,13 +218,9 @@ impl Owner {
             if is_copy_old {
                 takeover.step = TakeoverStep::TooOld;
             }
-            return;
+            return None;
         }
-        self.begin_step(
-            TakeoverStep::Cutting { cut },
-            ToFollower::Cut { epoch: self.config.epoch, cut },
-            io,
-        );
+        Some(lowest)
     }
 
     /// Starts serving once every parity has confirmed the cut. If it served earlier, a second

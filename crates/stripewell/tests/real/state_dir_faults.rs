@@ -5,6 +5,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
@@ -20,6 +21,7 @@ use crate::loaded::{await_writes, under_load, under_workload};
 use crate::program::small_plan;
 use crate::returns::{await_rest, kill_at_once, plan, small_writes, start};
 
+const TOO_OLD: &str = "older than they should be";
 const DAMAGED: &str = "whose files were damaged or replaced";
 /// The nodes whose directories are spoilt while every node is down.
 const RESTARTED_WITH_ALL: [usize; 2] = [2, 3];
@@ -32,6 +34,13 @@ fn log_of(cluster: &TestCluster, node: usize) -> String {
     cluster.supervised(ProcessId::Node(node)).process().log()
 }
 
+fn snapshot(cluster: &mut TestCluster, node: usize) -> Result<DirSnapshot> {
+    cluster.pause(ProcessId::Node(node));
+    let snapshot = DirSnapshot::take(&dir_of(cluster, node));
+    cluster.resume(ProcessId::Node(node));
+    snapshot
+}
+
 /// Spoils the directories of m nodes, given snapshots of them from before some writes. It does so
 /// twice: while the others run, and then with every node restarted, so that no living one knows better.
 fn spoil_under_load(
@@ -42,9 +51,7 @@ fn spoil_under_load(
         for (victims, killed) in [([0, 1], 0..2), (RESTARTED_WITH_ALL, cluster.nodes())] {
             let mut snapshots = Vec::new();
             for node in victims {
-                cluster.pause(ProcessId::Node(node));
-                snapshots.push(DirSnapshot::take(&dir_of(cluster, node))?);
-                cluster.resume(ProcessId::Node(node));
+                snapshots.push(snapshot(cluster, node)?);
             }
             await_writes(load)?;
             await_rest(cluster)?;
@@ -106,12 +113,37 @@ fn a_directory_that_is_rolled_back_in_place_gives_no_wrong_answer() {
     spoil_under_load(
         |dir, old| old.roll_back(dir),
         |cluster, victims| {
-            let says_so =
-                |&node: &usize| log_of(cluster, node).contains("older than they should be");
+            let says_so = |&node: &usize| log_of(cluster, node).contains(TOO_OLD);
             ensure!(victims != RESTARTED_WITH_ALL || victims.iter().all(says_so), "it went unsaid");
             Ok(())
         },
     );
+}
+
+#[test]
+fn a_node_that_is_slow_to_start_is_waited_for_beside_m_directories_that_are_rolled_back() {
+    under_load(plan(), |cluster, load| {
+        let mut snapshots = Vec::new();
+        for node in RESTARTED_WITH_ALL {
+            snapshots.push(snapshot(cluster, node)?);
+        }
+        await_writes(load)?;
+        await_rest(cluster)?;
+        kill_at_once(cluster, cluster.nodes());
+        for (node, snapshot) in RESTARTED_WITH_ALL.into_iter().zip(&snapshots) {
+            snapshot.roll_back(&dir_of(cluster, node))?;
+        }
+        // Stripes are reopened without the last node, which must not be replaced in favour of the
+        // old directories.
+        start(cluster, 0..7)?;
+        for node in RESTARTED_WITH_ALL {
+            wait_to_print(cluster.supervised(ProcessId::Node(node)).process(), TOO_OLD)?;
+        }
+        std::thread::sleep(Duration::from_secs(5));
+        start(cluster, [7])?;
+        await_rest(cluster)?;
+        load.cold_data().read_back()
+    });
 }
 
 #[test]
