@@ -41,7 +41,7 @@ fn report(name: &str, records: &[Vec<u8>]) {
         }
     }
     let mean_bytes = unseen.iter().map(Vec::len).sum::<usize>() / unseen.len();
-    for kib in [4, 16, 60] {
+    for kib in [4, 16, 52] {
         let began = Instant::now();
         let Some(dictionary) = train(&samples, kib << 10) else { continue };
         print!("{name:<16} {mean_bytes:>5} {kib:>3} {:>4}", began.elapsed().as_millis());

@@ -3,7 +3,7 @@
 use zstd_safe::{CCtx, DCtx};
 
 use crate::dictionary::Dictionary;
-use crate::lz4;
+use crate::fast;
 
 /// A shorter value is never compressed: it could save only a few bytes.
 pub const MIN_VALUE_BYTES: usize = 32;
@@ -19,7 +19,7 @@ const ZSTD_MAGIC: [u8; 4] = zstd_safe::MAGICNUMBER.to_le_bytes();
 /// A format of compressed values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Codec {
-    /// LZ4's block format.
+    /// Like LZ4, but it also packs ids and numbers.
     Fast,
     /// Zstandard, which also codes the bytes that it finds no match for.
     Tight,
@@ -49,9 +49,9 @@ impl Compressor {
             return None;
         }
         let limit = value.len() - value.len() / MIN_SAVING_RATIO - MIN_SAVED_BYTES;
-        let out = at_least(&mut self.compressed, lz4::worst_case_bytes(value.len()));
+        let out = at_least(&mut self.compressed, fast::worst_case_bytes(value.len()));
         let range = match codec {
-            Codec::Fast => 0..lz4::compress(dictionary.bytes(), dictionary.lz4_index(), value, out),
+            Codec::Fast => 0..dictionary.fast_encoder().compress(value, out),
             Codec::Tight => {
                 let encoder = self.zstd_encoder.get_or_insert_with(CCtx::create);
                 ZSTD_MAGIC.len()
@@ -72,8 +72,7 @@ impl Compressor {
     ) -> Result<(), DamagedValue> {
         let length = match codec {
             Codec::Fast => {
-                lz4_flex::block::decompress_into_with_dict(compressed, value, dictionary.bytes())
-                    .ok()
+                fast::decompress(dictionary.bytes(), compressed, value).map(|()| value.len())
             }
             Codec::Tight => {
                 let frame = at_least(&mut self.compressed, ZSTD_MAGIC.len() + compressed.len());

@@ -1,14 +1,14 @@
 //! A dictionary, and the tables that each codec prepares from it.
 
-use std::sync::OnceLock;
+use std::cell::{OnceCell, RefCell, RefMut};
 
 use siphasher::sip128::SipHasher13;
 use zstd_safe::{CDict, DDict};
 
-use crate::lz4::DictionaryIndex;
+use crate::fast::{Encoder, MAX_DISTANCE};
 
-/// LZ4 looks back at most 64 KiB, so a value of 4 KiB can still refer to all of a dictionary.
-pub const MAX_DICTIONARY_BYTES: usize = 60 << 10;
+/// The fast codec can reach all of such a dictionary from anywhere in a value of 4 KiB.
+pub const MAX_DICTIONARY_BYTES: usize = MAX_DISTANCE + 1 - (4 << 10);
 
 const ZSTD_LEVEL: i32 = 3;
 
@@ -21,9 +21,9 @@ pub struct DictionaryId(pub [u8; 16]);
 pub struct Dictionary {
     id: DictionaryId,
     bytes: Box<[u8]>,
-    lz4_index: OnceLock<DictionaryIndex>,
-    zstd_encoder: OnceLock<Option<CDict<'static>>>,
-    zstd_decoder: OnceLock<Option<DDict<'static>>>,
+    fast_encoder: OnceCell<RefCell<Encoder>>,
+    zstd_encoder: OnceCell<Option<CDict<'static>>>,
+    zstd_decoder: OnceCell<Option<DDict<'static>>>,
 }
 
 impl Dictionary {
@@ -36,9 +36,9 @@ impl Dictionary {
         Self {
             id: DictionaryId(SipHasher13::new().hash(bytes).as_bytes()),
             bytes: bytes.into(),
-            lz4_index: OnceLock::new(),
-            zstd_encoder: OnceLock::new(),
-            zstd_decoder: OnceLock::new(),
+            fast_encoder: OnceCell::new(),
+            zstd_encoder: OnceCell::new(),
+            zstd_decoder: OnceCell::new(),
         }
     }
 
@@ -54,8 +54,8 @@ impl Dictionary {
         &self.bytes
     }
 
-    pub(crate) fn lz4_index(&self) -> &DictionaryIndex {
-        self.lz4_index.get_or_init(|| DictionaryIndex::new(&self.bytes))
+    pub(crate) fn fast_encoder(&self) -> RefMut<'_, Encoder> {
+        self.fast_encoder.get_or_init(|| Encoder::new(&self.bytes).into()).borrow_mut()
     }
 
     /// `None` if the bytes begin as one of Zstandard's own dictionaries, and go on otherwise.

@@ -9,7 +9,7 @@
 
 mod compressor;
 mod dictionary;
-mod lz4;
+mod fast;
 mod training;
 
 pub use compressor::{Codec, Compressor, DamagedValue, MIN_VALUE_BYTES};

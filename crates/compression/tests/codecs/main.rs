@@ -10,8 +10,12 @@ use stripewell_compression::{Codec, Compressor, Dictionary, MAX_DICTIONARY_BYTES
 
 use crate::properties::{CODECS, check_garbage, check_round_trip};
 
-static TRAINED: LazyLock<Dictionary> =
-    LazyLock::new(|| train(&samples(&RecordShape::ALL, 0), MAX_DICTIONARY_BYTES).unwrap());
+fn trained() -> Dictionary {
+    static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        train(&samples(&RecordShape::ALL, 0), MAX_DICTIONARY_BYTES).unwrap().bytes().to_vec()
+    });
+    Dictionary::new(&CONTENT)
+}
 
 fn samples(shapes: &[RecordShape], schema: u8) -> Samples {
     let mut samples = Samples::default();
@@ -40,7 +44,7 @@ fn patchwork() -> impl Strategy<Value = Vec<u8>> {
 proptest! {
     #[test]
     fn any_value_comes_back(value in patchwork()) {
-        check_round_trip(&TRAINED, &value);
+        check_round_trip(&trained(), &value);
     }
 
     #[test]
@@ -56,9 +60,9 @@ proptest! {
     ) {
         for codec in CODECS {
             let mut compressor = Compressor::default();
-            let mut damaged = compressor.compress(codec, &TRAINED, &value).unwrap_or(&value).to_vec();
+            let mut damaged = compressor.compress(codec, &trained(), &value).unwrap_or(&value).to_vec();
             flips.iter().for_each(|(at, bits)| *at.get_mut(&mut damaged) ^= bits);
-            check_garbage(&TRAINED, &damaged, value.len());
+            check_garbage(&trained(), &damaged, value.len());
         }
     }
 }
@@ -66,8 +70,8 @@ proptest! {
 #[test]
 fn a_value_of_a_mebibyte_comes_back() {
     let records = (0..).flat_map(|seed| RecordShape::ALL[seed % 5].generate(0, seed as u64 % 150));
-    check_round_trip(&TRAINED, &records.take(1 << 20).collect::<Vec<_>>());
-    check_round_trip(&TRAINED, &vec![0; 1 << 20]);
+    check_round_trip(&trained(), &records.take(1 << 20).collect::<Vec<_>>());
+    check_round_trip(&trained(), &vec![0; 1 << 20]);
 }
 
 #[test]
@@ -77,8 +81,8 @@ fn a_dictionary_suits_its_own_schema_and_training_repeats() {
     assert_eq!(train(&old, 16 << 10).unwrap().id(), dictionary.id());
 
     let share = |samples: &Samples, codec| samples.score(codec, &dictionary).stored_share();
-    assert!(share(&old, Codec::Fast) < 0.45);
-    assert!(share(&old, Codec::Tight) < share(&old, Codec::Fast));
+    assert!(share(&old, Codec::Fast) < 0.33);
+    assert!(share(&old, Codec::Tight) < 0.33);
     assert!(share(&new, Codec::Fast) > 1.3 * share(&old, Codec::Fast));
 }
 
