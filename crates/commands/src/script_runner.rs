@@ -4,10 +4,12 @@
 use lua::{CHUNK_NAME, CompiledScript, Invocation, StopReason};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
+use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::meter::RequestMeter;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable, CommandTxn};
 use crate::script_source::{ScriptAccess, ScriptDigest, ScriptSource};
+use crate::unsupported::explain_absence;
 
 /// About what one of the interpreter's steps takes. It only decides how often the clock is read.
 const STEP_NS: usize = 8;
@@ -187,6 +189,10 @@ impl lua::ScriptHost for ScriptBridge<'_, '_, '_> {
 fn resolve(table: &CommandTable, args: RequestArgs<'_>) -> CommandResult<&'static CommandSpec> {
     let name =
         args.get(0).ok_or("ERR Please specify at least one argument for this redis lib call")?;
-    table.find(name).ok_or("ERR Unknown Redis command called from script")?;
+    if table.find(name).is_none() {
+        let reason = explain_absence(name).map_or(String::new(), |reason| format!(": {reason}"));
+        let name = name.excerpt();
+        return fail(format!("ERR Unknown Redis command called from script: '{name}'{reason}"));
+    }
     table.resolve(args).or(fail("ERR Wrong number of args calling Redis command from script"))
 }

@@ -1,6 +1,11 @@
 //! The keys of one lane, as commands reach them: type-checked, metered and watched.
 
-use keyspace::{HashView, KeyEntry, Keyspace, LookupKey, MAX_VALUE_BYTES, ValueKind};
+use std::ops::Range;
+
+use keyspace::{
+    HashView, KeyEntry, Keyspace, LookupKey, MAX_VALUE_BYTES, StringPart, Value, ValueKind,
+    ValuePiece,
+};
 
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
 use crate::meter::RequestMeter;
@@ -10,6 +15,7 @@ use crate::watch::WatchTable;
 const KEY_ACCESS_NS: usize = 1_000;
 /// About what a transaction remembers of each key that it has looked up or changed.
 const KEY_ACCESS_BYTES: usize = 32;
+const VALUE_OVER_LIMIT: &str = "ERR the value, or a member of it, is too long; nothing was changed";
 
 /// The lane's keys, with Redis's rules on types and our limits on size.
 pub struct TypedKeyspace<'t, 'm> {
@@ -59,6 +65,59 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     #[inline]
     pub fn string(&mut self, key: &[u8]) -> CommandResult<Option<&[u8]>> {
         Ok(self.get_as(ValueKind::String, key)?.map(|entry| entry.value))
+    }
+
+    /// Part of the string in `key`.
+    pub fn string_part(
+        &mut self,
+        key: &[u8],
+        range: Range<usize>,
+    ) -> CommandResult<Option<StringPart<'_>>> {
+        let meter = self.meter;
+        let lookup = self.access(key)?;
+        let part = self.space.read_part(lookup, range)?;
+        meter.charge(part.map_or(0, |part| part.bytes.len()))?;
+        Ok(part)
+    }
+
+    pub fn string_length(&mut self, key: &[u8]) -> CommandResult<Option<usize>> {
+        Ok(self.string_part(key, 0..0)?.map(|part| part.whole_length))
+    }
+
+    /// Writes at `offset`, after zeros if the string is shorter than that. Returns its length.
+    pub fn write_string_part(
+        &mut self,
+        key: &[u8],
+        offset: usize,
+        bytes: &[u8],
+    ) -> CommandResult<usize> {
+        let lookup = self.access(key)?;
+        let length = self.space.write_part(lookup, offset, bytes)?;
+        self.watches.record_write(key);
+        Ok(length)
+    }
+
+    /// The string in `key`, or some members of its collection.
+    pub fn read_piece(&mut self, key: &[u8], cursor: u64) -> CommandResult<Option<ValuePiece>> {
+        let lookup = self.access(key)?;
+        self.space.read_piece(lookup, cursor, self.meter)
+    }
+
+    /// Makes `key` hold `value`, in place of whatever it held.
+    pub fn put_value(
+        &mut self,
+        key: &[u8],
+        value: &Value,
+        expires_at_ms: Option<u64>,
+    ) -> CommandResult {
+        self.remove(key)?;
+        self.watches.record_write(key);
+        let lookup = self.access(key)?;
+        match self.space.write_piece(lookup, value, expires_at_ms, self.meter) {
+            // The old value is gone by now, so the transaction cannot go on after this error.
+            Err(CommandFailure::Reply(_)) => Err(CommandFailure::LimitExceeded(VALUE_OVER_LIMIT)),
+            outcome => outcome,
+        }
     }
 
     pub fn exists(&mut self, key: &[u8]) -> CommandResult<bool> {

@@ -1,54 +1,111 @@
-//! The commands of Redis 7.0 that Stripewell lacks, so that it can say why.
+//! The commands of Redis 7.0 that Stripewell lacks, so that it can say what to do instead.
 
 use crate::arg::ArgExt;
 
-/// Each missing feature, and its commands.
-pub const UNSUPPORTED: &[(&str, &str)] = &[
-    (
-        "lists",
-        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush \
-         lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx sort sort_ro",
-    ),
-    (
-        "sets",
-        "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember \
+/// Something that Redis has and Stripewell does not.
+pub struct AbsentFeature {
+    pub name: &'static str,
+    /// What a user can do instead.
+    pub advice: &'static str,
+    pub commands: &'static str,
+}
+
+const KEEP_A_REDIS: &str = "keep a Redis beside it for that";
+
+pub const ABSENT_FEATURES: &[AbsentFeature] = &[
+    AbsentFeature {
+        name: "lists",
+        advice: "use a sorted set scored by time, or keep queues in a Redis beside it",
+        commands: "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos \
+                   lpush lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
+    },
+    AbsentFeature {
+        name: "sets",
+        advice: KEEP_A_REDIS,
+        commands: "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember \
          smove spop srandmember srem sscan sunion sunionstore",
-    ),
-    (
-        "sorted sets",
-        "bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard \
+    },
+    AbsentFeature {
+        name: "sorted sets",
+        advice: KEEP_A_REDIS,
+        commands: "zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard \
          zinterstore zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex \
          zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank zremrangebyscore \
          zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore",
-    ),
-    (
-        "streams",
-        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
-         xrevrange xsetid xtrim",
-    ),
-    (
-        "geospatial indexes",
-        "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
-         georadiusbymember_ro geosearch geosearchstore",
-    ),
-    ("bitmaps", "bitcount bitfield bitfield_ro bitop bitpos getbit setbit"),
-    ("HyperLogLogs", "pfadd pfcount pfdebug pfmerge pfselftest"),
-    (
-        "publish and subscribe",
-        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe \
-         unsubscribe",
-    ),
-    ("functions or modules; use EVAL", "fcall fcall_ro function module"),
-    ("files on disk", "bgrewriteaof bgsave lastsave save"),
-    ("replicas; parity protects every write", "failover psync replconf replicaof slaveof sync"),
-    ("moves of single keys; it moves whole lanes", "dump migrate restore restore-asking"),
-    ("databases but 0", "move swapdb"),
-    ("users but the default one", "acl"),
-    ("such tool; see `stripewell status`", "debug latency lolwut monitor object shutdown"),
+    },
+    AbsentFeature {
+        name: "commands that block",
+        advice: "poll with ZPOPMIN, ZPOPMAX or ZMPOP",
+        commands: "bzmpop bzpopmax bzpopmin",
+    },
+    AbsentFeature {
+        name: "SORT",
+        advice: "use a sorted set, or sort in the client",
+        commands: "sort sort_ro",
+    },
+    AbsentFeature {
+        name: "streams",
+        advice: KEEP_A_REDIS,
+        commands: "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread \
+                   xreadgroup xrevrange xsetid xtrim",
+    },
+    AbsentFeature {
+        name: "publish and subscribe",
+        advice: "keep a Redis beside it for messages, or use CLIENT TRACKING to hear of changes",
+        commands: "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe \
+                   sunsubscribe unsubscribe",
+    },
+    AbsentFeature {
+        name: "geospatial indexes",
+        advice: KEEP_A_REDIS,
+        commands: "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
+                   georadiusbymember_ro geosearch geosearchstore",
+    },
+    AbsentFeature {
+        name: "HyperLogLogs",
+        advice: "count with a set or a bitmap",
+        commands: "pfadd pfcount pfdebug pfmerge pfselftest",
+    },
+    AbsentFeature {
+        name: "functions or modules",
+        advice: "use EVAL",
+        commands: "fcall fcall_ro function module",
+    },
+    AbsentFeature {
+        name: "RDB or AOF files of its own",
+        advice: "use `stripewell backup` and `stripewell export`",
+        commands: "bgrewriteaof bgsave lastsave save",
+    },
+    AbsentFeature {
+        name: "replicas",
+        advice: "every write is protected without them, and `stripewell export` copies data out",
+        commands: "failover psync replconf replicaof slaveof sync",
+    },
+    AbsentFeature {
+        name: "MIGRATE",
+        advice: "it balances its nodes by itself, and DUMP and RESTORE copy a key elsewhere",
+        commands: "migrate",
+    },
+    AbsentFeature {
+        name: "databases but 0",
+        advice: "give the keys a prefix",
+        commands: "move swapdb",
+    },
+    AbsentFeature {
+        name: "users but the default one",
+        advice: "use its password",
+        commands: "acl",
+    },
+    AbsentFeature {
+        name: "commands to debug or stop a server",
+        advice: "see `stripewell status`, SLOWLOG and INFO, and stop a node with SIGTERM",
+        commands: "debug latency lolwut monitor shutdown",
+    },
 ];
 
-/// The missing feature that the command `name` belongs to, if any.
-pub fn feature_of(name: &[u8]) -> Option<&'static str> {
-    let lists_it = |names: &str| names.split(' ').any(|absent| name.is_keyword(absent));
-    UNSUPPORTED.iter().find(|(_, names)| lists_it(names)).map(|(feature, _)| *feature)
+/// What to tell a user who calls `command`, if Redis has it and Stripewell does not.
+pub fn explain_absence(command: &[u8]) -> Option<String> {
+    let has_it = |it: &&AbsentFeature| it.commands.split(' ').any(|name| command.is_keyword(name));
+    let AbsentFeature { name, advice, .. } = ABSENT_FEATURES.iter().find(has_it)?;
+    Some(format!("Stripewell has no {name}; {advice}"))
 }

@@ -5,7 +5,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `value`, `hash` and `operations`: what a transaction may do with whole values, fields and keys.
+//! 1. `value`, `substring`, `hash` and `operations`: what a transaction may do with whole values, fields and keys.
 //! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, and walks over all keys.
 //! 3. `table`: keeps the records, the index and the counts in step.
 //! 4. `index`: finds a key's record, by linear hashing.
@@ -28,6 +28,7 @@ mod memory;
 mod operations;
 mod plain;
 mod scan;
+mod substring;
 mod superblock;
 mod table;
 mod value;
@@ -41,5 +42,6 @@ pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use operations::{Keyspace, KeyspaceUsage};
 pub use plain::{PlainMemory, TxnCost};
+pub use substring::StringPart;
 pub use superblock::{FormatError, LANE_FORMAT, Superblock};
 pub use value::{HashField, Value, ValuePiece};

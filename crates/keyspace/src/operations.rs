@@ -1,6 +1,6 @@
 //! The operations on whole keys that a transaction may use.
 
-use crate::block::{ByteRange, RecordKind, RecordMeta};
+use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index::KeyLocation;
 use crate::key::LookupKey;
@@ -30,7 +30,7 @@ pub struct KeyspaceUsage {
 ///
 /// After a [`TxnAbort`] the bytes are in no state to be used until the transaction is rolled back.
 pub struct Keyspace<'m> {
-    memory: &'m mut dyn TxnMemory,
+    pub(crate) memory: &'m mut dyn TxnMemory,
     superblock: Superblock,
     now_ms: u64,
 }
@@ -63,6 +63,14 @@ impl<'m> Keyspace<'m> {
         let found = self.with_table(|table| table.look_up_live(key))?;
         let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
         Ok(Some((record.meta, self.memory.read(record.value().start, record.meta.value_bytes)?)))
+    }
+
+    /// Where the record of `key` is, unless it has expired.
+    pub(crate) fn find_record(
+        &mut self,
+        key: LookupKey<'_>,
+    ) -> Result<Option<HeapRecord>, TxnAbort> {
+        Ok(self.with_table(|table| table.look_up_live(key))?.map(|(_, found)| found.record))
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.

@@ -81,6 +81,16 @@ impl Value {
         }
     }
 
+    /// The names of the fields, or the members.
+    pub fn member_names(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.member_count()).map(move |index| match self {
+            Self::String(_) => unreachable!("a string has no members"),
+            Self::Hash(fields) => &*fields[index].name,
+            Self::Set(members) => &members[index],
+            Self::SortedSet(members) => &members[index].0,
+        })
+    }
+
     /// The bytes of the string, or of all members with their values or scores.
     pub fn raw_bytes(&self) -> usize {
         match self {

@@ -157,6 +157,7 @@ fn key_range(keys: KeySpec) -> [i64; 3] {
     match keys {
         KeySpec::None | KeySpec::Counted => [0, 0, 0],
         KeySpec::At(index) => [index.into(), index.into(), 1],
+        KeySpec::From(index) => [index.into(), -1, 1],
         KeySpec::Two => [1, 2, 1],
         KeySpec::Every(step) => [1, -1, step.into()],
     }

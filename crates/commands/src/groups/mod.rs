@@ -1,15 +1,19 @@
 //! The commands, each declared beside its code.
 
+mod bitfield;
+mod bits;
 mod client;
 mod cluster;
 mod connection;
 mod counters;
+mod dump;
 mod expiry;
 mod hashes;
 mod info;
 mod introspection;
 mod keys;
 mod lcs;
+mod object;
 mod scan;
 mod scripting;
 mod server;
@@ -32,9 +36,14 @@ static GROUPS: &[CommandGroup] = &[
         group: "string",
         parts: &[strings::COMMANDS, set::COMMANDS, counters::COMMANDS, lcs::COMMANDS],
     },
+    CommandGroup { title: "Bits", group: "bitmap", parts: &[bits::COMMANDS, bitfield::COMMANDS] },
     CommandGroup { title: "Hashes", group: "hash", parts: &[hashes::COMMANDS] },
     CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
-    CommandGroup { title: "Keys", group: "generic", parts: &[keys::COMMANDS, scan::COMMANDS] },
+    CommandGroup {
+        title: "Keys",
+        group: "generic",
+        parts: &[keys::COMMANDS, scan::COMMANDS, dump::COMMANDS, object::COMMANDS],
+    },
     CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
     CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
     CommandGroup {

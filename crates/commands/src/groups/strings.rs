@@ -91,7 +91,7 @@ fn delifeq(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 }
 
 fn strlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    txn.reply.count(txn.keys.string(&args[1])?.map_or(0, <[u8]>::len));
+    txn.reply.count(txn.keys.string_length(&args[1])?.unwrap_or(0));
     Ok(())
 }
 
@@ -105,12 +105,12 @@ fn append(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn getrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (first, last) = (args[2].integer()?, args[3].integer()?);
-    let value = txn.keys.string(&args[1])?.unwrap_or_default();
+    let length = txn.keys.string_length(&args[1])?.unwrap_or(0);
     let position =
-        |index: i64| if index < 0 { (value.len() as i64 + index).max(0) } else { index } as usize;
+        |index: i64| if index < 0 { (length as i64 + index).max(0) } else { index } as usize;
     let reversed = last < first && first < 0;
-    let end = if reversed { 0 } else { value.len().min(position(last) + 1) };
-    txn.reply.bulk(value.get(position(first)..end).unwrap_or_default());
+    let range = position(first)..if reversed { 0 } else { position(last) + 1 };
+    txn.reply.bulk(txn.keys.string_part(&args[1], range)?.unwrap_or_default().bytes);
     Ok(())
 }
 
@@ -118,16 +118,10 @@ fn setrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let Ok(start) = usize::try_from(args[2].integer()?) else {
         return fail("ERR offset is out of range");
     };
-    let old = txn.keys.get_as(ValueKind::String, &args[1])?;
-    let expiry = old.and_then(|entry| entry.expires_at_ms);
-    let mut value = old.map_or(Vec::new(), |entry| entry.value.to_vec());
-    if !args[3].is_empty() {
-        let end = start + args[3].len();
-        check_value_length(end)?;
-        value.resize(end.max(value.len()), 0);
-        value[start..end].copy_from_slice(&args[3]);
-        txn.keys.put_string(&args[1], &value, expiry)?;
-    }
-    txn.reply.count(value.len());
+    let length = match &args[3] {
+        [] => txn.keys.string_length(&args[1])?.unwrap_or(0),
+        bytes => txn.keys.write_string_part(&args[1], start, bytes)?,
+    };
+    txn.reply.count(length);
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use crate::groups::COMMAND_TABLE;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec};
-use crate::unsupported::UNSUPPORTED;
+use crate::unsupported::ABSENT_FEATURES;
 
 /// The manual of commands, in Markdown.
 pub fn manual() -> String {
@@ -16,13 +16,13 @@ pub fn manual() -> String {
         commands.sort_by_key(|command| command.name);
         text.extend(commands.into_iter().map(row));
     }
-    text += "\n## Absent\n\nEach gets an error that starts `ERR unknown command` and gives the reason. ";
+    text += "\n## Absent\n\nEach gets an error that starts `ERR unknown command` and says what to do instead. ";
     text += "So does any subcommand\nthat is not listed above, with `ERR unknown subcommand`.\n\n";
-    text += "| Stripewell has no | commands |\n|---|---|\n";
+    text += "| Stripewell has no | commands | instead |\n|---|---|---|\n";
     text.extend(
-        UNSUPPORTED
-            .iter()
-            .map(|(feature, names)| format!("| {feature} | {} |\n", names.to_uppercase())),
+        ABSENT_FEATURES.iter().map(|it| {
+            format!("| {} | {} | {} |\n", it.name, it.commands.to_uppercase(), it.advice)
+        }),
     );
     text
 }

@@ -87,6 +87,8 @@ pub enum KeySpec {
     None,
     /// The word at this index.
     At(u8),
+    /// From the word at this index to the end.
+    From(u8),
     /// The first two after the name.
     Two,
     /// From the first after the name to the end, at this step.
@@ -200,6 +202,7 @@ impl CommandSpec {
         let (first, count, step) = match self.keys {
             KeySpec::None => (0, 0, 1),
             KeySpec::At(index) => (index, 1, 1),
+            KeySpec::From(index) => (index, usize::MAX, 1),
             KeySpec::Two => (1, 2, 1),
             KeySpec::Every(step) => (1, usize::MAX, step),
             KeySpec::Counted => {

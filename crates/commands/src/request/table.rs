@@ -72,8 +72,8 @@ fn pack_name(name: &[u8]) -> Option<u128> {
 #[cold]
 fn unknown<T>(args: RequestArgs<'_>) -> CommandResult<T> {
     let name = args[0].excerpt();
-    if let Some(what) = unsupported::feature_of(&args[0]) {
-        return fail(format!("ERR unknown command '{name}': Stripewell has no {what}"));
+    if let Some(reason) = unsupported::explain_absence(&args[0]) {
+        return fail(format!("ERR unknown command '{name}': {reason}"));
     }
     let mut quoted = String::new();
     for word in args.skip(1).iter() {

@@ -149,6 +149,25 @@ impl DifferentialPair {
         assert_eq!(ours, theirs, "{}", self.recent.join("\n"));
     }
 
+    /// Both restore what either of them dumped, and later requests compare the results.
+    fn compare_dump(&mut self) {
+        let words = self.requests.fill("dump $k");
+        let replies = self.both(0, &words);
+        let [ours, theirs] = replies.each_ref().map(|reply| parse(reply));
+        let (RespReply::Bulk(ours), RespReply::Bulk(theirs)) = (&ours, &theirs) else {
+            return assert_eq!(ours, theirs);
+        };
+        let shape = "restore $k 0|0|$t payload [replace|replace|absttl|x] [idletime|freq $n]";
+        let mut words = self.requests.fill(shape);
+        // Redis's own sum overflows on the latest times.
+        words[2].truncate(13);
+        words[3] = self.requests.pick(&[*ours, *theirs]).to_vec();
+        if self.requests.0.u8(..10) == 0 {
+            words[3][0] ^= 1;
+        }
+        self.compare(0, &words);
+    }
+
     fn compare_transaction(&mut self) {
         for _ in 0..self.requests.pick(&[0, 1, 1, 2]) {
             self.compare_shape("watch {a}0|{a}1|{a}2 [{a}3|{a}4]");
@@ -182,6 +201,7 @@ impl DifferentialPair {
             4 => self.compare_unordered("hrandfield $k 100"),
             5..20 => self.compare_expiry(),
             20..40 => self.compare_transaction(),
+            40..48 => self.compare_dump(),
             _ => {
                 let words = self.requests.any();
                 self.compare(0, &words);

@@ -32,6 +32,8 @@ pub struct TestHost {
     /// What the latest transaction would have sent to each parity.
     pub changed_bytes: u64,
     pub measures_changes: bool,
+    /// How many bytes the latest transaction read.
+    pub read_bytes: u32,
     /// Whether a request has refused to look back.
     pub look_back_forbidden: bool,
     /// Whether the latest transaction could have been run again, to look back.
@@ -112,6 +114,7 @@ impl Default for TestHost {
             unix_us: 1_800_000_000_000_000,
             faults: Vec::new(),
             changed_bytes: 0,
+            read_bytes: 0,
             measures_changes: false,
             look_back_forbidden: false,
             could_rerun: false,
@@ -136,12 +139,17 @@ impl CommandHost for TestHost {
             HostFault::Nothing | HostFault::Refuse(_) => u32::MAX,
         };
         let memory = self.lanes.entry(lane).or_default();
-        let mut faulty = FaultyMemory { memory, accesses_left: Cell::new(Some(accesses)) };
+        let mut faulty = FaultyMemory {
+            memory,
+            accesses_left: Cell::new(Some(accesses)),
+            read_bytes: Cell::new(0),
+        };
         let outcome = work(&mut Keyspace::new(
             &mut faulty,
             Superblock::new(0..=0, map.seed),
             self.unix_us / 1000,
         ));
+        self.read_bytes = faulty.read_bytes.get();
         assert!(
             faulty.accesses_left.get().is_some() || outcome == Err(TxnAbort::Absent),
             "an abort was swallowed"
@@ -198,6 +206,7 @@ impl CommandHost for TestHost {
 struct FaultyMemory<'a> {
     memory: &'a mut PlainMemory,
     accesses_left: Cell<Option<u32>>,
+    read_bytes: Cell<u32>,
 }
 
 impl FaultyMemory<'_> {
@@ -215,6 +224,7 @@ impl TxnMemory for FaultyMemory<'_> {
 
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         self.access()?;
+        self.read_bytes.update(|bytes| bytes.saturating_add(length));
         self.memory.read(offset, length)
     }
 

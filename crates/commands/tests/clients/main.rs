@@ -1,9 +1,11 @@
 //! The commands as clients see them, on a host whose lanes are plain vectors.
 
 mod arbitrary_input;
+mod bits;
 mod clocks;
 mod differential;
 mod dry_runs;
+mod dump;
 mod fixture;
 mod garbage;
 mod host;

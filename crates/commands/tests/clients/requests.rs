@@ -21,6 +21,11 @@ const DATA_TEMPLATES: &[&str] = &[
     "hmget $k $h [$h]", "hlen|hkeys|hvals|hgetall $k", "hincrby $k $h $i", "hincrbyfloat $k $h $f",
     "hscan $k 0|7|x [match $g] [count $n]", "hrandfield $k 0|x|-9223372036854775808 [withvalues]",
     "ping [$v]", "echo $v",
+    "setbit $k $b 0|1|1|2", "setbit $k $b 1", "getbit $k $b", "bitcount $k [$i|$n] [bit|BYTE]",
+    "bitcount $k $r $r bit|byte", "bitpos $k 0|1|2 [$i|$n] [bit|byte]", "bitpos $k 0|1 $r $r bit|byte",
+    "bitop and|OR|xor|not|nand $k $k [$k]", "bitfield|bitfield_ro $k [get $w $b]",
+    "bitfield|bitfield_ro $k [set|incrby $w $b $u] [get $w $b]",
+    "bitfield $k overflow wrap|sat|fail|x set|incrby $w $b $u [incrby $w $b $u] get $w $b",
 ];
 
 #[rustfmt::skip]
@@ -107,6 +112,12 @@ impl RequestGenerator {
                 .collect(),
             "$x" => return self.fill(&"$h $v ".repeat(20)),
             "$n" => self.0.i8(-1..12).to_string(),
+            "$r" => self.0.i8(-40..40).to_string(),
+            "$b" if self.0.u8(..4) == 0 => self.pick_from("#0 #1 #3 # -1 2000 4294967296", ' '),
+            "$b" => self.0.u8(..70).to_string(),
+            "$w" => self.pick_from("u1 u4 u8 u13 u63 i1 i5 i8 i33 i64 u64 i0 I8", ' '),
+            // Redis's own check for overflow overflows on numbers near the least.
+            "$u" => (self.0.i64(i64::MIN / 2..) >> self.0.u8(..64)).to_string(),
             "$i" => self.pick_from(INTEGERS, ' '),
             "$f" if self.0.bool() => format!("{}e{}", self.0.i64(..), self.0.i8(-40..10)),
             "$f" => self.pick_from(FLOATS, ' '),
@@ -118,7 +129,11 @@ impl RequestGenerator {
             "$t" => (self.pick(&[3_000_000_000, 3_000_000_000_000])
                 + self.0.u64(..1_000_000) * 1_000_000)
                 .to_string(),
-            choices => self.pick_from(choices, '|'),
+            choices if choices.contains('|') => {
+                let choice = self.pick_from(choices, '|');
+                return self.draw(&choice);
+            }
+            word => word.to_owned(),
         };
         vec![text.into()]
     }

@@ -30,12 +30,11 @@ return {pcall(error, {err = 'CODED x'})}
 return {pcall(function(a, b) return a + b, 'more' end, 1, 2)}
 return {xpcall(function() error('x') end, function(e) return 'handled ' .. e end)}
 return redis.call()
-return redis.call('nonesuch')
 return redis.call('get')
 return redis.call('get', {})
 return redis.call('multi')
 return redis.call('eval', 'return 1', 0)
-return redis.pcall('nonesuch')
+return redis.pcall('strlen')
 redis.call('set', KEYS[1], 0.1) return redis.call('get', KEYS[1])
 redis.call('set', KEYS[1], 1e15) return redis.call('incr', KEYS[1])
 redis.call('set', KEYS[1], -1e21) return redis.call('get', KEYS[1])
@@ -55,8 +54,8 @@ return {string.find('a.b', '.', 1, true), ('key:12'):match('(%a+):(%d+)'), (('ab
 local words = {} for word in ('one two'):gmatch('%S+') do table.insert(words, 1, word) end return words
 local t = {3, 1, 2} table.sort(t) table.insert(t, 9) return {table.concat(t, ','), unpack(t, 2, 3)}
 return {math.random(5, 5), math.floor(math.random()), math.max(1, 2), string.format('%5.2f', 1 / 3)}
-return {xpcall(function() redis.call('nonesuch') end, function(e) return type(e) .. e.err end)}
-return {pcall(redis.call, 'nonesuch')}
+return {xpcall(function() redis.call('strlen') end, function(e) return type(e) .. e.err end)}
+return {pcall(redis.call, 'strlen')}
 math.randomseed(42) return {math.random(1000), math.random(-5, 5), tostring(math.random())}
 return {tostring(10 / 2), tostring(0.1 + 0.2), tostring(1e15), 2^53 .. '', table.getn(ARGV), string.format('%d', 3.5)}
 return unpack({}, 0, 1e6)

@@ -1,0 +1,48 @@
+//! `OBJECT`, in which tools ask how a value is stored.
+
+use keyspace::ValueKind;
+use resp::RequestArgs;
+
+use super::introspection::help;
+use crate::failure::{CommandResult, fail};
+use crate::request::CommandFlag::{Fast, Read};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, container, data, node};
+
+pub const COMMANDS: &[CommandSpec] = &[container("object", OBJECT, "Tells how a value is stored.")];
+
+const OBJECT: &[CommandSpec] = &[
+    data("object|encoding", 3, &[Read, Fast], encoding, "Returns the name of a value's form.")
+        .keys(KeySpec::At(2))
+        .with_difference("A string is always `raw`, and a packed collection `listpack`."),
+    data("object|refcount", 3, &[Read, Fast], refcount, "Returns 1, since keys share no values.")
+        .keys(KeySpec::At(2)),
+    data("object|idletime", 3, &[Read, Fast], untracked, "Fails: reads leave no trace.")
+        .keys(KeySpec::At(2))
+        .with_difference("Redis knows, for its eviction."),
+    data("object|freq", 3, &[Read, Fast], untracked, "Fails, as in a Redis that does not evict.")
+        .keys(KeySpec::At(2)),
+    node("object|help", 2, &[], help, "Lists the subcommands."),
+];
+
+fn encoding(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let name = |kind| if kind == ValueKind::String { "raw" } else { "listpack" };
+    txn.reply.optional_bulk(txn.keys.get(&args[2])?.map(|entry| name(entry.kind).as_bytes()));
+    Ok(())
+}
+
+fn refcount(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    if txn.keys.exists(&args[2])? {
+        txn.reply.integer(1)
+    } else {
+        txn.reply.null()
+    }
+    Ok(())
+}
+
+fn untracked(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    if txn.keys.exists(&args[2])? {
+        return fail("ERR Stripewell never evicts a key, so it does not track when keys are read");
+    }
+    txn.reply.null();
+    Ok(())
+}

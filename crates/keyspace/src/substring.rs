@@ -1,0 +1,66 @@
+//! Reading and writing part of a string, at a cost that does not depend on the rest of it.
+
+use std::ops::Range;
+
+use crate::block::{ByteRange, RecordKind};
+use crate::entry::MAX_VALUE_BYTES;
+use crate::hash::HashError;
+use crate::key::LookupKey;
+use crate::operations::Keyspace;
+
+/// What [`Keyspace::read_part`] returns.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StringPart<'a> {
+    /// As much of the range as the string has.
+    pub bytes: &'a [u8],
+    /// The length of the whole string.
+    pub whole_length: usize,
+}
+
+impl Keyspace<'_> {
+    /// Part of the string in `key`. The pages of its other bytes are not accessed.
+    pub fn read_part<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        range: Range<usize>,
+    ) -> Result<Option<StringPart<'_>>, HashError> {
+        let Some(record) = self.find_record(key.into()).map_err(HashError::Aborted)? else {
+            return Ok(None);
+        };
+        if record.meta.kind != RecordKind::String {
+            return Err(HashError::WrongKind);
+        }
+        let whole_length = record.meta.value_bytes as usize;
+        let range = clamp(range, whole_length);
+        let bytes = self.memory.read(record.value().start + range.start, range.size());
+        Ok(Some(StringPart { bytes: bytes.map_err(HashError::Aborted)?, whole_length }))
+    }
+
+    /// Writes `bytes` at `offset` of the string in `key`, which is first created, or padded with zeros,
+    /// if need be. Returns the string's length.
+    pub fn write_part<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Result<usize, HashError> {
+        let (key, end) = (key.into(), offset.saturating_add(bytes.len()));
+        let old_length = self.read_part(key, 0..0)?.map(|part| part.whole_length);
+        if end > MAX_VALUE_BYTES {
+            return Err(HashError::TooLarge);
+        }
+        let mut padded = vec![0; offset.saturating_sub(old_length.unwrap_or(0))];
+        padded.extend_from_slice(bytes);
+        let written = match old_length {
+            Some(length) => self.splice(key, clamp(offset..end, length), &padded),
+            None => self.put_record(key, RecordKind::String, &padded, None),
+        };
+        written.map_err(HashError::Aborted)?;
+        Ok(end.max(old_length.unwrap_or(0)))
+    }
+}
+
+fn clamp(range: Range<usize>, length: usize) -> ByteRange {
+    let end = range.end.min(length);
+    ByteRange { start: range.start.min(end) as u32, end: end as u32 }
+}
