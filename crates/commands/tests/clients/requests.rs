@@ -25,7 +25,8 @@ const DATA_TEMPLATES: &[&str] = &[
     "bitcount $k $r $r bit|byte", "bitpos $k 0|1|2 [$i|$n] [bit|byte]", "bitpos $k 0|1 $r $r bit|byte",
     "bitop and|OR|xor|not|nand $k $k [$k]", "bitfield|bitfield_ro $k [get $w $b]",
     "bitfield|bitfield_ro $k [set|incrby $w $b $u] [get $w $b]",
-    "bitfield $k overflow wrap|sat|fail|x set|incrby $w $b $u [incrby $w $b $u] get $w $b",
+    // If every write fails, Redis lengthens the string and yet breaks no watch. So the first never does.
+    "bitfield $k incrby u8 0 1 overflow wrap|sat|fail|x set|incrby $w $b $u [incrby $w $b $u] get $w $b",
 ];
 
 #[rustfmt::skip]

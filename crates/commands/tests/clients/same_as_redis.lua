@@ -79,3 +79,26 @@ return cjson.decode('["a\tb\n", "\255\254", "\\ud83d\\ude00\\u0000\\u00e9\\b\\f\
 return cjson.decode('"' .. ('x'):rep(4096) .. '\\n' .. ('y'):rep(9000) .. '"')
 local r = {} for i, s in ipairs{'', ' ', '{', '[', '[1,]', '[1 2]', '[1}', '{"a"}', '{"a":1,}', '{1:2}', '{"a":1]', '{"a":}', '1 "x"', '1e', '0x', '-', '+', '.5', 'nul', 'x', '[true null]', ':', '"a', '"a\\x"', '"\\u12"', '"\\ud83d"', '"\\ude00"', '"\\ud83d\\u0041"', '"a\0"', '\0a', '"\\'} do r[i] = select(2, pcall(cjson.decode, s)) end return r
 return {type(cjson.decode(('['):rep(1000) .. (']'):rep(1000))), select(2, pcall(cjson.decode, ('['):rep(1001)))}
+local r = {} for i, n in ipairs{0, 127, 128, 255, 256, 65535, 65536, 2^32 - 1, 2^32, 2^62, 2^63, -1, -32, -33, -128, -129, -32768, -32769, -2^31, -2^31 - 1, -2^63, 0.5, 0.1, 1e300, 1/0, -1/0} do local p = cmsgpack.pack(n) r[i] = {p, tostring(cmsgpack.unpack(p))} end return r
+local r = {} for i, n in ipairs{0, 15, 16, 31, 32, 255, 256, 65536} do local t, m = {}, {} for j = 1, n do t[j], m[-j] = j, true end local s, a, b = cmsgpack.pack(('x'):rep(n)), cmsgpack.pack(t), cmsgpack.pack(m) r[i] = {redis.sha1hex(s .. a), #b, b:sub(1, 1), #cmsgpack.unpack(s), #cmsgpack.unpack(a), cmsgpack.unpack(b)[-n]} end return r
+return cmsgpack.pack(nil, true, false, cjson.null, type, {a = {1, {b = 'c'}}}, {[2] = 1}, {[0] = 1}, {[1.5] = 1})
+local t = {} t[3] = 'c' t[2] = 'b' t[1] = 'a' local u = {1, 2, 3} u[3] = nil return cmsgpack.pack(t, u)
+local t = {} t[1] = t return cmsgpack.pack(t)
+local p = cmsgpack.pack(1, 'two', {3}, 4) return {{cmsgpack.unpack(p)}, {cmsgpack.unpack_one(p)}, {cmsgpack.unpack_one(p, 7)}, {cmsgpack.unpack_one(p, 8)}, {cmsgpack.unpack_limit(p, 2, 1)}, {cmsgpack.unpack_limit(p, 0)}, {cmsgpack.unpack_limit(p, 0, 1)}, {cmsgpack.unpack('')}}
+local r = {} for i, s in ipairs{'\205\1', '\146\1', '\193', '\196\1a', '\163ab', '\129\1', '\219\255\255\255\255', '\207\255\255\255\255\255\255\255\255'} do r[i] = tostring(select(2, pcall(function() return (cmsgpack.unpack(s)) end))) end return r
+return cmsgpack.unpack_one('a', 2)
+return (cmsgpack.pack())
+return {struct.pack('>bBhHiIlLT', -1, 255, -2, 513, -3, 2^32 - 1, -2^40, 2^63, 7), struct.pack('<i3 I16 >i16 i0 fd', -2, 258, -2, 1, 0.1, -0.1), struct.pack('c3c0sx', 'abcd', 'ef', 'g'), struct.pack('!bdbhbi3!2bl', 1, 2, 3, 4, 5, 6, 7, 8), struct.pack('B\0B', 300.9, 2)}
+local r = {struct.unpack('>bBhH<iIlL>i3fd', ('\255\1\130'):rep(20))} for i, n in ipairs(r) do r[i] = tostring(n) end return r
+return {{struct.unpack('Bc0sxc2', '\2abcd\0\0efg')}, {struct.unpack('!4bi', 'xx\1\0\2\0\0\0', 3)}, {struct.unpack('', 'a')}, struct.size('!bdc5xi2'), struct.size('')}
+local r = {} for i, a in ipairs{{'i', 'abc'}, {'s', 'abc'}, {'c0', 'a'}, {'bc0', '\255a'}, {'b', 'a', 0}, {'b', 'a', 9}, {'y', 'a'}, {'i33', 'a'}, {'!3', 'a'}, {'c9999999999', 'a'}} do r[i] = select(2, pcall(function() return (struct.unpack(unpack(a))) end)) end return r
+return {select(2, pcall(function() struct.pack('c3', 'a') end)), select(2, pcall(function() struct.size('s') end)), select(2, pcall(function() struct.size('c0') end)), (pcall(struct.pack, 'b'))}
+local j = cjson.new() return {{j.encode_sparse_array()}, j.encode_max_depth(), j.decode_max_depth(), j.encode_number_precision(), j.encode_keep_buffer(), tostring(j.encode_invalid_numbers()), j.decode_invalid_numbers(), j._NAME, j._VERSION, j.null == cjson.null}
+cjson.encode_sparse_array(true) local r = {cjson.encode({[100] = 1}), (pcall(cjson.new().encode, {[100] = 1}))} cjson.encode_sparse_array('off') return r
+local j = cjson.new() return {{j.encode_sparse_array(true, 1, 2)}, j.encode({[2] = 1}), j.encode({[3] = 1}), {j.encode_sparse_array(nil, 0)}, j.encode({[12] = 1}), cjson.encode({[3] = 1})}
+local j = cjson.new() j.encode_number_precision(3) return j.encode({math.pi, 12345, {[0.12345] = 1}})
+local j = cjson.new() return {j.encode_invalid_numbers(true), j.encode({0/0, 1/0, -1/0, 1}), j.encode_invalid_numbers('null'), j.encode({0/0, 1/0, 1})}
+local j, r = cjson.new(), {} j.decode_invalid_numbers(false) for i, s in ipairs{'inf', '-inf', 'nan', '+1', '007', '-0x1F', '0', '-0.5', '1e3', 'x'} do r[i] = tostring(select(2, pcall(j.decode, s))) end return r
+local j = cjson.new() j.encode_max_depth(2) j.decode_max_depth(2) return {j.encode({{}}), select(2, pcall(j.encode, {{{}}})), #j.decode('[[]]'), select(2, pcall(j.decode, '[[[]]]'))}
+local j = cjson.new() j.decode_max_depth(2000) return type(j.decode(('['):rep(1500) .. (']'):rep(1500)))
+local j = cjson.new() return {select(2, pcall(function() j.encode_number_precision(15) end)), select(2, pcall(function() j.encode_keep_buffer('null') end)), select(2, pcall(function() j.encode_max_depth(1, 2) end)), select(2, pcall(function() j.encode_sparse_array(true, -1) end))}

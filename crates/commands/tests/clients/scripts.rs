@@ -223,3 +223,12 @@ fn a_number_or_a_set_in_a_pattern_may_take_64_kib() {
     assert_eq!(eval(&mut clients, &set(65_536)), "a");
     assert_contains(eval(&mut clients, &set(65_540)), "pattern too complex");
 }
+
+#[test]
+fn a_setting_of_cjson_does_not_reach_the_next_script() {
+    let mut clients = TestClients::new();
+    let encode = "return cjson.encode(0.125)";
+    let rounded = format!("cjson.encode_number_precision(1) {encode}");
+    assert_eq!(clients.send(&["eval", &rounded, "0"]), "0.1");
+    assert_eq!(clients.send(&["eval", encode, "0"]), "0.125");
+}

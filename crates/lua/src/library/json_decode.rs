@@ -5,6 +5,7 @@
 //! token and each piece of a long string as it goes.
 
 use super::NativeCall;
+use super::json_settings::{JsonSetting, ON};
 use crate::budget::{StopReason, StringBuilder};
 use crate::heap::TableHeap;
 use crate::number;
@@ -12,8 +13,8 @@ use crate::table::Table;
 use crate::value::Value;
 use crate::vm::VmResult;
 
-/// The deepest nesting that Redis decodes.
-const MAX_DEPTH: usize = 1000;
+/// The stack of open containers is paid for only beyond this depth, which few scripts allow.
+const UNPAID_DEPTH: usize = 1000;
 const STEPS_PER_TOKEN: usize = 4;
 /// Strings are scanned in pieces of this length, so that a long one can be interrupted.
 const PIECE_BYTES: usize = 4 << 10;
@@ -27,7 +28,14 @@ pub fn decode(call: &mut NativeCall) -> VmResult {
     if let [0, _, ..] | [_, 0, ..] = text[..] {
         return call.vm.fail("JSON parser does not support UTF-16 or UTF-32");
     }
-    let mut decoder = JsonDecoder { heap: &mut call.vm.heap, text: &text, at: 0, token_at: 0 };
+    let mut decoder = JsonDecoder {
+        max_depth: JsonSetting::DecodeMaxDepth.get(call),
+        takes_invalid_numbers: JsonSetting::DecodeInvalidNumbers.get(call) == ON,
+        heap: &mut call.vm.heap,
+        text: &text,
+        at: 0,
+        token_at: 0,
+    };
     match decoder.document() {
         Ok(value) => call.push_result(value),
         Err(DecodeError::Syntax(message)) => call.vm.fail(message),
@@ -84,6 +92,8 @@ struct OpenContainer {
 
 struct JsonDecoder<'d, 'a> {
     heap: &'d mut TableHeap<'a>,
+    max_depth: usize,
+    takes_invalid_numbers: bool,
     text: &'d [u8],
     /// The offset of the next byte to read.
     at: usize,
@@ -99,10 +109,10 @@ impl JsonDecoder<'_, '_> {
             // `token` begins a value. A container with members goes on the stack.
             let mut value = match token {
                 JsonToken::Scalar(value) => value,
-                JsonToken::Mark(b'[' | b'{') if open.len() == MAX_DEPTH => {
+                JsonToken::Mark(b'[' | b'{') if open.len() == self.max_depth => {
                     return Err(DecodeError::Syntax(format!(
                         "Found too many nested data structures ({}) at character {}",
-                        MAX_DEPTH + 1,
+                        self.max_depth + 1,
                         self.at
                     )));
                 }
@@ -113,7 +123,12 @@ impl JsonDecoder<'_, '_> {
                     (_, first) => {
                         let key;
                         (key, token) = self.begin_member(bracket == b'{', first)?;
-                        open.push(OpenContainer { table: Table::default(), key });
+                        let container = OpenContainer { table: Table::default(), key };
+                        if open.len() < UNPAID_DEPTH {
+                            open.push(container);
+                        } else {
+                            self.heap.budget.push(&mut open, container)?;
+                        }
                         continue;
                     }
                 },
@@ -189,7 +204,9 @@ impl JsonDecoder<'_, '_> {
             rest => {
                 let length = number_length(rest);
                 self.heap.budget.spend(4 + length)?;
-                let token = match (parse_number(&rest[..length]), rest[0]) {
+                let is_allowed = self.takes_invalid_numbers || !is_beyond_json(rest);
+                let token = match (parse_number(&rest[..length]).filter(|_| is_allowed), rest[0]) {
+                    (None, b'+') if !is_allowed => JsonToken::Invalid("invalid token"),
                     (Some(number), _) => JsonToken::Scalar(number.into()),
                     (None, b'+' | b'-' | b'0'..=b'9') => JsonToken::Invalid("invalid number"),
                     (None, _) => JsonToken::Invalid("invalid token"),
@@ -264,6 +281,13 @@ fn unescape(code: &[u8]) -> Option<(char, usize)> {
         _ => return None,
     };
     Some((character, 1))
+}
+
+/// Whether `text` begins with what only `strtod` takes for a number: a plus sign, a leading zero, a
+/// hexadecimal number or a word.
+fn is_beyond_json(text: &[u8]) -> bool {
+    let unsigned = text.strip_prefix(b"-").unwrap_or(text);
+    matches!(unsigned, [b'+' | b'A'..=b'z', ..] | [b'0', b'x' | b'X' | b'0'..=b'9', ..])
 }
 
 /// Unlike `tonumber`, this takes a decimal of any length, which has already been scanned and paid for.

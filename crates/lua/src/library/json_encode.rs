@@ -1,12 +1,13 @@
 //! `cjson.encode`.
 
 use super::NativeCall;
+use super::json_settings::{JsonSetting, OFF, ON};
 use crate::budget::StringBuilder;
 use crate::number;
 use crate::value::{TableId, Value};
-use crate::vm::{Vm, VmResult};
+use crate::vm::VmResult;
 
-/// The encoder recurses, so its limit is lower than Redis's 1,000.
+/// The encoder recurses, so it goes no deeper than this, whatever `encode_max_depth` says.
 const MAX_DEPTH: usize = 100;
 const STEPS_PER_VALUE: usize = 8;
 /// Strings are scanned for bytes to escape in pieces of this length.
@@ -14,35 +15,37 @@ const PIECE_BYTES: usize = 256;
 
 pub fn encode(call: &mut NativeCall) -> VmResult {
     let value = call.any(0)?;
-    let mut encoder = JsonEncoder { out: StringBuilder::new(call.budget())?, vm: call.vm };
+    let mut encoder = JsonEncoder { out: StringBuilder::new(call.budget())?, call };
     encoder.value(&value, 0)?;
     let text = encoder.out.finish();
     call.push_result(text)
 }
 
-struct JsonEncoder<'v, 'a> {
-    vm: &'v mut Vm<'a>,
+struct JsonEncoder<'c, 'v, 'a> {
+    call: &'c mut NativeCall<'v, 'a>,
     out: StringBuilder,
 }
 
-impl JsonEncoder<'_, '_> {
+impl JsonEncoder<'_, '_, '_> {
     fn write(&mut self, bytes: impl AsRef<[u8]>) -> VmResult {
-        Ok(self.out.append(bytes, &mut self.vm.heap.budget)?)
+        Ok(self.out.append(bytes, self.call.budget())?)
     }
 
     fn cannot_serialise<T>(&mut self, what: &str, why: &str) -> VmResult<T> {
-        self.vm.fail(format!("Cannot serialise {what}: {why}"))
+        self.call.vm.fail(format!("Cannot serialise {what}: {why}"))
     }
 
     fn value(&mut self, value: &Value, depth: usize) -> VmResult {
-        self.vm.heap.budget.spend(STEPS_PER_VALUE)?;
+        self.call.budget().spend(STEPS_PER_VALUE)?;
         match value {
             Value::Nil | Value::Null => self.write("null"),
             Value::Boolean(truth) => self.write(if *truth { "true" } else { "false" }),
             Value::Number(number) => self.format_number(*number).and_then(|text| self.write(text)),
             Value::String(text) => self.string(text),
-            Value::Table(_) if depth == MAX_DEPTH => {
-                self.cannot_serialise("table", "excessive nesting")
+            Value::Table(_)
+                if depth >= JsonSetting::EncodeMaxDepth.get(self.call).min(MAX_DEPTH) =>
+            {
+                self.call.vm.fail(format!("Cannot serialise, excessive nesting ({})", depth + 1))
             }
             Value::Table(table) => match self.array_length(*table)? {
                 0 => self.object(*table, depth + 1),
@@ -55,10 +58,15 @@ impl JsonEncoder<'_, '_> {
     }
 
     fn format_number(&mut self, number: f64) -> VmResult<String> {
-        if !number.is_finite() {
-            return self.cannot_serialise("number", "must not be NaN or Inf");
+        match JsonSetting::EncodeInvalidNumbers.get(self.call) {
+            OFF if !number.is_finite() => self.cannot_serialise("number", "must not be NaN or Inf"),
+            ON if number.is_nan() => Ok("nan".to_owned()),
+            setting if setting != ON && !number.is_finite() => Ok("null".to_owned()),
+            _ => {
+                let precision = JsonSetting::Precision.get(self.call);
+                Ok(number::format_general(number, precision, self.call.budget())?)
+            }
         }
-        Ok(number::format_general(number, 14, &mut self.vm.heap.budget)?)
     }
 
     fn string(&mut self, text: &[u8]) -> VmResult {
@@ -66,7 +74,7 @@ impl JsonEncoder<'_, '_> {
         self.write("\"")?;
         for piece in text.chunks(PIECE_BYTES).flat_map(|piece| piece.split_inclusive(needs_escape))
         {
-            self.vm.heap.budget.spend(piece.len() / 4)?;
+            self.call.budget().spend(piece.len() / 4)?;
             match piece.split_last() {
                 Some((last, plain)) if needs_escape(last) => {
                     self.write(plain)?;
@@ -87,10 +95,10 @@ impl JsonEncoder<'_, '_> {
         }
     }
 
-    /// The highest index of a table whose keys are all positive integers, and else 0.
+    /// The highest index of a table that is to be an array, and else 0.
     fn array_length(&mut self, table: TableId) -> VmResult<usize> {
         let (mut position, mut highest, mut items) = (0, 0, 0);
-        while let Some((key, _)) = self.vm.heap.advance(table, &mut position)? {
+        while let Some((key, _)) = self.call.vm.heap.advance(table, &mut position)? {
             match key {
                 Value::Number(index) if index >= 1.0 && index.fract() == 0.0 => {
                     (highest, items) = (highest.max(index as usize), items + 1);
@@ -98,16 +106,20 @@ impl JsonEncoder<'_, '_> {
                 _ => return Ok(0),
             }
         }
-        if highest > (items * 2).max(10) {
-            return self.cannot_serialise("table", "excessively sparse array");
+        let [ratio, safe, converts] =
+            [JsonSetting::SparseRatio, JsonSetting::SparseSafe, JsonSetting::ConvertSparse]
+                .map(|setting| setting.get(self.call));
+        match converts {
+            _ if ratio == 0 || highest <= (items * ratio).max(safe) => Ok(highest),
+            ON => Ok(0),
+            _ => self.cannot_serialise("table", "excessively sparse array"),
         }
-        Ok(highest)
     }
 
     fn array(&mut self, table: TableId, length: usize, depth: usize) -> VmResult {
         for index in 1..=length {
             self.write(if index == 1 { "[" } else { "," })?;
-            let item = self.vm.heap.get(table, &index.into())?;
+            let item = self.call.vm.heap.get(table, &index.into())?;
             self.value(&item, depth)?;
         }
         self.write("]")
@@ -116,7 +128,7 @@ impl JsonEncoder<'_, '_> {
     fn object(&mut self, table: TableId, depth: usize) -> VmResult {
         let (mut position, mut separator) = (0, "");
         self.write("{")?;
-        while let Some((key, value)) = self.vm.heap.advance(table, &mut position)? {
+        while let Some((key, value)) = self.call.vm.heap.advance(table, &mut position)? {
             self.write(std::mem::replace(&mut separator, ","))?;
             match key {
                 Value::String(text) => self.string(&text),

@@ -1,11 +1,14 @@
 //! The standard library: the global functions, and one module for each table of functions.
 
 mod base;
+mod binary_struct;
 mod bit;
 mod format;
 mod json_decode;
 mod json_encode;
+mod json_settings;
 mod math;
+mod msgpack;
 mod pattern;
 mod redis;
 mod search;
@@ -36,21 +39,21 @@ pub struct Library {
 /// A table's name, its functions and its other fields.
 type Module = (&'static str, &'static [NativeFunction], fn() -> Vec<(&'static str, Value)>);
 
-const JSON_FUNCTIONS: &[NativeFunction] =
-    &[native("decode", json_decode::decode), native("encode", json_encode::encode)];
-
 /// A module's place here is its [`TableId`].
-const MODULES: [Module; 6] = [
+const MODULES: [Module; 8] = [
     ("string", string::FUNCTIONS, Vec::new),
+    ("cjson", json_settings::FUNCTIONS, json_settings::constants),
+    ("cmsgpack", msgpack::FUNCTIONS, Vec::new),
+    ("struct", binary_struct::FUNCTIONS, Vec::new),
     ("table", table::FUNCTIONS, Vec::new),
     ("math", math::FUNCTIONS, math::constants),
     ("bit", bit::FUNCTIONS, Vec::new),
-    ("cjson", JSON_FUNCTIONS, || vec![("null", Value::Null)]),
     ("redis", redis::FUNCTIONS, redis::constants),
 ];
 
 impl Library {
     pub(crate) const STRING: TableId = TableId(0);
+    const JSON: TableId = TableId(1);
     pub(crate) const STRING_METATABLE: TableId = TableId(MODULES.len());
     pub(crate) const GLOBALS: TableId = TableId(MODULES.len() + 1);
     pub(crate) const KEYS: TableId = TableId(MODULES.len() + 2);
@@ -105,6 +108,8 @@ pub struct NativeCall<'v, 'a> {
     pub vm: &'v mut Vm<'a>,
     pub arguments: Range<usize>,
     pub name: &'static str,
+    /// The table that the function was bound to, if it was. No script can reach it.
+    pub state: Option<TableId>,
 }
 
 impl<'a> NativeCall<'_, 'a> {

@@ -86,7 +86,7 @@ pub fn gmatch(call: &mut NativeCall) -> VmResult {
 }
 
 fn next_match(call: &mut NativeCall) -> VmResult {
-    let state = call.table(0)?;
+    let state = call.state.expect("`gmatch` binds its iterator");
     let [Value::String(subject), Value::String(pattern), Value::Number(start)] =
         [0, 1, 2].map(|index| call.vm.heap.table(state).item(index).clone())
     else {

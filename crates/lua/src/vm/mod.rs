@@ -46,6 +46,8 @@ pub struct Vm<'a> {
     /// The protocol that the script speaks, which need not be its client's.
     pub protocol: RespVersion,
     pub random: Lrand48,
+    /// The settings of `cjson`, once the script has changed any.
+    pub json_settings: Option<TableId>,
     script: &'a CompiledScript,
     frame: CallFrame<'a>,
     /// The frames of the callers. An error leaves them in place until `pcall` or the host has read
@@ -82,7 +84,7 @@ enum Closure<'a> {
         function: &'a Function,
         captured: usize,
     },
-    /// A native function that gets this table, its private state, before its arguments.
+    /// A native function and its private state.
     Bound(&'static NativeFunction, TableId),
 }
 
@@ -122,6 +124,7 @@ impl<'a> Vm<'a> {
             stack: Vec::with_capacity(32),
             protocol: RespVersion::Resp2,
             random: Lrand48::new(invocation.seed),
+            json_settings: None,
             script,
             frame: CallFrame::native(0, ResultCount::One),
             callers: Vec::new(),
@@ -197,7 +200,7 @@ impl<'a> Vm<'a> {
         }
         self.heap.budget.spend(STEPS_PER_CALL + self.stack.len() - callee)?;
         match self.stack[callee] {
-            Value::Native(native) => self.run_native(native, callee, results),
+            Value::Native(native) => self.run_native(native, None, callee, results),
             Value::Closure(ClosureId(index)) => match self.closures[index] {
                 Closure::Lua { function, captured } => {
                     let base = self.arrange_arguments(function, callee)?;
@@ -213,8 +216,7 @@ impl<'a> Vm<'a> {
                     })
                 }
                 Closure::Bound(native, state) => {
-                    self.stack.insert(callee + 1, state.into());
-                    self.run_native(native, callee, results)
+                    self.run_native(native, Some(state), callee, results)
                 }
             },
             _ => {
@@ -258,6 +260,7 @@ impl<'a> Vm<'a> {
     fn run_native(
         &mut self,
         native: &'static NativeFunction,
+        state: Option<TableId>,
         callee: usize,
         results: ResultCount,
     ) -> VmResult {
@@ -267,6 +270,7 @@ impl<'a> Vm<'a> {
             vm: self,
             arguments: arguments.clone(),
             name: native.name,
+            state,
         })?;
         self.finish_call(arguments.end)
     }
@@ -324,7 +328,7 @@ impl<'a> Vm<'a> {
         self.add_closure(Closure::Lua { function, captured })
     }
 
-    /// A function that calls `native` with `state` before its own arguments.
+    /// A function that calls `native` with this private state.
     pub fn bind(&mut self, native: &'static NativeFunction, state: TableId) -> VmResult<Value> {
         self.add_closure(Closure::Bound(native, state))
     }
