@@ -23,5 +23,5 @@ pub use map::{
     SlotRange, Stripe,
 };
 pub use stats::{LatencyHistogram, MemoryUsage, NodeStats};
-pub use time::{ClockReading, MonoTime, WorkClocks};
+pub use time::{ClockReading, CpuTimes, MonoTime, WorkClocks};
 pub use wire::{self, ProtocolVersion, UnsupportedClusterVersion, VersionRange};

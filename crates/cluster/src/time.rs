@@ -44,6 +44,15 @@ pub struct WorkClocks {
     pub cpu_time_us: fn() -> u64,
 }
 
+/// The CPU time that a process has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTimes {
+    /// In the kernel.
+    pub system: Duration,
+    /// Outside it.
+    pub user: Duration,
+}
+
 impl WorkClocks {
     /// Clocks that stand still, so that no slice or time limit ever ends.
     pub const STOPPED: Self = Self { stopwatch_us: || 0, cpu_time_us: || 0 };

@@ -131,9 +131,17 @@ pub const RETIRED_OWNER_RETENTION: Duration = Duration::from_secs(1);
 pub const REQUEST_HOLD_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long after its request a reply may wait for the followers.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a lease may go unrenewed before the node has its clients drop their caches.
+pub const CACHE_LAPSE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long an invalidation may wait behind a reply that is held.
+pub const HELD_INVALIDATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// The least patient stock Redis client gives up after this long.
 const SHORTEST_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
 
+// A lease is renewed at one tick and looked at in the next, which may be late. A busy node must not
+// take that for a lapse, and one that is cut off must notice before it can be replaced.
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN, MAX_TURN] within CACHE_LAPSE_TIMEOUT);
+assert_fits!([HEARTBEAT_INTERVAL, CACHE_LAPSE_TIMEOUT, HEARTBEAT_INTERVAL] within EVICTION_TIMEOUT);
 // A former owner must be there for as long as its heir waits for it. Both check at their ticks.
 assert_fits!([HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL] within RETIRED_OWNER_RETENTION);
 // A held request outlasts a failover or a failed handover, so that its client sees no error.

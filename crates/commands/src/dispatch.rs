@@ -10,6 +10,7 @@ use crate::groups;
 use crate::host::CommandHost;
 use crate::lookahead::{AUTHENTICATED_LIMITS, PreparedRequest};
 use crate::request::{ClientId, CommandFlag, CommandHandler, CommandSpec, RequestContext};
+use crate::statistics::CommandStats;
 
 const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
 
@@ -81,6 +82,10 @@ impl CommandEngine {
         session.latest_us = now_us;
         session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
+        if shared.observers.tracker.is_active() && !shared.observers.tracker.begin_request(client) {
+            host.forbid_look_back();
+        }
+
         let mut context =
             RequestContext { shared, meter, host, client, reply, now_us, only_key, closing: false };
         let outcome = match command {
@@ -96,6 +101,9 @@ impl CommandEngine {
         if let StepResult::Answered { .. } = result {
             let session = shared.sessions.get_mut(&client).expect("the session is still open");
             lookahead.advance(&mut session.preparsed_requests);
+            if shared.observers.tracker.is_active() {
+                groups::end_caching_override(session, client, &mut shared.observers.tracker);
+            }
         }
         result
     }
@@ -141,7 +149,17 @@ fn run_or_defer(
     if !is_fast {
         context.meter.start_clock();
     }
+    let is_sampled = is_fast && context.shared.observers.stats.of(command.id).is_sample_due();
+    let sampled_from_us = is_sampled.then(|| context.meter.stopwatch_us());
     let outcome = run(context, command, args);
+    let stats = context.shared.observers.stats.of(command.id);
+    if let Some(from_us) = sampled_from_us {
+        stats.record_sample(context.meter.stopwatch_us().saturating_sub(from_us));
+    }
+    match &outcome {
+        Ok(()) => stats.calls += 1,
+        Err(failure) => count_failure(stats, failure),
+    }
     if context.meter.has_failed_trial() && matches!(outcome, Err(CommandFailure::Yield)) {
         context.host.defer(context.shared.costs.predict_costly_us(command.name));
     } else if !is_fast {
@@ -152,6 +170,23 @@ fn run_or_defer(
     outcome
 }
 
+/// As in Redis, a request that is sent elsewhere or refused by the node counts as rejected.
+#[cold]
+fn count_failure(stats: &mut CommandStats, failure: &CommandFailure) {
+    const REFUSALS: &[&str] =
+        &["MOVED", "CROSSSLOT", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM"];
+    match failure {
+        CommandFailure::Reply(error) if REFUSALS.iter().any(|code| error.starts_with(code)) => {
+            stats.rejected_calls += 1;
+        }
+        CommandFailure::Reply(_) | CommandFailure::LimitExceeded(_) => {
+            stats.calls += 1;
+            stats.failed_calls += 1;
+        }
+        CommandFailure::Abort(_) | CommandFailure::Wait | CommandFailure::Yield => {}
+    }
+}
+
 #[inline]
 fn run(
     context: &mut RequestContext<'_>,
@@ -159,13 +194,13 @@ fn run(
     args: RequestArgs<'_>,
 ) -> CommandResult {
     match command.handler {
-        CommandHandler::Data(handler) => {
+        CommandHandler::Data(_) => {
             if command.has_flag(CommandFlag::Write) {
                 context.host.expect_write();
             }
             let slot =
                 context.only_key.map_or_else(|| command.slot(args), |(slot, _)| Ok(Some(slot)))?;
-            context.transact(slot, |txn| handler.run(txn, args))
+            context.transact(slot, |txn| txn.run(command, args))
         }
         CommandHandler::Node(handler) => handler.run(context, args),
     }
@@ -177,6 +212,7 @@ fn record_time(context: &mut RequestContext<'_>, command: &CommandSpec, args: Re
     context.session().recent_runs.record(command.name, took_us);
     let shared = &mut *context.shared;
     shared.costs.record(command.name, took_us);
+    shared.observers.stats.of(command.id).total_us += took_us;
     let session = &shared.sessions[&context.client];
     shared.slowlog.record_if_slow(args, took_us, context.now_us, &session.address, &session.name);
 }
@@ -191,6 +227,10 @@ fn reject(
     // A web page can make a browser send HTTP to loopback, with commands in its body.
     context.closing = args[0].is_keyword("post") || args[0].is_keyword("host:");
     groups::mark_dirty(context);
+    let table = context.shared.table;
+    if let Some(command) = table.resolve(args).ok().or_else(|| table.find(&args[0])) {
+        context.shared.observers.stats.of(command.id).rejected_calls += 1;
+    }
     match failure {
         CommandFailure::Reply(error) if args[0].is_keyword("exec") => {
             context.shared.end_transaction(context.client);
@@ -213,15 +253,16 @@ fn finish_request(
         if let CommandFailure::Wait | CommandFailure::Yield = failure {
             context.session().retries = context.meter.retries();
         }
-        match failure {
+        let error = match failure {
             CommandFailure::Wait => return StepResult::Waiting,
             CommandFailure::Yield => return StepResult::Yielded,
-            CommandFailure::Reply(error) => context.reply.error(&*error),
-            CommandFailure::LimitExceeded(error) => context.reply.error(error),
+            CommandFailure::Reply(error) => error,
+            CommandFailure::LimitExceeded(error) => error.into(),
             CommandFailure::Abort(_) => unreachable!("an abort is handled by its transaction"),
-        }
+        };
+        context.reply.error(&*error);
+        context.shared.observers.stats.record_error(&error);
         context.shared.errors += 1;
     }
-    context.shared.requests += 1;
     if context.closing { StepResult::Close } else { StepResult::Answered { consumed } }
 }

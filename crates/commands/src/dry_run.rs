@@ -16,7 +16,6 @@ use crate::meter::RequestMeter;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, SharedState};
 use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
-use crate::watch::WatchTable;
 
 /// Runs a transaction on the lane of a slot, rolls it back, and returns whether to go on to the
 /// next request.
@@ -62,10 +61,11 @@ fn dry_run_request(
         return keys.try_for_each(|key| dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop)));
     };
     dry_run(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), TxnAbort> {
-        let (mut watches, mut reply) = (WatchTable::new(0), Vec::new());
+        let mut reply = Vec::new();
+        shared.observers.roll_back();
         meter.begin_transaction();
         let mut txn = CommandTxn {
-            keys: TypedKeyspace::new(space, &mut watches, meter, None),
+            keys: TypedKeyspace::new(space, &mut shared.observers, meter, None),
             meter,
             reply: ReplyWriter::new(&mut reply, RespVersion::default())
                 .limited_to(meter.max_bytes()),

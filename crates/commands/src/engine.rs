@@ -10,6 +10,7 @@ use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
+use crate::tracking::InvalidationTracker;
 
 const RELEASED_BYTES_PER_CALL: usize = 1 << 20;
 
@@ -47,6 +48,7 @@ impl CommandEngine {
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
+        self.shared.observers.tracker.disable(client);
         self.shared.session_bytes -= session.held_bytes();
         self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
     }
@@ -81,7 +83,7 @@ impl CommandEngine {
             && let Some(watches) = self.shared.closed.pop()
         {
             released_bytes += watches.held_bytes();
-            self.shared.watches.end_all(watches);
+            self.shared.observers.watches.end_all(watches);
         }
     }
 
@@ -90,9 +92,21 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
-    /// The bytes held for clients between requests: queues, watches and unfinished scans.
+    /// The bytes held for clients between requests: queues, watches, unfinished scans and tracked keys.
     pub fn held_bytes(&self) -> usize {
-        self.shared.session_bytes
+        self.shared.session_bytes + self.shared.observers.tracker.held_bytes()
+    }
+
+    /// The state of `CLIENT TRACKING`.
+    #[inline]
+    pub fn tracker(&self) -> &InvalidationTracker {
+        &self.shared.observers.tracker
+    }
+
+    /// The node takes the tracker's pushes, and tells it of the changes that no request makes.
+    #[inline]
+    pub fn tracker_mut(&mut self) -> &mut InvalidationTracker {
+        &mut self.shared.observers.tracker
     }
 
     /// One client's part of [`Self::held_bytes`].

@@ -1,6 +1,6 @@
 //! What commands need of the node that runs them.
 
-use cluster::{ClusterMap, LaneId, NodeId, NodeStats};
+use cluster::{ClusterMap, CpuTimes, LaneId, NodeId, NodeStats};
 use keyspace::{Keyspace, TxnAbort};
 
 /// Why a transaction did not happen. Nothing has changed.
@@ -12,6 +12,23 @@ pub enum HostError {
     Moved(String),
     /// The whole error for the client, such as `OOM ...`, without the leading `-`.
     Refused(&'static str),
+}
+
+/// The figures that only `INFO` shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostCounters {
+    /// The most client connections.
+    pub max_clients: usize,
+    /// The connections that were turned away for passing that limit.
+    pub rejected_connections: u64,
+    /// The bytes that clients have sent.
+    pub input_bytes: u64,
+    /// The bytes that have been sent to clients.
+    pub output_bytes: u64,
+    /// The keys that have been reclaimed because they had expired.
+    pub expired_keys: u64,
+    /// The CPU time of the process.
+    pub cpu: CpuTimes,
 }
 
 /// The body of a transaction. It may run and then be rolled back, whatever it returns.
@@ -59,6 +76,11 @@ pub trait CommandHost {
 
     /// The node's figures, for `INFO`.
     fn stats(&mut self) -> NodeStats;
+
+    /// The node's other figures.
+    fn counters(&self) -> HostCounters {
+        HostCounters::default()
+    }
 
     /// The controllers' addresses.
     fn controllers(&self) -> &[String];

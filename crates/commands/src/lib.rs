@@ -10,12 +10,16 @@
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `typed_keyspace`, `script_cache`, `script_source`, `scan_progress`, `watch`, `slowlog`,
-//!    `cost`, `topology`, `glob` and `long_double`: state and algorithms that know of no command.
+//! 5. `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
+//!    `scan_progress`, `watch`, `slowlog`, `cost`, `topology`, `glob` and `long_double`: state and
+//!    algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
-//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `slot` and `random`: the basic types.
+//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
+//!    `random`: the basic types.
 
 mod arg;
+mod category;
+mod client_id;
 mod cost;
 mod dispatch;
 mod dry_run;
@@ -28,6 +32,7 @@ mod long_double;
 mod lookahead;
 mod manual;
 mod meter;
+mod observers;
 mod random;
 mod request;
 mod scan_progress;
@@ -38,18 +43,21 @@ mod script_source;
 mod settings;
 mod slot;
 mod slowlog;
+mod statistics;
 mod topology;
+mod tracking;
 mod typed_keyspace;
 mod unsupported;
 mod watch;
 
+pub use client_id::ClientId;
 pub use dispatch::StepResult;
 pub use dry_run::DryRunFn;
 pub use engine::CommandEngine;
-pub use host::{CommandHost, HostError, TxnBody};
+pub use host::{CommandHost, HostCounters, HostError, TxnBody};
 pub use lookahead::PeekedKey;
 pub use manual::manual;
-pub use request::ClientId;
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, RequestLimits};
 pub use slot::slot_of;
+pub use tracking::{InvalidationTracker, NULL_INVALIDATION};

@@ -328,6 +328,11 @@ impl RequestMeter {
         CommandFailure::LimitExceeded(OUT_OF_TIME)
     }
 
+    /// The stopwatch, for timing a request without starting its clock.
+    pub fn stopwatch_us(&self) -> u64 {
+        (self.stopwatch_us)()
+    }
+
     fn read_stopwatch(&self) -> u64 {
         let now_us = (self.stopwatch_us)();
         let gap_us = now_us.saturating_sub(self.last_read_us.replace(now_us));

@@ -7,7 +7,7 @@ use resp::{ReplyWriter, RequestArgs, RespVersion};
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::meter::RequestMeter;
-use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable, CommandTxn};
+use crate::request::{CommandFlag, CommandSpec, CommandTable, CommandTxn};
 use crate::script_source::{ScriptAccess, ScriptDigest, ScriptSource};
 use crate::unsupported::explain_absence;
 
@@ -137,11 +137,9 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
 
     fn run(&mut self, args: RequestArgs<'_>) -> CommandResult {
         let command = resolve(self.txn.table, args)?;
-        let (CommandHandler::Data(handler), false) =
-            (command.handler, command.has_flag(CommandFlag::NoScript))
-        else {
+        if command.has_flag(CommandFlag::NoScript) {
             return fail("ERR This Redis command is not allowed from script");
-        };
+        }
         if command.has_flag(CommandFlag::Write) && self.access == ScriptAccess::Read {
             return fail("ERR Write commands are not allowed from read-only scripts.");
         }
@@ -152,7 +150,7 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
             (Some(slot), Some(own)) if slot != own => {
                 fail("ERR Script attempted to access keys that do not hash to the same slot")
             }
-            _ => handler.run(self.txn, args),
+            _ => self.txn.run_nested(command, args),
         }
     }
 }

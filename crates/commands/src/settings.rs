@@ -32,19 +32,23 @@ pub struct RequestLimits {
     pub(crate) bytes: usize,
     /// How much work may be charged between two readings of the clock.
     pub(crate) unchecked_work_ns: usize,
+    /// The most memory that all requests together may leave in the tables of `CLIENT TRACKING`.
+    pub(crate) tracking_bytes: usize,
 }
 
 impl RequestLimits {
     /// For a node with no bound on its memory.
-    pub const MAX: Self = Self { bytes: 64 << 20, unchecked_work_ns: 32_000 };
+    pub const MAX: Self =
+        Self { bytes: 64 << 20, unchecked_work_ns: 32_000, tracking_bytes: 64 << 20 };
 
     /// For the simulator, whose requests are small and must read the clock at every charge.
-    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, ..Self::MAX };
+    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, tracking_bytes: 1200, ..Self::MAX };
 
     /// For a node with this much memory. A write takes several times its size while it is being
     /// saved, and there must always be enough to rewrite the longest value.
     pub fn for_memory(memory_bytes: u64) -> Self {
         let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::MAX.bytes);
-        Self { bytes, ..Self::MAX }
+        let tracking_bytes = ((memory_bytes / 64) as usize).min(Self::MAX.tracking_bytes);
+        Self { bytes, tracking_bytes, ..Self::MAX }
     }
 }

@@ -9,7 +9,7 @@ use keyspace::{
 
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
 use crate::meter::RequestMeter;
-use crate::watch::WatchTable;
+use crate::observers::TxnObservers;
 
 /// About what a look-up takes when it misses the processor's caches.
 const KEY_ACCESS_NS: usize = 1_000;
@@ -20,7 +20,7 @@ const VALUE_OVER_LIMIT: &str = "ERR the value, or a member of it, is too long; n
 /// The lane's keys, with Redis's rules on types and our limits on size.
 pub struct TypedKeyspace<'t, 'm> {
     space: &'t mut Keyspace<'m>,
-    watches: &'t mut WatchTable,
+    pub observers: &'t mut TxnObservers,
     meter: &'t RequestMeter,
     /// A word of the request whose hash is known already.
     hashed_key: Option<LookupKey<'t>>,
@@ -35,11 +35,11 @@ pub fn check_value_length(length: usize) -> CommandResult {
 impl<'t, 'm> TypedKeyspace<'t, 'm> {
     pub fn new(
         space: &'t mut Keyspace<'m>,
-        watches: &'t mut WatchTable,
+        observers: &'t mut TxnObservers,
         meter: &'t RequestMeter,
         hashed_key: Option<LookupKey<'t>>,
     ) -> Self {
-        Self { space, watches, meter, hashed_key }
+        Self { space, observers, meter, hashed_key }
     }
 
     /// What `key` holds, of whatever kind.
@@ -93,7 +93,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     ) -> CommandResult<usize> {
         let lookup = self.access(key)?;
         let length = self.space.write_part(lookup, offset, bytes)?;
-        self.watches.record_write(key);
+        self.observers.record_write(key);
         Ok(length)
     }
 
@@ -111,7 +111,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         expires_at_ms: Option<u64>,
     ) -> CommandResult {
         self.remove(key)?;
-        self.watches.record_write(key);
+        self.observers.record_write(key);
         let lookup = self.access(key)?;
         match self.space.write_piece(lookup, value, expires_at_ms, self.meter) {
             // The old value is gone by now, so the transaction cannot go on after this error.
@@ -139,7 +139,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     pub fn put(&mut self, key: &[u8], entry: KeyEntry<'_>) -> CommandResult {
         check_value_length(entry.value.len())?;
         self.meter.charge(key.len() + entry.value.len())?;
-        self.watches.record_write(key);
+        self.observers.record_write(key);
         let lookup = self.access(key)?;
         Ok(self.space.put(lookup, entry)?)
     }
@@ -157,7 +157,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
     pub fn set_expiry(&mut self, key: &[u8], expires_at_ms: Option<u64>) -> CommandResult {
         let lookup = self.access(key)?;
         if self.space.set_expiry(lookup, expires_at_ms)? {
-            self.watches.record_write(key);
+            self.observers.record_write(key);
         }
         Ok(())
     }
@@ -167,7 +167,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         let lookup = self.access(key)?;
         let existed = self.space.remove(lookup)?;
         if existed {
-            self.watches.record_write(key);
+            self.observers.record_write(key);
         }
         Ok(existed)
     }
@@ -189,7 +189,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         let meter = self.meter;
         let lookup = self.access(key)?;
         if self.space.update_field(lookup, field, meter, update)? {
-            self.watches.record_write(key);
+            self.observers.record_write(key);
         }
         Ok(())
     }
@@ -203,7 +203,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         let meter = self.meter;
         let lookup = self.access(key)?;
         let added = self.space.set_fields(lookup, pairs, meter)?;
-        self.watches.record_write(key);
+        self.observers.record_write(key);
         Ok(added)
     }
 
@@ -217,9 +217,22 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         let lookup = self.access(key)?;
         let removed = self.space.remove_fields(lookup, fields, meter)?;
         if removed > 0 {
-            self.watches.record_write(key);
+            self.observers.record_write(key);
         }
         Ok(removed)
+    }
+
+    /// How many look-ups in this transaction have found no key.
+    #[inline]
+    pub fn misses(&self) -> u64 {
+        self.space.misses()
+    }
+
+    /// Notes that the client may cache what it has read of `key`.
+    pub fn track_read(&mut self, key: &[u8]) -> CommandResult {
+        let expires_at_ms = self.expiry(key)?.flatten();
+        self.observers.tracker.record_read(key, expires_at_ms);
+        Ok(())
     }
 
     /// Charges for one access to `key`. Every method looks its key up by what this returns.

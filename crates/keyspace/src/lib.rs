@@ -39,7 +39,7 @@ pub use hash::{HashError, HashView, WorkMeter};
 pub use index::PrefetchProbe;
 pub use key::{LookupKey, SeededHash};
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
-pub use memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+pub use memory::{ExpiredItem, KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use operations::{Keyspace, KeyspaceUsage};
 pub use plain::{PlainMemory, TxnCost};
 pub use substring::StringPart;

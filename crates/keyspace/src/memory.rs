@@ -31,6 +31,15 @@ pub enum KeyAccess {
     ChangedAll,
 }
 
+/// What has expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExpiredItem {
+    /// A whole key.
+    Key,
+    /// One or more fields of a hash.
+    Field,
+}
+
 /// How large a transaction has grown. That decides how long it will take to commit or roll back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransactionSize {
@@ -66,6 +75,9 @@ pub trait TxnMemory {
     /// Records an access to a key, from which the node decides which unsaved writes the reply must
     /// wait for.
     fn record_access(&mut self, access: KeyAccess);
+
+    /// Records that `key`, or a field of it, is being removed because it has expired.
+    fn record_expiry(&mut self, _key: &[u8], _item: ExpiredItem) {}
 
     /// How large the transaction has grown. A memory whose commits are free need not count.
     fn transaction_size(&self) -> TransactionSize {

@@ -33,13 +33,14 @@ pub struct Keyspace<'m> {
     pub(crate) memory: &'m mut dyn TxnMemory,
     superblock: Superblock,
     now_ms: u64,
+    misses: u64,
 }
 
 impl<'m> Keyspace<'m> {
     /// Opens the keyspace in `memory`. An empty memory is an empty keyspace, and gets `superblock`
     /// with its first key. In any other, every operation fails unless it has that superblock.
     pub fn new(memory: &'m mut dyn TxnMemory, superblock: Superblock, now_ms: u64) -> Self {
-        Self { memory, superblock, now_ms }
+        Self { memory, superblock, now_ms, misses: 0 }
     }
 
     /// What `key` holds. An expired key is removed, and reads as missing.
@@ -240,6 +241,12 @@ impl<'m> Keyspace<'m> {
         self.open()?.check()
     }
 
+    /// How many of the transaction's look-ups have found no key.
+    #[inline]
+    pub fn misses(&self) -> u64 {
+        self.misses
+    }
+
     /// How large the transaction has grown.
     #[inline]
     pub fn transaction_size(&self) -> TransactionSize {
@@ -270,6 +277,7 @@ impl<'m> Keyspace<'m> {
         let mut table = self.open()?;
         let outcome = operation(&mut table)?;
         table.heap.store_header()?;
+        self.misses += table.misses;
         Ok(outcome)
     }
 }

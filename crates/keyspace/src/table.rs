@@ -4,7 +4,7 @@ use crate::block::{ByteRange, HeapRecord, RecordMeta};
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
 use crate::key::LookupKey;
-use crate::memory::{KeyAccess, TxnAbort, TxnMemory};
+use crate::memory::{ExpiredItem, KeyAccess, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 
 /// The heap and its index, for the span of one operation.
@@ -12,6 +12,8 @@ pub struct HashTable<'t> {
     pub heap: Heap<'t>,
     pub seed: u64,
     pub now_ms: u64,
+    /// How many look-ups have found no live key.
+    pub misses: u64,
 }
 
 impl<'t> HashTable<'t> {
@@ -20,7 +22,12 @@ impl<'t> HashTable<'t> {
         superblock: &'t Superblock,
         now_ms: u64,
     ) -> Result<Self, TxnAbort> {
-        Ok(Self { heap: Heap::open(memory, superblock)?, seed: superblock.hash_seed(), now_ms })
+        Ok(Self {
+            heap: Heap::open(memory, superblock)?,
+            seed: superblock.hash_seed(),
+            now_ms,
+            misses: 0,
+        })
     }
 
     pub fn hash_of(&self, record: HeapRecord) -> Result<KeyHash, TxnAbort> {
@@ -42,12 +49,22 @@ impl<'t> HashTable<'t> {
         &mut self,
         key: LookupKey<'_>,
     ) -> Result<Option<(KeyHash, KeyLocation)>, TxnAbort> {
-        let (hash, Some(found)) = self.look_up(key)? else { return Ok(None) };
-        if !found.record.meta.has_expired(self.now_ms) {
-            return Ok(Some((hash, found)));
+        if let (hash, Some(found)) = self.look_up(key)? {
+            if !found.record.meta.has_expired(self.now_ms) {
+                return Ok(Some((hash, found)));
+            }
+            self.delete(hash, found)?;
         }
-        self.delete(hash, found)?;
+        self.misses += 1;
         Ok(None)
+    }
+
+    /// Tells the node the name of a key that is changing without a request that names it.
+    #[cold]
+    pub fn report_expiry(&mut self, record: HeapRecord, item: ExpiredItem) -> Result<(), TxnAbort> {
+        let key = self.heap.bytes(record.key())?.to_vec();
+        self.heap.memory.record_expiry(&key, item);
+        Ok(())
     }
 
     pub fn insert(
@@ -139,6 +156,9 @@ impl<'t> HashTable<'t> {
         hash: KeyHash,
         KeyLocation { entry_offset, record }: KeyLocation,
     ) -> Result<(), TxnAbort> {
+        if record.meta.has_expired(self.now_ms) {
+            self.report_expiry(record, ExpiredItem::Key)?;
+        }
         self.count_change(hash, Some(record.meta), None);
         if self.heap.header.keys == 0 {
             self.heap.free_all();

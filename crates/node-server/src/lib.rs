@@ -162,6 +162,7 @@ impl NodeArgs {
                 Some(_) => process::resident_bytes_outside_tmpfs,
                 None => process::resident_bytes,
             },
+            cpu_times: process::cpu_times,
             size_profile: SizeProfile::Real,
         }
     }

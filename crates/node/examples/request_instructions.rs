@@ -193,6 +193,7 @@ fn settings(index: usize) -> NodeSettings {
         },
         clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
+        cpu_times: Default::default,
         size_profile: SizeProfile::Real,
     }
 }

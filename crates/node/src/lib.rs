@@ -226,8 +226,10 @@ impl Node {
         let load = self.load.at(now.instant);
         let (clients, mut context, actions) = self.split_borrows();
         clients.handle_turn_time(busy);
+        clients.guard_caches(is_tick, &mut context);
         let busy = busy + clients.resume(&mut context, actions);
         context.lanes.run_background_work(context.txn_options, load, busy);
+        clients.deliver_pushes(&mut context);
         // A slow request and a large delta do not share a turn. The next turn runs no request.
         let has_time = !self.clients.has_overrun();
         self.lanes.flush(self.now.instant, has_time, |lane| self.clients.wake(lane));
@@ -281,7 +283,7 @@ impl Node {
         let now = self.now.instant;
         let peers = self.membership.map().map(|_| self.transport.deadline(self.lanes.outbox()));
         let others =
-            [peers, self.lanes.deadline(self.load.at(now), now), self.clients.deadline(now)];
+            [peers, self.lanes.deadline(self.load.at(now), now), self.clients.deadline(self.now)];
         others.into_iter().flatten().fold(self.next_tick, MonoTime::min)
     }
 
@@ -337,6 +339,7 @@ impl Node {
         if was_paused {
             reach(RarePath::NodeResumedFromPause);
             self.transport.reset_stall_timers(self.lanes.outbox_mut());
+            self.clients.handle_pause();
         }
     }
 

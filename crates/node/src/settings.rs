@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use cluster::{LaneId, NodeProfile, StripeId, WorkClocks};
+use cluster::{CpuTimes, LaneId, NodeProfile, StripeId, WorkClocks};
 use stripe::{DormantLane, Geometry, LaneLabel, StateDir};
 
 /// How a node is set up.
@@ -28,6 +28,8 @@ pub struct NodeSettings {
     /// Returns the process's resident memory in bytes. It is used only in reports. It must leave
     /// out the state directory's pages, which the node adds whether or not it has touched them.
     pub resident_bytes: fn() -> u64,
+    /// Returns the process's CPU time. It is used only in reports.
+    pub cpu_times: fn() -> CpuTimes,
     /// Whether sizes are real, or tiny for tests.
     pub size_profile: SizeProfile,
 }

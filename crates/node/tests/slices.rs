@@ -48,6 +48,7 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
         },
         clocks: cluster::WorkClocks { stopwatch_us, cpu_time_us: || 0 },
         resident_bytes: || 0,
+        cpu_times: Default::default,
         size_profile: SizeProfile::Real,
     };
     Node::new(settings, NOW)

@@ -58,6 +58,10 @@ named! {
         RequestOutOfTime = "request-out-of-time",
         WriteOverLimit = "write-over-limit",
         WriteOverLimitInRebuild = "write-over-limit-in-rebuild",
+        TrackedReadEvicted = "tracked-read-evicted",
+        TrackedReadExpired = "tracked-read-expired",
+        /// An invalidation was stuck behind a held reply, so a null one was sent ahead of both.
+        InvalidationOvertook = "invalidation-overtook",
 
         // The controller.
         /// A compare-and-swap of the map failed, because the store had another version.

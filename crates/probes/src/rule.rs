@@ -5,6 +5,12 @@ named! {
         AckAll = "ack-all",
         /// An answer never shows a write that is not yet saved.
         ReadWaits = "read-waits",
+        /// A read that a client may cache waits for an unsaved write, whose invalidation has gone out.
+        CachedReadWaits = "cached-read-waits",
+        /// A node that cannot renew a lane's lease has its clients drop their caches.
+        LapseInvalidates = "lapse-invalidates",
+        /// A node that gains or loses a lane has its clients drop their caches.
+        MoveInvalidates = "move-invalidates",
         /// A parity refuses a lane's former owner.
         Fence = "fence",
         /// A new owner brings all parities to one position.

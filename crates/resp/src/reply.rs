@@ -24,6 +24,8 @@ pub enum RespReply<'a> {
     Double(&'a [u8]),
     /// An array or a set.
     Array(Vec<RespReply<'a>>),
+    /// A message that answers no request.
+    Push(Vec<RespReply<'a>>),
     /// Keys and their values.
     Map(Vec<(RespReply<'a>, RespReply<'a>)>),
 }
@@ -93,9 +95,10 @@ impl<'a> ReplyReader<'a> {
             (b'=', _) => {
                 RespReply::Bulk(self.take(length()?)?.get(4..).ok_or(ParseFailure::Malformed)?)
             }
-            (b'*' | b'~', _) => {
+            (b'*' | b'~' | b'>', _) => {
                 let items = (0..length()?).map(|_| self.reply(depth + 1));
-                RespReply::Array(items.collect::<Result<_, _>>()?)
+                let items = items.collect::<Result<_, _>>()?;
+                if *marker == b'>' { RespReply::Push(items) } else { RespReply::Array(items) }
             }
             (b'%', _) => {
                 let pair = |_| Ok((self.reply(depth + 1)?, self.reply(depth + 1)?));

@@ -183,6 +183,11 @@ impl<'a> ReplyWriter<'a> {
         self.number(b'*', length);
     }
 
+    /// The start of a push of `length` items, which answers no request. Only RESP3 has these.
+    pub fn push(&mut self, length: usize) {
+        self.number(b'>', length);
+    }
+
     /// The start of a set of `length` replies.
     pub fn set(&mut self, length: usize) {
         self.number(self.by_protocol(b'*', b'~'), length);

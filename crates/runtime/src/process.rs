@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use cluster::VersionRange;
+use cluster::{CpuTimes, VersionRange};
 use ring::rand::{SecureRandom, SystemRandom};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
@@ -98,6 +99,20 @@ pub fn seed() -> u64 {
 /// The machine's name.
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The CPU time that the process has used.
+#[allow(unsafe_code)]
+pub fn cpu_times() -> CpuTimes {
+    // SAFETY: the struct holds only integers, and the call writes nowhere else.
+    let usage = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
+        usage
+    };
+    let duration =
+        |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    CpuTimes { system: duration(usage.ru_stime), user: duration(usage.ru_utime) }
 }
 
 /// The process's resident memory, or 0 if the system does not say.

@@ -94,6 +94,7 @@ impl NodeProcess {
                 cpu_time_us: || thread_cpu_time().as_micros() as u64,
             },
             resident_bytes: || 0,
+            cpu_times: Default::default,
             size_profile: SizeProfile::Real,
         };
         let mut heap = HeapUse::default();

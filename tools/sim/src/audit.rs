@@ -71,13 +71,14 @@ impl World {
     }
 
     pub fn check_history(&self, key: &KeyUnderTest) -> Result<(), Violation> {
+        let history = key.history();
         // Expiry times are in whole milliseconds.
-        let Err(call) = linearize(&key.calls, self.scenario.skew + millis(2)) else {
+        let Err(call) = linearize(&history, self.scenario.skew + millis(2)) else {
             return Ok(());
         };
         let lane = self.map().lane_of(key.slot);
         info!("the history of {}, in lane {lane}:", key.name);
-        key.calls.iter().for_each(|call| info!("{call:?}"));
+        history.iter().for_each(|call| info!("{call:?}"));
         Err(Violation::NotLinearizable(format!("{} in lane {lane}: {call:?}", key.name)))
     }
 

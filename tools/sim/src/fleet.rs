@@ -208,6 +208,7 @@ impl ProcessTable {
                 cpu_time_us: stopwatch::cpu_time_us,
             },
             resident_bytes: || 0,
+            cpu_times: Default::default,
             size_profile: SizeProfile::Miniature,
         }
     }

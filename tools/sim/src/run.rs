@@ -38,6 +38,9 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     let mut rng = SimRng::new(seed);
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
     let mut world = World::new(Scenario { releases, ..Scenario::new(&mut rng.fork()) }, rng);
+    if seed % 4 == 2 {
+        world.add_caching_client();
+    }
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);

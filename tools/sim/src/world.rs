@@ -10,7 +10,7 @@ use probes::RarePath;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{LossOracle, Violation, check_spread};
-use crate::clients::{ClientBehaviour, LoadLevel, SimClient, Workload};
+use crate::clients::{CachingClient, ClientBehaviour, LoadLevel, SimClient, Workload};
 use crate::faults::Nemesis;
 use crate::fleet::ProcessTable;
 use crate::network::{MachineState, SimNetwork};
@@ -37,6 +37,8 @@ pub struct World {
     pub store: SimStore,
     /// The last client is the auditor.
     pub clients: Vec<SimClient>,
+    /// Only some runs have one, since it keeps idle nodes renewing their leases.
+    pub caching_client: Option<CachingClient>,
     pub workload: Workload,
     pub nemesis: Nemesis,
     pub loss_oracle: LossOracle,
@@ -68,9 +70,15 @@ impl World {
             rolled_back: false,
             turns: 0,
             reached: [0; RarePath::ALL.len()],
+            caching_client: None,
             scenario,
             rng,
         }
+    }
+
+    pub fn add_caching_client(&mut self) {
+        let actor = ActorId::Client(self.clients.len());
+        self.caching_client = Some(CachingClient::new(actor, self.rng.fork()));
     }
 
     /// The newest map.
@@ -81,6 +89,9 @@ impl World {
     pub fn set_load_level(&mut self, pace: LoadLevel) {
         self.workload.load_level = pace;
         self.clients.iter_mut().for_each(|client| client.wake(&mut self.network));
+        if let Some(client) = &self.caching_client {
+            self.network.wake(client.actor, self.network.now);
+        }
     }
 
     /// Sends an admin request to a random running controller.
@@ -134,7 +145,12 @@ impl World {
             }
             ActorId::Client(index) => {
                 let map = self.loss_oracle.map.as_ref().expect("clients start once there is a map");
-                self.clients[index].turn(&mut self.network, &mut self.workload, map)?;
+                let Self { network, workload, .. } = self;
+                match (self.clients.get_mut(index), &mut self.caching_client) {
+                    (Some(client), _) => client.turn(network, workload, map)?,
+                    (None, Some(client)) => client.turn(network, workload, map)?,
+                    (None, None) => unreachable!("there is no {actor:?}"),
+                }
             }
             ActorId::Store => {
                 for commit in self.store.turn(&mut self.network) {

@@ -5,9 +5,12 @@ use std::collections::BTreeSet;
 use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
+use super::tracking;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::request::CommandFlag::{Fast, NoMulti};
 use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
+use crate::tracking::TrackingMode;
 
 pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
 
@@ -22,8 +25,14 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .with_difference("From Redis 7.2."),
     node("client|info", 2, &[], info, "Describes the connection.").with_difference(NO_BUFFERS),
     node("client|list", -2, &[], list, "Describes this node's connections.")
+        .admin()
         .with_difference(NO_BUFFERS),
-    node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted."),
+    node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
+    node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
+        .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](clients.md#client-side-caching)."),
+    node("client|caching", 3, &[Fast, NoMulti], tracking::caching, "Opts the next command in or out of tracking."),
+    node("client|trackinginfo", 2, &[], tracking::trackinginfo, "Describes the connection's tracking."),
+    node("client|getredir", 2, &[], tracking::getredir, "Returns 0 if tracking is on, and -1 if not."),
     node("client|help", 2, &[], help, "Lists the subcommands."),
 ];
 
@@ -103,7 +112,7 @@ fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> Com
     let mut lines = String::new();
     for client in clients {
         let Some(session) = context.shared.sessions.get(&client) else { continue };
-        let line = line(client, session, context.now_us);
+        let line = line(client, session, context);
         context.meter.charge_memory(line.len())?;
         lines += &line;
     }
@@ -111,12 +120,20 @@ fn write_lines(context: &mut RequestContext, clients: BTreeSet<ClientId>) -> Com
     Ok(())
 }
 
-fn line(client: ClientId, session: &ClientSession, now_us: u64) -> String {
+fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> String {
     let ClientSession { address, name, latest_command, library, library_version, .. } = session;
-    let [age, idle] =
-        [session.opened_us, session.latest_us].map(|then| now_us.saturating_sub(then) / 1_000_000);
-    let (flags, queued) =
-        session.queue.as_ref().map_or(('N', -1), |queue| ('x', queue.len() as i64));
+    let [age, idle] = [session.opened_us, session.latest_us]
+        .map(|then| context.now_us.saturating_sub(then) / 1_000_000);
+    let queued = session.queue.as_ref().map_or(-1, |queue| queue.len() as i64);
+    let tracking = context.shared.observers.tracker.client(client).map(|it| it.mode);
+    let flags = [
+        (queued >= 0, 'x'),
+        (tracking.is_some(), 't'),
+        (tracking == Some(TrackingMode::Broadcast), 'B'),
+    ];
+    let flags: String =
+        flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
+    let flags = if flags.is_empty() { "N" } else { &flags };
     format!(
         "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 multi={queued} \
          cmd={latest_command} user=default resp={} lib-name={library} lib-ver={library_version}\n",

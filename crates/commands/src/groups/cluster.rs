@@ -6,6 +6,7 @@ use resp::{RequestArgs, parse_integer};
 use super::introspection::help;
 use super::scan::{count_keys_in_slot, list_keys_in_slot};
 use crate::arg::ArgExt;
+use crate::category::Category;
 use crate::failure::{CommandResult, fail};
 use crate::request::CommandFlag::{Fast, NoMulti};
 use crate::request::{CommandSpec, RequestContext, container, node};
@@ -14,10 +15,14 @@ use crate::topology::{TopologyReply, masters, node_name};
 
 pub const COMMANDS: &[CommandSpec] = &[
     container("cluster", SUBCOMMANDS, "Describes the cluster."),
-    node("readonly", 1, &[Fast], accept, "Does nothing: there are no replicas."),
-    node("readwrite", 1, &[Fast], accept, "Does nothing: there are no replicas."),
-    node("asking", 1, &[Fast], accept, "Does nothing: a slot moves all at once."),
+    node("readonly", 1, &[Fast], accept, "Does nothing: there are no replicas.")
+        .category(Category::Connection),
+    node("readwrite", 1, &[Fast], accept, "Does nothing: there are no replicas.")
+        .category(Category::Connection),
+    node("asking", 1, &[Fast], accept, "Does nothing: a slot moves all at once.")
+        .category(Category::Connection),
     node("wait", 3, &[], wait, "Returns the number of parities.")
+        .category(Category::Connection)
         .with_difference("Never waits: every parity holds a write before it is acknowledged."),
 ];
 
@@ -40,8 +45,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .with_difference(SCANS_LANE),
     node("cluster|getkeysinslot", 4, &[NoMulti], getkeysinslot, "Returns a slot's keys.")
         .with_difference(SCANS_LANE),
-    node("cluster|replicas", 3, &[], replicas, "Returns an empty list."),
-    node("cluster|slaves", 3, &[], replicas, "The old name of `CLUSTER REPLICAS`."),
+    node("cluster|replicas", 3, &[], replicas, "Returns an empty list.").admin(),
+    node("cluster|slaves", 3, &[], replicas, "The old name of `CLUSTER REPLICAS`.").admin(),
     node("cluster|help", 2, &[], help, "Lists the subcommands."),
 ];
 

@@ -4,6 +4,7 @@ use resp::{RequestArgs, RespVersion, parse_integer};
 use subtle::ConstantTimeEq;
 
 use super::client::parse_name;
+use super::tracking::NEEDS_RESP3;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
 use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
@@ -58,6 +59,10 @@ fn log_in(context: &mut RequestContext, user: &[u8], given: &[u8]) -> CommandRes
 
 fn hello(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let protocol = args.get(1).map_or(Ok(context.reply.protocol), parse_protocol)?;
+    let is_tracking = context.shared.observers.tracker.client(context.client).is_some();
+    if is_tracking && protocol != RespVersion::Resp3 {
+        return fail(NEEDS_RESP3);
+    }
     let (mut credentials, mut name) = (None, None);
     let mut words = args.skip(2).iter();
     while let Some(word) = words.next() {
@@ -134,6 +139,7 @@ fn select(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
+    context.shared.observers.tracker.disable(context.client);
     let open_to_all = context.shared.settings.password.is_none();
     let session = context.session();
     session.authenticated = open_to_all;

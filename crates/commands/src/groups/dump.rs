@@ -18,11 +18,12 @@ pub const COMMANDS: &[CommandSpec] = &[
          that expire takes Valkey 9. At most 4 MiB and 100,000 members.",
     ),
     data("restore", -4, &[Write, Grows], restore, "Makes a key from what `DUMP` returned.")
+        .dangerous()
         .with_difference(
             "Takes the payloads of Redis up to 8.2 and Valkey up to 9, within the limits of `DUMP`. \
              `IDLETIME` and `FREQ` have no effect.",
         ),
-    data("restore-asking", -4, &[Write, Grows], restore, "What Redis's `MIGRATE` sends."),
+    data("restore-asking", -4, &[Write, Grows], restore, "What Redis's `MIGRATE` sends.").dangerous(),
 ];
 
 /// These bound the work that cannot be interrupted: a payload's checksum, and freeing its members.

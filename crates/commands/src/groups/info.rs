@@ -2,22 +2,27 @@
 
 use std::fmt::{Display, Write};
 
-use cluster::NodeStats;
+use cluster::{CpuTimes, NodeStats};
 use resp::RequestArgs;
 
 use super::server::max_memory;
 use crate::arg::ArgExt;
 use crate::failure::CommandResult;
+use crate::observers::TxnObservers;
 use crate::request::{CommandSpec, RequestContext, node};
 use crate::settings::REDIS_VERSION;
+use crate::statistics::CommandStats;
 use crate::topology::{node_name, split_address};
 
 pub const COMMANDS: &[CommandSpec] = &[node("info", -1, &[], info, "Describes the node.")
+    .dangerous()
     .tips(&["request_policy:all_shards", "response_policy:special"])
-    .with_difference("Has fewer fields. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
+    .with_difference("Has fewer fields. Times in `INFO commandstats` are sampled for commands flagged `fast`, and leave out waiting for parities. `INFO memory` adds the node's records, index, holes, parity and buffers, and `mem_warning` if its data cannot stay under 1.7x.")];
 
 type SectionFn = fn(&mut InfoWriter, &RequestContext, &NodeStats);
 
+/// The one section that is left out unless it is asked for.
+const COMMANDSTATS: &str = "Commandstats";
 const SECTIONS: &[(&str, SectionFn)] = &[
     ("Server", server),
     ("Clients", clients),
@@ -25,6 +30,9 @@ const SECTIONS: &[(&str, SectionFn)] = &[
     ("Persistence", persistence),
     ("Stats", stats),
     ("Replication", replication),
+    ("CPU", cpu),
+    (COMMANDSTATS, commandstats),
+    ("Errorstats", errorstats),
     ("Cluster", cluster),
     ("Keyspace", keyspace),
 ];
@@ -45,9 +53,11 @@ impl InfoWriter {
 
 fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let asked = |name: &str| args.skip(1).iter().any(|word| word.is_keyword(name));
-    let everything = args.len() == 1 || asked("all") || asked("default") || asked("everything");
+    let (everything, usual) =
+        (asked("all") || asked("everything"), args.len() == 1 || asked("default"));
+    let is_wanted = |title| everything || usual && title != COMMANDSTATS || asked(title);
     let (stats, mut report) = (context.host.stats(), InfoWriter::default());
-    for (title, fill) in SECTIONS.iter().filter(|(title, _)| everything || asked(title)) {
+    for (title, fill) in SECTIONS.iter().filter(|(title, _)| is_wanted(title)) {
         report.heading(title);
         fill(&mut report, context, &stats);
     }
@@ -72,7 +82,9 @@ fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) 
 
 fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
     report.field("connected_clients", context.shared.sessions.len());
+    report.field("maxclients", context.host.counters().max_clients);
     report.field("blocked_clients", 0);
+    report.field("tracking_clients", context.shared.observers.tracker.counts()[0]);
 }
 
 fn memory(
@@ -84,6 +96,11 @@ fn memory(
     report.field("used_memory", used);
     report.field("used_memory_human", format_args!("{:.2}M", used as f64 / f64::from(1 << 20)));
     report.field("used_memory_rss", memory.resident);
+    report.field("used_memory_dataset", memory.records);
+    report.field(
+        "mem_fragmentation_ratio",
+        format_args!("{:.2}", memory.resident as f64 / used.max(1) as f64),
+    );
     report.field("maxmemory", max_memory(context));
     report.field("maxmemory_policy", "noeviction");
     report.field("mem_raw", memory.raw);
@@ -92,6 +109,7 @@ fn memory(
     report.field("mem_holes", memory.holes);
     report.field("mem_parity", memory.parity);
     report.field("mem_buffers", memory.buffers);
+    report.field("mem_tracking", context.shared.observers.tracker.held_bytes());
     report.field("mem_replay_logs", memory.replay_logs);
     report.field("mem_dormant", memory.dormant);
     report.field("mem_state_files", memory.state_files);
@@ -117,10 +135,25 @@ fn persistence(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
 }
 
 fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
+    let (counters, TxnObservers { stats: requests, tracker, .. }) =
+        (context.host.counters(), &context.shared.observers);
+    let [_, tracked_reads, tracked_prefixes] = tracker.counts();
     report.field("total_connections_received", context.shared.connections);
-    report.field("total_commands_processed", context.shared.requests);
-    report.field("total_error_replies", context.shared.errors);
+    report.field(
+        "total_commands_processed",
+        requests.commands.iter().map(|it| it.calls).sum::<u64>(),
+    );
+    report.field("total_net_input_bytes", counters.input_bytes);
+    report.field("total_net_output_bytes", counters.output_bytes);
+    report.field("rejected_connections", counters.rejected_connections);
+    report.field("expired_keys", counters.expired_keys);
     report.field("evicted_keys", 0);
+    report.field("keyspace_hits", requests.lookups.keys - requests.lookups.misses);
+    report.field("keyspace_misses", requests.lookups.misses);
+    report.field("tracking_total_items", tracked_reads);
+    report.field("tracking_total_prefixes", tracked_prefixes);
+    report.field("tracking_evictions", tracker.evictions);
+    report.field("total_error_replies", context.shared.errors);
     report.field("key_reads", stats.reads.count());
     report.field("key_writes", stats.writes.count());
     report.field("key_refusals", stats.refusals);
@@ -136,6 +169,34 @@ fn replication(report: &mut InfoWriter, _: &RequestContext, _: &NodeStats) {
     report.field("role", "master");
     report.field("connected_slaves", 0);
     report.field("master_repl_offset", 0);
+}
+
+fn cpu(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
+    let CpuTimes { system, user } = context.host.counters().cpu;
+    report.field("used_cpu_sys", format_args!("{:.6}", system.as_secs_f64()));
+    report.field("used_cpu_user", format_args!("{:.6}", user.as_secs_f64()));
+}
+
+fn commandstats(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
+    let all =
+        context.shared.table.all_with_subcommands().zip(&context.shared.observers.stats.commands);
+    for (command, stats) in all.filter(|(_, stats)| stats.calls + stats.rejected_calls > 0) {
+        let CommandStats { calls, rejected_calls, failed_calls, total_us, .. } = stats;
+        let mean_us = *total_us as f64 / (*calls).max(1) as f64;
+        report.field(
+            &format!("cmdstat_{}", command.name),
+            format_args!(
+                "calls={calls},usec={total_us},usec_per_call={mean_us:.2},\
+                 rejected_calls={rejected_calls},failed_calls={failed_calls}"
+            ),
+        );
+    }
+}
+
+fn errorstats(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
+    for (code, count) in &context.shared.observers.stats.errors_by_code {
+        report.field(&format!("errorstat_{code}"), format_args!("count={count}"));
+    }
 }
 
 fn cluster(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {

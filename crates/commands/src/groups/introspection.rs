@@ -3,22 +3,27 @@
 use resp::{ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
+use crate::category::Category;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::glob::GlobPattern;
 use crate::request::{CommandFlag, CommandSpec, CommandTable, KeySpec, RequestContext, node};
 
-pub const COMMANDS: &[CommandSpec] =
-    &[node("command", -1, &[], info, "Describes every command.").subcommands(SUBCOMMANDS)];
+pub const COMMANDS: &[CommandSpec] = &[node("command", -1, &[], info, "Describes every command.")
+    .category(Category::Connection)
+    .subcommands(SUBCOMMANDS)];
 
 const SUBCOMMANDS: &[CommandSpec] = &[
     node("command|info", -2, &[], info, "Describes some commands.")
+        .category(Category::Connection)
         .with_difference("Flags, categories and tips are fewer, and describe Stripewell."),
-    node("command|count", 2, &[], count, "Counts the commands."),
-    node("command|list", -2, &[], list, "Names the commands."),
+    node("command|count", 2, &[], count, "Counts the commands.").category(Category::Connection),
+    node("command|list", -2, &[], list, "Names the commands.").category(Category::Connection),
     node("command|docs", -2, &[], docs, "Returns their summaries.")
+        .category(Category::Connection)
         .with_difference("Does not describe arguments."),
-    node("command|getkeys", -4, &[], getkeys, "Picks the keys out of a request."),
-    node("command|help", 2, &[], help, "Lists the subcommands."),
+    node("command|getkeys", -4, &[], getkeys, "Picks the keys out of a request.")
+        .category(Category::Connection),
+    node("command|help", 2, &[], help, "Lists the subcommands.").category(Category::Connection),
 ];
 
 const FLAG_NAMES: &[(CommandFlag, &str)] = &[
@@ -52,8 +57,7 @@ fn count(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
 }
 
 fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
-    let mut commands: Vec<_> =
-        context.shared.table.all().flat_map(|top| top.subcommands.iter().chain([top])).collect();
+    let mut commands: Vec<_> = context.shared.table.all_with_subcommands().collect();
     if args.len() > 2 {
         if args.len() != 5 || !args[2].is_keyword("filterby") {
             return fail(SYNTAX);
@@ -68,7 +72,7 @@ fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
                 }
             }
             b"aclcat" => commands.retain(|command| {
-                categories(command).iter().any(|name| wanted.is_keyword(&name[1..]))
+                Category::named(&wanted).is_some_and(|wanted| command.categories.contains(wanted))
             }),
             b"module" => commands.clear(),
             _ => return fail(SYNTAX),
@@ -95,14 +99,10 @@ fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 
 /// The commands that `names` asks for, or all of them.
 fn named(table: &CommandTable, names: RequestArgs) -> Vec<Option<&'static CommandSpec>> {
-    let find = |name: &[u8]| match name.iter().position(|byte| *byte == b'|') {
-        Some(bar) => table.find(&name[..bar])?.find_subcommand(&name[bar + 1..]),
-        None => table.find(name),
-    };
     if names.is_empty() {
         table.all().map(Some).collect()
     } else {
-        names.iter().map(find).collect()
+        names.iter().map(|name| table.find_by_full_name(name)).collect()
     }
 }
 
@@ -128,7 +128,8 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     let movable = (command.keys == KeySpec::Counted).then_some("movablekeys");
     write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
     key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
-    write_statuses(&categories(command), reply);
+    reply.set(command.categories.names().count());
+    command.categories.names().for_each(|name| reply.simple(format!("@{name}")));
     reply.set(command.tips.len());
     command.tips.iter().for_each(|tip| reply.bulk(tip));
     write_key_specs(command, reply);
@@ -139,17 +140,6 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
 fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
     reply.set(names.len());
     names.iter().for_each(|name| reply.simple(name));
-}
-
-fn categories(command: &CommandSpec) -> Vec<&'static str> {
-    let fast = command.has_flag(CommandFlag::Fast);
-    let all = [
-        (command.has_flag(CommandFlag::Read), "@read"),
-        (command.has_flag(CommandFlag::Write), "@write"),
-        (fast, "@fast"),
-        (!fast, "@slow"),
-    ];
-    all.into_iter().filter_map(|(applies, name)| applies.then_some(name)).collect()
 }
 
 /// The first key, the last, and the step between them.

@@ -20,10 +20,12 @@ mod server;
 mod set;
 mod strings;
 mod stripewell;
+mod tracking;
 mod transactions;
 
 use std::sync::LazyLock;
 
+pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};
 
 use crate::request::{CommandGroup, CommandTable};

@@ -25,6 +25,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     node("dbsize", 1, &[Read, Fast, NoMulti], dbsize, "Counts this node's keys.")
         .tips(&["request_policy:all_shards", "response_policy:agg_sum"]),
     node("keys", 2, &[Read, NoMulti], keys, "Returns this node's keys that match a pattern.")
+        .dangerous()
         .tips(&["request_policy:all_shards"])
         .with_difference("Other clients are served meanwhile, so it is no snapshot."),
     node("scan", -2, &[Read, NoMulti], scan, "Goes over this node's keys, a few at a time.")
@@ -32,8 +33,8 @@ pub const COMMANDS: &[CommandSpec] = &[
         .with_difference("`COUNT` is capped at 10,000. A lane that moves to another node in mid-scan takes its keys along."),
     node("randomkey", 1, &[Read, NoMulti], randomkey, "Returns one of this node's keys.")
         .tips(&["request_policy:all_shards"]),
-    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
-    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
+    node("flushall", -1, &[Write, NoMulti], flush, "Deletes this node's keys.").dangerous().tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
+    node("flushdb", -1, &[Write, NoMulti], flush, "The same as `FLUSHALL`.").dangerous().tips(ALL_NODES_TIPS).with_difference(FLUSH_NOTE),
 ];
 
 const MAX_SCAN_COUNT: usize = 10_000;
@@ -278,6 +279,7 @@ fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     resume(context, ScanCursor::default(), |context, scan| {
         let outcome = each_lane(context, scan, |context, scan, lane| {
             on_lane(context, lane, |space| space.clear())?;
+            context.shared.observers.tracker.invalidate_all();
             scan.count += 1;
             Ok(())
         });

@@ -12,7 +12,7 @@ use crate::slowlog;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("time", 1, &[Fast], time, "Returns the node's clock.").keyless(),
-    node("role", 1, &[Fast], role, "Says that the node is a master without replicas."),
+    node("role", 1, &[Fast], role, "Says that the node is a master without replicas.").admin(),
     container("config", CONFIG, "Reads settings."),
     container("memory", MEMORY, "Measures memory."),
     container("slowlog", SLOWLOG, "Lists slow commands."),
@@ -20,6 +20,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 const CONFIG: &[CommandSpec] = &[
     node("config|get", -3, &[], config_get, "Returns the settings that match.")
+        .admin()
         .with_difference("Has only the few that stock tools ask for. None can be set."),
     node("config|help", 2, &[], help, "Lists the subcommands."),
 ];
@@ -33,11 +34,12 @@ const MEMORY: &[CommandSpec] = &[
 
 const SLOWLOG: &[CommandSpec] = &[
     node("slowlog|get", -2, &[], slowlog_get, "Returns the latest commands that took over 10 ms.")
+        .admin()
         .with_difference(
             "Commands flagged `fast` are not timed, and waiting for parities does not count.",
         ),
-    node("slowlog|len", 2, &[], slowlog_len, "Counts them."),
-    node("slowlog|reset", 2, &[], slowlog_reset, "Forgets them."),
+    node("slowlog|len", 2, &[], slowlog_len, "Counts them.").admin(),
+    node("slowlog|reset", 2, &[], slowlog_reset, "Forgets them.").admin(),
     node("slowlog|help", 2, &[], help, "Lists the subcommands."),
 ];
 
@@ -66,6 +68,7 @@ fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         ("cluster-enabled", "yes".to_owned()),
         ("cluster-require-full-coverage", "no".to_owned()),
         ("databases", "1".to_owned()),
+        ("maxclients", context.host.counters().max_clients.to_string()),
         ("maxmemory", max_memory(context).to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
         ("notify-keyspace-events", String::new()),

@@ -19,7 +19,7 @@ const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
     use crate::request::CommandFlag::{NoMulti, NoScript, Read};
     use crate::request::{KeySpec, data};
     &[
-        node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane."),
+        node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane.").admin(),
         data(
             "debug|panic",
             3,
@@ -27,7 +27,8 @@ const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
             panic_in_lane,
             "Crashes the node while it works on a key's lane.",
         )
-        .keys(KeySpec::At(2)),
+        .keys(KeySpec::At(2))
+        .admin(),
     ]
 };
 

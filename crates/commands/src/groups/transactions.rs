@@ -85,7 +85,7 @@ fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let mut own = std::mem::take(&mut context.session().watches);
     context.shared.session_bytes -= own.held_bytes();
     for (key, existed) in keys.iter().zip(existed) {
-        context.shared.watches.begin(&mut own, key, generation, existed);
+        context.shared.observers.watches.begin(&mut own, key, generation, existed);
     }
     context.shared.session_bytes += own.held_bytes();
     context.session().watches = own;
@@ -240,7 +240,7 @@ fn expected_keys<'w>(
     let expected = watches.iter().map(|(key, watch)| {
         let intact = generation.is_some()
             && watch.generation == generation
-            && !context.shared.watches.was_written(watch);
+            && !context.shared.observers.watches.was_written(watch);
         intact.then_some((key, watch.existed))
     });
     Ok(expected.collect())
@@ -285,10 +285,11 @@ fn run_data_commands(
         let start = txn.reply.mark();
         match command.handler {
             CommandHandler::Node(_) => {
+                txn.keys.observers.stats.record_nested_call(command.id);
                 txn.reply.raw(node_replies.next().expect("every node command has run"))
             }
-            CommandHandler::Data(handler) => {
-                let outcome = handler.run(txn, args);
+            CommandHandler::Data(_) => {
+                let outcome = txn.run_nested(command, args);
                 write_error(outcome, &mut txn.reply, start)?;
             }
         }

@@ -6,19 +6,23 @@ use std::cell::RefCell;
 use cluster::{HashSlot, LaneId};
 use keyspace::{Keyspace, LookupKey, PlainMemory, Superblock, TxnAbort};
 use probes::{RarePath, reach};
-use resp::ReplyWriter;
+use resp::{ReplyWriter, RequestArgs};
 use rustc_hash::FxHashMap;
 
-use super::{ClientId, ClientSession, CommandTable};
+use super::{ClientId, ClientSession, CommandHandler, CommandSpec, CommandTable, KeySpec};
+use crate::category::Category;
 use crate::cost::CommandCosts;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED};
 use crate::host::CommandHost;
 use crate::meter::RequestMeter;
+use crate::observers::TxnObservers;
 use crate::random::SplitMix64;
 use crate::script_cache::ScriptCache;
 use crate::settings::CommandSettings;
 use crate::slowlog::SlowLog;
+use crate::statistics::RequestStats;
 use crate::topology::TopologyCache;
+use crate::tracking::InvalidationTracker;
 use crate::typed_keyspace::TypedKeyspace;
 use crate::watch::{SessionWatches, WatchTable};
 
@@ -27,7 +31,7 @@ pub struct SharedState {
     pub settings: CommandSettings,
     pub table: &'static CommandTable,
     pub sessions: FxHashMap<ClientId, ClientSession>,
-    pub watches: WatchTable,
+    pub observers: TxnObservers,
     pub scripts: RefCell<ScriptCache>,
     pub topology: TopologyCache,
     pub slowlog: SlowLog,
@@ -38,7 +42,6 @@ pub struct SharedState {
     /// The watches of sessions that have closed, which have yet to be dropped.
     pub closed: Vec<SessionWatches>,
     pub connections: u64,
-    pub requests: u64,
     pub errors: u64,
 }
 
@@ -77,13 +80,53 @@ impl CommandTxn<'_, '_> {
     pub fn now_ms(&self) -> i64 {
         (self.now_us / 1000) as i64
     }
+
+    /// Runs a data command, and notes which keys it has read.
+    #[inline]
+    pub fn run(&mut self, command: &CommandSpec, args: RequestArgs<'_>) -> CommandResult {
+        let CommandHandler::Data(handler) = command.handler else {
+            unreachable!("only a data command runs in a transaction")
+        };
+        let misses_before = self.keys.misses();
+        let outcome = handler.run(self, args);
+        // A client may cache an error such as `WRONGTYPE` too.
+        if let Ok(()) | Err(CommandFailure::Reply(_)) = outcome
+            && command.categories.contains(Category::Read)
+        {
+            let keys = match command.keys {
+                KeySpec::At(_) => 1,
+                _ => command.keys_in(args).count() as u64,
+            };
+            let misses = keys.min(self.keys.misses() - misses_before);
+            self.keys.observers.stats.record_lookups(keys, misses);
+            if self.keys.observers.tracker.tracks_reads() {
+                self.track_reads(command, args)?;
+            }
+        }
+        outcome
+    }
+
+    /// Runs a data command for `EXEC` or for a script.
+    pub fn run_nested(&mut self, command: &CommandSpec, args: RequestArgs<'_>) -> CommandResult {
+        self.keys.observers.stats.record_nested_call(command.id);
+        self.run(command, args)
+    }
+
+    #[cold]
+    fn track_reads(&mut self, command: &CommandSpec, args: RequestArgs<'_>) -> CommandResult {
+        command.keys_in(args).try_for_each(|key| self.keys.track_read(key))
+    }
 }
 
 impl SharedState {
     pub fn new(settings: CommandSettings, table: &'static CommandTable) -> Self {
         Self {
             sessions: FxHashMap::default(),
-            watches: WatchTable::new(settings.seed),
+            observers: TxnObservers {
+                watches: WatchTable::new(settings.seed),
+                tracker: InvalidationTracker::new(settings.seed, settings.limits.tracking_bytes),
+                stats: RequestStats::new(table.all_with_subcommands().count()),
+            },
             scripts: RefCell::new(ScriptCache::new(settings.scripts_enabled)),
             topology: TopologyCache::default(),
             slowlog: SlowLog::default(),
@@ -92,7 +135,6 @@ impl SharedState {
             session_bytes: 0,
             closed: Vec::new(),
             connections: 0,
-            requests: 0,
             errors: 0,
             settings,
             table,
@@ -104,7 +146,7 @@ impl SharedState {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         let (queue, watches) = (session.queue.take(), std::mem::take(&mut session.watches));
         self.session_bytes -= queue.map_or(0, |queue| queue.held_bytes()) + watches.held_bytes();
-        self.watches.end_all(watches);
+        self.observers.watches.end_all(watches);
     }
 }
 
@@ -137,9 +179,9 @@ impl RequestContext<'_> {
         let mut work = |space: &mut Keyspace<'_>| {
             reply.rewind(start);
             meter.begin_transaction();
-            shared.watches.roll_back();
+            shared.observers.roll_back();
             outcome = body(&mut CommandTxn {
-                keys: TypedKeyspace::new(space, &mut shared.watches, meter, hashed_key),
+                keys: TypedKeyspace::new(space, &mut shared.observers, meter, hashed_key),
                 meter,
                 reply: reply.reborrow(),
                 slot,
@@ -178,7 +220,7 @@ impl RequestContext<'_> {
         };
         match (host_result, outcome) {
             (Ok(()), outcome) => {
-                shared.watches.commit();
+                shared.observers.commit();
                 outcome
             }
             // If the host wants another try, a limit may have been passed only because of a stale

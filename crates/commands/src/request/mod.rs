@@ -11,8 +11,10 @@ mod spec;
 mod table;
 
 pub use context::{CommandTxn, RequestContext, SharedState};
-pub use session::{ClientId, ClientSession, MultiQueue};
+pub use session::{ClientSession, MultiQueue};
 pub use spec::{
     CommandFlag, CommandHandler, CommandSpec, KeySpec, container, data, node, same_slot,
 };
 pub use table::{CommandGroup, CommandTable};
+
+pub use crate::client_id::ClientId;

@@ -9,10 +9,6 @@ use crate::cost::RecentRuns;
 use crate::scan_progress::ScanProgress;
 use crate::watch::SessionWatches;
 
-/// Names a client's connection, for as long as the process lives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId(pub u64);
-
 #[derive(Default)]
 pub struct ClientSession {
     pub progress: ParseProgress,

@@ -6,13 +6,16 @@ use resp::{RequestArgs, parse_integer};
 
 use super::{CommandTxn, RequestContext};
 use crate::arg::ArgExt;
+use crate::category::{Category, CategorySet};
 use crate::failure::{CROSS_SLOT, CommandResult, fail};
 use crate::slot::slot_of;
+use crate::statistics::CommandId;
 
 type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
 /// The declaration of one command. Dispatch, `COMMAND` and the manual all come from it.
+#[derive(Clone, Copy)]
 pub struct CommandSpec {
     /// The name in lower case. A subcommand is `container|name`.
     pub name: &'static str,
@@ -29,6 +32,10 @@ pub struct CommandSpec {
     /// Redis's command tips: how a cluster client should fan the command out, and combine the
     /// replies.
     pub tips: &'static [&'static str],
+    /// The command's number, which the table gives it.
+    pub id: CommandId,
+    /// The table adds those that follow from the command's flags and group.
+    pub categories: CategorySet,
 }
 
 #[derive(Clone, Copy)]
@@ -151,6 +158,8 @@ const fn declare(
             summary,
             difference: None,
             tips: &[],
+            id: 0,
+            categories: CategorySet::EMPTY,
         },
     }
 }
@@ -178,6 +187,20 @@ impl CommandSpec {
 
     pub const fn tips(self, tips: &'static [&'static str]) -> Self {
         Self { tips, ..self }
+    }
+
+    pub const fn category(self, category: Category) -> Self {
+        Self { categories: self.categories.with(category), ..self }
+    }
+
+    /// Marks a command that can harm or spy on other clients.
+    pub const fn dangerous(self) -> Self {
+        self.category(Category::Dangerous)
+    }
+
+    /// Marks a command that is meant for operators. All of those are dangerous.
+    pub const fn admin(self) -> Self {
+        self.category(Category::Admin).dangerous()
     }
 
     #[inline]

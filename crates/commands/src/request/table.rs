@@ -1,11 +1,15 @@
 //! The table of commands, and how a request finds its command in it.
 
+use std::ops::RangeFrom;
+
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
-use super::CommandSpec;
+use super::{CommandFlag, CommandSpec};
 use crate::arg::ArgExt;
+use crate::category::Category;
 use crate::failure::{CommandResult, fail, wrong_arity};
+use crate::statistics::CommandId;
 use crate::unsupported;
 
 /// Commands that belong together.
@@ -25,22 +29,41 @@ impl CommandGroup {
 
 pub struct CommandTable {
     pub groups: &'static [CommandGroup],
+    /// Copies of the declarations, with their numbers and categories filled in.
+    commands: &'static [CommandSpec],
     by_name: FxHashMap<u128, &'static CommandSpec>,
 }
 
 impl CommandTable {
+    /// A process makes one table, and never frees it.
     pub fn new(groups: &'static [CommandGroup]) -> Self {
-        let by_name = groups
+        let mut ids = 0..;
+        let declared = groups.iter().flat_map(|group| group.commands().map(move |it| (group, it)));
+        let commands: Vec<_> = declared.map(|(group, it)| complete(it, group, &mut ids)).collect();
+        let commands = &*commands.leak();
+        let by_name = commands
             .iter()
-            .flat_map(CommandGroup::commands)
             .map(|command| (pack_name(command.name.as_bytes()).expect("names are short"), command))
             .collect();
-        Self { groups, by_name }
+        Self { groups, commands, by_name }
     }
 
     /// Every command, without the subcommands.
     pub fn all(&self) -> impl Iterator<Item = &'static CommandSpec> + use<> {
-        self.groups.iter().flat_map(CommandGroup::commands)
+        self.commands.iter()
+    }
+
+    /// Every command and subcommand, in the order of their numbers.
+    pub fn all_with_subcommands(&self) -> impl Iterator<Item = &'static CommandSpec> + use<> {
+        self.all().flat_map(|top| top.subcommands.iter().chain([top]))
+    }
+
+    /// The command or subcommand of a name such as `get` or `client|id`.
+    pub fn find_by_full_name(&self, name: &[u8]) -> Option<&'static CommandSpec> {
+        match name.iter().position(|byte| *byte == b'|') {
+            Some(bar) => self.find(&name[..bar])?.find_subcommand(&name[bar + 1..]),
+            None => self.find(name),
+        }
     }
 
     #[inline]
@@ -60,6 +83,28 @@ impl CommandTable {
         }
         if command.accepts_arity(args.len()) { Ok(command) } else { wrong_arity(command.name) }
     }
+}
+
+/// Numbers a command and its subcommands, and derives their categories.
+fn complete(
+    declared: &CommandSpec,
+    group: &CommandGroup,
+    ids: &mut RangeFrom<CommandId>,
+) -> CommandSpec {
+    let subcommands: Vec<_> =
+        declared.subcommands.iter().map(|it| complete(it, group, ids)).collect();
+    let of_group = Category::of_group(group.group);
+    let derived = [
+        of_group,
+        // A script's rights are those of the commands that it calls.
+        (declared.has_flag(CommandFlag::Read) && of_group != Some(Category::Scripting))
+            .then_some(Category::Read),
+        declared.has_flag(CommandFlag::Write).then_some(Category::Write),
+        Some(if declared.has_flag(CommandFlag::Fast) { Category::Fast } else { Category::Slow }),
+    ];
+    let mut command = derived.into_iter().flatten().fold(*declared, CommandSpec::category);
+    command.id = ids.next().expect("the range has no end");
+    command.subcommands(subcommands.leak())
 }
 
 /// A name in lower case as one integer, which is quick to hash. The leading 1 marks its length.

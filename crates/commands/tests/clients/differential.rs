@@ -1,6 +1,7 @@
 //! The same requests go to a real Redis and to us, and the replies must be the same bytes, though
 //! our transactions keep being aborted, rolled back and offered again.
 
+use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 
@@ -9,7 +10,7 @@ use resp::{RespReply, encode_request};
 use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
-use crate::fixture::TestClients;
+use crate::fixture::{TestClients, invalidated_keys};
 use crate::host::HostFault;
 use crate::requests::{RequestGenerator, Words};
 
@@ -17,6 +18,8 @@ const ROUNDS: usize = 30_000;
 
 struct RedisServer {
     connections: [RawClient<UnixStream>; 2],
+    /// What the pushes that have come between replies have invalidated.
+    invalidated: Vec<String>,
     _process: ChildProcess,
     _ports: [ReservedPort; 2],
     _dir: tempfile::TempDir,
@@ -38,6 +41,7 @@ impl RedisServer {
         };
         let mut redis = Self {
             connections: [connect(), connect()],
+            invalidated: Vec::new(),
             _process: process,
             _ports: ports,
             _dir: dir,
@@ -54,7 +58,11 @@ impl RedisServer {
 
     fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
         let reply = self.connections[client].exchange(request);
-        reply.unwrap_or_else(|error| panic!("{error:#}, on {}", request.escape_ascii()))
+        let reply =
+            reply.unwrap_or_else(|error| panic!("{error:#}, on {}", request.escape_ascii()));
+        let Some(keys) = invalidated_keys(&parse(&reply)) else { return reply };
+        self.invalidated.push(keys);
+        self.exchange(client, b"")
     }
 
     fn unix_us(&mut self) -> u64 {
@@ -190,6 +198,50 @@ impl DifferentialPair {
         self.compare_shape(ending);
     }
 
+    /// The keys that we and Redis have invalidated since the last call.
+    fn invalidations(&mut self) -> [BTreeSet<String>; 2] {
+        // Redis sends broadcasts only after the replies of the same turn.
+        (0..2).for_each(|_| _ = self.redis.exchange(0, b"client id\r\n"));
+        [self.ours.invalidated(), std::mem::take(&mut self.redis.invalidated)].map(|pushes| {
+            pushes
+                .concat()
+                .split(['[', ']', ' '])
+                .filter(|it| !it.is_empty())
+                .map(String::from)
+                .collect::<BTreeSet<_>>()
+        })
+    }
+
+    fn tracking_round(&mut self, caching: Option<&str>) {
+        if let Some(caching) = caching.filter(|_| self.requests.0.bool()) {
+            self.compare_shape(caching);
+        }
+        let client = self.requests.0.usize(..2);
+        match self.requests.0.u8(..100) {
+            0 => self.compare_shape("flushall"),
+            1 => self.compare_shape("client trackinginfo|getredir"),
+            2..10 => {
+                self.compare_shape("multi");
+                (0..2).for_each(|_| self.compare_shape("get|strlen|hgetall {a}0|{a}1|{a}2"));
+                self.compare_shape("exec");
+            }
+            _ => {
+                let shape = self.requests.pick(&[
+                    "get|strlen|ttl|type|hgetall $k",
+                    "mget|exists $k [$k]",
+                    "set $k $v [nx|xx|get]",
+                    "del $k [$k]",
+                    "hset $k $h $v",
+                    "rename|copy $k $k",
+                ]);
+                let words = self.requests.fill(shape);
+                self.compare(client, &words);
+            }
+        }
+        let [ours, theirs] = self.invalidations();
+        assert_eq!(ours, theirs, "{}", self.recent.join("\n"));
+    }
+
     fn round(&mut self) {
         match self.requests.0.u16(..200) {
             0 => self.compare_shape("flushall|flushdb [sync|async|now]"),
@@ -246,4 +298,60 @@ fn replies_match_redis_in_resp2() {
 #[test]
 fn replies_match_redis_in_resp3() {
     replies_match(3);
+}
+
+#[test]
+fn invalidations_match_redis() {
+    for (options, caching) in [
+        ("", None),
+        ("optin", Some("client caching yes")),
+        ("optout", Some("client caching no")),
+        ("bcast", None),
+        ("bcast noloop prefix {a}1 prefix {b}", None),
+    ] {
+        let mut pair = DifferentialPair::new(3);
+        pair.compare_shape(&format!("client tracking on {options}"));
+        (0..ROUNDS / 10).for_each(|_| pair.tracking_round(caching));
+    }
+}
+
+/// A write that changes nothing may invalidate its key here, though it does not in Redis.
+#[test]
+fn no_command_misses_an_invalidation_that_redis_sends() {
+    let mut pair = DifferentialPair::new(3);
+    pair.compare_shape("client tracking on bcast");
+    for _ in 0..ROUNDS / 3 {
+        let words = pair.requests.any();
+        pair.both(1, &words);
+        // Redis stores a key whose time has passed, and invalidates it again at the next access.
+        pair.compare_shape("exists {a}0 {a}1 {a}2 {a}3 {a}4 {a}5 {a}9");
+        pair.compare_shape("exists {b}0");
+        let [ours, theirs] = pair.invalidations();
+        assert!(theirs.is_subset(&ours), "{}\n{ours:?} {theirs:?}", pair.recent.join("\n"));
+    }
+}
+
+#[test]
+fn commands_have_the_categories_that_redis_gives_them() {
+    let (mut redis, mut ours) = (RedisServer::start(), TestClients::new());
+    let mut listed = |words: &str| {
+        let request = format!("command list {words}\r\n").into_bytes();
+        [ours.exchange(0, &request), redis.exchange(0, &request)].map(|reply| {
+            let names = parse(&reply);
+            let names = names.as_array().unwrap().iter().map(|name| name.as_bytes().unwrap());
+            names.map(|name| name.escape_ascii().to_string()).collect::<BTreeSet<_>>()
+        })
+    };
+    let [our_names, their_names] = listed("");
+    // Rights apply to subcommands, and not to their containers. `HELP` is harmless in any category.
+    let is_container = |name: &str| our_names.iter().any(|it| it.starts_with(&format!("{name}|")));
+    let mut shared = &our_names & &their_names;
+    shared.retain(|name| !is_container(name) && !name.ends_with("|help"));
+    // Which commands are `fast` and `slow` is Stripewell's own.
+    let categories = "keyspace read write set sortedset hash string bitmap admin dangerous \
+                      connection transaction scripting";
+    for category in categories.split(' ') {
+        let [ours, theirs] = listed(&format!("filterby aclcat {category}")).map(|it| &it & &shared);
+        assert_eq!(&ours ^ &theirs, BTreeSet::new(), "@{category}");
+    }
 }

@@ -62,11 +62,29 @@ impl TestClients {
         self.type_in(1, lines)
     }
 
+    /// The first client's pushes since the last call, each as its list of keys or as `nil`.
+    pub fn invalidated(&mut self) -> Vec<String> {
+        let pushes = self.clients.tracker_mut().take_pushes_for(self.ids[0]).unwrap_or_default();
+        let mut rest = &pushes[..];
+        let next = || {
+            let (push, length) = RespReply::parse(rest).unwrap()?;
+            rest = &rest[length..];
+            Some(invalidated_keys(&push).expect("it is a push"))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
     fn type_in(&mut self, client: usize, lines: &str) -> String {
         let replies =
             lines.split(';').map(|line| self.exchange(client, format!("{line}\r\n").as_bytes()));
         show(&replies.collect::<Vec<_>>().pop().unwrap())
     }
+}
+
+pub fn invalidated_keys(reply: &RespReply<'_>) -> Option<String> {
+    let RespReply::Push(items) = reply else { return None };
+    assert_eq!(items[0], RespReply::Bulk(b"invalidate"));
+    Some(plain(&items[1]))
 }
 
 fn show(bytes: &[u8]) -> String {
@@ -85,7 +103,7 @@ fn plain(reply: &RespReply<'_>) -> String {
         RespReply::Integer(value) => value.to_string(),
         RespReply::Boolean(truth) => truth.to_string(),
         RespReply::Null => "nil".into(),
-        RespReply::Array(items) => list(items.iter().map(plain).collect()),
+        RespReply::Array(items) | RespReply::Push(items) => list(items.iter().map(plain).collect()),
         RespReply::Map(pairs) => {
             list(pairs.iter().map(|(key, value)| plain(key) + "=" + &plain(value)).collect())
         }

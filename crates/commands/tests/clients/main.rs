@@ -16,6 +16,7 @@ mod requests;
 mod scripts;
 mod sessions;
 mod topology;
+mod tracking;
 mod transactions;
 
 #[test]

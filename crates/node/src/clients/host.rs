@@ -2,7 +2,7 @@
 //! redirected or is refused.
 
 use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, MonoTime, NodeId, NodeStats};
-use commands::{CommandHost, HostError, TxnBody};
+use commands::{CommandHost, HostCounters, HostError, TxnBody};
 use keyspace::TxnAbort;
 use rustc_hash::FxHashSet;
 
@@ -201,6 +201,17 @@ impl CommandHost for RequestAttempt<'_, '_> {
 
     fn stats(&mut self) -> NodeStats {
         stats::gather(self.node, self.stats)
+    }
+
+    fn counters(&self) -> HostCounters {
+        HostCounters {
+            max_clients: self.node.settings.max_clients,
+            rejected_connections: self.stats.rejected_connections,
+            input_bytes: self.stats.input_bytes,
+            output_bytes: self.stats.output_bytes,
+            expired_keys: self.node.lanes.expired_key_count(),
+            cpu: (self.node.settings.cpu_times)(),
+        }
     }
 
     fn controllers(&self) -> &[String] {

@@ -4,6 +4,7 @@ mod conn;
 mod dry_run;
 mod fair_queue;
 mod host;
+mod invalidation;
 mod pipeline;
 mod prefetch;
 mod replies;
@@ -13,8 +14,8 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use cluster::timeouts::{MAX_REQUEST_CPU_TIME, REQUEST_SLICE, REQUEST_SLICE_OVERRUN};
-use cluster::{LaneId, LatencyHistogram, MonoTime};
-use commands::CommandEngine;
+use cluster::{ClockReading, LaneId, LatencyHistogram, MonoTime};
+use commands::{ClientId, CommandEngine};
 use probes::{RarePath, reach};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -37,6 +38,7 @@ const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct ClientConns {
     conns: FxHashMap<ConnId, ClientConn>,
+    conn_ids: FxHashMap<ClientId, ConnId>,
     runner: RequestRunner,
     max_clients: usize,
     /// The connections to wake when a lane changes.
@@ -117,6 +119,9 @@ pub struct ClientStats {
     pub reads: LatencyHistogram,
     pub writes: LatencyHistogram,
     pub refusals: u64,
+    pub rejected_connections: u64,
+    pub input_bytes: u64,
+    pub output_bytes: u64,
     /// This turn's reads that waited only for the end of the turn.
     immediate_reads: u64,
 }
@@ -140,6 +145,16 @@ impl RequestRunner {
     fn is_out_of_time(&mut self) -> bool {
         let now_us = (self.stopwatch_us)();
         now_us > *self.slice_ends_us.get_or_insert(now_us + REQUEST_SLICE_US)
+    }
+
+    /// Tells the tracker of the keys that the lanes have reclaimed.
+    #[inline]
+    fn invalidate_expired(&mut self, context: &mut NodeContext<'_>) {
+        if let Some(keys) = context.lanes.expiries().take_names()
+            && self.engine.tracker().is_active()
+        {
+            self.engine.tracker_mut().invalidate_expired(keys.as_args().iter());
+        }
     }
 
     fn has_overrun(&self) -> bool {
@@ -181,6 +196,7 @@ impl ClientConns {
         };
         Self {
             conns: FxHashMap::default(),
+            conn_ids: FxHashMap::default(),
             runner,
             max_clients: settings.max_clients,
             lane_waiters: FxHashMap::default(),
@@ -200,9 +216,11 @@ impl ClientConns {
         let mut client_conn =
             ClientConn::new(conn, self.runner.engine.open(address, context.unix_us));
         if self.conns.len() >= self.max_clients {
+            self.runner.stats.rejected_connections += 1;
             client_conn.pipeline.reject(TOO_MANY_CLIENTS_ERROR, context.txn_options.now);
             client_conn.wake(conn, &mut self.woken);
         }
+        self.conn_ids.insert(client_conn.pipeline.client, conn);
         self.conns.insert(conn, client_conn);
         self.runner.stats.clients = self.conns.len();
     }
@@ -215,6 +233,7 @@ impl ClientConns {
         actions: &mut ActionQueue,
     ) {
         if let Some(client_conn) = self.conns.get_mut(&conn) {
+            self.runner.stats.input_bytes += bytes.len() as u64;
             client_conn.handle_bytes(bytes, &mut self.runner, context);
             self.after_progress(conn, context, actions);
         }
@@ -245,6 +264,7 @@ impl ClientConns {
     #[inline]
     pub fn handle_written(&mut self, conn: ConnId, bytes: usize) {
         let Some(client_conn) = self.conns.get_mut(&conn) else { return };
+        self.runner.stats.output_bytes += bytes as u64;
         client_conn.pipeline.replies.handle_written(bytes);
         if client_conn.pipeline.is_output_full()
             || client_conn.is_done()
@@ -309,6 +329,7 @@ impl ClientConns {
         if self.wake_all_at.take_if(|wake_at| *wake_at <= context.txn_options.now).is_some() {
             self.wake_all();
         }
+        self.deliver_pushes(context);
         // The memory of closed clients is no longer counted, so no request may add more until it is
         // freed.
         self.runner.engine.release_closed();
@@ -408,9 +429,12 @@ impl ClientConns {
         stats.record(false, took, reads);
     }
 
-    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
-        let is_idle = !self.has_runnable() && !self.runner.engine.has_closed();
-        if is_idle { self.wake_all_at } else { Some(now) }
+    pub fn deadline(&self, now: ClockReading) -> Option<MonoTime> {
+        let engine = &self.runner.engine;
+        let is_idle = !self.has_runnable()
+            && !engine.has_closed()
+            && !engine.tracker().has_expired_reads(now.unix_us / 1000);
+        if is_idle { self.wake_all_at } else { Some(now.instant) }
     }
 
     /// Frees the capacity that bursts left behind. If that is not enough, closes the clients that
@@ -419,6 +443,7 @@ impl ClientConns {
         self.lane_waiters.retain(|_, conns| !conns.is_empty());
         self.runner.fair_queue.retain(|conn| self.conns.contains_key(&conn));
         self.conns.shrink_to(2 * self.conns.len());
+        self.conn_ids.shrink_to(2 * self.conns.len());
         let mut shrunk_bytes = 0;
         for (&conn, client_conn) in &mut self.conns {
             if shrunk_bytes < MAX_SHRUNK_BYTES {
@@ -510,6 +535,7 @@ impl ClientConns {
 
     fn close(&mut self, conn: ConnId, actions: &mut ActionQueue) {
         if let Some(client_conn) = self.conns.remove(&conn) {
+            self.conn_ids.remove(&client_conn.pipeline.client);
             self.runner.engine.close(client_conn.pipeline.client);
             self.runner.stats.buffer_bytes -= client_conn.counted_bytes;
             self.runner.stats.clients = self.conns.len();

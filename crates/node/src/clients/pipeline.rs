@@ -167,6 +167,14 @@ impl RequestPipeline {
         }
     }
 
+    /// Queues the invalidations of earlier changes, ahead of a reply that could show them.
+    fn queue_own_pushes(&mut self, runner: &mut RequestRunner, node: &mut NodeContext<'_>) {
+        runner.invalidate_expired(node);
+        if let Some(pushes) = runner.engine.tracker_mut().take_pushes_for(self.client) {
+            self.replies.add_pushes(&pushes, node.txn_options.now);
+        }
+    }
+
     fn defer(&mut self, expected_us: u64, runner: &mut RequestRunner) -> ClientState {
         reach(RarePath::RequestDeferred);
         runner.fair_queue.push(self.id, self.charged, expected_us);
@@ -219,6 +227,9 @@ impl RequestPipeline {
             return None;
         }
 
+        if runner.engine.tracker().is_active() {
+            self.queue_own_pushes(runner, node);
+        }
         let mut attempt = RequestAttempt {
             node,
             stats: &mut runner.stats,

@@ -4,8 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cluster::timeouts::REPLY_TIMEOUT;
+use cluster::timeouts::{HELD_INVALIDATION_TIMEOUT, REPLY_TIMEOUT};
 use cluster::{LaneId, MonoTime};
+use commands::NULL_INVALIDATION;
 use probes::{RarePath, reach};
 
 use super::ClientStats;
@@ -31,6 +32,8 @@ pub struct ReplyQueue {
     /// The gates of the held replies, in order, and then those of the running request.
     gates: VecDeque<ReplyGate>,
     current_request_gates: usize,
+    /// Whether there may be a push behind a held reply, with no null invalidation sent ahead of it.
+    has_held_pushes: bool,
 }
 
 /// A reply that waits, and the replies after it that wait only for it.
@@ -98,6 +101,18 @@ impl ReplyQueue {
         gates > 0
     }
 
+    /// Appends invalidations, which keep their place among the replies.
+    pub fn add_pushes(&mut self, pushes: &[u8], now: MonoTime) {
+        self.tail_mut().extend(pushes);
+        match self.held.back_mut() {
+            Some(last) => {
+                last.following_bytes += pushes.len();
+                self.has_held_pushes = true;
+            }
+            None => self.release_bytes(pushes.len(), now),
+        }
+    }
+
     /// Releases the replies whose wait is over, and returns the lane that the next one waits for. A
     /// reply whose gate has failed or timed out is replaced by an error.
     pub fn release(
@@ -139,7 +154,25 @@ impl ReplyQueue {
             self.held.pop_front();
         }
         self.bytes.replace(&errors);
+        if self.has_held_pushes {
+            self.overtake_stuck_reply(now);
+        }
         awaited
+    }
+
+    /// A reply may be held for seconds, and the client must not use stale values for that long. The
+    /// pushes stay where they are, since they may concern the held replies too.
+    fn overtake_stuck_reply(&mut self, now: MonoTime) {
+        match self.held.front() {
+            Some(hold) if now - hold.since < HELD_INVALIDATION_TIMEOUT => return,
+            Some(_) => {
+                reach(RarePath::InvalidationOvertook);
+                self.bytes.replace(&[(self.released..self.released, NULL_INVALIDATION)]);
+                self.release_bytes(NULL_INVALIDATION.len(), now);
+            }
+            None => {}
+        }
+        self.has_held_pushes = false;
     }
 
     /// Until when the released replies should wait for the next one, which arrived with them and

@@ -8,6 +8,7 @@ use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock, 
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
+use super::expiries::ExpiryLog;
 use super::io::NodeLaneIo;
 use super::memory::LaneMemory;
 use super::unsaved::UnsavedKeys;
@@ -77,6 +78,7 @@ pub struct TxnOptions {
 pub struct TxnBuffers {
     pub delta: DeltaBuffers,
     pub accesses: Vec<KeyAccess>,
+    pub expiries: ExpiryLog,
 }
 
 pub struct DataLane {
@@ -278,7 +280,7 @@ impl DataLane {
             });
         }
 
-        let LaneMemory { transaction, free_map, accesses } = memory;
+        let LaneMemory { transaction, free_map, accesses, expiries } = memory;
         let wrote =
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         match self.access {
@@ -289,6 +291,7 @@ impl DataLane {
             LaneAccess::Open | LaneAccess::ReadOnly => {}
         }
         free_map.commit();
+        expiries.commit();
         let position = transaction.commit();
         self.unsaved.record(accesses, position);
         Ok(TxnOutcome { position, wrote })

@@ -1,16 +1,20 @@
 //! The adapter between `keyspace`, which knows no parity, and `stripe`, which knows no keys.
 
 use commands::TxnBody;
-use keyspace::{FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory};
+use keyspace::{
+    ExpiredItem, FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory,
+};
 use stripe::{LaneIo, LaneTxn, Owner, TxnError};
 
 use super::data::{TxnBuffers, TxnOptions};
+use super::expiries::ExpiryLog;
 
 /// A transaction on coded bytes, as the keyspace sees it.
 pub struct LaneMemory<'t> {
     pub transaction: LaneTxn<'t>,
     pub free_map: &'t mut FreeMap,
     pub accesses: &'t mut Vec<KeyAccess>,
+    pub expiries: &'t mut ExpiryLog,
 }
 
 impl<'t> LaneMemory<'t> {
@@ -26,10 +30,12 @@ impl<'t> LaneMemory<'t> {
         // free map.
         free_map.roll_back();
         buffers.accesses.clear();
+        buffers.expiries.roll_back();
         Self {
             transaction: owner.begin(options.verify, &mut buffers.delta, io),
             free_map,
             accesses: &mut buffers.accesses,
+            expiries: &mut buffers.expiries,
         }
     }
 
@@ -67,6 +73,10 @@ impl TxnMemory for LaneMemory<'_> {
 
     fn record_access(&mut self, access: KeyAccess) {
         self.accesses.push(access);
+    }
+
+    fn record_expiry(&mut self, key: &[u8], item: ExpiredItem) {
+        self.expiries.record(key, item);
     }
 
     fn transaction_size(&self) -> TransactionSize {

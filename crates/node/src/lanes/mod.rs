@@ -5,9 +5,11 @@
 //! page check and maintenance. Lanes never touch a connection. They write to an [`Outbox`], which the
 //! transport drains.
 
+mod cache_guard;
 mod data;
 mod dormant;
 mod duty_cycle;
+mod expiries;
 mod held;
 mod io;
 mod maintenance;
@@ -32,8 +34,10 @@ use keyspace::SeededHash;
 use lease::{LeaseMessage, LeaseMode, LeaseTable};
 use stripe::{LaneMessage, StateDir};
 
+use self::cache_guard::CacheGuard;
 use self::data::DataLane;
 pub use self::data::{TxnDenial, TxnOptions};
+use self::expiries::ExpiryLog;
 use self::held::{LaneRole, LaneState};
 use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
@@ -55,6 +59,7 @@ const APPLY_BUDGET_BYTES: usize = 512 << 10;
 pub struct Lanes {
     table: LaneTable,
     leases: LeaseTable,
+    cache_guard: CacheGuard,
     prefetcher: KeyPrefetcher,
     repairs: RepairScheduler,
     scrub: ScrubScheduler,
@@ -83,6 +88,7 @@ impl Lanes {
         Self {
             table: LaneTable::new(node, limits, now),
             leases: LeaseTable::new(node, lease_mode),
+            cache_guard: CacheGuard::default(),
             prefetcher: KeyPrefetcher::default(),
             repairs: RepairScheduler::default(),
             scrub: ScrubScheduler::default(),
@@ -199,6 +205,27 @@ impl Lanes {
     /// The generation of a lane that serves here. See [`DataLane::generation`].
     pub fn generation(&self, id: LaneId) -> Option<u64> {
         self.table.data(id).filter(|data| data.owner.is_serving()).map(|data| data.generation)
+    }
+
+    /// Whether clients must drop their caches, because the node has gained or lost a lane since the
+    /// last call, or cannot renew a lease. Call it at every tick, and in every turn while the node
+    /// `has_caches` to guard.
+    pub fn check_caches(&mut self, has_caches: bool, is_tick: bool, now: MonoTime) -> bool {
+        let has_changed = self.cache_guard.check_lanes(&self.table, &self.leases, now);
+        if !has_caches {
+            self.cache_guard.forget_lapses(now);
+            return false;
+        }
+        has_changed | (is_tick && self.cache_guard.renew_leases(&mut self.leases, now))
+    }
+
+    #[inline]
+    pub fn expiries(&mut self) -> &mut ExpiryLog {
+        &mut self.table.txn_buffers.expiries
+    }
+
+    pub fn expired_key_count(&self) -> u64 {
+        self.table.txn_buffers.expiries.key_count
     }
 
     /// Whether a lane serves here while it is still being rebuilt.

@@ -41,7 +41,7 @@ pub struct LaneTable {
     pub deferred_free: DeferredFree,
     /// The source of [`DataLane::generation`]. No value is used twice on a node.
     pub last_generation: u64,
-    txn_buffers: TxnBuffers,
+    pub txn_buffers: TxnBuffers,
 }
 
 /// What a reply waits for before it may be sent.

@@ -152,6 +152,7 @@ fn settings() -> NodeSettings {
         },
         clocks: cluster::WorkClocks::STOPPED,
         resident_bytes: || 0,
+        cpu_times: Default::default,
         size_profile: SizeProfile::Miniature,
     }
 }

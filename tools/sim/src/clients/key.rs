@@ -32,6 +32,8 @@ pub struct KeyUnderTest {
     pub name: String,
     pub slot: HashSlot,
     pub calls: Vec<RecordedCall>,
+    /// What a client has had in its cache, as reads that span the time for which it may be stale.
+    pub cache_hits: Vec<RecordedCall>,
     /// The last value that any client saw or set.
     pub last_known: Option<Value>,
     pub pending_writes: usize,
@@ -46,6 +48,7 @@ impl KeyUnderTest {
             slot: commands::slot_of(tag.as_bytes()),
             tag,
             calls: Vec::new(),
+            cache_hits: Vec::new(),
             last_known: None,
             pending_writes: 0,
             unknown_writes: 0,
@@ -76,6 +79,13 @@ impl KeyUnderTest {
             }
         }
         call.outcome = outcome;
+    }
+
+    /// The calls and the cache hits, in the order in which they were made.
+    pub fn history(&self) -> Vec<RecordedCall> {
+        let mut history = [&self.calls[..], &self.cache_hits].concat();
+        history.sort_by_key(|call| call.made);
+        history
     }
 
     /// Allows the key to vanish once, because an operator has accepted the loss of its lane.

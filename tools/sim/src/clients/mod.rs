@@ -1,10 +1,12 @@
 //! The simulated Redis clients, their workload, and the histories that they record.
 
+mod caching;
 mod client;
 mod key;
 mod resp_codec;
 mod workload;
 
+pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
 pub use key::{KeyId, KeyKind, KeyUnderTest};
 pub use workload::{LoadLevel, Workload};

@@ -1,0 +1,36 @@
+//! Everything outside a lane that follows what transactions do to its keys.
+
+use crate::statistics::RequestStats;
+use crate::tracking::InvalidationTracker;
+use crate::watch::WatchTable;
+
+/// A transaction may be rolled back and run again, so each of these holds what it is told until the
+/// commit.
+pub struct TxnObservers {
+    pub watches: WatchTable,
+    pub tracker: InvalidationTracker,
+    pub stats: RequestStats,
+}
+
+impl TxnObservers {
+    /// The running transaction wrote `key`.
+    #[inline]
+    pub fn record_write(&mut self, key: &[u8]) {
+        self.watches.record_write(key);
+        self.tracker.record_write(key);
+    }
+
+    #[inline]
+    pub fn roll_back(&mut self) {
+        self.watches.roll_back();
+        self.tracker.roll_back();
+        self.stats.roll_back();
+    }
+
+    #[inline]
+    pub fn commit(&mut self) {
+        self.watches.commit();
+        self.tracker.commit();
+        self.stats.commit();
+    }
+}

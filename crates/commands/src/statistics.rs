@@ -1,0 +1,112 @@
+//! What clients have asked of this node, for `INFO`.
+
+use std::collections::BTreeMap;
+
+/// One call in this many of each `Fast` command is timed, since two readings of a clock cost as
+/// much as the rest of a `GET`. It is prime, so as not to keep step with pipelines.
+const FAST_CALLS_PER_SAMPLE: u64 = 251;
+/// Scripts can invent error codes, so only this many are told apart.
+const MAX_ERROR_CODES: usize = 128;
+const MAX_ERROR_CODE_BYTES: usize = 32;
+
+/// A command's number in the table.
+pub type CommandId = u16;
+
+#[derive(Clone, Copy, Default)]
+pub struct CommandStats {
+    /// The calls that ran, whether alone, in `EXEC` or in a script.
+    pub calls: u64,
+    /// The requests that were not let run.
+    pub rejected_calls: u64,
+    /// The requests that ran, and were answered with an error.
+    pub failed_calls: u64,
+    /// The time that the calls took. For a `Fast` command this is an estimate.
+    pub total_us: u64,
+    /// The number of calls when the last sample was taken.
+    sampled_calls: u64,
+}
+
+impl CommandStats {
+    #[inline]
+    pub fn is_sample_due(&self) -> bool {
+        self.calls - self.sampled_calls >= FAST_CALLS_PER_SAMPLE
+    }
+
+    /// Takes the time of one call to be that of each since the last sample.
+    pub fn record_sample(&mut self, took_us: u64) {
+        self.total_us += took_us * (self.calls - self.sampled_calls);
+        self.sampled_calls = self.calls;
+    }
+}
+
+/// How many of the keys that reading commands asked for were there.
+#[derive(Clone, Copy, Default)]
+pub struct KeyLookups {
+    pub keys: u64,
+    pub misses: u64,
+}
+
+pub struct RequestStats {
+    /// Indexed by [`CommandId`].
+    pub commands: Vec<CommandStats>,
+    pub lookups: KeyLookups,
+    pub errors_by_code: BTreeMap<String, u64>,
+    /// What the running transaction has done. It counts only if the transaction commits.
+    uncommitted_lookups: KeyLookups,
+    uncommitted_calls: Vec<CommandId>,
+}
+
+impl RequestStats {
+    pub fn new(command_count: usize) -> Self {
+        Self {
+            commands: vec![CommandStats::default(); command_count],
+            lookups: KeyLookups::default(),
+            errors_by_code: BTreeMap::new(),
+            uncommitted_lookups: KeyLookups::default(),
+            uncommitted_calls: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn of(&mut self, command: CommandId) -> &mut CommandStats {
+        &mut self.commands[usize::from(command)]
+    }
+
+    pub fn record_error(&mut self, error: &str) {
+        let code = error.split(' ').next().unwrap_or_default();
+        let is_code = (1..=MAX_ERROR_CODE_BYTES).contains(&code.len())
+            && code.bytes().all(|byte| byte.is_ascii_uppercase());
+        let code = if is_code { code } else { "ERR" };
+        if let Some(count) = self.errors_by_code.get_mut(code) {
+            *count += 1;
+        } else if self.errors_by_code.len() < MAX_ERROR_CODES {
+            self.errors_by_code.insert(code.to_owned(), 1);
+        }
+    }
+
+    /// The running transaction has run a command for `EXEC` or for a script.
+    pub fn record_nested_call(&mut self, command: CommandId) {
+        self.uncommitted_calls.push(command);
+    }
+
+    #[inline]
+    pub fn record_lookups(&mut self, keys: u64, misses: u64) {
+        self.uncommitted_lookups.keys += keys;
+        self.uncommitted_lookups.misses += misses;
+    }
+
+    #[inline]
+    pub fn roll_back(&mut self) {
+        self.uncommitted_lookups = KeyLookups::default();
+        self.uncommitted_calls.clear();
+    }
+
+    #[inline]
+    pub fn commit(&mut self) {
+        self.lookups.keys += self.uncommitted_lookups.keys;
+        self.lookups.misses += self.uncommitted_lookups.misses;
+        while let Some(command) = self.uncommitted_calls.pop() {
+            self.of(command).calls += 1;
+        }
+    }
+}

@@ -1,0 +1,398 @@
+//! `CLIENT TRACKING`: telling clients when a value that they may have cached has changed.
+//!
+//! An invalidation is queued when its write *runs*, so it takes its place among a connection's
+//! replies in the order of execution: after the reply that it makes stale, and before any that shows
+//! the write. That is before the write is saved. A client that then reads the key again must not be
+//! shown the old value, since no second invalidation would follow. So a read that may be cached
+//! never looks back, and waits for the write instead. [cached-read-waits]
+//!
+//! A needless invalidation costs only a read. So whenever naming the keys is impossible or too much
+//! work, clients are sent the null invalidation, which drops their whole caches.
+
+mod prefixes;
+mod reads;
+
+use probes::{RarePath, Rule, follows_rule, reach};
+use resp::{ReplyWriter, RespVersion};
+use rustc_hash::FxHashMap;
+
+use self::prefixes::PrefixTable;
+use self::reads::{ReadId, ReadTable, TrackedRead};
+use crate::client_id::ClientId;
+use crate::failure::{CommandResult, fail};
+
+/// The push that tells a client to drop all that it has cached.
+pub const NULL_INVALIDATION: &[u8] = b">2\r\n$10\r\ninvalidate\r\n_\r\n";
+
+/// The work of noting or pushing a key, beside its length, in bytes that take as long to copy.
+const KEY_WORK_BYTES: usize = 128;
+/// A commit cannot be interrupted, so it may note this much of keys and push this much. Each takes a
+/// few milliseconds.
+const MAX_NOTED_BYTES: usize = 1 << 20;
+const MAX_PUSHED_BYTES: usize = 2 << 20;
+/// How many reads one call may expire, and how many one call may sweep.
+const EXPIRED_READS_PER_CALL: usize = 512;
+const SWEPT_READS_PER_CALL: usize = 4096;
+const MAX_PREFIXES_PER_CLIENT: usize = 128;
+const MAX_PREFIX_BYTES: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TrackingMode {
+    EveryRead,
+    /// Only the reads that follow `CLIENT CACHING YES`.
+    OptIn,
+    /// All but the reads that follow `CLIENT CACHING NO`.
+    OptOut,
+    /// No reads. The client hears of every key that has one of its prefixes.
+    Broadcast,
+}
+
+pub struct TrackingClient {
+    pub mode: TrackingMode,
+    /// Whether the client is spared the invalidations for its own writes.
+    pub no_loop: bool,
+    /// Whether `CLIENT CACHING` applies to the next command or transaction.
+    pub has_caching_override: bool,
+    pub prefixes: Vec<Box<[u8]>>,
+    /// Changes whenever the client's cache is emptied. No value is used twice on a node.
+    cache_epoch: u64,
+}
+
+/// What the running transaction has done to a key.
+enum KeyEvent {
+    Read { key: Box<[u8]>, expires_at_ms: Option<u64> },
+    Write { key: Box<[u8]> },
+}
+
+/// The clients that have tracking on, what they may have cached, and the pushes that are due to them.
+pub struct InvalidationTracker {
+    clients: FxHashMap<ClientId, TrackingClient>,
+    reads: ReadTable,
+    prefixes: PrefixTable,
+    /// The bound on the two tables together. Prefixes may take half of it.
+    max_bytes: usize,
+    /// The encoded pushes that the node has yet to take.
+    outbox: FxHashMap<ClientId, Vec<u8>>,
+    last_cache_epoch: u64,
+    /// How many more reads to look at, so that none of an old cache epoch is left.
+    unswept_reads: usize,
+    /// The client of the running request, if it is a tracking one.
+    requester: Option<ClientId>,
+    tracks_reads: bool,
+    uncommitted: Vec<KeyEvent>,
+    /// Above [`MAX_NOTED_BYTES`], events are missing from `uncommitted`.
+    noted_bytes: usize,
+    /// What the present commit or expiry has pushed.
+    pushed_bytes: usize,
+    pub(crate) evictions: u64,
+}
+
+impl InvalidationTracker {
+    pub(crate) fn new(seed: u64, max_bytes: usize) -> Self {
+        Self {
+            clients: FxHashMap::default(),
+            reads: ReadTable::new(seed),
+            prefixes: PrefixTable::default(),
+            max_bytes,
+            outbox: FxHashMap::default(),
+            last_cache_epoch: 0,
+            unswept_reads: 0,
+            requester: None,
+            tracks_reads: false,
+            uncommitted: Vec::new(),
+            noted_bytes: 0,
+            pushed_bytes: 0,
+            evictions: 0,
+        }
+    }
+
+    /// Whether any client has tracking on.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        !self.clients.is_empty()
+    }
+
+    pub(crate) fn client(&self, id: ClientId) -> Option<&TrackingClient> {
+        self.clients.get(&id)
+    }
+
+    pub(crate) fn client_mut(&mut self, id: ClientId) -> Option<&mut TrackingClient> {
+        self.clients.get_mut(&id)
+    }
+
+    /// The numbers of clients, of tracked reads and of distinct prefixes.
+    pub(crate) fn counts(&self) -> [usize; 3] {
+        [self.clients.len(), self.reads.len(), self.prefixes.len()]
+    }
+
+    /// The memory that the tables take.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.reads.held_bytes() + self.prefixes.held_bytes()
+    }
+
+    /// Turns tracking on. If it is on already, the mode must be the same, and the prefixes are added.
+    pub(crate) fn enable(
+        &mut self,
+        id: ClientId,
+        mode: TrackingMode,
+        no_loop: bool,
+        prefixes: &[&[u8]],
+    ) -> CommandResult {
+        self.check_prefixes(id, prefixes)?;
+        self.last_cache_epoch += 1;
+        let client = self.clients.entry(id).or_insert(TrackingClient {
+            mode,
+            no_loop,
+            has_caching_override: false,
+            prefixes: Vec::new(),
+            cache_epoch: self.last_cache_epoch,
+        });
+        (client.mode, client.no_loop) = (mode, no_loop);
+        for &prefix in prefixes {
+            if !client.prefixes.iter().any(|known| **known == *prefix) {
+                client.prefixes.push(prefix.into());
+                self.prefixes.subscribe(id, prefix);
+            }
+        }
+        self.pushed_bytes = 0;
+        self.evict_surplus();
+        Ok(())
+    }
+
+    fn check_prefixes(&self, id: ClientId, new: &[&[u8]]) -> CommandResult {
+        let known = self.client(id).map_or(&[][..], |client| &client.prefixes);
+        if known.len() + new.len() > MAX_PREFIXES_PER_CLIENT
+            || new.iter().any(|prefix| prefix.len() > MAX_PREFIX_BYTES)
+        {
+            return fail(format!(
+                "ERR a connection may track {MAX_PREFIXES_PER_CLIENT} prefixes, of at most \
+                 {MAX_PREFIX_BYTES} bytes each"
+            ));
+        }
+        let new_bytes: usize = new.iter().copied().map(PrefixTable::cost_bytes).sum();
+        if self.prefixes.held_bytes() + new_bytes > self.max_bytes / 2 {
+            return fail("ERR this node tracks as many prefixes as it has memory for");
+        }
+        for (index, &prefix) in new.iter().enumerate() {
+            let others = known.iter().map(|it| &**it).filter(|it| *it != prefix);
+            let mut others = others.chain(new[index + 1..].iter().copied());
+            if let Some(other) = others.find(|it| it.starts_with(prefix) || prefix.starts_with(it))
+            {
+                return fail(format!(
+                    "ERR Prefix '{}' overlaps with '{}'. Prefixes for a single client must not overlap.",
+                    prefix.escape_ascii(),
+                    other.escape_ascii()
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn disable(&mut self, id: ClientId) {
+        let Some(client) = self.clients.remove(&id) else { return };
+        client.prefixes.iter().for_each(|prefix| self.prefixes.unsubscribe(id, prefix));
+        self.outbox.remove(&id);
+        self.unswept_reads = self.reads.len();
+        (self.requester, self.tracks_reads) = (None, false);
+    }
+
+    /// Readies the tracker for a client's request, and returns whether the request may look back. A
+    /// subscriber to a prefix may fill its cache through any connection, so while there is one, no
+    /// request may.
+    pub(crate) fn begin_request(&mut self, id: ClientId) -> bool {
+        let client = self.clients.get(&id);
+        self.requester = client.map(|_| id);
+        self.tracks_reads = client.is_some_and(|client| match client.mode {
+            TrackingMode::EveryRead => true,
+            TrackingMode::OptIn => client.has_caching_override,
+            TrackingMode::OptOut => !client.has_caching_override,
+            TrackingMode::Broadcast => false,
+        });
+        let may_be_cached = self.tracks_reads || self.prefixes.len() > 0;
+        !may_be_cached || !follows_rule(Rule::CachedReadWaits)
+    }
+
+    /// Whether the running request's reads must be recorded.
+    #[inline]
+    pub(crate) fn tracks_reads(&self) -> bool {
+        self.tracks_reads
+    }
+
+    pub(crate) fn record_read(&mut self, key: &[u8], expires_at_ms: Option<u64>) {
+        self.note(key, |key| KeyEvent::Read { key, expires_at_ms });
+    }
+
+    #[inline]
+    pub(crate) fn record_write(&mut self, key: &[u8]) {
+        if self.is_active() {
+            self.record_write_if_tracked(key);
+        }
+    }
+
+    fn record_write_if_tracked(&mut self, key: &[u8]) {
+        // The transaction's own reads are not in the table yet.
+        if self.tracks_reads
+            || self.reads.reads_of(key).next().is_some()
+            || self.prefixes.subscribers_of(key).next().is_some()
+        {
+            self.note(key, |key| KeyEvent::Write { key });
+        }
+    }
+
+    fn note(&mut self, key: &[u8], event: impl FnOnce(Box<[u8]>) -> KeyEvent) {
+        self.noted_bytes += KEY_WORK_BYTES + key.len();
+        if self.noted_bytes <= MAX_NOTED_BYTES {
+            self.uncommitted.push(event(key.into()));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn roll_back(&mut self) {
+        if self.noted_bytes > 0 {
+            (self.uncommitted, self.noted_bytes) = (Vec::new(), 0);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn commit(&mut self) {
+        if self.noted_bytes > 0 {
+            self.apply_uncommitted();
+        }
+    }
+
+    fn apply_uncommitted(&mut self) {
+        let events = std::mem::take(&mut self.uncommitted);
+        if std::mem::take(&mut self.noted_bytes) > MAX_NOTED_BYTES {
+            return self.invalidate_all();
+        }
+        self.pushed_bytes = 0;
+        for event in events {
+            match event {
+                KeyEvent::Read { key, expires_at_ms } => self.track(key, expires_at_ms),
+                KeyEvent::Write { key } => self.invalidate(&key, self.requester),
+            }
+            if self.pushed_bytes > MAX_PUSHED_BYTES {
+                return self.invalidate_all();
+            }
+        }
+    }
+
+    fn track(&mut self, key: Box<[u8]>, expires_at_ms: Option<u64>) {
+        let id = self.requester.expect("only a tracking client's reads are recorded");
+        let read = TrackedRead { key, cache_epoch: self.clients[&id].cache_epoch, expires_at_ms };
+        if let Some(displaced) = self.reads.insert(id, read) {
+            self.push(id, &displaced.key);
+        }
+        self.evict_surplus();
+    }
+
+    /// A read that the table has no room for is invalidated, as if its key had changed.
+    fn evict_surplus(&mut self) {
+        while self.held_bytes() > self.max_bytes
+            && let Some((id, _)) = self.reads.next_in_rotation()
+        {
+            reach(RarePath::TrackedReadEvicted);
+            self.evictions += 1;
+            self.end_read(id);
+        }
+    }
+
+    /// Tells the readers of `key` and the subscribers to it. It stops early once it has pushed more
+    /// than [`MAX_PUSHED_BYTES`].
+    fn invalidate(&mut self, key: &[u8], writer: Option<ClientId>) {
+        // A spared writer may cache what it wrote, so its read stays in the table.
+        let spared = writer.filter(|writer| self.clients[writer].no_loop);
+        let most = MAX_PUSHED_BYTES / (KEY_WORK_BYTES + key.len()) + 1;
+        let reads = self.reads.reads_of(key).filter(|(_, reader)| Some(*reader) != spared);
+        for id in reads.take(most).collect::<Vec<_>>() {
+            self.end_read(id);
+        }
+        let subscribers = self.prefixes.subscribers_of(key).filter(|id| Some(*id) != spared);
+        for id in subscribers.take(most).collect::<Vec<_>>() {
+            self.push(id, key);
+        }
+    }
+
+    /// Takes a read out of the table, and tells its client unless the read was garbage.
+    fn end_read(&mut self, id: ReadId) {
+        let (read, (_, reader)) = (self.reads.remove(id).expect("it has just been found"), id);
+        if self.client(reader).is_some_and(|client| client.cache_epoch == read.cache_epoch) {
+            self.push(reader, &read.key);
+        } else {
+            self.pushed_bytes += KEY_WORK_BYTES + read.key.len();
+        }
+    }
+
+    fn push(&mut self, id: ClientId, key: &[u8]) {
+        self.pushed_bytes += KEY_WORK_BYTES + key.len();
+        let mut push = ReplyWriter::new(self.outbox.entry(id).or_default(), RespVersion::Resp3);
+        push.push(2);
+        push.key("invalidate").bulks(&[key]);
+    }
+
+    /// The node has reclaimed these keys, or fields of them, because they had expired.
+    pub fn invalidate_expired<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) {
+        self.pushed_bytes = 0;
+        for key in keys {
+            self.invalidate(key, None);
+            if self.pushed_bytes > MAX_PUSHED_BYTES {
+                return self.invalidate_all();
+            }
+        }
+    }
+
+    /// Has every client drop its whole cache. The table is left to be swept, since emptying it at
+    /// once would make a long pause.
+    pub fn invalidate_all(&mut self) {
+        self.last_cache_epoch += 1;
+        self.unswept_reads = self.reads.len();
+        for (&id, client) in &mut self.clients {
+            client.cache_epoch = self.last_cache_epoch;
+            self.outbox.insert(id, NULL_INVALIDATION.to_vec());
+        }
+    }
+
+    /// Whether [`Self::expire_reads`] has anything to do.
+    #[inline]
+    pub fn has_expired_reads(&self, now_ms: u64) -> bool {
+        self.reads.held_bytes() > 0 && self.reads.next_expired(now_ms).is_some()
+    }
+
+    /// Invalidates some of the reads whose keys have expired. A large lane could take a minute to
+    /// notice that by itself.
+    pub fn expire_reads(&mut self, now_ms: u64) {
+        for _ in 0..EXPIRED_READS_PER_CALL {
+            let Some(id) = self.reads.next_expired(now_ms) else { break };
+            reach(RarePath::TrackedReadExpired);
+            self.end_read(id);
+        }
+    }
+
+    /// Drops some of the reads that are garbage.
+    pub fn sweep(&mut self) {
+        for _ in 0..self.unswept_reads.min(SWEPT_READS_PER_CALL) {
+            self.unswept_reads -= 1;
+            let Some((id, read)) = self.reads.next_in_rotation() else { continue };
+            if self.clients.get(&id.1).is_none_or(|it| it.cache_epoch != read.cache_epoch) {
+                self.reads.remove(id);
+            }
+        }
+    }
+
+    /// Whether any client has pushes due.
+    #[inline]
+    pub fn has_pushes(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    /// A client's pushes. They must be queued ahead of its next reply.
+    pub fn take_pushes_for(&mut self, id: ClientId) -> Option<Vec<u8>> {
+        self.outbox.remove(&id)
+    }
+
+    /// Every client's pushes.
+    pub fn take_all_pushes(&mut self) -> impl Iterator<Item = (ClientId, Vec<u8>)> + use<> {
+        std::mem::take(&mut self.outbox).into_iter()
+    }
+}

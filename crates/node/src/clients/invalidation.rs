@@ -1,0 +1,44 @@
+//! The node's part of `CLIENT TRACKING`: it tells the tracker of the changes that no request makes,
+//! and passes the tracker's pushes to their connections.
+
+use super::ClientConns;
+use super::host::NodeContext;
+
+impl ClientConns {
+    /// Call this in every turn, once the lanes have been flushed and before requests run.
+    #[inline]
+    pub fn guard_caches(&mut self, is_tick: bool, context: &mut NodeContext<'_>) {
+        let tracker = self.runner.engine.tracker_mut();
+        if !tracker.is_active() && !is_tick {
+            return;
+        }
+        if context.lanes.check_caches(tracker.is_active(), is_tick, context.txn_options.now) {
+            tracker.invalidate_all();
+        }
+        tracker.expire_reads(context.txn_options.unix_ms);
+        if is_tick {
+            tracker.sweep();
+        }
+    }
+
+    /// The process has been paused, and may have been replaced meanwhile. Clients that kept their
+    /// connections must hear so before any reply makes the node look healthy.
+    pub fn handle_pause(&mut self) {
+        self.runner.engine.tracker_mut().invalidate_all();
+    }
+
+    /// Queues every push that is due, and wakes its connection so that it is sent.
+    #[inline]
+    pub fn deliver_pushes(&mut self, context: &mut NodeContext<'_>) {
+        self.runner.invalidate_expired(context);
+        if !self.runner.engine.tracker().has_pushes() {
+            return;
+        }
+        for (client, pushes) in self.runner.engine.tracker_mut().take_all_pushes() {
+            let conn = self.conn_ids[&client];
+            let client_conn = self.conns.get_mut(&conn).expect("a closed client gets no pushes");
+            client_conn.pipeline.replies.add_pushes(&pushes, context.txn_options.now);
+            client_conn.wake(conn, &mut self.woken);
+        }
+    }
+}

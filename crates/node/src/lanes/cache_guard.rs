@@ -1,0 +1,89 @@
+//! Notices when this node can no longer vouch for what its clients have cached.
+//!
+//! A node invalidates the keys that it changes itself. That is all the changes only while it serves
+//! the same lanes, and so its clients must drop their caches in two cases.
+//!
+//! - **It gains or loses a lane,** or a lane retracts writes. [move-invalidates] A gain counts because
+//!   the former owner may be paused and unable to say anything, and many clients keep one cache for
+//!   all nodes.
+//! - **It cannot renew a lease.** It may then be cut off, and may not hear that it has been replaced.
+//!   [lapse-invalidates] Cached reads send no requests, so the leases are renewed at every tick for
+//!   as long as any client tracks keys.
+
+use cluster::timeouts::CACHE_LAPSE_TIMEOUT;
+use cluster::{LaneId, MonoTime};
+use lease::LeaseTable;
+use probes::{Rule, follows_rule};
+
+use super::table::LaneTable;
+
+#[derive(Default)]
+pub struct CacheGuard {
+    /// The lanes that were serving at the last look, in order.
+    served: Vec<ServedLane>,
+    /// The table's last generation then. It shows a lane that has come and gone since.
+    last_generation: u64,
+}
+
+struct ServedLane {
+    id: LaneId,
+    generation: u64,
+    /// The lease has yet to be seen to hold at or after this time.
+    unconfirmed_since: MonoTime,
+    /// Whether the clients have been told of that. They can cache nothing more until it holds again.
+    has_lapsed: bool,
+}
+
+impl CacheGuard {
+    /// Returns whether the lanes that the node serves have changed since the last call.
+    pub fn check_lanes(&mut self, table: &LaneTable, leases: &LeaseTable, now: MonoTime) -> bool {
+        let serving = || {
+            let all = table.data_lanes();
+            all.filter(|(id, data)| data.owner.is_serving() && leases.is_established(*id))
+        };
+        let has_new_generation =
+            std::mem::replace(&mut self.last_generation, table.last_generation)
+                != table.last_generation;
+        let is_known = |id, generation| {
+            let index = self.served.binary_search_by_key(&id, |lane| lane.id);
+            index.is_ok_and(|index| self.served[index].generation == generation)
+        };
+        if !has_new_generation
+            && serving().count() == self.served.len()
+            && serving().all(|(id, data)| is_known(id, data.generation))
+        {
+            return false;
+        }
+        let served = serving().map(|(id, data)| ServedLane {
+            id,
+            generation: data.generation,
+            unconfirmed_since: now,
+            has_lapsed: false,
+        });
+        self.served = served.collect();
+        self.served.sort_unstable_by_key(|lane| lane.id);
+        follows_rule(Rule::MoveInvalidates)
+    }
+
+    /// Renews the leases, and returns whether one has newly lapsed.
+    pub fn renew_leases(&mut self, leases: &mut LeaseTable, now: MonoTime) -> bool {
+        let mut has_new_lapse = false;
+        for lane in &mut self.served {
+            if now - lane.unconfirmed_since > CACHE_LAPSE_TIMEOUT {
+                has_new_lapse |= !std::mem::replace(&mut lane.has_lapsed, true);
+            }
+            if leases.covers(lane.id, lane.unconfirmed_since, now) {
+                (lane.unconfirmed_since, lane.has_lapsed) = (now, false);
+                leases.covers(lane.id, now, now);
+            }
+        }
+        has_new_lapse && follows_rule(Rule::LapseInvalidates)
+    }
+
+    /// No client has anything cached now, so no lease need have held until now.
+    pub fn forget_lapses(&mut self, now: MonoTime) {
+        for lane in &mut self.served {
+            (lane.unconfirmed_since, lane.has_lapsed) = (now, false);
+        }
+    }
+}
