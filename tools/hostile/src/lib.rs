@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod lua;
 mod node_process;
+mod payloads;
 mod random;
 mod requests;
 mod signatures;

@@ -1,7 +1,7 @@
 //! A grammar of hostile scripts.
 //!
 //! In the templates, `$s` stands for a string, `$p` for a pattern, `$f` for a format, `$j` for JSON,
-//! `$n` for a number, `$c` for a count, `$t` for a table, `$u` for a function, `$k` for a key and `$v`
+//! `$m` for MessagePack, `$n` for a number, `$c` for a count, `$t` for a table, `$u` for a function, `$k` for a key and `$v`
 //! for any value.
 
 use std::collections::BTreeMap;
@@ -32,7 +32,9 @@ const FUNCTIONS: &str = "assert:vv error:vn getmetatable:v setmetatable:tt ipair
     math.floor:s math.max:nn math.modf:n math.sin:n \
     bit.tohex:nn bit.lshift:nn bit.arshift:nn bit.rol:nn bit.band:sn bit.bswap:n bit.tobit:s \
     cjson.encode:v cjson.encode:t cjson.encode:t cjson.decode:j cjson.decode:j cmsgpack.pack:t \
-    cmsgpack.unpack:s struct.pack:fsn struct.unpack:fs struct.size:f buffer.create:n utf8.len:s \
+    cmsgpack.unpack:m \
+    cmsgpack.unpack_one:mn cmsgpack.unpack_limit:mnn struct.unpack:fsn cjson.new: \
+    cjson.encode_sparse_array:vnn cjson.encode_number_precision:n struct.pack:fsn struct.unpack:fs struct.size:f buffer.create:n utf8.len:s \
     coroutine.wrap:u os.clock: debug.traceback:s \
     redis.sha1hex:s redis.log:ns redis.error_reply:s redis.status_reply:s redis.setresp:n \
     redis.call:v redis.pcall:sv";
@@ -84,6 +86,19 @@ const FORMATS: &[&str] = &[
     "'c2147483647'",
     "'i99999999999'",
     "('x'):rep($c)",
+    "'!1073741824'..('xi32'):rep($c)",
+    "('Bc0'):rep($c)",
+    "('s'):rep($c)",
+    "'c'..('0'):rep($c)",
+];
+const MESSAGE_PACK: &[&str] = &[
+    "('\\145'):rep($c)",
+    "('\\1'):rep($c)",
+    "'\\221\\255\\255\\255\\255'..('\\144'):rep($c)",
+    "'\\223\\255\\255\\255\\255'..('\\128'):rep($c)",
+    "'\\219\\255\\255\\255\\255'",
+    "cmsgpack.pack($t)",
+    "$s",
 ];
 const JSON: &[&str] = &[
     "('['):rep($c)",
@@ -172,6 +187,8 @@ const OPERATIONS: &[(&str, &str)] = &[
     ("tv", "a"),
     ("tv", "error(a)"),
     ("sv", "error(a)"),
+    ("jn", "cjson.decode_max_depth(b) and cjson.decode(a)"),
+    ("tn", "cjson.encode_max_depth(b) and cjson.encode_sparse_array(true,0) and cjson.encode(a)"),
     ("sv", "_G[a]"),
     ("uv", "a(b)"),
     ("sp", "build(function(t) for m in a:gmatch(b) do t[#t+1]=m end end)"),
@@ -303,6 +320,7 @@ fn value(random: &mut Random, kind: char, most_count: usize, depth: usize) -> St
         's' => random.pick(STRINGS),
         'p' => random.pick(PATTERNS),
         'f' => random.pick(FORMATS),
+        'm' => random.pick(MESSAGE_PACK),
         'j' => random.pick(JSON),
         't' if random.one_in(4) => return sparse_table(random),
         't' => random.pick(TABLES),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::lua::PRELUDE;
+use crate::payloads::payload;
 use crate::random::Random;
 use crate::signatures::{ArgKind, OPTIONS, Signature};
 
@@ -133,6 +134,8 @@ fn repeat(random: &mut Random, kinds: &[ArgKind], most_bytes: usize, request: &m
 fn argument(random: &mut Random, kind: ArgKind, most_bytes: usize) -> Vec<u8> {
     let length = random.size(most_bytes.min(MAX_VALUE_BYTES));
     match (kind, random.below(12)) {
+        (ArgKind::Payload, _) => payload(random, most_bytes),
+        (ArgKind::Keyword(words), _) => random.word(words).into(),
         (ArgKind::Key, 0) => [TAG.as_bytes(), &vec![b'a'; length.min(MAX_KEY_BYTES - 8)]].concat(),
         (ArgKind::Key, 1) => TAG.into(),
         (ArgKind::Key, _) => random.word(KEYS).into(),

@@ -12,7 +12,8 @@ use crate::requests::{Request, TAG};
 /// The options that are tried on every command. `#` stands for a number, and `$` for any text.
 pub const OPTIONS: &str = "MATCH $,COUNT #,TYPE string,TYPE $,FILTERBY PATTERN $,FILTERBY ACLCAT $,\
     EX #,PX #,EXAT #,PXAT #,NX,XX,GT,LT,GET,KEEPTTL,PERSIST,IFEQ $,REPLACE,DB #,LEN,IDX,\
-    MINMATCHLEN #,WITHMATCHLEN,# WITHVALUES,NOVALUES,SAMPLES #,SYNC,ASYNC,ID #,3 SETNAME $,#";
+    MINMATCHLEN #,WITHMATCHLEN,# WITHVALUES,NOVALUES,SAMPLES #,SYNC,ASYNC,ID #,3 SETNAME $,# #,# # BIT,\
+    GET i64 #,SET u13 # #,INCRBY i64 # #,OVERFLOW FAIL,#";
 
 pub struct Signature {
     /// The command, and its subcommand if it is one.
@@ -28,6 +29,10 @@ pub enum ArgKind {
     Key,
     Number,
     Text,
+    /// What `RESTORE` takes.
+    Payload,
+    /// One of these words.
+    Keyword(&'static str),
 }
 
 pub fn learn(cluster: &mut InProcessCluster) -> anyhow::Result<Vec<Signature>> {
@@ -66,6 +71,16 @@ fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<
 
 impl Signature {
     fn refine(&mut self, cluster: &mut InProcessCluster) -> anyhow::Result<()> {
+        // No harmless argument would reveal what these take.
+        match &*self.name[0] {
+            "bitop" => self.required[0] = ArgKind::Keyword("AND OR XOR NOT"),
+            "restore" | "restore-asking" => {
+                self.required =
+                    vec![ArgKind::Key, ArgKind::Keyword("0 0 1 1000000"), ArgKind::Payload];
+                self.options = vec!["REPLACE", "REPLACE", "ABSTTL", "IDLETIME #"];
+            }
+            _ => {}
+        }
         let mut accepts = |words: &[String]| {
             let reply = cluster.call(TAG.as_bytes(), &[Request::of(&words.join(" "))])?;
             anyhow::Ok(!reply.starts_with(b"-"))

@@ -36,6 +36,8 @@ pub enum Op {
     Delete,
     Append(Value),
     Add(i64),
+    /// Sets or clears the bit at an offset, and returns what it was.
+    SetBit(usize, bool),
     ExpireAt(TrueTime),
     Persist,
     /// Moves the first item of one purse of a vault to the end of the other, and returns both
@@ -88,6 +90,15 @@ impl Op {
                 let sum = former.map_or(0, |value| value.number()) + amount;
                 store(&sum.to_string().into_bytes().into(), expires);
                 ModelAnswer::Number(sum)
+            }
+            Self::SetBit(offset, bit) => {
+                let mut bytes = former.map_or(Vec::new(), |value| value.0.to_vec());
+                bytes.resize(bytes.len().max(offset / 8 + 1), 0);
+                let (byte, mask) = (&mut bytes[offset / 8], 0x80 >> (offset % 8));
+                let was_set = *byte & mask != 0;
+                *byte = if *bit { *byte | mask } else { *byte & !mask };
+                store(&bytes.into(), expires);
+                ModelAnswer::Number(was_set.into())
             }
             Self::ExpireAt(time) => {
                 ModelAnswer::Did(former.is_some_and(|v| store(&v, Some(*time))))

@@ -54,6 +54,11 @@ impl CommandWriter<'_> {
         let stamp = |time: &TrueTime| unix_ms(*time).to_string().into_bytes();
         match op {
             Op::Get => self.write(&[b"GET", key]),
+            Op::Set(value, time) if value.0.len() % 4 == 0 => {
+                let payload = rdb::dump(&rdb::Value::String(value.0.to_vec()));
+                let time = time.as_ref().map_or(b"0".to_vec(), stamp);
+                self.write(&[b"RESTORE", key, &time, &payload, b"REPLACE", b"ABSTTL"])
+            }
             Op::Set(value, None) => self.write(&[b"SET", key, &value.0]),
             Op::Set(value, Some(time)) => {
                 self.write(&[b"SET", key, &value.0, b"PXAT", &stamp(time)])
@@ -64,6 +69,13 @@ impl CommandWriter<'_> {
             Op::Delete => self.write(&[b"DEL", key]),
             Op::Append(suffix) => self.write(&[b"APPEND", key, &suffix.0]),
             Op::Add(amount) => self.write(&[b"INCRBY", key, amount.to_string().as_bytes()]),
+            Op::SetBit(offset, bit) => {
+                let (at, bit) = (offset.to_string(), if *bit { b"1" } else { b"0" });
+                match offset % 2 {
+                    0 => self.write(&[b"SETBIT", key, at.as_bytes(), bit]),
+                    _ => self.write(&[b"BITFIELD", key, b"SET", b"u1", at.as_bytes(), bit]),
+                }
+            }
             Op::ExpireAt(time) => self.write(&[b"PEXPIREAT", key, &stamp(time)]),
             Op::Persist => self.write(&[b"PERSIST", key]),
             Op::Put(_) | Op::Trade(_) => unreachable!("{op:?} is not for strings"),
@@ -126,7 +138,12 @@ pub fn outcome(
     let answer = match (op, reply) {
         (_, RespReply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
         (Op::Get | Op::Swap(_) | Op::Trade(_), _) => ModelAnswer::Value(value(kind, reply)?),
-        (Op::Append(_) | Op::Add(_), RespReply::Integer(number)) => ModelAnswer::Number(*number),
+        (Op::SetBit(..), RespReply::Array(bits)) => {
+            ModelAnswer::Number(bits.first()?.as_integer()?)
+        }
+        (Op::Append(_) | Op::Add(_) | Op::SetBit(..), RespReply::Integer(number)) => {
+            ModelAnswer::Number(*number)
+        }
         // A watch may fire spuriously, so an aborted transaction says nothing about the vault.
         (Op::SetIf(..), RespReply::Null) if kind == KeyKind::Vault => {
             return Some(CallOutcome::Refused("the watch went off".into()));

@@ -147,6 +147,9 @@ impl Workload {
             (KeyKind::Plain | KeyKind::Session, 4) if may_append => {
                 Op::Append(self.rng.letters(9).into())
             }
+            (KeyKind::Plain | KeyKind::Session, 5) if may_append => {
+                Op::SetBit(self.rng.magnitude(1, 8 * self.largest_value), self.rng.chance(0.7))
+            }
             (KeyKind::Session, 2) => Op::Persist,
             (KeyKind::Session, 3) => Op::ExpireAt(expiry),
             (KeyKind::Session, _) => Op::Set(self.value(), Some(expiry)),

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clock::{ExpiryWindow, HistoryEvent, TimedState};
-pub use model::{Item, ModelAnswer, MoveMethod, Op, WriteStamp};
+pub use model::{FLAG_COUNT, Item, ModelAnswer, MoveMethod, Op, WriteStamp};
 use porcupine_rs::{CheckResult, Operation};
 use testkit::RequestError;
 

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// The number of bits in a key of flags.
+pub const FLAG_COUNT: u8 = 24;
+
 /// Identifies a value or an expiry. Each write has its own, so a read shows which write it saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct WriteStamp(pub u64);
@@ -54,6 +57,11 @@ pub enum Op {
     /// `GET`, of a counter.
     Count,
 
+    /// Sets or clears one of [`FLAG_COUNT`] bits, and answers whether it was set.
+    SetFlag(u8, bool),
+    /// Reads all those bits, as a number.
+    Flags,
+
     /// Puts an item in the first bag, if it is in neither.
     Mint(Item),
     /// Moves an item to the other bag, if it is in bag `from`.
@@ -74,7 +82,7 @@ pub enum Op {
 impl Op {
     /// Whether the operation never changes the key.
     pub fn is_read(self) -> bool {
-        matches!(self, Self::Get | Self::Count | Self::Look)
+        matches!(self, Self::Get | Self::Count | Self::Flags | Self::Look)
     }
 }
 
@@ -128,7 +136,11 @@ impl KeyState {
                 ModelAnswer::Number(self.count + amount),
                 Self { count: self.count + amount, ..self },
             ),
-            Op::Count => (ModelAnswer::Number(self.count), self),
+            Op::SetFlag(index, bit) => (
+                ModelAnswer::Done(self.count >> index & 1 == 1),
+                Self { count: self.count & !(1 << index) | i64::from(bit) << index, ..self },
+            ),
+            Op::Count | Op::Flags => (ModelAnswer::Number(self.count), self),
             Op::Mint(item) => {
                 only_if(!self.has(0, item) && !self.has(1, item), self.toggle(0, item))
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::history::{Item, MoveMethod, Op, WriteStamp};
+use crate::history::{FLAG_COUNT, Item, MoveMethod, Op, WriteStamp};
 
 /// What a key is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -15,6 +15,8 @@ pub enum KeyKind {
     Guarded,
     /// A counter.
     Counter,
+    /// Bits in a string.
+    Flags,
     /// A value that expires.
     Session,
     /// Two hashes, with items that move between them by script and by transaction.
@@ -27,6 +29,7 @@ impl KeyKind {
         match self {
             Self::Value | Self::Guarded | Self::Session => Op::Get,
             Self::Counter => Op::Count,
+            Self::Flags => Op::Flags,
             Self::Inventory => Op::Look,
         }
     }
@@ -44,6 +47,7 @@ impl KeyKind {
             (Self::Guarded, 8, Some(expected)) => Op::DeleteIfEqual(expected),
             (Self::Value | Self::Guarded, ..) => Op::SetIfAbsent(stamp),
             (Self::Counter, ..) => Op::Add(rng.i64(1..1_000_000)),
+            (Self::Flags, ..) => Op::SetFlag(rng.u8(..FLAG_COUNT), rng.bool()),
             (Self::Session, 0..8, _) => Op::LogIn(stamp, life),
             (Self::Session, 8, _) if rng.bool() => Op::Persist,
             (Self::Session, ..) => Op::Renew(stamp, life),

@@ -4,7 +4,7 @@ use redis::{Cmd, Value, cmd};
 use testkit::{ClusterClient, RequestError, Slot};
 
 use super::value::{decode, encode, ordinary};
-use crate::history::{Item, ModelAnswer, MoveMethod, Op};
+use crate::history::{FLAG_COUNT, Item, ModelAnswer, MoveMethod, Op};
 
 const MINT: &str = "\
     if redis.call('HEXISTS', KEYS[2], ARGV[1]) == 1 then return 0 end
@@ -14,6 +14,8 @@ const MOVE: &str = "\
     if not item then return 0 end
     redis.call('HDEL', KEYS[1], ARGV[1])
     return redis.call('HSET', KEYS[2], ARGV[1], item)";
+/// The offset of the lowest flag, in a string that spans several pages.
+const LAST_FLAG_OFFSET: u32 = 30_003;
 
 /// A key, or for items a pair of keys in one slot.
 #[derive(Clone, Debug)]
@@ -56,6 +58,10 @@ fn commands(key: &Key, op: Op) -> Vec<Cmd> {
     let contents = |bag| cmd("HGETALL").arg(key.bag(bag)).clone();
     vec![match op {
         Op::Get | Op::Count => on_key("GET"),
+        Op::Set(value) if value.0 % 4 == 1 => {
+            let payload = rdb::dump(&rdb::Value::String(encode(value)));
+            on_key("RESTORE").arg(0).arg(payload).arg("REPLACE").clone()
+        }
         Op::Set(value) => set(value),
         Op::Swap(value) => set(value).arg("GET").clone(),
         Op::SetIfAbsent(value) => set(value).arg("NX").clone(),
@@ -68,6 +74,13 @@ fn commands(key: &Key, op: Op) -> Vec<Cmd> {
         Op::Renew(_, life) => on_key("PEXPIRE").arg(life.as_millis() as u64).clone(),
         Op::Persist => on_key("PERSIST"),
         Op::Add(amount) => on_key("INCRBY").arg(amount).clone(),
+        Op::SetFlag(index, bit) => {
+            on_key("SETBIT").arg(LAST_FLAG_OFFSET - u32::from(index)).arg(bit).clone()
+        }
+        Op::Flags => {
+            let first = LAST_FLAG_OFFSET + 1 - u32::from(FLAG_COUNT);
+            on_key("BITFIELD_RO").arg("GET").arg(format!("u{FLAG_COUNT}")).arg(first).clone()
+        }
         Op::Mint(item) => script(MINT, 0, item).arg(body(item)).clone(),
         Op::Move { item, from, .. } => script(MOVE, from, item),
         Op::Look => return vec![cmd("MULTI"), contents(0), contents(1), cmd("EXEC")],
@@ -121,6 +134,10 @@ fn understand(op: Op, reply: &Value) -> Option<ModelAnswer> {
         (Op::Count, Value::Nil) => ModelAnswer::Number(0),
         (Op::Count, Value::BulkString(digits)) => ModelAnswer::Number(number(digits)?),
         (Op::Add(_), Value::Int(count)) => ModelAnswer::Number(*count),
+        (Op::Flags, Value::Array(fields)) => match fields[..] {
+            [Value::Int(flags)] => ModelAnswer::Number(flags),
+            _ => return None,
+        },
         (Op::Look, Value::Array(bags)) => {
             ModelAnswer::Bags([items(bags.first()?)?, items(bags.get(1)?)?])
         }
