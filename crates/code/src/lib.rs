@@ -8,7 +8,7 @@ mod kernel;
 mod matrix;
 
 pub use kernel::mul_add;
-pub use matrix::{coefficient, recovery_factors};
+pub use matrix::{coefficient, decoding_factors, recovery_factors};
 
 /// The most data lanes in a stripe.
 pub const MAX_K: usize = 10;

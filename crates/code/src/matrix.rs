@@ -49,6 +49,27 @@ pub fn recovery_factors(rows: &[usize], absent: &[usize], wanted: usize) -> [u8;
     equations.map(|equation| equation[MAX_M])
 }
 
+/// How to recover data lane `wanted` from the lanes at k other `places` of its stripe, data or
+/// parity: it is the sum of each of them times its factor here.
+///
+/// The factors are indexed by place, and the rest are zero.
+pub fn decoding_factors(
+    k: usize,
+    places: impl Iterator<Item = usize> + Clone,
+    wanted: usize,
+) -> [u8; MAX_K + MAX_M] {
+    let rows: Vec<usize> = places.clone().filter_map(|place| place.checked_sub(k)).collect();
+    let (present, absent): (Vec<usize>, Vec<usize>) =
+        (0..k).partition(|&lane| places.clone().any(|place| place == lane));
+    // A residual is its parity plus each present lane times that lane's coefficient.
+    let mut factors = [0; MAX_K + MAX_M];
+    for (&row, factor) in rows.iter().zip(recovery_factors(&rows, &absent, wanted)) {
+        factors[k + row] = factor;
+        present.iter().for_each(|&lane| factors[lane] ^= mul(factor, coefficient(row, lane)));
+    }
+    factors
+}
+
 /// Gauss-Jordan elimination. Every leading submatrix is invertible, so no pivoting is needed.
 fn eliminate(equations: &mut [[u8; MAX_M + 1]]) {
     for pivot in 0..equations.len() {
@@ -87,6 +108,25 @@ mod tests {
                 mul_add(&mut recovered, factor, &residual);
             }
             assert_eq!(recovered, lane(wanted), "rows {rows:?}, absent {absent:?}");
+        }
+    }
+
+    #[test]
+    fn any_k_other_lanes_give_a_data_lane() {
+        const K: usize = 6;
+        let held_at = |place: usize| {
+            let Some(row) = place.checked_sub(K) else { return lane(place) };
+            let mut parity = [0; 40];
+            (0..K).for_each(|index| mul_add(&mut parity, coefficient(row, index), &lane(index)));
+            parity
+        };
+        for places in subsets(K + MAX_M).filter(|places| places.len() == K) {
+            for wanted in (0..K).filter(|wanted| !places.contains(wanted)) {
+                let factors = decoding_factors(K, places.iter().copied(), wanted);
+                let mut sum = [0; 40];
+                places.iter().for_each(|&it| mul_add(&mut sum, factors[it], &held_at(it)));
+                assert_eq!(sum, lane(wanted), "places {places:?}");
+            }
         }
     }
 

@@ -13,7 +13,10 @@ use crate::groups::COMMAND_TABLE;
 use crate::host::TxnBody;
 use crate::lookahead::{AUTHENTICATED_LIMITS, MAX_LOOKAHEAD_REQUESTS};
 use crate::meter::RequestMeter;
-use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, SharedState};
+use crate::request::{
+    ClientId, CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue,
+    SharedState,
+};
 use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
 
@@ -21,31 +24,92 @@ use crate::typed_keyspace::TypedKeyspace;
 /// next request.
 pub type DryRunFn<'a> = &'a mut dyn FnMut(HashSlot, TxnBody<'_>) -> ControlFlow<()>;
 
-impl CommandEngine {
-    /// Offers the requests in `input` to `dry_run`, each on its own. Nothing is answered or counted.
-    pub fn dry_run(&mut self, input: &[u8], now_us: u64, dry_run: DryRunFn<'_>) {
-        let Self { parser, meter, shared, .. } = self;
-        meter.start(0);
-        meter.start_clock();
-        let mut rest = input;
-        for _ in 0..MAX_LOOKAHEAD_REQUESTS {
-            let parsed = parser.parse(rest, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
-            let Ok(Some(ParsedRequest { args, length })) = parsed else { break };
-            rest = &rest[length..];
-            if !args.is_empty()
-                && let Ok(command) = COMMAND_TABLE.resolve(args)
-                && dry_run_request(shared, meter, command, args, now_us, dry_run).is_break()
-            {
-                break;
-            }
-        }
+/// A dry run looks at no more of a client's input than this.
+const MAX_DRY_RUN_BYTES: usize = 2 << 20;
+
+/// How far a dry run has come in a client's input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DryRunCursor {
+    /// The requests in this much of the input have been tried.
+    bytes: usize,
+    /// How many keys of the next request have been looked up.
+    keys: usize,
+}
+
+impl DryRunCursor {
+    /// Notes that the first `bytes` have left the input.
+    #[inline]
+    pub fn consume(&mut self, bytes: usize) {
+        *self = match self.bytes.checked_sub(bytes) {
+            Some(bytes) => Self { bytes, ..*self },
+            None => Self::default(),
+        };
+    }
+
+    /// Looks up those of a request's `keys` that have not been, each in a transaction of its own,
+    /// so that one absent page does not hide the next.
+    fn look_up<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        dry_run: DryRunFn<'_>,
+    ) -> ControlFlow<()> {
+        keys.skip(self.keys).try_for_each(|key| {
+            self.keys += 1;
+            dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop))
+        })
     }
 }
 
-/// A write needs the pages that it allocates and frees as well as those of its keys, and only
-/// running it can tell which they are. A script may run for long, so like a read it only has its
-/// keys looked up.
-fn dry_run_request(
+impl CommandEngine {
+    /// Offers the requests in a client's `input` to `dry_run`, from `cursor` on. Nothing is answered
+    /// or counted. Returns `Continue` if it has reached the end.
+    ///
+    /// A write needs the pages that it allocates and frees as well as those of its keys, and only
+    /// running it can tell which they are. A script may run for long, so like a read it only has its
+    /// keys looked up. So do the commands that are queued for `EXEC`.
+    pub fn dry_run(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        cursor: &mut DryRunCursor,
+        now_us: u64,
+        dry_run: DryRunFn<'_>,
+    ) -> ControlFlow<()> {
+        let Self { parser, meter, shared, .. } = self;
+        meter.start(0);
+        meter.start_clock();
+        let input = &input[..input.len().min(MAX_DRY_RUN_BYTES)];
+        for _ in 0..MAX_LOOKAHEAD_REQUESTS {
+            let rest = &input[cursor.bytes..];
+            let parsed = parser.parse(rest, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
+            let Ok(Some(ParsedRequest { args, length })) = parsed else {
+                return ControlFlow::Continue(());
+            };
+            let mut flow = ControlFlow::Continue(());
+            if !args.is_empty()
+                && let Ok(command) = COMMAND_TABLE.resolve(args)
+            {
+                let is_write =
+                    command.has_flag(CommandFlag::Write) && command.keys != KeySpec::Counted;
+                let session = shared.sessions.get(&client).filter(|_| cursor.bytes == 0);
+                let queue = session.and_then(|session| session.queue.as_ref());
+                let queued = queue.into_iter().flat_map(MultiQueue::iter);
+                // Running a write looks its first key up.
+                let own = command.keys_in(args).skip(is_write.into());
+                cursor
+                    .look_up(queued.flat_map(|(it, args)| it.keys_in(args)).chain(own), dry_run)?;
+                if is_write {
+                    flow = dry_run_write(shared, meter, command, args, now_us, dry_run);
+                }
+            }
+            *cursor = DryRunCursor { bytes: cursor.bytes + length, keys: 0 };
+            flow?;
+        }
+        ControlFlow::Break(())
+    }
+}
+
+fn dry_run_write(
     shared: &mut SharedState,
     meter: &RequestMeter,
     command: &CommandSpec,
@@ -53,12 +117,10 @@ fn dry_run_request(
     now_us: u64,
     dry_run: DryRunFn<'_>,
 ) -> ControlFlow<()> {
-    let is_plain_write = command.has_flag(CommandFlag::Write) && command.keys != KeySpec::Counted;
-    let (CommandHandler::Data(handler), Ok(Some(slot)), true) =
-        (command.handler, command.slot(args), is_plain_write)
+    let (CommandHandler::Data(handler), Ok(Some(slot))) = (command.handler, command.slot(args))
     else {
-        let mut keys = command.keys_in(args);
-        return keys.try_for_each(|key| dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop)));
+        let look_up = |key| dry_run(slot_of(key), &mut |keys| keys.get(key).map(drop));
+        return command.keys_in(args).take(1).try_for_each(look_up);
     };
     dry_run(slot, &mut |space: &mut Keyspace<'_>| -> Result<(), TxnAbort> {
         let mut reply = Vec::new();

@@ -52,7 +52,7 @@ mod watch;
 
 pub use client_id::ClientId;
 pub use dispatch::StepResult;
-pub use dry_run::DryRunFn;
+pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use host::{CommandHost, HostCounters, HostError, TxnBody};
 pub use lookahead::PeekedKey;

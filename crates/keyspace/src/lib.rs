@@ -36,7 +36,7 @@ mod value;
 pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
 pub use hash::{HashError, HashView, WorkMeter};
-pub use index::PrefetchProbe;
+pub use index::{IndexWalk, PrefetchProbe};
 pub use key::{LookupKey, SeededHash};
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
 pub use memory::{ExpiredItem, KeyAccess, TransactionSize, TxnAbort, TxnMemory};

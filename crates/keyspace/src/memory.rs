@@ -62,6 +62,12 @@ pub trait TxnMemory {
     /// The bytes at `offset`, which must lie within the length.
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort>;
 
+    /// Whether the bytes at `offset` are present. Those that are absent are decoded, as after a read
+    /// that fails, but the transaction may go on.
+    fn request(&self, _offset: u32, _length: u32) -> bool {
+        true
+    }
+
     /// Replaces bytes within the length. Long runs of bytes that stay the same cost nothing.
     fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort>;
 

@@ -1,8 +1,10 @@
 //! The operations on whole keys that a transaction may use.
 
+use std::ops::Range;
+
 use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
-use crate::index::KeyLocation;
+use crate::index::{IndexWalk, KeyLocation};
 use crate::key::LookupKey;
 use crate::maintenance::{MaintenanceBacklog, MaintenanceState};
 use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
@@ -231,6 +233,16 @@ impl<'m> Keyspace<'m> {
         let backlog = self.open()?.maintain(&mut advanced)?;
         *maintenance = advanced;
         Ok(backlog)
+    }
+
+    /// Takes a step of `walk`, which adds the next blocks of the index to `blocks`, up to `most`.
+    pub fn walk_index(
+        &mut self,
+        walk: &mut IndexWalk,
+        most: usize,
+        blocks: &mut Vec<Range<u32>>,
+    ) -> Result<(), TxnAbort> {
+        self.open()?.heap.walk_index(walk, most, blocks)
     }
 
     /// Reads the whole lane to see that its structure is sound.

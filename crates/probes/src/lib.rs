@@ -40,6 +40,7 @@ pub const ENABLED: bool = cfg!(debug_assertions);
 
 thread_local! {
     static PLANTED_BUG: Cell<Option<Rule>> = const { Cell::new(None) };
+    static AVOIDS_SHORTCUTS: Cell<bool> = const { Cell::new(false) };
     static CRASH_HOOK: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
     static REACHED: RefCell<[u64; RarePath::ALL.len()]> = const { RefCell::new([0; RarePath::ALL.len()]) };
 }
@@ -53,6 +54,17 @@ pub fn follows_rule(rule: Rule) -> bool {
 /// Makes the code on this thread break one rule, or none.
 pub fn plant_bug(bug: Option<Rule>) {
     PLANTED_BUG.set(bug);
+}
+
+/// Whether the code on this thread may try a quick way that usually works, before the general one.
+#[inline]
+pub fn takes_shortcuts() -> bool {
+    !ENABLED || !AVOIDS_SHORTCUTS.get()
+}
+
+/// Makes the code on this thread go straight to the general way, which a test would seldom reach.
+pub fn avoid_shortcuts(avoids: bool) {
+    AVOIDS_SHORTCUTS.set(avoids);
 }
 
 /// Counts a visit to a rare path.

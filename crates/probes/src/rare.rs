@@ -10,6 +10,9 @@ named! {
         PageReplyOutlivedScratch = "page-reply-outlived-scratch",
         RolledBack = "rolled-back",
         DecodeRestarted = "decode-restarted",
+        /// A direct decode met a write, and turned to residuals.
+        SnapshotsDisagreed = "snapshots-disagreed",
+        ClientDecodeQueued = "client-decode-queued",
         DecodeRetried = "decode-retried",
         SeveralLanesSolved = "several-lanes-solved",
         DecodedPageCorrupt = "decoded-page-corrupt",

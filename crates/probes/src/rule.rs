@@ -17,6 +17,8 @@ named! {
         Cut = "cut",
         /// A new owner serves only once every parity has confirmed the cut.
         CutConfirmed = "cut-confirmed",
+        /// Snapshots are added up only if they include the same contents of each data lane.
+        SnapshotsAgree = "snapshots-agree",
         /// A scratch follows a lane's deltas until that lane answers.
         ScratchFollows = "scratch-follows",
         /// A scratch stops following a lane that has answered.

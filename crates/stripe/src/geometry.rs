@@ -16,6 +16,11 @@ pub struct Geometry {
     pub read_ahead_pages: u32,
     /// How many pages a background decode, fold or scrub handles at once. At most 64.
     pub background_span_pages: u32,
+    /// The most pages that one lane has in flight for clients. A decode counts as at least one page
+    /// with its read-ahead.
+    pub client_decode_pages: u32,
+    /// The size of the table in which a holder records a lane's recent writes, for direct decodes.
+    pub recent_write_slots: usize,
     /// The minimum headroom that a lane claims beyond its length.
     pub claim_bytes: u32,
     /// The backpressure threshold: a lane with more unsaved bytes than this admits no further
@@ -32,6 +37,8 @@ impl Geometry {
         capacity_bytes: u32::MAX - (1 << 20) + 1,
         read_ahead_pages: 4,
         background_span_pages: 64,
+        client_decode_pages: 2048,
+        recent_write_slots: 512,
         claim_bytes: 64 << 10,
         unsaved_bytes: 512 << 10,
         delta_bytes: 32 << 20,
@@ -43,6 +50,8 @@ impl Geometry {
         capacity_bytes: 1 << 20,
         read_ahead_pages: 1,
         background_span_pages: 4,
+        client_decode_pages: 8,
+        recent_write_slots: 2,
         claim_bytes: 256,
         unsaved_bytes: 2 << 10,
         delta_bytes: 1 << 20,
@@ -99,6 +108,14 @@ impl PageSpan {
     /// The bit for `page` in a mask of this span, or 0 if the page is outside the span.
     pub(crate) fn bit(self, page: u32) -> u64 {
         if self.pages().contains(&page) { 1 << (page - self.first) } else { 0 }
+    }
+
+    /// Turns a mask of this span into one of `other`, which must overlap it.
+    pub(crate) fn shift_mask(self, mask: u64, other: Self) -> u64 {
+        match self.first.checked_sub(other.first) {
+            Some(pages) => mask << pages,
+            None => mask >> (other.first - self.first),
+        }
     }
 
     /// The pages whose bits are set in `mask`.

@@ -23,6 +23,7 @@ mod pages;
 mod parity;
 mod prefetch;
 mod region;
+mod snapshot;
 mod state_dir;
 
 pub use buffer_pool::BufferPool;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::geometry::PageSpan;
 use crate::pages::PageSlice;
+use crate::snapshot::{PageVersion, SnapshotRequest};
 use crate::{Epoch, Incarnation};
 
 /// A delta's sequence number: how many deltas its data lane has had, under all its owners.
@@ -95,6 +96,8 @@ pub enum ToFollower<'a> {
     /// The other reply to [`ToOwner::Resume`]: the deltas that you missed are no longer kept, or
     /// your pages are not from this lane's history.
     CannotReplay,
+    /// Asks a parity for a copy of some pages, for a direct decode.
+    SnapshotRequest(SnapshotRequest),
 }
 
 /// The priority of a request for pages, highest first.
@@ -108,7 +111,7 @@ pub enum PagePriority {
     Scrub,
 }
 
-/// A message from a follower to an owner.
+/// A message to an owner: from a follower, or for a direct decode, from any holder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToOwner<'a> {
     /// Acknowledges every delta up to `position`.
@@ -134,4 +137,14 @@ pub enum ToOwner<'a> {
     Granted { bytes: u32 },
     /// From a former holder that has returned with its pages: replay the deltas that I missed.
     Resume { stands_at: StreamPosition },
+    /// Asks for a copy of some of the lane's pages, for a direct decode.
+    SnapshotRequest(SnapshotRequest),
+    /// The reply to a request for a copy, from an owner or a parity.
+    Snapshot {
+        request: u64,
+        /// One for each data lane that the pages include, or none if the holder lacks the pages.
+        versions: Vec<PageVersion>,
+        #[serde(borrow)]
+        pages: PageSlice<'a>,
+    },
 }

@@ -51,7 +51,9 @@ impl PageSet {
 
     /// A mask of the pages of `span` that are in the set.
     pub fn mask(&self, span: PageSpan) -> u64 {
-        span.pages().filter(|&page| self.contains(page)).fold(0, |mask, page| mask | span.bit(page))
+        let word = |index: u32| u128::from(*self.words.get(index as usize).unwrap_or(&0));
+        let pair = word(span.first / 64 + 1) << 64 | word(span.first / 64);
+        (pair >> (span.first % 64) & ((1 << span.count) - 1)) as u64
     }
 
     /// The lowest page in the set at or above `from`.
@@ -87,7 +89,7 @@ mod tests {
                 }
                 prop_assert_eq!(set.count() as usize, model.len());
                 prop_assert_eq!(set.next(page / 2), model.range(page / 2..).next().copied());
-                let span = PageSpan::around(page, 64);
+                let span = PageSpan { first: page / 2, count: page % 65 };
                 prop_assert!(span.pages_in(set.mask(span)).eq(model.range(span.pages()).copied()));
             }
         }

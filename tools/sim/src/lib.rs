@@ -10,6 +10,8 @@ mod actor;
 mod audit;
 mod checks;
 mod clients;
+#[cfg(test)]
+mod cold_keys;
 mod faults;
 mod fleet;
 mod network;

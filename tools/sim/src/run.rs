@@ -35,6 +35,7 @@ pub struct SeedReport {
 pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::plant_bug(bug);
     probes::take_reached();
+    probes::avoid_shortcuts(seed % 5 < 2);
     let mut rng = SimRng::new(seed);
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
     let mut world = World::new(Scenario { releases, ..Scenario::new(&mut rng.fork()) }, rng);
@@ -44,6 +45,7 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);
+    probes::avoid_shortcuts(false);
     let calls = world.workload.keys.iter().flat_map(|key| &key.calls);
     SeedReport {
         seed,

@@ -108,13 +108,27 @@ impl Heap<'_> {
         let mut link = self.home_link(bucket)?;
         loop {
             for (entry_offset, record_end) in link.entries_with_tag(tag) {
-                if let Some(found) = accept(record_end)? {
+                // The record may be another key's, so the other candidates are decoded with it.
+                let request_all = |_: &TxnAbort| {
+                    link.entries_with_tag(tag).for_each(|(_, end)| self.request_record(end));
+                };
+                if let Some(found) = accept(record_end).inspect_err(request_all)? {
                     return Ok(Some((entry_offset, found)));
                 }
             }
             let Some(next) = self.next_link(link)? else { return Ok(None) };
             link = next;
         }
+    }
+
+    /// Where the `rank`th overflow block of `bucket` starts, counting from 1. That block is not read.
+    pub(super) fn overflow_start(&self, bucket: u32, rank: u32) -> Result<Option<u32>, TxnAbort> {
+        let mut link = self.home_link(bucket)?;
+        for _ in 1..rank {
+            let Some(next) = self.next_link(link)? else { return Ok(None) };
+            link = next;
+        }
+        Ok((link.next != 0).then_some(link.next))
     }
 
     pub fn bucket_contents(&self, bucket: u32) -> Result<BucketContents, TxnAbort> {

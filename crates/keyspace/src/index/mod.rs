@@ -4,9 +4,11 @@
 mod bucket;
 mod directory;
 mod prefetch;
+mod walk;
 
 pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
 pub use prefetch::PrefetchProbe;
+pub use walk::IndexWalk;
 
 use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};
 use crate::heap::Heap;
@@ -18,6 +20,9 @@ use crate::memory::TxnAbort;
 const SPLIT_LOAD_FACTOR: u32 = 14;
 /// A bucket is removed when the mean bucket would still have no more keys than this.
 const MERGE_LOAD_FACTOR: u32 = 12;
+
+/// The most of a record that is decoded before its size is known.
+const MAX_REQUESTED_BYTES: u32 = 64 << 10;
 
 /// A key's hash. The low bits choose its bucket, and the highest are its tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +91,21 @@ impl Heap<'_> {
         Ok(found.map(|(entry_offset, record)| KeyLocation { entry_offset, record }))
     }
 
+    /// Requests the bytes that the record which ends at `end` is likely to have, so that its value is
+    /// decoded along with the trailer that tells its size.
+    #[cold]
+    fn request_record(&self, end: u32) {
+        let mean_bytes = self.header.record_bytes / self.header.keys.max(1);
+        let likely_bytes = mean_bytes.saturating_mul(2).min(MAX_REQUESTED_BYTES).min(end);
+        self.memory.request(end - likely_bytes, likely_bytes);
+    }
+
+    /// Requests the trailers that `entries` point to, and returns whether all are present.
+    fn request_trailers(&self, entries: &[IndexEntry]) -> bool {
+        let size = TRAILER_BYTES as u32;
+        entries.iter().filter(|it| !self.memory.request(it.record_end - size, size)).count() == 0
+    }
+
     /// The offset of the entry for a record that is known to exist. No record is read.
     pub fn entry_offset_of(&self, hash: KeyHash, record_end: u32) -> Result<EntryOffset, TxnAbort> {
         let is_wanted = |end| Ok((end == record_end).then_some(()));
@@ -98,7 +118,9 @@ impl Heap<'_> {
     pub fn records(&self, entries: &[IndexEntry]) -> Result<Vec<HeapRecord>, TxnAbort> {
         let mut trailers = vec![[0; TRAILER_BYTES]; entries.len()];
         for (trailer, entry) in trailers.iter_mut().zip(entries) {
-            *trailer = self.trailer(entry.record_end)?;
+            *trailer = self
+                .trailer(entry.record_end)
+                .inspect_err(|_| _ = self.request_trailers(entries))?;
         }
         let decode = |(entry, trailer): (&IndexEntry, _)| {
             HeapBlock::decode(entry.record_end, trailer).record()
@@ -141,9 +163,13 @@ impl Heap<'_> {
     }
 
     /// Adds a bucket by splitting its parent. If there is no room, the split is skipped, which only
-    /// makes chains longer.
+    /// makes chains longer. So is one whose records have yet to be decoded, and a later insert makes it.
     fn split_bucket(&mut self, seed: u64) -> Result<(), TxnAbort> {
         let new = self.header.buckets;
+        let BucketContents { entries, mut overflows } = self.bucket_contents(parent_bucket(new))?;
+        if !self.request_trailers(&entries) {
+            return Ok(());
+        }
         if new.is_multiple_of(BUCKETS_PER_SEGMENT)
             && !self.add_index_block(IndexBlockId::segment_of(new))?
         {
@@ -151,7 +177,6 @@ impl Heap<'_> {
         }
         self.header.buckets += 1;
 
-        let BucketContents { entries, mut overflows } = self.bucket_contents(parent_bucket(new))?;
         let (mut staying, mut leaving) = (Vec::new(), Vec::new());
         for (&entry, record) in entries.iter().zip(self.records(&entries)?) {
             let hash = KeyHash::of(self.bytes(record.key())?, seed);

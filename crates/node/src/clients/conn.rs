@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
+use cluster::LaneId;
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
-use cluster::{LaneId, MonoTime};
 use commands::ClientId;
 use probes::{RarePath, reach};
 
-use super::dry_run::dry_run;
+use super::dry_run::DryRun;
 use super::host::NodeContext;
 use super::pipeline::{ClientState, RequestPipeline};
 use super::prefetch::queue_prefetches;
@@ -31,8 +31,7 @@ pub struct ClientConn {
     pub pipeline: RequestPipeline,
     /// Whether the client has sent all that it will.
     pub input_closed: bool,
-    /// When the requests behind a waiting one may next have a dry run.
-    next_dry_run: MonoTime,
+    dry_run: DryRun,
     /// The lanes whose next change wakes this connection.
     pub awaited_lanes: Vec<LaneId>,
     /// The size of the buffers, as last added to the node's total.
@@ -49,7 +48,7 @@ impl ClientConn {
             input: ByteQueue::default(),
             pipeline: RequestPipeline::new(id, client),
             input_closed: false,
-            next_dry_run: MonoTime(0),
+            dry_run: DryRun::default(),
             awaited_lanes: Vec::new(),
             counted_bytes: 0,
             is_reading: true,
@@ -83,7 +82,10 @@ impl ClientConn {
         match self.pipeline.state {
             ClientState::Idle => self.run(bytes, runner, context),
             ClientState::Closing => {}
-            _ => self.input.tail_mut().extend(bytes),
+            _ => {
+                self.input.tail_mut().extend(bytes);
+                self.request_pages(runner, context);
+            }
         }
     }
 
@@ -156,16 +158,25 @@ impl ClientConn {
         let Some(allowance_us) = self.pipeline.begin_run(runner, context.txn_options.now) else {
             return;
         };
-        self.input.feed(fresh, |input| self.pipeline.run(input, allowance_us, runner, context));
-        if self.pipeline.wait().is_some_and(|wait| context.lanes.lacks_pages(wait.lane))
-            && self.next_dry_run <= context.txn_options.now
-            && !runner.has_overrun()
-        {
-            self.next_dry_run = dry_run(self.input.bytes(), runner, context);
-        }
+        self.input.feed(fresh, |input| {
+            let used = self.pipeline.run(input, allowance_us, runner, context);
+            self.dry_run.consume(used);
+            used
+        });
+        self.request_pages(runner, context);
         if self.pipeline.is_scanning && self.input.len() >= MAX_INPUT_BYTES_WHILE_WAITING {
             self.pipeline.unread_since.get_or_insert(context.txn_options.now);
         }
         self.pipeline.end_run(runner);
+    }
+
+    /// Gives the input a dry run, if its first request waits on a lane that lacks pages.
+    #[inline]
+    fn request_pages(&mut self, runner: &mut RequestRunner, context: &mut NodeContext<'_>) {
+        if self.pipeline.wait().is_some_and(|wait| context.lanes.lacks_pages(wait.lane))
+            && !runner.has_overrun()
+        {
+            self.dry_run.run(self.pipeline.client, self.input.bytes(), runner, context);
+        }
     }
 }

@@ -1,42 +1,69 @@
 //! Requests the pages of the requests that are queued behind one that waits for a decode.
 //!
-//! Requests run in order, and a key in absent pages takes several decodes in a row. Without a dry
-//! run, a connection would get one such key for every few round trips, however many it had asked
-//! for.
+//! Requests run in order. Without a dry run, a connection would get one cold key for each decode's
+//! round trip, however many it had asked for. So each request that arrives behind a waiting one is
+//! tried at once. Until the index has been decoded a key takes more than one decode, so all are
+//! tried again from time to time.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use cluster::MonoTime;
+use commands::{ClientId, DryRunCursor};
 
 use super::{NodeContext, RequestRunner};
 
-/// One dry run tries at most this many keys, within this much of the input.
-const MAX_DRY_RUN_KEYS: usize = 256;
-const MAX_DRY_RUN_BYTES: usize = 2 << 20;
-/// Dry runs are this far apart, plus a quarter of a decode's two round trips.
-const MIN_DRY_RUN_INTERVAL: Duration = Duration::from_millis(2);
-/// A dry run that found no absent page is followed by a gap this many times as long.
+/// How long one call may take. The pass goes on when the connection is next woken.
+const SLICE_US: u64 = 1000;
+/// Passes are this far apart, plus half of a decode's round trip.
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(2);
+/// A pass that found no absent page is followed by a gap this many times as long.
 const IDLE_INTERVAL_FACTOR: u32 = 8;
 
-/// Requests the next page that each request in `input` would wait for. Returns when to do so again:
-/// much sooner would only find the same pages still on their way.
-pub fn dry_run(
-    input: &[u8],
-    runner: &mut RequestRunner,
-    context: &mut NodeContext<'_>,
-) -> MonoTime {
-    let (stopwatch_us, mut keys, mut found_absent) = (runner.stopwatch_us, 0, false);
-    let ends_us = stopwatch_us() + super::REQUEST_SLICE_US;
-    let input = &input[..input.len().min(MAX_DRY_RUN_BYTES)];
-    runner.engine.dry_run(input, context.unix_us, &mut |slot, work| {
-        if let Some(lane) = context.map.map(|map| map.lane_of(slot)) {
-            found_absent |= context.lanes.request_pages(lane, context.txn_options, work);
+/// One connection's progress through its input.
+#[derive(Default)]
+pub struct DryRun {
+    cursor: DryRunCursor,
+    found_absent: bool,
+    /// When to start again from the first request, once this pass has reached the end.
+    next_pass: Option<MonoTime>,
+}
+
+impl DryRun {
+    /// Notes that the requests in the first `bytes` of the input have run.
+    #[inline]
+    pub fn consume(&mut self, bytes: usize) {
+        self.cursor.consume(bytes);
+    }
+
+    /// Requests the next page that each request in `input` would wait for, going on from where the
+    /// last call stopped.
+    pub fn run(
+        &mut self,
+        client: ClientId,
+        input: &[u8],
+        runner: &mut RequestRunner,
+        context: &mut NodeContext<'_>,
+    ) {
+        let (now, stopwatch_us) = (context.txn_options.now, runner.stopwatch_us);
+        if self.next_pass.is_some_and(|due| due <= now) {
+            *self = Self::default();
         }
-        keys += 1;
-        let goes_on = keys < MAX_DRY_RUN_KEYS && stopwatch_us() <= ends_us;
-        if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
-    let gap = MIN_DRY_RUN_INTERVAL + context.lanes.outbox().round_trip() / 2;
-    context.txn_options.now + if found_absent { gap } else { IDLE_INTERVAL_FACTOR * gap }
+        let ends_us = stopwatch_us() + SLICE_US;
+        let cursor = &mut self.cursor;
+        let flow =
+            runner.engine.dry_run(client, input, cursor, context.unix_us, &mut |slot, work| {
+                if let Some(lane) = context.map.map(|map| map.lane_of(slot)) {
+                    self.found_absent |=
+                        context.lanes.request_pages(lane, context.txn_options, work);
+                }
+                let has_time = stopwatch_us() <= ends_us;
+                if has_time { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        if flow.is_continue() {
+            let gap = MIN_PASS_INTERVAL + context.lanes.outbox().round_trip() / 2;
+            let gap = if self.found_absent { gap } else { IDLE_INTERVAL_FACTOR * gap };
+            self.next_pass.get_or_insert(now + gap);
+        }
+    }
 }

@@ -9,6 +9,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
 use super::expiries::ExpiryLog;
+use super::index_first::IndexFirst;
 use super::io::NodeLaneIo;
 use super::memory::LaneMemory;
 use super::unsaved::UnsavedKeys;
@@ -91,6 +92,7 @@ pub struct DataLane {
     /// Changes whenever the replies that wait on this lane must fail. A
     /// [`ReplyGate`](super::ReplyGate) holds the value from when it was made.
     pub generation: u64,
+    pub index_first: IndexFirst,
     pub maintenance: MaintenanceState,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
@@ -114,6 +116,7 @@ impl DataLane {
             superblock,
             is_epoch_confirmed: false,
             generation,
+            index_first: IndexFirst::default(),
             maintenance: MaintenanceState::default(),
             maintenance_due: false,
             usage: KeyspaceUsage::default(),

@@ -67,7 +67,7 @@ impl HeldLane {
     pub fn has_background_work(&self) -> bool {
         match &self.role {
             LaneRole::Data(data) => data.owner.has_background_work(),
-            LaneRole::Parity(parity) => parity.has_unsent_residuals(),
+            LaneRole::Parity(parity) => parity.has_background_work(),
         }
     }
 

@@ -59,6 +59,10 @@ impl TxnMemory for LaneMemory<'_> {
         self.transaction.read(offset, length).map_err(to_abort)
     }
 
+    fn request(&self, offset: u32, length: u32) -> bool {
+        self.transaction.request(offset, length)
+    }
+
     fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
         self.transaction.write(offset, bytes).map_err(to_abort)
     }

@@ -11,6 +11,7 @@ mod dormant;
 mod duty_cycle;
 mod expiries;
 mod held;
+mod index_first;
 mod io;
 mod maintenance;
 mod memory;
@@ -332,7 +333,7 @@ impl Lanes {
 
     /// Does one turn's share of each kind of background work. The turn has been `busy` so far.
     pub fn run_background_work(&mut self, options: TxnOptions, load: NodeLoad, busy: Duration) {
-        self.repairs.run(&mut self.table, load, options.now);
+        self.repairs.run(&mut self.table, load, options);
         self.scrub.run(&mut self.table);
         self.page_check.run(&mut self.table, options.now);
         self.maintenance.run(&mut self.table, options, load.has_clients, busy);

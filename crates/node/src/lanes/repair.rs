@@ -3,18 +3,21 @@
 //! Pages that a client waits for bypass this scheduler. The rest go in this order:
 //!
 //! 1. Replays to holders that have come back, since each is short and makes a rebuild needless.
-//! 2. Residuals and answers to other nodes' decodes, since a rebuild is waiting for each.
+//! 2. Answers to other nodes' decodes, since a rebuild is waiting for each.
 //! 3. In a stripe with no slack, the one lane that will restore some. While a node has a part in
 //!    such a repair, it starts no other.
-//! 4. Other rebuilds. Every node takes the lowest stripe first, so that all work on the same few
+//! 4. The indexes of lanes that are being decoded. The node starts no other decode meanwhile.
+//! 5. Other rebuilds. Every node takes the lowest stripe first, so that all work on the same few
 //!    stripes, and each is whole again as early as it can be.
-//! 5. Answers to scrubs.
+//! 6. Answers to scrubs.
 
 use std::time::Duration;
 
 use cluster::{LaneId, MonoTime};
 use stripe::{Owner, RepairScope};
 
+use super::TxnOptions;
+use super::index_first::decode_indexes;
 use super::io::NodeLaneIo;
 use super::table::LaneTable;
 use crate::bdp::BdpEstimator;
@@ -22,8 +25,10 @@ use crate::load::NodeLoad;
 
 /// How many background decodes a node keeps queued, beside those in transit.
 const QUEUED_DECODES: usize = 8;
-/// The most decodes in flight. Each takes a scratch at a parity, which cannot refuse it.
+/// The most decodes in flight. Each takes a buffer here, and may take a scratch at a parity.
 const MAX_DECODES: usize = 128;
+/// The most index blocks that a node decodes at once. Each is a page or two.
+const MAX_INDEX_DECODES: usize = 512;
 /// Other repairs wait this long after the last pages for a stripe with no slack. The wait is short
 /// so that an urgent repair that is stuck holds up nothing.
 const URGENT_REPAIR_PRIORITY_WINDOW: Duration = Duration::from_millis(20);
@@ -69,7 +74,8 @@ impl RepairScheduler {
     }
 
     /// Does one turn's repair work, in the order that the module's header gives.
-    pub fn run(&mut self, table: &mut LaneTable, load: NodeLoad, now: MonoTime) {
+    pub fn run(&mut self, table: &mut LaneTable, load: NodeLoad, options: TxnOptions) {
+        let now = options.now;
         if self.lanes.is_empty() {
             return;
         }
@@ -84,26 +90,31 @@ impl RepairScheduler {
         });
         for &(slack, id) in &self.lanes {
             if let Some((parity, mut io)) = table.parity_mut(id) {
-                did_urgent_work |= parity.send_residuals(&mut io) && slack == 0;
+                did_urgent_work |= parity.answer_rebuild_requests(&mut io) && slack == 0;
             }
         }
         self.for_each_owner(table, |owner, slack, io| {
             did_urgent_work |= owner.answer_rebuild_requests(io) && slack == 0;
             in_flight += owner.rebuild_decodes_in_flight();
         });
-        let mut advance = |owner: &mut Owner, scope, io: &mut NodeLaneIo<'_>| {
+        let mut advance = |owner: &mut Owner, scope, window: usize, io: &mut NodeLaneIo<'_>| {
             let decodes =
                 owner.start_rebuild_decodes(scope, window.saturating_sub(in_flight + started), io);
             started += decodes;
             owner.fold(scope, io) || decodes > 0
         };
         self.for_each_owner(table, |owner, slack, io| {
-            did_urgent_work |= slack == 0 && advance(owner, RepairScope::NextToBeWhole, io);
+            did_urgent_work |= slack == 0 && advance(owner, RepairScope::NextToBeWhole, window, io);
         });
         if did_urgent_work {
             self.urgent_until = now + URGENT_REPAIR_PRIORITY_WINDOW;
         } else if self.urgent_until <= now {
-            self.for_each_owner(table, |owner, _, io| _ = advance(owner, RepairScope::All, io));
+            let lanes = self.lanes.iter().map(|&(_, id)| id);
+            let awaits_indexes = decode_indexes(table, lanes, MAX_INDEX_DECODES, options);
+            let window = if awaits_indexes { 0 } else { window };
+            self.for_each_owner(table, |owner, _, io| {
+                advance(owner, RepairScope::All, window, io);
+            });
         }
         self.for_each_owner(table, |owner, _, io| owner.answer_scrub_requests(io));
 
@@ -115,11 +126,11 @@ impl RepairScheduler {
         }
     }
 
-    /// How many decodes may be in flight. Each takes two round trips.
+    /// How many decodes may be in flight.
     fn decode_window(&mut self, rate_share: f32, round_trip: Duration, now: MonoTime) -> usize {
-        let (elapsed, decode_time) = (now - self.sample_began, 2 * round_trip);
-        if elapsed >= decode_time.max(RATE_SAMPLE_PERIOD) {
-            self.decodes.record(self.sample_decodes, elapsed, decode_time);
+        let elapsed = now - self.sample_began;
+        if elapsed >= round_trip.max(RATE_SAMPLE_PERIOD) {
+            self.decodes.record(self.sample_decodes, elapsed, round_trip);
             (self.sample_began, self.sample_decodes) = (now, 0);
         }
         let queued = (QUEUED_DECODES as f32 * rate_share).ceil() as usize;

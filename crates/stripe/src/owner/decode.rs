@@ -1,37 +1,44 @@
 //! Recovers absent pages from the stripe: at once if a client waits, and otherwise in the
 //! background.
 //!
-//! The owner asks whole parities for the residuals of a span, one for each data lane that may lack
-//! the pages, and `solve.rs` turns residuals into pages. If that fails, because a parity is corrupt
-//! or the lanes changed in between, the owner asks every parity. After two such retries it tries
-//! once a tick, for as long as it takes.
-
-use std::ops::Range;
+//! A decode is first tried directly, in one round trip: see `direct.rs`. That fails if another lane
+//! is writing to the same pages. The owner then asks whole parities for the residuals of the span,
+//! one for each data lane that may lack the pages, and `solve.rs` turns residuals into pages. That
+//! takes two round trips, and no write can spoil it. If it fails, because a parity is corrupt or the
+//! lanes changed in between, the owner asks every parity. After two such retries it tries once a
+//! tick, for as long as it takes.
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
+use super::Owner;
+use super::direct::{PlaceCounts, SnapshotSum};
 use super::solve::Residual;
-use super::{Owner, RepairScope};
 use crate::geometry::PageSpan;
 use crate::message::{PagePriority, ToFollower};
 use crate::pages::{PageBuf, PageSlice};
-use crate::{Epoch, Geometry, HolderId, LaneIo, LaneMessage};
+use crate::snapshot::{PageVersion, SnapshotRequest};
+use crate::{Epoch, HolderId, LaneIo, LaneMessage};
 
-/// The maximum number of decodes that one lane has in flight for clients.
-const MAX_URGENT_DECODES: usize = 64;
-/// The maximum number of background decodes in one lane, including those that keep failing.
-const MAX_REBUILD_DECODES: usize = 32;
 /// A page is reported as undecodable after this many consecutive failed attempts.
 const UNDECODABLE_AFTER_TRIES: u32 = 10;
 
-/// A lane's decodes in flight, and the progress of its background rebuild.
+/// Why a span is being decoded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DecodeReason {
+    /// A client is waiting for it.
+    Client,
+    /// Clients are likely to need it soon.
+    Prefetch,
+    /// The rebuild has come to it.
+    Rebuild,
+}
+
+/// A lane's decodes in flight.
 #[derive(Default)]
 pub struct DecodeTable {
     pending: Vec<PendingDecode>,
     requests_made: u64,
-    /// The background rebuild continues from this page.
-    cursor: u32,
-    /// How many ticks the rebuild has waited without receiving any residual.
+    /// How many ticks the background decodes have waited without receiving any pages.
     ticks_without_progress: u32,
 }
 
@@ -40,34 +47,82 @@ struct PendingDecode {
     request: u64,
     span: PageSpan,
     /// A mask of the pages that have been absent ever since the request. Only those may be
-    /// installed: any other could have been written after the residual was computed.
+    /// installed: any other could have been written after the replies were made.
     wanted: u64,
-    urgent: bool,
-    /// The parities asked in this attempt. If it is empty, the next tick starts another attempt.
-    asked: Vec<HolderId>,
-    residuals: Vec<Residual>,
+    reason: DecodeReason,
+    /// The holders whose replies this attempt awaits. If it is empty, the next tick starts another
+    /// attempt.
+    awaited: Vec<HolderId>,
+    method: DecodeMethod,
+    /// How many attempts from residuals have failed.
     failed_tries: u32,
 }
 
+enum DecodeMethod {
+    /// The sum is made with the first attempt.
+    Direct(Option<Box<SnapshotSum>>),
+    FromResiduals(Vec<Residual>),
+}
+
 impl DecodeTable {
-    fn awaited_rebuild_decodes(&self) -> usize {
-        self.pending
-            .iter()
-            .filter(|it| it.priority() == PagePriority::Rebuild && !it.asked.is_empty())
-            .count()
+    pub fn count(&self, reason: DecodeReason) -> usize {
+        self.pending.iter().filter(|decode| decode.reason == reason).count()
     }
 
-    /// Whether the rebuild has waited for a full tick without a residual.
-    fn is_stalled(&self) -> bool {
+    /// The size of each decode that a client waits for, in pages.
+    pub fn client_decode_sizes(&self) -> impl Iterator<Item = u32> {
+        let urgent = self.pending.iter().filter(|decode| decode.reason == DecodeReason::Client);
+        urgent.map(|decode| decode.span.count)
+    }
+
+    /// How many background decodes for `reason` can expect a reply soon. A stalled lane reports
+    /// none, so that it does not use up the node's limit and starve the other stripes.
+    pub fn in_flight(&self, reason: DecodeReason) -> usize {
+        let awaited = self.awaited_in_background().filter(|decode| decode.reason == reason);
+        if self.is_stalled() { 0 } else { awaited.count() }
+    }
+
+    /// Whether the background decodes have waited for a full tick without receiving any pages.
+    pub fn is_stalled(&self) -> bool {
         self.ticks_without_progress > 1
     }
 
-    fn count(&self, urgent: bool) -> usize {
-        self.pending.iter().filter(|decode| decode.urgent == urgent).count()
+    pub fn size_bytes(&self) -> usize {
+        let size_bytes = |decode: &PendingDecode| match &decode.method {
+            DecodeMethod::Direct(sum) => {
+                sum.as_ref().and_then(|sum| sum.pages()).map_or(0, PageBuf::size_bytes)
+            }
+            DecodeMethod::FromResiduals(all) => all.iter().map(|it| it.pages.size_bytes()).sum(),
+        };
+        self.pending.iter().map(size_bytes).sum()
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.pending.iter().flat_map(|decode| &decode.residuals).map(|r| r.pages.size_bytes()).sum()
+    fn awaited_in_background(&self) -> impl Iterator<Item = &PendingDecode> {
+        let pending = self.pending.iter();
+        pending.filter(|it| it.priority() == PagePriority::Rebuild && !it.awaited.is_empty())
+    }
+
+    fn awaited_replies(&self) -> PlaceCounts {
+        let mut replies = PlaceCounts::default();
+        let holders = self.pending.iter().flat_map(|decode| &decode.awaited);
+        holders.for_each(|holder| replies[usize::from(holder.place)] += 1);
+        replies
+    }
+
+    /// Marks a reply as received, and returns the index of the decode that awaited it.
+    fn accept_reply(&mut self, from: HolderId, request: u64) -> Option<usize> {
+        let index = self.pending.iter().position(|decode| decode.request == request)?;
+        let awaited = &mut self.pending[index].awaited;
+        awaited.swap_remove(awaited.iter().position(|&holder| holder == from)?);
+        Some(index)
+    }
+
+    /// Notes that the pages of `span` in `mask` have been installed.
+    fn record_installed(&mut self, span: PageSpan, mask: u64) {
+        self.ticks_without_progress = 0;
+        for decode in self.pending.iter_mut().filter(|it| it.span.overlaps(span)) {
+            decode.wanted &= !span.shift_mask(mask, decode.span);
+        }
     }
 }
 
@@ -75,7 +130,7 @@ impl PendingDecode {
     /// A decode that keeps failing is retried for ever, so it drops below those that can succeed.
     fn priority(&self) -> PagePriority {
         match self.failed_tries {
-            _ if self.urgent => PagePriority::Urgent,
+            _ if self.reason == DecodeReason::Client => PagePriority::Urgent,
             ..UNDECODABLE_AFTER_TRIES => PagePriority::Rebuild,
             _ => PagePriority::Scrub,
         }
@@ -83,60 +138,30 @@ impl PendingDecode {
 }
 
 impl Owner {
-    /// Starts up to `most` background decodes, and returns how many. Starts none while another data
-    /// lane's owner is unreachable, since they could not finish.
-    pub fn start_rebuild_decodes(
-        &mut self,
-        scope: RepairScope,
-        most: usize,
-        io: &mut dyn LaneIo,
-    ) -> usize {
-        let is_due = self.is_serving()
-            && !self.absent.is_empty()
-            && self.should_repair(scope, self.place, io);
-        if most == 0 || !is_due || self.decodes.is_stalled() || self.awaits_unreachable_owner(io) {
-            return 0;
-        }
-        // A page behind the cursor may have become absent by failing its checksum.
-        if self.decodes.pending.is_empty() && self.absent.next(self.decodes.cursor).is_none() {
-            self.decodes.cursor = 0;
-        }
-        let before = self.decodes.pending.len();
-        let most = most.min(MAX_REBUILD_DECODES.saturating_sub(self.decodes.count(false)));
-        for _ in 0..most {
-            let Some(page) = self.absent.next(self.decodes.cursor) else { break };
-            let span = PageSpan::around(page, self.pages.geometry().background_span_pages);
-            self.decodes.cursor = span.end();
-            self.start_decode(span, false, io);
-        }
-        self.decodes.pending.len() - before
-    }
-
-    /// How many background decodes can expect a reply soon. A stalled lane reports none, so that it
-    /// does not use up the node's limit and starve the other stripes.
-    pub fn rebuild_decodes_in_flight(&self) -> usize {
-        if self.decodes.is_stalled() { 0 } else { self.decodes.awaited_rebuild_decodes() }
-    }
-
     /// Whether some page fails its checksum whichever parities it is decoded from.
     pub fn is_undecodable(&self) -> bool {
         self.decodes.pending.iter().any(|decode| decode.failed_tries >= UNDECODABLE_AFTER_TRIES)
     }
 
-    /// Starts urgent decodes of the absent pages in `pages`, with some read-ahead below them.
-    pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn LaneIo) {
-        let Geometry { background_span_pages, read_ahead_pages, .. } = *self.pages.geometry();
-        let lowest = pages.start.saturating_sub(read_ahead_pages);
-        for page in pages.rev() {
-            let mut urgent = self.decodes.pending.iter().filter(|decode| decode.urgent);
-            if self.absent.contains(page)
-                && !urgent.any(|decode| decode.wanted & decode.span.bit(page) != 0)
-                && self.decodes.count(true) < MAX_URGENT_DECODES
-            {
-                let from = lowest.max((page + 1).saturating_sub(background_span_pages));
-                let first = self.absent.next(from).unwrap_or(page);
-                self.start_decode(PageSpan { first, count: page + 1 - first }, true, io);
-            }
+    /// Starts to decode the absent pages of `span`, if it has any.
+    pub(super) fn start_decode(
+        &mut self,
+        span: PageSpan,
+        reason: DecodeReason,
+        io: &mut dyn LaneIo,
+    ) {
+        let wanted = self.absent.mask(span);
+        if wanted != 0 {
+            self.decodes.pending.push(PendingDecode {
+                request: 0,
+                span,
+                wanted,
+                reason,
+                awaited: Vec::new(),
+                method: DecodeMethod::Direct(None),
+                failed_tries: 0,
+            });
+            self.retry_decode(self.decodes.pending.len() - 1, io);
         }
     }
 
@@ -146,29 +171,61 @@ impl Owner {
     pub(super) fn restart_decodes(&mut self, io: &mut dyn LaneIo) {
         for index in 0..self.decodes.pending.len() {
             reach(RarePath::DecodeRestarted);
-            if follows_rule(Rule::OneEpoch) {
+            let decode = &mut self.decodes.pending[index];
+            if follows_rule(Rule::OneEpoch) || matches!(decode.method, DecodeMethod::Direct(_)) {
                 self.retry_decode(index, io);
             } else {
-                self.decodes.pending[index].asked.clear();
+                decode.awaited.clear();
                 self.ask_parities(index, usize::MAX, io);
             }
         }
     }
 
-    /// Retries the decodes that failed, and asks the other parities where one has become
-    /// unreachable.
+    /// Retries the decodes that failed, and asks other holders where one has become unreachable.
     pub(super) fn retry_stalled_decodes(&mut self, io: &mut dyn LaneIo) {
-        let awaits = self.decodes.awaited_rebuild_decodes() > 0;
+        let awaits = self.decodes.awaited_in_background().next().is_some();
         self.decodes.ticks_without_progress =
             if awaits { self.decodes.ticks_without_progress + 1 } else { 0 };
         for index in 0..self.decodes.pending.len() {
-            let asked = &self.decodes.pending[index].asked;
-            if asked.is_empty() {
+            let PendingDecode { awaited, method, .. } = &self.decodes.pending[index];
+            let is_blocked = !awaited.iter().all(|&holder| io.is_reachable(holder));
+            if awaited.is_empty() || is_blocked && matches!(method, DecodeMethod::Direct(_)) {
                 self.retry_decode(index, io);
-            } else if !asked.iter().all(|&parity| io.is_reachable(parity)) {
+            } else if is_blocked {
                 self.ask_parities(index, usize::MAX, io);
             }
         }
+    }
+
+    /// Adds a snapshot to its decode, and installs the pages once all k have arrived. Turns to
+    /// residuals if the snapshots do not give the pages.
+    pub(super) fn handle_snapshot(
+        &mut self,
+        from: HolderId,
+        request: u64,
+        mut versions: Vec<PageVersion>,
+        slice: PageSlice<'_>,
+        io: &mut dyn LaneIo,
+    ) {
+        let Some(index) = self.decodes.accept_reply(from, request) else { return };
+        let decode = &mut self.decodes.pending[index];
+        let DecodeMethod::Direct(Some(sum)) = &mut decode.method else { return };
+        // This lane's deltas went ahead of the request, and it cannot write to a page that it lacks.
+        versions.retain(|version| version.lane != self.place);
+        let (span, wanted, geometry) = (decode.span, decode.wanted, *self.pages.geometry());
+        let agrees = sum.add(from.place, &versions, || PageBuf::zeros(geometry, span), slice);
+        if agrees && !decode.awaited.is_empty() {
+            return;
+        }
+        let method = std::mem::replace(&mut decode.method, DecodeMethod::FromResiduals(Vec::new()));
+        if let (true, DecodeMethod::Direct(Some(sum))) = (agrees, method) {
+            let installed = sum.pages().map_or(0, |pages| self.install_pages(pages, wanted));
+            self.decodes.record_installed(span, installed);
+        }
+        if self.decodes.pending[index].wanted != 0 {
+            self.retry_decode(index, io);
+        }
+        self.finish_decodes(io);
     }
 
     /// Adds a residual to its decode and installs the pages that it solves. Retries if every parity
@@ -182,74 +239,74 @@ impl Owner {
         slice: PageSlice<'_>,
         io: &mut dyn LaneIo,
     ) {
-        let pending = &mut self.decodes.pending;
-        let Some(index) = pending.iter().position(|d| d.request == request) else { return };
+        let Some(index) = self.decodes.accept_reply(from, request) else { return };
         assert!(
             epoch == self.config.epoch || !follows_rule(Rule::OneEpoch),
             "a request has one epoch"
         );
-        let decode = &mut pending[index];
-        let (span, row) = (decode.span, usize::from(from.place) - self.config.k());
-        let pages = PageBuf::new(*self.pages.geometry(), span, slice);
-        decode.residuals.retain(|residual| residual.row != row);
-        decode.residuals.push(Residual { row, absent, pages });
-
-        let (residuals, wanted) = (std::mem::take(&mut decode.residuals), decode.wanted);
-        let solved = self.solve(&residuals, wanted);
-        (self.decodes.pending[index].residuals, self.decodes.ticks_without_progress) =
-            (residuals, 0);
-        for decode in self.decodes.pending.iter_mut().filter(|it| it.span.overlaps(span)) {
-            span.pages_in(solved).for_each(|page| decode.wanted &= !decode.span.bit(page));
-        }
         let decode = &mut self.decodes.pending[index];
-        if decode.wanted != 0 && decode.residuals.len() >= decode.asked.len() {
+        let DecodeMethod::FromResiduals(residuals) = &mut decode.method else { return };
+        let (mut residuals, span, wanted) = (std::mem::take(residuals), decode.span, decode.wanted);
+        let row = usize::from(from.place) - self.config.k();
+        let pages = PageBuf::new(*self.pages.geometry(), span, slice);
+        residuals.retain(|residual| residual.row != row);
+        residuals.push(Residual { row, absent, pages });
+
+        let solved = self.solve(&residuals, wanted);
+        self.decodes.record_installed(span, solved);
+        let decode = &mut self.decodes.pending[index];
+        decode.method = DecodeMethod::FromResiduals(residuals);
+        if decode.wanted != 0 && decode.awaited.is_empty() {
             reach(RarePath::DecodeRetried);
             decode.failed_tries += 1;
-            decode.asked.clear();
             if decode.failed_tries <= 2 {
                 self.retry_decode(index, io);
             }
         }
+        self.finish_decodes(io);
+    }
+
+    fn finish_decodes(&mut self, io: &mut dyn LaneIo) {
         self.decodes.pending.retain(|decode| decode.wanted != 0);
+        self.start_client_decodes(io);
     }
 
-    /// Whether a decode would have to wait for the owner of a data lane that is unreachable.
-    fn awaits_unreachable_owner(&self, io: &dyn LaneIo) -> bool {
-        !self.config.owners.iter().all(|owner| io.is_reachable(owner.id))
-    }
-
-    fn start_decode(&mut self, span: PageSpan, urgent: bool, io: &mut dyn LaneIo) {
-        self.decodes.pending.push(PendingDecode {
-            request: 0,
-            span,
-            wanted: self.absent.mask(span),
-            urgent,
-            asked: Vec::new(),
-            residuals: Vec::new(),
-            failed_tries: 0,
-        });
-        self.retry_decode(self.decodes.pending.len() - 1, io);
-    }
-
-    /// Starts a new attempt. The first asks one parity for each data lane that is not whole, and
-    /// later ones ask all.
+    /// Starts a new attempt. The first from residuals asks one parity for each data lane that is
+    /// not whole, and later ones ask all.
     fn retry_decode(&mut self, index: usize, io: &mut dyn LaneIo) {
         self.decodes.requests_made += 1;
         let decode = &mut self.decodes.pending[index];
         decode.request = self.decodes.requests_made;
-        decode.asked.clear();
-        decode.residuals.clear();
+        decode.awaited.clear();
+        let PendingDecode { request, span, failed_tries, .. } = *decode;
+        if let DecodeMethod::Direct(_) = decode.method {
+            let (epoch, priority) = (self.config.epoch, decode.priority());
+            let request = SnapshotRequest { request, epoch, span, priority };
+            let replies = self.decodes.awaited_replies();
+            if let Some((sources, sum)) = self.request_snapshots(request, &replies, io) {
+                let decode = &mut self.decodes.pending[index];
+                (decode.awaited, decode.method) = (sources, DecodeMethod::Direct(Some(sum.into())));
+                return;
+            }
+        }
+        self.decodes.pending[index].method = DecodeMethod::FromResiduals(Vec::new());
         let lacking = self.config.owners.iter().filter(|o| !o.whole || o.id.place == self.place);
-        let count = if decode.failed_tries == 0 { lacking.count() } else { usize::MAX };
+        let count = if failed_tries == 0 { lacking.count() } else { usize::MAX };
         self.ask_parities(index, count, io);
     }
 
     /// Asks up to `count` more parities: reachable ones first, and in rotation to spread the load.
     fn ask_parities(&mut self, index: usize, count: usize, io: &mut dyn LaneIo) {
-        let priority = self.decodes.pending[index].priority();
-        let PendingDecode { request, span, ref mut asked, .. } = self.decodes.pending[index];
-        let mut parities: Vec<HolderId> =
-            self.config.whole_parities().filter(|parity| !asked.contains(parity)).collect();
+        let (priority, k) = (self.decodes.pending[index].priority(), self.config.k());
+        let PendingDecode { request, span, ref mut awaited, ref method, .. } =
+            self.decodes.pending[index];
+        let DecodeMethod::FromResiduals(residuals) = method else { return };
+        let has_replied = |parity: &HolderId| {
+            residuals.iter().any(|residual| residual.row + k == usize::from(parity.place))
+        };
+        let mut parities: Vec<HolderId> = (self.config.whole_parities())
+            .filter(|parity| !awaited.contains(parity) && !has_replied(parity))
+            .collect();
         let rotation = request as usize % parities.len().max(1);
         parities.rotate_left(rotation);
         parities.sort_by_key(|&parity| !io.is_reachable(parity));
@@ -260,7 +317,7 @@ impl Owner {
             priority,
         });
         for parity in parities.into_iter().take(count) {
-            asked.push(parity);
+            awaited.push(parity);
             io.send(parity, &decode);
         }
     }

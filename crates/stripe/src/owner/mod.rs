@@ -3,6 +3,8 @@
 mod backup;
 mod credit;
 mod decode;
+mod direct;
+mod fetch;
 mod fold;
 mod replay;
 mod solve;
@@ -18,6 +20,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 pub use self::backup::CopyProgress;
 use self::credit::SpaceCredit;
 use self::decode::DecodeTable;
+use self::fetch::FetchQueue;
 use self::fold::FoldProgress;
 use self::replay::{Learner, Lineage, ReplayLog};
 use self::takeover::Takeover;
@@ -28,6 +31,7 @@ use crate::image::DeltaLog;
 use crate::message::{PagePriority, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
+use crate::snapshot::SnapshotSource;
 use crate::{
     DormantLane, EmptyLane, HolderId, Incarnation, LaneIo, LaneMessage, Parity, Position,
     PrefetchQueue, StripeConfig,
@@ -70,7 +74,9 @@ pub struct Owner {
     /// Whether a transaction has waited for a grant since the last tick. If so, the grant is not
     /// yet released.
     awaited_space: bool,
+    fetches: FetchQueue,
     decodes: DecodeTable,
+    snapshots: SnapshotSource,
     /// Parities' requests for pages that wait for the takeover to end, or for bandwidth.
     page_requests: VecDeque<PageRequest>,
     repaired_pages: u32,
@@ -175,7 +181,9 @@ impl Owner {
             reserved_bytes: 0,
             space_refused: false,
             awaited_space: false,
+            fetches: FetchQueue::default(),
             decodes: DecodeTable::default(),
+            snapshots: SnapshotSource::default(),
             page_requests: VecDeque::new(),
             repaired_pages: 0,
             damaged_pages: 0,
@@ -185,6 +193,7 @@ impl Owner {
     /// Follows a new configuration of the stripe, in which this is still the lane's owner.
     pub fn handle_config(&mut self, config: StripeConfig, io: &mut dyn LaneIo) {
         let former = std::mem::replace(&mut self.config, config);
+        self.snapshots.clear_requests();
         self.learner.take_if(|learner| self.config.returning() != Some(learner.id()));
         for parity in former.whole_parities() {
             if self.is_serving()
@@ -231,6 +240,14 @@ impl Owner {
             ToOwner::Residual { request, epoch, absent, pages } => {
                 self.handle_residual(from, request, epoch, absent, pages, io);
             }
+            ToOwner::SnapshotRequest(request) => {
+                if let Some(request) = self.snapshots.admit(from, request, self.config.epoch) {
+                    self.send_snapshot(from, request, io);
+                }
+            }
+            ToOwner::Snapshot { request, versions, pages } => {
+                self.handle_snapshot(from, request, versions, pages, io);
+            }
         }
     }
 
@@ -251,6 +268,7 @@ impl Owner {
         if self.is_serving() {
             self.send_stable_marks(io);
             self.retry_stalled_decodes(io);
+            self.snapshots.tick();
             self.release_space(io);
             self.pages.resize_to(self.length);
             self.pages.release_room(self.reserved_bytes);
@@ -270,7 +288,7 @@ impl Owner {
         if self.is_serving() {
             self.answer_page_requests(PagePriority::Rebuild, io);
         }
-        self.page_requests.len() < before
+        self.send_snapshots(io) || self.page_requests.len() < before
     }
 
     /// Sends pages to the parities that are scrubbing. Scrubs never stop asking, so call this only
@@ -306,7 +324,10 @@ impl Owner {
 
     /// Whether there are pages to decode, fold or send, or deltas to replay.
     pub fn has_background_work(&self) -> bool {
-        !self.page_requests.is_empty() || self.learner.is_some() || self.unrepaired_bytes() > 0
+        !self.page_requests.is_empty()
+            || self.snapshots.has_requests()
+            || self.learner.is_some()
+            || self.unrepaired_bytes() > 0
     }
 
     /// Whether the lane accepts transactions.
@@ -367,6 +388,7 @@ impl Owner {
     pub fn buffer_bytes(&self) -> usize {
         self.unstable.size_bytes()
             + self.decodes.size_bytes()
+            + self.snapshots.size_bytes()
             + self.replay_log_bytes()
             + self.pages.log_bytes()
     }

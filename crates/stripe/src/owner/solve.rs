@@ -81,6 +81,12 @@ impl Owner {
         {
             buf.add_slice(factor, residual.pages.slice(span));
         }
+        self.install_pages(&buf, pages)
+    }
+
+    /// Installs those of the `pages` in `buf` that match their checksums, and returns their mask.
+    pub(super) fn install_pages(&mut self, buf: &PageBuf, pages: u64) -> u64 {
+        let span = buf.span();
         self.pages.populate(span);
         let is_installed = |&page: &u32| self.install_page(page, buf.slice(PageSpan::page(page)));
         span.pages_in(pages).filter(is_installed).fold(0, |mask, page| mask | span.bit(page))
@@ -95,6 +101,7 @@ impl Owner {
         self.pages.clear(page);
         slice.extents(self.pages.geometry()).into_iter().for_each(|it| self.pages.add(1, it));
         self.absent.remove(page);
+        self.fetches.record_installed(page);
         self.repaired_pages += 1;
         true
     }

@@ -7,7 +7,7 @@
 //! each new one. A write over a flipped bit would leave a page that neither matches its checksum
 //! nor can be decoded, and a write that copied the bit would spread the damage.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ops::Range;
 
 use probes::{RarePath, Rule, follows_rule, reach};
@@ -52,6 +52,7 @@ impl DeltaBuffers {
         self.delta.bytes.shrink_to(64 << 10);
         self.written.shrink_to(1 << 10);
         self.touched.get_mut().pages.shrink_to(1 << 10);
+        self.touched.get_mut().absent.shrink_to(1 << 6);
     }
 }
 
@@ -65,6 +66,10 @@ struct TouchedPages {
     /// How many of `pages` have been verified. A page is verified only once, because after a write
     /// its checksum is stale until the commit.
     checked: usize,
+    /// The ranges with absent pages that it has asked for. They are decoded once it has ended.
+    absent: Vec<Range<u32>>,
+    /// A page that has failed its checksum.
+    corrupt: Option<u32>,
 }
 
 impl TouchedPages {
@@ -102,12 +107,6 @@ impl TouchedPages {
     }
 }
 
-/// The pages that stopped a transaction. They are requested once it has been rolled back.
-enum PageMiss {
-    Absent(Range<u32>),
-    Corrupt(u32),
-}
-
 /// A transaction on one lane. Dropping it without [`Self::commit`] rolls it back.
 pub struct LaneTxn<'t> {
     owner: &'t mut Owner,
@@ -118,7 +117,6 @@ pub struct LaneTxn<'t> {
     /// The lane's length and the delta's size before this transaction's own changes. They differ
     /// from the owner's length and zero only after [`Self::look_back`].
     base: (u32, usize),
-    miss: Cell<Option<PageMiss>>,
 }
 
 impl Owner {
@@ -135,8 +133,8 @@ impl Owner {
         let is_unchecked =
             self.pages.unchecked_from.is_some() && follows_rule(Rule::VerifyRestored);
         let verify = if is_unchecked { VerifyPages::Always } else { verify };
-        let (length, miss) = (self.length, Cell::new(None));
-        LaneTxn { length, base: (length, 0), owner: self, buffers, io, verify, miss }
+        let length = self.length;
+        LaneTxn { length, base: (length, 0), owner: self, buffers, io, verify }
     }
 }
 
@@ -167,6 +165,20 @@ impl LaneTxn<'_> {
     pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
         self.touch(offset, length)?;
         Ok(&self.owner.pages.bytes()[offset as usize..][..length as usize])
+    }
+
+    /// Whether the bytes at `offset` are present. If not, they are decoded once the transaction ends.
+    #[inline]
+    pub fn request(&self, offset: u32, length: u32) -> bool {
+        let end = u64::from(offset) + u64::from(length);
+        assert!(end <= u64::from(self.length), "an access lies within the lane");
+        let (pages, absent) =
+            (self.owner.pages.geometry().pages_of(offset, length), &self.owner.absent);
+        let is_present = absent.is_empty() || !pages.clone().any(|page| absent.contains(page));
+        if !is_present {
+            self.buffers.touched.borrow_mut().absent.push(pages);
+        }
+        is_present
     }
 
     /// Overwrites the bytes at `offset`, and adds the difference to the delta.
@@ -263,27 +275,18 @@ impl LaneTxn<'_> {
     /// Records an access, and fails if one of its pages is absent or corrupt.
     #[inline]
     fn touch(&self, offset: u32, length: u32) -> Result<(), TxnError> {
-        let end = u64::from(offset) + u64::from(length);
-        assert!(end <= u64::from(self.length), "an access lies within the lane");
-        let (pages, absent) =
-            (self.owner.pages.geometry().pages_of(offset, length), &self.owner.absent);
-        if !absent.is_empty() && pages.clone().any(|page| absent.contains(page)) {
-            return self.abort(PageMiss::Absent(pages));
+        if !self.request(offset, length) {
+            return Err(TxnError::Pending);
         }
         let mut touched = self.buffers.touched.borrow_mut();
-        touched.add(pages);
+        touched.add(self.owner.pages.geometry().pages_of(offset, length));
         if self.verify == VerifyPages::Always
             && let Some(page) = touched.find_corrupt(|page| self.owner.checksum_matches(page))
         {
-            return self.abort(PageMiss::Corrupt(page));
+            touched.corrupt = Some(page);
+            return Err(TxnError::Pending);
         }
         Ok(())
-    }
-
-    #[cold]
-    fn abort(&self, miss: PageMiss) -> Result<(), TxnError> {
-        self.miss.set(Some(miss));
-        Err(TxnError::Pending)
     }
 }
 
@@ -296,10 +299,12 @@ impl Drop for LaneTxn<'_> {
             self.owner.pages.reverse(&self.buffers.delta.bytes);
             self.buffers.delta.clear();
         }
-        match self.miss.take() {
-            Some(PageMiss::Absent(pages)) => self.owner.request_pages(pages, self.io),
-            Some(PageMiss::Corrupt(page)) => _ = self.owner.verify(page, self.io),
-            None => {}
+        let TouchedPages { absent, corrupt, .. } = self.buffers.touched.get_mut();
+        if !absent.is_empty() {
+            absent.drain(..).for_each(|pages| self.owner.request_pages(pages, self.io));
+        }
+        if let Some(page) = corrupt.take() {
+            self.owner.verify(page, self.io);
         }
     }
 }

@@ -77,6 +77,7 @@ impl Owner {
         let (position, stable) = (self.position(), self.stable());
         let (extents, _) = self.unstable.entry(position).expect("the delta was just added");
         let (lane, author) = (self.place, self.incarnation());
+        self.snapshots.record(lane.into(), position, extents, self.pages.geometry());
         self.pages.log(|sums_digest| LogRecord::Delta {
             lane,
             author,

@@ -5,6 +5,7 @@
 
 mod scratch;
 mod scrub;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -18,6 +19,7 @@ use crate::geometry::PageSpan;
 use crate::message::{StreamPosition, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
+use crate::snapshot::SnapshotSource;
 use crate::state_dir::log::LogRecord;
 use crate::{
     BufferPool, DeferredFree, DormantLane, EmptyLane, Geometry, HolderId, Incarnation, LaneIo,
@@ -39,6 +41,7 @@ pub struct Parity {
     /// traffic.
     unsent_residuals: VecDeque<Scratch>,
     scratches_made: u64,
+    snapshots: SnapshotSource,
     scrub: ScrubProgress,
 }
 
@@ -268,6 +271,7 @@ impl Parity {
             scratches: Vec::new(),
             unsent_residuals: VecDeque::new(),
             scratches_made: 0,
+            snapshots: SnapshotSource::default(),
             scrub: ScrubProgress::default(),
         }
     }
@@ -278,6 +282,7 @@ impl Parity {
         self.config = config;
         self.scratches.clear();
         self.unsent_residuals.clear();
+        self.snapshots.clear_requests();
     }
 
     /// Handles the next message in an owner's stream.
@@ -317,6 +322,7 @@ impl Parity {
                 let SharedBuffers { prefetch_queue, pool } = io.shared_buffers();
                 delta::extents(extents)
                     .for_each(|extent| self.pages.prefetch_extent(extent, prefetch_queue));
+                self.snapshots.record(lane, position, extents, self.pages.geometry());
                 stream.unstable.advance_stable(stable.min(stream.applied), pool);
                 stream.unstable.push(extents, stream.length, pool);
                 (stream.length, stream.ack_due) = (length, true);
@@ -366,6 +372,11 @@ impl Parity {
             }
             ToFollower::PageReply { scratch, absent, pages } => {
                 self.handle_page_reply(lane, scratch, absent, pages, io);
+            }
+            ToFollower::SnapshotRequest(request) => {
+                if let Some(request) = self.snapshots.admit(from, request, self.config.epoch) {
+                    self.send_snapshot(from, request, io);
+                }
             }
             ToFollower::Claim { bytes } => self.handle_claim(from, bytes, io),
             ToFollower::Decode { .. } | ToFollower::Handover => {}
@@ -448,6 +459,7 @@ impl Parity {
         }
         self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());
         self.scrub.resume();
+        self.snapshots.tick();
     }
 
     /// Stops following. Returns the lane as dormant, or discards it if it is only partly folded or
@@ -504,7 +516,9 @@ impl Parity {
     pub fn buffer_bytes(&self) -> usize {
         let undo_logs = self.streams.iter().map(|stream| stream.unstable.size_bytes());
         let scratches = self.scratches.iter().chain(&self.unsent_residuals);
-        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum::<usize>() + self.pages.log_bytes()
+        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum::<usize>()
+            + self.pages.log_bytes()
+            + self.snapshots.size_bytes()
     }
 
     /// The longest lane that this holder has promised memory for.

@@ -100,14 +100,9 @@ impl Parity {
         }
     }
 
-    /// Whether residuals are waiting for [`Self::send_residuals`].
-    pub fn has_unsent_residuals(&self) -> bool {
-        !self.unsent_residuals.is_empty()
-    }
-
     /// Sends the residuals of background decodes while there is bandwidth. Returns whether it sent
     /// any.
-    pub fn send_residuals(&mut self, io: &mut dyn LaneIo) -> bool {
+    pub(super) fn send_residuals(&mut self, io: &mut dyn LaneIo) -> bool {
         let before = self.unsent_residuals.len();
         for scratch in std::mem::take(&mut self.unsent_residuals) {
             match scratch.purpose {

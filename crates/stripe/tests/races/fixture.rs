@@ -217,6 +217,18 @@ impl TestStripe {
         owner.start_rebuild_decodes(scope, 1, io) == 1
     }
 
+    /// Delivers only the messages that are in flight now, and none that they cause.
+    pub fn deliver_one_hop(&mut self) {
+        let in_flight = self.links.iter().filter(|(link, _)| !self.stalled.contains(link));
+        let links = in_flight.flat_map(|(&link, queue)| vec![link; queue.len()]);
+        Vec::from_iter(links).into_iter().for_each(|link| self.deliver_next(link));
+    }
+
+    /// How many messages are in flight on a link.
+    pub fn in_flight(&self, from: u64, to: u64) -> usize {
+        self.links.get(&(from, to)).map_or(0, VecDeque::len)
+    }
+
     pub fn stall(&mut self, from: u64, to: u64) {
         self.stalled.insert((from, to));
     }
@@ -409,28 +421,40 @@ impl TestStripe {
     /// Delivers messages until only those on stalled links are left.
     pub fn deliver(&mut self) {
         let flows = |link: &(u64, u64), stalled: &BTreeSet<_>| !stalled.contains(link);
-        while let Some((&(from, to), queue)) = self
-            .links
-            .iter_mut()
-            .find(|(link, queue)| !queue.is_empty() && flows(link, &self.stalled))
+        while let Some((&link, _)) =
+            self.links.iter().find(|(link, queue)| !queue.is_empty() && flows(link, &self.stalled))
         {
-            let bytes = queue.pop_front().unwrap();
-            let (from, message) =
-                (self.holders[from as usize], postcard::from_bytes(&bytes).unwrap());
-            let io = &mut TestLaneIo {
-                from: to,
-                links: &mut self.links,
-                buffers: SharedBuffers::default(),
-            };
-            if let Some(owner) = self.owners.get_mut(&to) {
-                owner.handle_message(from, message, io);
-                owner.flush(io);
-            } else if let Some(parity) = self.parities.get_mut(&to) {
-                parity.handle_message(from, message, io);
-                parity.send_residuals(io);
-                while parity.flush(io).is_pending() {}
-            }
+            self.deliver_next(link);
         }
+    }
+
+    fn deliver_next(&mut self, (from, to): (u64, u64)) {
+        let bytes = self.links.get_mut(&(from, to)).unwrap().pop_front().unwrap();
+        let (from, message) = (self.holders[from as usize], postcard::from_bytes(&bytes).unwrap());
+        let io =
+            &mut TestLaneIo { from: to, links: &mut self.links, buffers: SharedBuffers::default() };
+        if let Some(owner) = self.owners.get_mut(&to) {
+            owner.handle_message(from, message, io);
+            owner.flush(io);
+        } else if let Some(parity) = self.parities.get_mut(&to) {
+            parity.handle_message(from, message, io);
+            parity.answer_rebuild_requests(io);
+            while parity.flush(io).is_pending() {}
+        }
+    }
+
+    /// Has every owner answer the background requests that have reached it.
+    pub fn answer_rebuild_requests(&mut self) {
+        self.deliver();
+        for (&from, owner) in &mut self.owners {
+            let buffers = SharedBuffers::default();
+            owner.answer_rebuild_requests(&mut TestLaneIo {
+                from,
+                links: &mut self.links,
+                buffers,
+            });
+        }
+        self.deliver();
     }
 
     /// Runs enough rounds for the current holders to finish all their background work.

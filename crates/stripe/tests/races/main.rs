@@ -1,6 +1,7 @@
 //! The protocol's known races, each as a short script. The simulator searches for unknown ones.
 
 mod backup;
+mod direct;
 mod fixture;
 mod returning;
 mod worked_examples;
@@ -85,6 +86,7 @@ fn an_owner_that_was_taken_for_dead_saves_nothing() {
 
 #[test]
 fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
+    probes::avoid_shortcuts(true);
     let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);

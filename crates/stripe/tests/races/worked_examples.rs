@@ -50,6 +50,7 @@ fn the_worked_example_of_a_cut() {
 
 #[test]
 fn the_worked_example_of_a_decode() {
+    probes::avoid_shortcuts(true);
     let mut stripe = TestStripe::new();
     stripe.replace(&[0]);
     let successor = stripe.at(0);

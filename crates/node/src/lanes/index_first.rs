@@ -1,0 +1,70 @@
+//! Decodes the index of a lane that is being rebuilt before the rest of it, so that a cold key then
+//! takes one decode, for its record.
+
+use cluster::LaneId;
+use keyspace::IndexWalk;
+use stripe::RepairScope;
+
+use super::TxnOptions;
+use super::table::LaneTable;
+
+/// The most blocks that a node starts to decode in one turn.
+const BLOCKS_PER_TURN: usize = 64;
+/// The blocks are scattered, and each takes a page or two that the rebuild will decode again. So
+/// where records are small, the walk ends once it has listed a block for each this many pages.
+const PAGES_PER_BLOCK: u32 = 16;
+/// Even a short lane may list this many.
+const MIN_BLOCKS: u32 = 8;
+
+/// One lane's progress.
+#[derive(Default)]
+pub struct IndexFirst {
+    walk: IndexWalk,
+    blocks_listed: u32,
+}
+
+/// Starts to decode more index blocks of `lanes`, until `window` are in flight. Returns whether any
+/// of the lanes has more to come.
+pub fn decode_indexes(
+    table: &mut LaneTable,
+    lanes: impl Iterator<Item = LaneId>,
+    window: usize,
+    options: TxnOptions,
+) -> bool {
+    let (mut unfinished, mut in_flight) = (Vec::new(), 0);
+    for id in lanes {
+        let Some((data, io)) = table.data_mut(id) else { continue };
+        let IndexFirst { walk, blocks_listed } = data.index_first;
+        let most_blocks = MIN_BLOCKS.max(data.owner.page_count() / PAGES_PER_BLOCK);
+        if !walk.is_done()
+            && blocks_listed < most_blocks
+            && data.owner.can_rebuild(RepairScope::All, &io)
+            && !data.owner.is_undecodable()
+        {
+            let awaited = data.owner.decodes_ahead_in_flight();
+            in_flight += awaited;
+            unfinished.push((walk.depth(), id, walk.is_between_passes() && awaited > 0));
+        }
+    }
+    unfinished.sort_unstable();
+    let mut room = window.saturating_sub(in_flight).min(BLOCKS_PER_TURN);
+    let mut has_more = in_flight > 0;
+    for &(_, id, _) in unfinished.iter().filter(|&&(.., awaits_last_pass)| !awaits_last_pass) {
+        if room == 0 {
+            break;
+        }
+        let Some((data, _)) = table.data_mut(id) else { continue };
+        let (mut walk, mut blocks) = (data.index_first.walk, Vec::new());
+        table.request_pages(id, options, &mut |keys| keys.walk_index(&mut walk, room, &mut blocks));
+        let Some((data, mut io)) = table.data_mut(id) else { continue };
+        has_more |= walk != std::mem::replace(&mut data.index_first.walk, walk);
+        data.index_first.blocks_listed += blocks.len() as u32;
+        room -= blocks.len();
+        blocks.into_iter().for_each(|block| data.owner.decode_ahead(block, &mut io));
+        // The next step is due even if this one has sent nothing that will be answered.
+        if has_more {
+            table.mark_dirty(id);
+        }
+    }
+    has_more
+}

@@ -1,0 +1,121 @@
+//! Direct decodes, which take one round trip: the owner adds up snapshots from any k other holders.
+//!
+//! The sum is right only if every snapshot that includes a data lane includes the same contents of
+//! it. A write that overtakes one of the requests spoils that, and the versions show it.
+
+use probes::{RarePath, Rule, follows_rule, reach};
+
+use super::Owner;
+use crate::geometry::PageSpan;
+use crate::message::{ToFollower, ToOwner};
+use crate::pages::{PageBuf, PageSlice};
+use crate::snapshot::{PageVersion, SnapshotRequest};
+use crate::{HolderId, LaneIo, LaneMessage};
+
+const MAX_WIDTH: usize = code::MAX_K + code::MAX_M;
+
+/// A count for each place of a stripe.
+pub type PlaceCounts = [u32; MAX_WIDTH];
+
+/// The weighted sum of the snapshots that have arrived for one decode.
+pub struct SnapshotSum {
+    factors: [u8; MAX_WIDTH],
+    /// For each data lane, the positions that all its versions so far have in common.
+    versions: [Option<PageVersion>; code::MAX_K],
+    pages: Option<PageBuf>,
+}
+
+impl SnapshotSum {
+    pub fn pages(&self) -> Option<&PageBuf> {
+        self.pages.as_ref()
+    }
+
+    /// Adds the snapshot of `span` from the holder at `place`. Returns false if the holder lacks
+    /// the pages, or they include other contents of some lane than an earlier snapshot did.
+    /// [snapshots-agree]
+    pub fn add(
+        &mut self,
+        place: u8,
+        versions: &[PageVersion],
+        zeros: impl FnOnce() -> PageBuf,
+        slice: PageSlice<'_>,
+    ) -> bool {
+        for &version in versions {
+            let Some(common) = self.versions.get_mut(usize::from(version.lane)) else {
+                return false;
+            };
+            *common = common.unwrap_or(version).intersection(version);
+            if common.is_none() && follows_rule(Rule::SnapshotsAgree) {
+                reach(RarePath::SnapshotsDisagreed);
+                return false;
+            }
+        }
+        self.pages.get_or_insert_with(zeros).add_slice(self.factors[usize::from(place)], slice);
+        !versions.is_empty()
+    }
+}
+
+impl Owner {
+    /// Asks k of the other whole holders for snapshots, and returns them. Returns `None` if too few
+    /// are reachable.
+    ///
+    /// It chooses those that owe the fewest `replies`, so a slow holder is asked only for as much as
+    /// it delivers, and the others set the pace.
+    pub(super) fn request_snapshots(
+        &self,
+        request: SnapshotRequest,
+        replies: &PlaceCounts,
+        io: &mut dyn LaneIo,
+    ) -> Option<(Vec<HolderId>, SnapshotSum)> {
+        let k = self.config.k();
+        let holders = self.config.owners.iter().chain(&self.config.parities);
+        let mut sources: Vec<HolderId> = holders
+            .filter(|it| it.whole && it.id.place != self.place && io.is_reachable(it.id))
+            .map(|it| it.id)
+            .collect();
+        if sources.len() < k || !probes::takes_shortcuts() {
+            return None;
+        }
+        let rotation = request.request as usize % sources.len();
+        sources.rotate_left(rotation);
+        sources.sort_by_key(|source| replies[usize::from(source.place)]);
+        sources.truncate(k);
+        for &source in &sources {
+            let message = match usize::from(source.place) < k {
+                true => LaneMessage::ToOwner(ToOwner::SnapshotRequest(request)),
+                false => LaneMessage::ToFollower(ToFollower::SnapshotRequest(request)),
+            };
+            io.send(source, &message);
+        }
+        let places = sources.iter().map(|source| source.place.into());
+        let factors = code::decoding_factors(k, places, self.place.into());
+        Some((sources, SnapshotSum { factors, versions: Default::default(), pages: None }))
+    }
+
+    /// Answers the queued requests for snapshots while there is bandwidth. Returns whether it
+    /// answered any.
+    pub(super) fn send_snapshots(&mut self, io: &mut dyn LaneIo) -> bool {
+        let mut has_sent = false;
+        while let Some((to, request)) = self.snapshots.next_request(io) {
+            self.send_snapshot(to, request, io);
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    pub(super) fn send_snapshot(
+        &mut self,
+        to: HolderId,
+        request: SnapshotRequest,
+        io: &mut dyn LaneIo,
+    ) {
+        let has_pages = self.is_serving() && self.absent.mask(request.span) == 0;
+        let versions = has_pages.then(|| self.version_of(request.span));
+        request.answer(to, Vec::from_iter(versions), &mut self.pages, io);
+    }
+
+    fn version_of(&mut self, span: PageSpan) -> PageVersion {
+        let latest = (self.incarnation(), self.position());
+        self.snapshots.version(self.place.into(), latest, span, self.pages.geometry())
+    }
+}

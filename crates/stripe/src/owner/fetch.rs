@@ -1,0 +1,122 @@
+//! Chooses which absent pages to decode next: those that clients wait for, those that the node asks
+//! for ahead of need, and then all the rest in order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use probes::{RarePath, reach};
+
+use super::decode::DecodeReason;
+use super::{Owner, RepairScope};
+use crate::geometry::PageSpan;
+use crate::page_set::PageSet;
+use crate::{Geometry, LaneIo};
+
+/// The maximum number of decodes of the rebuild in one lane, including those that keep failing.
+const MAX_REBUILD_DECODES: usize = 32;
+
+#[derive(Default)]
+pub struct FetchQueue {
+    /// The spans that clients wait for, and whose decodes have yet to start. Each has a page that
+    /// no other has, so the queue is far smaller than the memory that the lane will take.
+    waiting: VecDeque<PageSpan>,
+    /// The absent pages that are in `waiting`, or are being decoded for a client.
+    requested: PageSet,
+    /// The rebuild continues from this page.
+    cursor: u32,
+}
+
+impl FetchQueue {
+    pub fn record_installed(&mut self, page: u32) {
+        self.requested.remove(page);
+    }
+}
+
+impl Owner {
+    /// Whether background decodes may start. They may not while another data lane's owner is
+    /// unreachable, since some could not finish.
+    pub fn can_rebuild(&self, scope: RepairScope, io: &dyn LaneIo) -> bool {
+        self.is_serving()
+            && !self.absent.is_empty()
+            && self.should_repair(scope, self.place, io)
+            && !self.decodes.is_stalled()
+            && self.config.owners.iter().all(|owner| io.is_reachable(owner.id))
+    }
+
+    /// Starts up to `most` decodes of the rebuild, and returns how many.
+    pub fn start_rebuild_decodes(
+        &mut self,
+        scope: RepairScope,
+        most: usize,
+        io: &mut dyn LaneIo,
+    ) -> usize {
+        if most == 0 || !self.can_rebuild(scope, io) {
+            return 0;
+        }
+        let before = self.decodes.count(DecodeReason::Rebuild);
+        // A page behind the cursor may have become absent by failing its checksum.
+        if before == 0 && self.absent.next(self.fetches.cursor).is_none() {
+            self.fetches.cursor = 0;
+        }
+        for _ in 0..most.min(MAX_REBUILD_DECODES.saturating_sub(before)) {
+            let Some(page) = self.absent.next(self.fetches.cursor) else { break };
+            let span = PageSpan::around(page, self.pages.geometry().background_span_pages);
+            self.fetches.cursor = span.end();
+            self.start_decode(span, DecodeReason::Rebuild, io);
+        }
+        self.decodes.count(DecodeReason::Rebuild) - before
+    }
+
+    /// How many decodes of the rebuild can expect a reply soon.
+    pub fn rebuild_decodes_in_flight(&self) -> usize {
+        self.decodes.in_flight(DecodeReason::Rebuild)
+    }
+
+    /// Starts a background decode of a short range of bytes, ahead of the rebuild.
+    pub fn decode_ahead(&mut self, bytes: Range<u32>, io: &mut dyn LaneIo) {
+        let Geometry { background_span_pages: most, .. } = *self.pages.geometry();
+        let pages = self.pages.geometry().pages_of(bytes.start, bytes.len() as u32);
+        for first in pages.clone().step_by(most as usize) {
+            let span = PageSpan { first, count: most.min(pages.end - first) };
+            self.start_decode(span, DecodeReason::Prefetch, io);
+        }
+    }
+
+    /// How many of the decodes from [`Self::decode_ahead`] can expect a reply soon.
+    pub fn decodes_ahead_in_flight(&self) -> usize {
+        self.decodes.in_flight(DecodeReason::Prefetch)
+    }
+
+    /// Has the absent pages in `pages` decoded for a client, with some read-ahead below them.
+    pub(super) fn request_pages(&mut self, pages: Range<u32>, io: &mut dyn LaneIo) {
+        let Geometry { background_span_pages, read_ahead_pages, .. } = *self.pages.geometry();
+        let lowest = pages.start.saturating_sub(read_ahead_pages);
+        let (absent, FetchQueue { waiting, requested, .. }) = (&self.absent, &mut self.fetches);
+        for page in pages.rev() {
+            let is_new = |&page: &u32| absent.contains(page) && !requested.contains(page);
+            if is_new(&page) {
+                let from = lowest.max((page + 1).saturating_sub(background_span_pages));
+                let first = (from..page).find(is_new).unwrap_or(page);
+                let span = PageSpan { first, count: page + 1 - first };
+                span.pages_in(absent.mask(span)).for_each(|page| requested.insert(page));
+                waiting.push_back(span);
+            }
+        }
+        self.start_client_decodes(io);
+    }
+
+    /// Starts the decodes that clients wait for, oldest first, as far as the limit allows. Their
+    /// pages bypass the rate limit, so this limit is all that bounds a burst of them.
+    pub(super) fn start_client_decodes(&mut self, io: &mut dyn LaneIo) {
+        let Geometry { client_decode_pages, read_ahead_pages, .. } = *self.pages.geometry();
+        while !self.fetches.waiting.is_empty() {
+            let sizes = self.decodes.client_decode_sizes().map(|it| it.max(1 + read_ahead_pages));
+            if sizes.sum::<u32>() >= client_decode_pages {
+                return reach(RarePath::ClientDecodeQueued);
+            }
+            let span = self.fetches.waiting.pop_front().expect("it is not empty");
+            self.start_decode(span, DecodeReason::Client, io);
+        }
+        self.fetches.waiting.shrink_to(16);
+    }
+}

@@ -1,0 +1,37 @@
+//! Sends copies of the parity's pages, for other lanes' direct decodes.
+
+use super::Parity;
+use crate::snapshot::SnapshotRequest;
+use crate::{HolderId, LaneIo};
+
+impl Parity {
+    /// Whether snapshots or residuals are waiting for [`Self::answer_rebuild_requests`].
+    pub fn has_background_work(&self) -> bool {
+        self.snapshots.has_requests() || !self.unsent_residuals.is_empty()
+    }
+
+    /// Sends pages for background decodes while there is bandwidth. Returns whether it sent any.
+    pub fn answer_rebuild_requests(&mut self, io: &mut dyn LaneIo) -> bool {
+        let mut has_sent = self.send_residuals(io);
+        while let Some((to, request)) = self.snapshots.next_request(io) {
+            self.send_snapshot(to, request, io);
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    pub(super) fn send_snapshot(
+        &mut self,
+        to: HolderId,
+        request: SnapshotRequest,
+        io: &mut dyn LaneIo,
+    ) {
+        self.apply_pending();
+        let is_whole = self.is_whole();
+        let versions = self.streams.iter().filter(|_| is_whole).map(|stream| {
+            let latest = (stream.author, stream.unstable.position());
+            self.snapshots.version(stream.lane, latest, request.span, self.pages.geometry())
+        });
+        request.answer(to, versions.collect(), &mut self.pages, io);
+    }
+}

@@ -1,0 +1,150 @@
+//! How many round trips a client waits for keys whose pages have yet to be decoded.
+
+use std::time::Duration;
+
+use cluster::ErasureCode;
+use controller::AdminRequest;
+use resp::encode_request;
+
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::network::{MachineState, NetworkProfile, SocketId};
+use crate::rng::SimRng;
+use crate::scenario::{ClusterLayout, Scenario};
+use crate::time::millis;
+use crate::world::World;
+
+/// The longest that one hop takes.
+const HOP: Duration = millis(2);
+const KEYS: usize = 2000;
+/// Short enough to be covered by a miniature lane's read-ahead.
+const VALUE: &str = "a value that fills most of a page, with its key";
+
+struct ColdLane {
+    world: World,
+    socket: SocketId,
+}
+
+fn key(index: usize) -> String {
+    format!("{{cold}}{index}")
+}
+
+impl ColdLane {
+    /// A lane whose owner has died, and whose rebuild has been stopped after its first quarter.
+    fn new() -> Self {
+        let mut rng = SimRng::new(0);
+        let mut world = World::new(
+            Scenario {
+                layout: ClusterLayout::of_one_stripe(ErasureCode { k: 3, m: 2 }, 6),
+                network: NetworkProfile {
+                    latency: HOP,
+                    reaction: Duration::from_micros(10),
+                    buffer_bytes: 1 << 20,
+                    fragmentation: 0.0,
+                },
+                memory_bytes: None,
+                confirm_reads: false,
+                keeps_lanes: false,
+                ..Scenario::new(&mut rng)
+            },
+            rng,
+        );
+        world.bootstrap().unwrap();
+        world.set_load_level(LoadLevel::Idle);
+        let (owner, socket) = connect(&mut world);
+        let mut lane = Self { world, socket };
+        for first in (0..KEYS).step_by(20) {
+            let sets = (first..first + 20).map(|it| vec!["SET".into(), key(it), VALUE.into()]);
+            lane.exchange(sets, "+OK", 20);
+        }
+
+        lane.set_repair_rate(50_000);
+        lane.world.inject(Fault::End(owner, MachineState::Stopped));
+        lane.wait(millis(1200));
+        lane.set_repair_rate(1);
+        lane.socket = connect(&mut lane.world).1;
+        lane.get(0..1);
+        lane
+    }
+
+    fn set_repair_rate(&mut self, bytes_per_s: u64) {
+        self.world.inject(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s }));
+        self.wait(millis(200));
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.world.run_until(self.world.network.now + time).unwrap();
+    }
+
+    /// Sends a pipeline, and returns how many hops' time it took for `count` of `reply` to come.
+    fn exchange(
+        &mut self,
+        requests: impl Iterator<Item = Vec<String>>,
+        reply: &str,
+        count: usize,
+    ) -> f64 {
+        let (mut output, mut input, began) = (Vec::new(), Vec::new(), self.world.network.now);
+        requests.for_each(|words| encode_request(&mut output, &words));
+        assert_eq!(self.world.network.write(self.socket, &output), output.len());
+        while String::from_utf8_lossy(&input).matches(reply).count() < count {
+            assert!(self.world.network.now - began < millis(3000), "{}", input.escape_ascii());
+            self.wait(HOP / 20);
+            self.world.network.read(self.socket, &mut input);
+        }
+        (self.world.network.now - began).div_duration_f64(HOP)
+    }
+
+    fn get(&mut self, keys: impl ExactSizeIterator<Item = usize>) -> f64 {
+        let count = keys.len();
+        self.exchange(keys.map(|it| vec!["GET".into(), key(it)]), VALUE, count)
+    }
+}
+
+/// Connects to the owner of the keys, as an actor that ignores its sockets' events.
+fn connect(world: &mut World) -> (ActorId, SocketId) {
+    let map = world.map();
+    let node = map.owner(map.lane_of(commands::slot_of(key(0).as_bytes()))).node;
+    let owner = ActorId::Node(NodeAddress::of(node, &map));
+    let socket = world.network.dial(ActorId::Nemesis, owner, PortKind::Client);
+    world.run_until(world.network.now + 4 * HOP).unwrap();
+    (owner, socket)
+}
+
+/// Keys in the half of the lane that the rebuild has not reached, on pages far apart.
+fn cold_keys() -> impl ExactSizeIterator<Item = usize> {
+    (KEYS / 2..KEYS).step_by(10)
+}
+
+#[test]
+fn a_cold_read_waits_for_one_round_trip_of_the_stripe() {
+    let mut lane = ColdLane::new();
+    let hops = Vec::from_iter(cold_keys().map(|it| lane.get(it..it + 1)));
+    assert!(hops.iter().filter(|&&it| it > 2.2).count() > 70, "the keys are not cold: {hops:.1?}");
+    assert!(hops.iter().all(|&it| it < 4.2), "{hops:.1?}");
+}
+
+#[test]
+fn a_cold_write_waits_for_one_more_and_an_insert_for_no_split() {
+    let mut lane = ColdLane::new();
+    let mut set =
+        |it| lane.exchange([vec!["SET".into(), key(it), "v".into()]].into_iter(), "OK", 1);
+    // The first insert decodes the end of the lane.
+    set(KEYS);
+    let hops = Vec::from_iter(cold_keys().chain(KEYS + 1..KEYS + 60).map(set));
+    assert!(hops.iter().all(|&it| it < 6.2), "{hops:.1?}");
+}
+
+/// A miniature lane has up to four decodes in flight, so a key takes half a hop or less.
+#[test]
+fn the_cold_keys_of_a_pipeline_or_of_one_request_are_decoded_together() {
+    let mut lane = ColdLane::new();
+    let hops = lane.get(cold_keys());
+    assert!(hops < 100.0, "{hops:.1}");
+
+    // More keys than are tried in one turn come first.
+    let keys = std::iter::repeat_n(0, 400).chain(cold_keys().map(|it| it + 5));
+    let mget = ["MGET".to_owned()].into_iter().chain(keys.map(key)).collect();
+    let hops = lane.exchange([mget].into_iter(), VALUE, 500);
+    assert!(hops < 100.0, "{hops:.1}");
+}
