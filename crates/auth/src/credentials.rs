@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use ring::hmac;
+use ring::{digest, hmac};
 
 use crate::tls::TlsConfig;
 
@@ -28,6 +27,9 @@ pub struct AuthArgs {
     /// Holds the password that clients give to AUTH (or set STRIPEWELL_PASSWORD)
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
+    /// Holds users and their rights, in the format of Redis's ACL files
+    #[arg(long, value_name = "FILE")]
+    pub acl_file: Option<PathBuf>,
     /// Speak TLS on every connection, and trust the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
@@ -37,6 +39,9 @@ pub struct AuthArgs {
     /// The certificate's private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+    /// Admit only clients with a certificate from one of the authorities in this PEM file
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_client_ca: Option<PathBuf>,
     /// Allow listening beyond loopback without credentials
     #[arg(long)]
     pub insecure: bool,
@@ -45,34 +50,62 @@ pub struct AuthArgs {
 /// The credentials of this process. It has no `Debug`, so that it cannot be logged.
 #[derive(Clone)]
 pub struct Credentials {
-    secret: Option<hmac::Key>,
-    password: Option<Arc<str>>,
+    /// This process dials with the first, and accepts any.
+    secrets: Vec<ClusterSecret>,
+    passwords: Vec<String>,
+    acl_text: Option<String>,
     tls: Option<TlsConfig>,
     insecure: bool,
+}
+
+/// One of the secrets that a process accepts.
+#[derive(Clone)]
+pub(crate) struct ClusterSecret {
+    pub key: hmac::Key,
+    pub id: SecretId,
+}
+
+/// Tells which secret opened a connection. It never leaves the process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SecretId([u8; 16]);
+
+impl ClusterSecret {
+    pub fn new(secret: &[u8]) -> Self {
+        let digest = digest::digest(&digest::SHA256, secret);
+        let id = SecretId(*digest.as_ref().first_chunk().expect("a digest is longer"));
+        Self { key: hmac::Key::new(hmac::HMAC_SHA256, secret), id }
+    }
 }
 
 impl AuthArgs {
     /// Reads and checks the credentials.
     pub fn load(&self) -> anyhow::Result<Credentials> {
-        let secret = credential(self.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
-        let password = credential(self.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
-        if let Some(secret) = &secret {
+        let secrets = credential_lines(self.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
+        let passwords =
+            credential_lines(self.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
+        for secret in &secrets {
             ensure!(
                 secret.len() >= MIN_SECRET_BYTES,
                 "the cluster secret needs at least {MIN_SECRET_BYTES} characters: \
                  make one with `openssl rand -hex 32`"
             );
             ensure!(
-                password.as_ref() != Some(secret),
+                !passwords.contains(secret),
                 "the client password is also the cluster secret, so any client could join as a \
                  node: change one of them"
             );
         }
         let identity = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let load_tls = |ca| TlsConfig::load(ca, identity, self.tls_client_ca.as_deref());
         Ok(Credentials {
-            secret: secret.map(|secret| hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes())),
-            password: password.map(Arc::from),
-            tls: self.tls_ca.as_deref().map(|ca| TlsConfig::load(ca, identity)).transpose()?,
+            secrets: secrets.iter().map(|secret| ClusterSecret::new(secret.as_bytes())).collect(),
+            passwords,
+            acl_text: self
+                .acl_file
+                .as_deref()
+                .map(|file| read_private(file, "--acl-file"))
+                .transpose()?,
+            tls: self.tls_ca.as_deref().map(load_tls).transpose()?,
             insecure: self.insecure,
         })
     }
@@ -82,6 +115,8 @@ impl AuthArgs {
         let files = [
             ("--secret-file", &self.secret_file),
             ("--password-file", &self.password_file),
+            ("--acl-file", &self.acl_file),
+            ("--tls-client-ca", &self.tls_client_ca),
             ("--tls-ca", &self.tls_ca),
             ("--tls-cert", &self.tls_cert),
             ("--tls-key", &self.tls_key),
@@ -90,23 +125,32 @@ impl AuthArgs {
     }
 }
 
-fn credential(file: Option<&Path>, flag: &str, variable: &str) -> anyhow::Result<Option<String>> {
+/// A credential has one line, or several while it is being changed.
+fn credential_lines(
+    file: Option<&Path>,
+    flag: &str,
+    variable: &str,
+) -> anyhow::Result<Vec<String>> {
     let (text, source) = match (file, std::env::var_os(variable)) {
-        (Some(file), _) => {
-            let source = format!("{flag} {}", file.display());
-            warn_if_public(file);
-            let text = std::fs::read_to_string(file);
-            (text.with_context(|| format!("cannot read {source} as text"))?, source)
-        }
+        (Some(file), _) => (read_private(file, flag)?, format!("{flag} {}", file.display())),
         (None, Some(text)) => {
             let text = text.into_string().ok();
             (text.with_context(|| format!("{variable} must be text"))?, variable.to_owned())
         }
-        (None, None) => return Ok(None),
+        (None, None) => return Ok(Vec::new()),
     };
-    let text = text.trim_end_matches(['\r', '\n']);
-    ensure!(!text.is_empty(), "{source} is empty: fill it, or leave it out");
-    Ok(Some(text.to_owned()))
+    let lines: Vec<_> =
+        text.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect();
+    ensure!(!lines.is_empty(), "{source} is empty: fill it, or leave it out");
+    Ok(lines)
+}
+
+fn read_private(file: &Path, flag: &str) -> anyhow::Result<String> {
+    warn_if_public(file);
+    let text = std::fs::read_to_string(file);
+    let text = text.with_context(|| format!("cannot read {flag} {} as text", file.display()))?;
+    ensure!(!text.is_empty(), "{flag} {} is empty: fill it, or leave it out", file.display());
+    Ok(text)
 }
 
 /// Warns if a file that holds a credential is open to every user of the machine.
@@ -118,9 +162,19 @@ pub fn warn_if_public(file: &Path) {
 }
 
 impl Credentials {
-    /// What clients must give to `AUTH`, if anything.
+    /// What this process gives to `AUTH` when it is a client, if anything.
     pub fn password(&self) -> Option<&str> {
-        self.password.as_deref()
+        self.passwords.first().map(String::as_str)
+    }
+
+    /// The passwords of the user `default`.
+    pub fn passwords(&self) -> &[String] {
+        &self.passwords
+    }
+
+    /// The text of the ACL file, if there is one.
+    pub fn acl_text(&self) -> Option<&str> {
+        self.acl_text.as_deref()
     }
 
     /// How to speak TLS, if this process does.
@@ -129,12 +183,17 @@ impl Credentials {
     }
 
     /// With no secret the key is empty, so clusters with and without one share a handshake.
-    pub(crate) fn secret(&self) -> hmac::Key {
-        self.secret.clone().unwrap_or_else(|| hmac::Key::new(hmac::HMAC_SHA256, b""))
+    pub(crate) fn secrets(&self) -> Vec<ClusterSecret> {
+        if self.has_secret() { self.secrets.clone() } else { vec![ClusterSecret::new(b"")] }
     }
 
     pub(crate) fn has_secret(&self) -> bool {
-        self.secret.is_some()
+        !self.secrets.is_empty()
+    }
+
+    /// Whether a connection that this secret opened may stay open.
+    pub fn accepts_secret(&self, id: SecretId) -> bool {
+        !self.has_secret() || self.secrets.iter().any(|secret| secret.id == id)
     }
 
     /// Checks that a peer or controller port may listen at `address` with these credentials.
@@ -142,7 +201,7 @@ impl Credentials {
         if let Some(tls) = &self.tls {
             ensure!(tls.can_accept(), "to listen with TLS, give --tls-cert and --tls-key too");
         }
-        if self.secret.is_none() && self.exposes(address) {
+        if !self.has_secret() && self.exposes(address) {
             bail!(
                 "anyone who can reach {address} could join the cluster and read its data: \
                  give a cluster secret by --secret-file or {SECRET_VAR}, or pass --insecure"
@@ -151,15 +210,22 @@ impl Credentials {
         Ok(())
     }
 
-    /// Checks that the client port may listen at `address` with these credentials.
-    pub fn require_password(&self, address: SocketAddr) -> anyhow::Result<()> {
-        if self.password.is_none() && self.exposes(address) {
+    /// Checks that the client port may listen at `address` with these credentials, given whether
+    /// they leave a user with no password.
+    pub fn require_password(&self, address: SocketAddr, has_open_user: bool) -> anyhow::Result<()> {
+        let checks_certificates = self.tls.as_ref().is_some_and(TlsConfig::checks_clients);
+        if has_open_user && !checks_certificates && self.exposes(address) {
+            ensure!(
+                self.acl_text.is_none(),
+                "anyone who can reach {address} could act as a user that has `nopass`: \
+                 give it a password in --acl-file, or pass --insecure"
+            );
             bail!(
                 "anyone who can reach {address} could read and write every key: \
                  give a client password by --password-file or {PASSWORD_VAR}, or pass --insecure"
             );
         }
-        if self.password().is_some_and(|it| it.len() < MIN_SECRET_BYTES) && self.exposes(address) {
+        if self.passwords.iter().any(|it| it.len() < MIN_SECRET_BYTES) && self.exposes(address) {
             tracing::warn!(
                 "the client password is short enough to be guessed: \
                  make one with `openssl rand -hex 32`"

@@ -20,6 +20,7 @@ use ring::{digest, hmac};
 use runtime::process;
 
 use crate::Credentials;
+use crate::credentials::{ClusterSecret, SecretId};
 use crate::session_tls::SessionKey;
 
 const MAGIC: &[u8; 8] = b"STRIPEWL";
@@ -69,6 +70,9 @@ pub enum HandshakeError {
     /// One end lacks the other's secret.
     #[error("its cluster secret differs: give both the same --secret-file or STRIPEWELL_SECRET")]
     WrongSecret,
+    /// The secret that opened the connection is no longer in this end's file.
+    #[error("its cluster secret has been withdrawn")]
+    SecretWithdrawn,
     /// The connection reached a node other than the one that advertises the address dialled.
     #[error("the call was for another address: check --peer-advertise, and what listens there")]
     Misdirected,
@@ -107,7 +111,8 @@ pub struct Handshake {
     accepted_roles: &'static [ProcessRole],
     versions: VersionRange,
     nonce: [u8; 32],
-    secret: hmac::Key,
+    /// The first is in use. A listener moves the one that the dialer has proved to the front.
+    secrets: Vec<ClusterSecret>,
     /// The address that a dialer dialled, or the one that a listener requires dialers to have used.
     address: Option<digest::Digest>,
     /// Whether there is a secret, and no TLS as yet, to protect what follows.
@@ -134,7 +139,7 @@ impl Handshake {
             &[ProcessRole::Controller]
         };
         let mut dialer =
-            Self::new(HandshakeSide::Dialer, role, accepted_roles, credentials.secret(), binding);
+            Self::new(HandshakeSide::Dialer, role, accepted_roles, credentials.secrets(), binding);
         (dialer.address, dialer.needs_tls) = (Some(digest_of(address)), needs_tls(credentials));
         dialer.send_hello(output);
         dialer
@@ -153,8 +158,13 @@ impl Handshake {
         } else {
             &[ProcessRole::Node, ProcessRole::Operator]
         };
-        let listener =
-            Self::new(HandshakeSide::Listener, role, accepted_roles, credentials.secret(), binding);
+        let listener = Self::new(
+            HandshakeSide::Listener,
+            role,
+            accepted_roles,
+            credentials.secrets(),
+            binding,
+        );
         Self { address: address.map(digest_of), needs_tls: needs_tls(credentials), ..listener }
     }
 
@@ -162,7 +172,7 @@ impl Handshake {
         side: HandshakeSide,
         role: ProcessRole,
         accepted_roles: &'static [ProcessRole],
-        secret: hmac::Key,
+        secrets: Vec<ClusterSecret>,
         binding: &[u8],
     ) -> Self {
         Self {
@@ -171,7 +181,7 @@ impl Handshake {
             accepted_roles,
             versions: process::protocol_versions(),
             nonce: process::random(),
-            secret,
+            secrets,
             address: None,
             needs_tls: false,
             transcript: binding.to_vec(),
@@ -186,8 +196,13 @@ impl Handshake {
         self.needs_tls.then(|| SessionKey::from_seed(self.session_seed().as_ref()))
     }
 
+    /// The secrets that the handshake would accept. Once it has passed, the first is the one proved.
+    pub fn secret_ids(&self) -> impl Iterator<Item = SecretId> {
+        self.secrets.iter().map(|secret| secret.id)
+    }
+
     fn session_seed(&self) -> hmac::Tag {
-        hmac::sign(&self.secret, &[&[SESSION_KEY], &self.transcript[..]].concat())
+        hmac::sign(&self.secrets[0].key, &[&[SESSION_KEY], &self.transcript[..]].concat())
     }
 
     /// How many more bytes complete the message that is awaited.
@@ -293,10 +308,15 @@ impl Handshake {
     fn handle_proof(&mut self, message: &[u8], output: &mut Vec<u8>) -> Result<(), HandshakeError> {
         let (proof, dialled) = message.split_at(PROOF_BYTES);
         if self.side == HandshakeSide::Dialer {
-            return self.verify(HandshakeSide::Listener, proof);
+            return self.verify(&self.secrets[0], HandshakeSide::Listener, proof);
         }
         self.transcript.extend(dialled);
-        self.verify(HandshakeSide::Dialer, proof).inspect_err(|_| output.push(DENIED))?;
+        let is_proved = |secret| self.verify(secret, HandshakeSide::Dialer, proof).is_ok();
+        let Some(proved) = self.secrets.iter().position(is_proved) else {
+            output.push(DENIED);
+            return Err(HandshakeError::WrongSecret);
+        };
+        self.secrets.swap(0, proved);
         if self.address.is_some_and(|ours| ours.as_ref() != dialled) {
             output.push(MISDIRECTED);
             return Err(HandshakeError::Misdirected);
@@ -306,13 +326,18 @@ impl Handshake {
         Ok(())
     }
 
-    fn verify(&self, prover: HandshakeSide, proof: &[u8]) -> Result<(), HandshakeError> {
-        hmac::verify(&self.secret, &self.signed_bytes(prover), proof)
+    fn verify(
+        &self,
+        secret: &ClusterSecret,
+        prover: HandshakeSide,
+        proof: &[u8],
+    ) -> Result<(), HandshakeError> {
+        hmac::verify(&secret.key, &self.signed_bytes(prover), proof)
             .map_err(|_| HandshakeError::WrongSecret)
     }
 
     fn prove(&self, output: &mut Vec<u8>) {
-        output.extend(hmac::sign(&self.secret, &self.signed_bytes(self.side)).as_ref());
+        output.extend(hmac::sign(&self.secrets[0].key, &self.signed_bytes(self.side)).as_ref());
     }
 
     fn signed_bytes(&self, prover: HandshakeSide) -> Vec<u8> {

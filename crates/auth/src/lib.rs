@@ -3,7 +3,7 @@
 //!
 //! | port | admits | with |
 //! |---|---|---|
-//! | a node's client port | Redis clients | `AUTH` and the client password |
+//! | a node's client port | Redis clients | `AUTH` and a user's password, a certificate, or both |
 //! | a node's peer port | nodes | the [`Handshake`] and the cluster secret |
 //! | a controller's port | nodes and operators | likewise |
 //!
@@ -16,6 +16,8 @@ mod credentials;
 mod handshake;
 mod limits;
 mod pending;
+mod reload;
+mod revocable;
 mod session_tls;
 mod stream;
 mod tls;
@@ -28,10 +30,11 @@ use anyhow::anyhow;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub use acceptor::accept_all;
-pub use credentials::{AuthArgs, Credentials, PASSWORD_VAR, SECRET_VAR, warn_if_public};
+pub use credentials::{AuthArgs, Credentials, PASSWORD_VAR, SECRET_VAR, SecretId, warn_if_public};
 pub use handshake::{Handshake, HandshakeError, ProcessRole};
 pub use limits::{HANDSHAKE_TIMEOUT, MAX_UNAUTHENTICATED_BYTES, PortLimits};
 pub use pending::PendingConnections;
+pub use reload::Reloaded;
 pub use session_tls::SessionKey;
 pub use stream::{AuthListener, AuthenticatedConn, BoxedStream, connect, connect_as_client};
 pub use tls::{channel_binding, explain};

@@ -15,9 +15,10 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::handshake::AuthenticatedPeer;
+use crate::revocable::RevocableStream;
 use crate::{
-    Credentials, HANDSHAKE_TIMEOUT, Handshake, HandshakeError, PortLimits, ProcessRole, accept_all,
-    channel_binding, explain,
+    AuthArgs, Credentials, HANDSHAKE_TIMEOUT, Handshake, HandshakeError, PortLimits, ProcessRole,
+    Reloaded, accept_all, channel_binding, explain,
 };
 
 /// A connection, with or without TLS. Flush it after writing.
@@ -43,13 +44,13 @@ pub struct AuthenticatedConn {
 /// A controller's listening port.
 pub struct AuthListener {
     socket: TcpListener,
-    credentials: Credentials,
+    credentials: Reloaded<Credentials>,
 }
 
 impl AuthListener {
     /// Listens, if the credentials are enough for that address.
-    pub fn bind(address: SocketAddr, credentials: Credentials) -> anyhow::Result<Self> {
-        credentials.require_secret(address)?;
+    pub fn bind(address: SocketAddr, args: &AuthArgs) -> anyhow::Result<Self> {
+        let credentials = args.load_and_watch(move |it| it.require_secret(address).map(|()| it))?;
         Ok(Self {
             socket: TcpListener::from_std(super::listen(address, "--listen")?)?,
             credentials,
@@ -89,8 +90,9 @@ fn has_hung_up(error: &anyhow::Error) -> bool {
 async fn authenticate(
     socket: TcpStream,
     address: SocketAddr,
-    credentials: &Credentials,
+    latest: &Reloaded<Credentials>,
 ) -> anyhow::Result<AuthenticatedConn> {
+    let credentials = &latest.borrow().clone();
     let (binding, mut stream): (Vec<u8>, BoxedStream) = match credentials.tls() {
         Some(tls) => {
             let stream =
@@ -107,6 +109,9 @@ async fn authenticate(
             TlsAcceptor::from(key.server()).accept(stream).await.map_err(report_interception)?,
         );
     }
+    let (secret, credentials) =
+        (handshake.secret_ids().next().expect("one was proved"), latest.clone());
+    let stream = Box::new(RevocableStream { stream, secret, credentials });
     Ok(AuthenticatedConn { role, address, version, stream })
 }
 

@@ -49,7 +49,10 @@ impl Dialer {
         };
         let mut greeting = Vec::new();
         match password {
-            Some(password) => resp::encode_request(&mut greeting, &["AUTH", password.trim()]),
+            Some(password) => resp::encode_request(
+                &mut greeting,
+                &["AUTH", password.lines().next().unwrap_or_default().trim()],
+            ),
             None => resp::encode_request(&mut greeting, &["PING"]),
         }
         Ok(Self { tls: args.tls_ca.as_deref().map(trusting).transpose()?, greeting })

@@ -2,6 +2,7 @@
 
 use resp::{ParseLimits, ParseProgress, ParsedRequest, ReplyWriter, RequestArgs};
 
+use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::cost::{MAX_QUICK_REQUEST_BYTES, cost_of_length_us};
 use crate::engine::CommandEngine;
@@ -9,7 +10,9 @@ use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::groups;
 use crate::host::CommandHost;
 use crate::lookahead::{AUTHENTICATED_LIMITS, PreparedRequest};
-use crate::request::{ClientId, CommandFlag, CommandHandler, CommandSpec, RequestContext};
+use crate::request::{
+    ClientId, CommandFlag, CommandHandler, CommandSpec, RequestContext, authorize,
+};
 use crate::statistics::CommandStats;
 
 const UNAUTHENTICATED_LIMITS: ParseLimits = ParseLimits { bytes: 16 << 10, words: 16 };
@@ -49,11 +52,10 @@ impl CommandEngine {
         let session = shared.sessions.get_mut(&client).expect("requests come from open sessions");
         meter.start(std::mem::take(&mut session.retries));
         let mut reply = ReplyWriter::new(out, session.protocol).limited_to(meter.max_bytes());
-        let limits =
-            if session.authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
+        let is_authenticated = session.user.is_some();
+        let limits = if is_authenticated { AUTHENTICATED_LIMITS } else { UNAUTHENTICATED_LIMITS };
         // A client may have logged out since its requests were parsed, and then has lower limits.
-        let kept =
-            lookahead.first(&session.preparsed_requests, input).filter(|_| session.authenticated);
+        let kept = lookahead.first(&session.preparsed_requests, input).filter(|_| is_authenticated);
         let request = if let Some(request) = kept {
             session.progress = ParseProgress::default();
             request
@@ -67,7 +69,7 @@ impl CommandEngine {
                     PreparedRequest { args, length, command: None, only_key: None }
                 }
                 Err(bad) => {
-                    let unless = if session.authenticated { "" } else { " (before AUTH)" };
+                    let unless = if is_authenticated { "" } else { " (before AUTH)" };
                     reply.error(format!("ERR Protocol error: {bad}{unless}"));
                     return StepResult::Close;
                 }
@@ -77,11 +79,15 @@ impl CommandEngine {
 
         let now_us = host.unix_us();
         let command =
-            meter.admit(args.len(), consumed).and_then(|()| admit(&request, session.authenticated));
+            meter.admit(args.len(), consumed).and_then(|()| admit(&request, is_authenticated));
         let (queueing, start) = (session.queue.is_some(), reply.mark());
         session.latest_us = now_us;
         session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
+        // A scan that has begun was allowed then, and must not be left half done.
+        let restricted_user =
+            session.user.as_ref().filter(|user| !user.is_unrestricted && session.scan.is_none());
+        shared.access.restricted_caller = restricted_user.map(|user| (client, user.clone()));
         if shared.observers.tracker.is_active() && !shared.observers.tracker.begin_request(client) {
             host.forbid_look_back();
         }
@@ -89,6 +95,9 @@ impl CommandEngine {
         let mut context =
             RequestContext { shared, meter, host, client, reply, now_us, only_key, closing: false };
         let outcome = match command {
+            Ok(command) if let Err(failure) = check_rights(&context, command, args, queueing) => {
+                reject(&mut context, args, failure)
+            }
             Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
                 groups::enqueue(&mut context, command, args)
             }
@@ -120,6 +129,17 @@ fn admit(
         return fail("NOAUTH Authentication required.");
     }
     Ok(command)
+}
+
+#[inline]
+fn check_rights(
+    context: &RequestContext<'_>,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
+    queueing: bool,
+) -> CommandResult {
+    let origin = if queueing { DenialContext::Multi } else { DenialContext::TopLevel };
+    authorize(&context.shared.access, (command, args), origin, context.meter, context.now_us)
 }
 
 /// Asks the node whether a request that may be costly can run now.
@@ -224,6 +244,9 @@ fn reject(
     args: RequestArgs<'_>,
     failure: CommandFailure,
 ) -> CommandResult {
+    if let CommandFailure::Yield = failure {
+        return Err(failure);
+    }
     // A web page can make a browser send HTTP to loopback, with commands in its body.
     context.closing = args[0].is_keyword("post") || args[0].is_keyword("host:");
     groups::mark_dirty(context);

@@ -136,6 +136,7 @@ fn dry_run_write(
             random: &mut shared.random,
             scripts: &shared.scripts,
             table: shared.table,
+            access: &shared.access,
         };
         if let Err(CommandFailure::Abort(abort)) = handler.run(&mut txn, args) {
             Err(abort)

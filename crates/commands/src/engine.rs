@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use cluster::WorkClocks;
 
+use crate::acl::UserTable;
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
@@ -23,15 +24,38 @@ pub struct CommandEngine {
 }
 
 impl CommandEngine {
-    /// An engine with no clients.
+    /// An engine with no clients, which is open to all until [`Self::set_users`] says otherwise.
     pub fn new(settings: CommandSettings, clocks: WorkClocks) -> Self {
         let meter = RequestMeter::new(&settings, clocks);
         Self {
             parser: resp::RequestParser::default(),
             lookahead: Lookahead::default(),
-            shared: SharedState::new(settings, &COMMAND_TABLE),
+            shared: SharedState::new(settings, &COMMAND_TABLE, UserTable::open()),
             meter,
         }
+    }
+
+    /// Replaces the users. Open connections get their users' new rights, and need not give a new
+    /// password. Those of a user who is gone or off are killed.
+    pub fn set_users(&mut self, users: UserTable) {
+        let shared = &mut self.shared;
+        for (&client, session) in &mut shared.sessions {
+            let Some(old) = &session.user else { continue };
+            session.user = users.get(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
+            shared.killed.extend(session.user.is_none().then_some(client));
+        }
+        shared.access.users = users;
+    }
+
+    /// Whether a new connection must authenticate before it can do anything.
+    pub fn requires_login(&self) -> bool {
+        self.shared.access.users.requires_login()
+    }
+
+    /// The next client whose connection the node must close. It may have been closed already.
+    #[inline]
+    pub fn poll_killed(&mut self) -> Option<ClientId> {
+        self.shared.killed.pop()
     }
 
     /// Admits a client that connected from `address`.
@@ -39,8 +63,8 @@ impl CommandEngine {
         let shared = &mut self.shared;
         shared.connections += 1;
         let client = ClientId(shared.connections);
-        let authenticated = shared.settings.password.is_none();
-        shared.sessions.insert(client, ClientSession::new(address, unix_us, authenticated));
+        let user = shared.access.users.anonymous().cloned();
+        shared.sessions.insert(client, ClientSession::new(address, unix_us, user));
         client
     }
 

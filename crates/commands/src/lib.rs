@@ -6,17 +6,20 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `dry_run`, `dispatch`, `engine`, `lookahead` and `manual`: the entry points.
+//! 1. `screening`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
+//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
 //!    `scan_progress`, `watch`, `slowlog`, `cost`, `topology`, `glob` and `long_double`: state and
 //!    algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
 //!    `random`: the basic types.
 
+mod acl;
+mod acl_file;
 mod arg;
 mod category;
 mod client_id;
@@ -50,6 +53,8 @@ mod typed_keyspace;
 mod unsupported;
 mod watch;
 
+pub use acl::UserTable;
+pub use acl_file::AclFileError;
 pub use client_id::ClientId;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};

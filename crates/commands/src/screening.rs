@@ -47,12 +47,12 @@ impl CommandEngine {
         let step = self.step(TEMPORARY_CLIENT, input, host, reply);
         let session = self.shared.sessions.remove(&TEMPORARY_CLIENT).expect("it was just inserted");
         match step {
-            _ if session.authenticated => {
+            _ if session.user.is_some() => {
                 reply.truncate(start);
                 ScreeningResult::Passed
             }
             StepResult::Incomplete => ScreeningResult::Incomplete,
-            StepResult::Answered { consumed } if session.gave_wrong_password => {
+            StepResult::Answered { consumed } if session.wrong_passwords > 0 => {
                 ScreeningResult::WrongPassword { consumed }
             }
             StepResult::Answered { consumed } => ScreeningResult::Answered { consumed },

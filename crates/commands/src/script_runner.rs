@@ -4,10 +4,11 @@
 use lua::{CHUNK_NAME, CompiledScript, Invocation, StopReason};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
+use crate::acl::DenialContext;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::meter::RequestMeter;
-use crate::request::{CommandFlag, CommandSpec, CommandTable, CommandTxn};
+use crate::request::{CommandFlag, CommandSpec, CommandTable, CommandTxn, authorize};
 use crate::script_source::{ScriptAccess, ScriptDigest, ScriptSource};
 use crate::unsupported::explain_absence;
 
@@ -140,6 +141,8 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
         if command.has_flag(CommandFlag::NoScript) {
             return fail("ERR This Redis command is not allowed from script");
         }
+        let CommandTxn { access, meter, now_us, .. } = *self.txn;
+        authorize(access, (command, args), DenialContext::Script, meter, now_us)?;
         if command.has_flag(CommandFlag::Write) && self.access == ScriptAccess::Read {
             return fail("ERR Write commands are not allowed from read-only scripts.");
         }

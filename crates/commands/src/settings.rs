@@ -12,8 +12,6 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// What the commands need to know of their process.
 #[derive(Clone)]
 pub struct CommandSettings {
-    /// What clients must give to `AUTH`, if anything.
-    pub password: Option<String>,
     /// How much one request may handle.
     pub limits: RequestLimits,
     /// Whether clients may load and run scripts.

@@ -92,16 +92,23 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
         commands: "move swapdb",
     },
     AbsentFeature {
-        name: "users but the default one",
-        advice: "use its password",
-        commands: "acl",
-    },
-    AbsentFeature {
         name: "commands to debug or stop a server",
         advice: "see `stripewell status`, SLOWLOG and INFO, and stop a node with SIGTERM",
         commands: "debug latency lolwut monitor shutdown",
     },
 ];
+
+/// The absent subcommands that rules written for Redis often name.
+const ABSENT_SUBCOMMANDS: &str = "acl|genpass acl|save client|pause client|reply client|unblock \
+    client|unpause cluster|failover cluster|forget cluster|meet cluster|reset config|resetstat \
+    config|rewrite config|set memory|doctor memory|purge memory|stats script|debug";
+
+/// Whether Redis has this absent command, or subcommand such as `config|set`.
+pub fn is_in_redis(name: &str) -> bool {
+    let command = name.split('|').next().unwrap_or_default();
+    explain_absence(command.as_bytes()).is_some()
+        || ABSENT_SUBCOMMANDS.split(' ').any(|it| it == name)
+}
 
 /// What to tell a user who calls `command`, if Redis has it and Stripewell does not.
 pub fn explain_absence(command: &[u8]) -> Option<String> {

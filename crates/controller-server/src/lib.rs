@@ -100,7 +100,7 @@ pub fn run(args: ControllerArgs) -> anyhow::Result<()> {
     runtime()?.block_on(async {
         let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now())
             .with_versions(process::protocol_versions());
-        let listener = auth::AuthListener::bind(args.listen, args.auth.load()?)?;
+        let listener = auth::AuthListener::bind(args.listen, &args.auth)?;
         let store = if args.etcd.etcd.is_empty() {
             StoreHandle::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)
         } else {

@@ -31,7 +31,7 @@ struct FakeNodeCounters {
 type CpuTimeQuery = tokio::sync::mpsc::Sender<oneshot::Sender<Duration>>;
 
 /// Starts a controller, which runs until the returned [`CpuTimeQuery`] is dropped.
-fn start_controller(stripes: Option<u16>, credentials: Credentials) -> (SocketAddr, CpuTimeQuery) {
+fn start_controller(stripes: Option<u16>) -> (SocketAddr, CpuTimeQuery) {
     let (tell, address) = mpsc::channel();
     let (cpu_time, mut questions): (CpuTimeQuery, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
@@ -42,7 +42,9 @@ fn start_controller(stripes: Option<u16>, credentials: Credentials) -> (SocketAd
             pod_hosts: 24,
             hash_key: 1,
         };
-        let listener = auth::AuthListener::bind(([127, 0, 0, 1], 0).into(), credentials).unwrap();
+        let listener =
+            auth::AuthListener::bind(([127, 0, 0, 1], 0).into(), &auth::AuthArgs::default())
+                .unwrap();
         tell.send(listener.address().unwrap()).unwrap();
         let controller = Controller::new(bootstrap, 1, clock::now());
         let event_loop =
@@ -116,7 +118,7 @@ async fn act_as_node(
 async fn gather_nodes(stripes: Option<u16>) -> (Arc<FakeNodeCounters>, CpuTimeQuery) {
     process::raise_file_limit();
     let credentials = auth::AuthArgs::default().load().unwrap();
-    let (controller, cpu_time) = start_controller(stripes, credentials.clone());
+    let (controller, cpu_time) = start_controller(stripes);
     let counters = Arc::<FakeNodeCounters>::default();
     for index in 0..NODES {
         let (credentials, counters) = (credentials.clone(), counters.clone());

@@ -4,7 +4,8 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use auth::{
-    Credentials, Handshake, HandshakeError, MAX_UNAUTHENTICATED_BYTES, ProcessRole, SessionKey,
+    Credentials, Handshake, HandshakeError, MAX_UNAUTHENTICATED_BYTES, ProcessRole, SecretId,
+    SessionKey,
 };
 use cluster::{MonoTime, ProtocolVersion};
 use mio::net::TcpStream;
@@ -57,6 +58,8 @@ pub struct SocketConn {
     pub stage: ConnStage,
     /// The version that the handshake chose.
     pub version: Option<ProtocolVersion>,
+    /// The secret that the handshake proved.
+    secret: Option<SecretId>,
     /// The entry in `PendingConns`, for a dial that is not yet open or a client that is closing.
     pub pending: Option<PendingKey>,
     /// Whether the connection is in a read queue.
@@ -75,6 +78,7 @@ impl SocketConn {
             id: None,
             stage,
             version: None,
+            secret: None,
             pending: None,
             queued: false,
         }
@@ -102,6 +106,7 @@ impl SocketConn {
             id: Some(id),
             stage,
             version: None,
+            secret: None,
             pending: None,
             queued: false,
         })
@@ -129,6 +134,16 @@ impl SocketConn {
             && self.channel.received_bytes() == MAX_UNAUTHENTICATED_BYTES
     }
 
+    /// Whether the connection depends on no secret that `credentials` lack.
+    pub fn may_stay_under(&self, credentials: &Credentials) -> bool {
+        match &self.stage {
+            ConnStage::SecretHandshake(handshake) => {
+                handshake.secret_ids().all(|id| credentials.accepts_secret(id))
+            }
+            _ => self.secret.is_none_or(|id| credentials.accepts_secret(id)),
+        }
+    }
+
     pub fn is_closing(&self) -> bool {
         matches!(self.stage, ConnStage::Closing | ConnStage::Lingering)
     }
@@ -153,7 +168,9 @@ impl SocketConn {
         if let ConnStage::Accepted = self.stage {
             self.stage = ConnStage::TlsHandshake;
             if let Some(tls) = credentials.tls() {
-                self.channel.start_tls(ServerConnection::new(tls.server())?);
+                let is_client = self.kind == ConnKind::Client;
+                let config = if is_client { tls.server_for_clients() } else { tls.server() };
+                self.channel.start_tls(ServerConnection::new(config)?);
             }
         }
         let limit = match self.stage {
@@ -178,10 +195,15 @@ impl SocketConn {
         input: &mut &[u8],
         credentials: &Credentials,
         own_address: &str,
+        requires_login: bool,
     ) -> Result<(), ConnError> {
         let mut output = Vec::new();
         if matches!(self.stage, ConnStage::TlsHandshake) && self.channel.is_secured() {
-            self.stage = self.after_tls(credentials, own_address, &mut output)?;
+            self.stage = match self.kind {
+                ConnKind::Client if requires_login => ConnStage::Authenticating(Box::default()),
+                ConnKind::Client => ConnStage::Open,
+                _ => self.begin_secret_handshake(credentials, own_address, &mut output)?,
+            };
         }
         if let ConnStage::SecretHandshake(handshake) = &mut self.stage {
             let outcome = handshake.handle_bytes(input, &mut output);
@@ -190,6 +212,7 @@ impl SocketConn {
             sent?;
             if self.version.is_some() {
                 let key = handshake.session_key();
+                self.secret = handshake.secret_ids().next();
                 self.stage = ConnStage::Encrypting;
                 key.map_or(Ok(()), |key| self.encrypt(key, input))?;
             }
@@ -204,18 +227,14 @@ impl SocketConn {
         Ok(())
     }
 
-    fn after_tls(
+    fn begin_secret_handshake(
         &self,
         credentials: &Credentials,
         own_address: &str,
         output: &mut Vec<u8>,
     ) -> io::Result<ConnStage> {
-        let target = match self.kind {
-            ConnKind::Client if credentials.password().is_none() => return Ok(ConnStage::Open),
-            ConnKind::Client => return Ok(ConnStage::Authenticating(Box::default())),
-            ConnKind::Peer => ProcessRole::Node,
-            ConnKind::Controller => ProcessRole::Controller,
-        };
+        let is_peer = self.kind == ConnKind::Peer;
+        let target = if is_peer { ProcessRole::Node } else { ProcessRole::Controller };
         let binding = self.channel.channel_binding()?;
         Ok(ConnStage::SecretHandshake(Box::new(match self.id {
             Some(_) => Handshake::dial(

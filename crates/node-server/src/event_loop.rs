@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::bail;
-use auth::{ACCEPTS_PER_TURN, Credentials};
+use auth::{ACCEPTS_PER_TURN, Reloaded};
 use cluster::{ClusterMap, MonoTime, NodeProfile};
 use mio::{Events, Interest, Poll, Token, Waker};
 use node::{ConnKind, Node};
@@ -17,6 +17,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 
 use crate::acceptor::Acceptor;
+use crate::access::NodeAccess;
 use crate::conn_errors::ConnErrorLog;
 use crate::metrics::NodeMetricsServer;
 use crate::resolver::DnsResolver;
@@ -39,6 +40,7 @@ pub struct EventLoop {
     clients: Acceptor,
     peers: Acceptor,
     sockets: SocketTable,
+    access: Reloaded<NodeAccess>,
     metrics: Option<NodeMetricsServer>,
     housekeeping_at: MonoTime,
     /// When the last wait ended.
@@ -48,10 +50,10 @@ pub struct EventLoop {
 impl EventLoop {
     /// Readies a node to take clients and peers at these ports.
     pub fn new(
-        node: Node,
+        mut node: Node,
         clients: TcpListener,
         peers: TcpListener,
-        credentials: Credentials,
+        mut access: Reloaded<NodeAccess>,
         profile: &NodeProfile,
         controllers: &[String],
         metrics: Option<NodeMetricsServer>,
@@ -61,6 +63,8 @@ impl EventLoop {
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
         registry.register(&mut signals, SIGNAL_TOKEN, Interest::READABLE)?;
         let resolver = DnsResolver::new(Waker::new(&registry, RESOLVER_TOKEN)?);
+        let NodeAccess { credentials, users } = access.borrow_and_update().clone();
+        node.set_users(users);
         Ok(Self {
             node,
             poll,
@@ -75,6 +79,7 @@ impl EventLoop {
                 resolver,
                 ConnErrorLog::new(controllers),
             ),
+            access,
             metrics,
             housekeeping_at: MonoTime::default(),
             woke: clock::instant(),
@@ -91,6 +96,7 @@ impl EventLoop {
                 self.close();
                 return Ok(());
             }
+            self.take_up_new_access();
             self.accept();
             self.sockets.deliver(&mut self.node);
             let now = clock::now();
@@ -141,6 +147,14 @@ impl EventLoop {
             }
         }
         false
+    }
+
+    fn take_up_new_access(&mut self) {
+        if self.access.has_changed().unwrap_or(false) {
+            let NodeAccess { credentials, users } = self.access.borrow_and_update().clone();
+            self.node.set_users(users);
+            self.sockets.set_credentials(credentials, &mut self.node);
+        }
     }
 
     fn accept(&mut self) {

@@ -1,6 +1,7 @@
 //! `stripewell node`: one [`Node`] on real sockets, in one thread.
 
 mod acceptor;
+mod access;
 mod channel;
 mod conn_errors;
 mod connection;
@@ -24,6 +25,7 @@ use node::{Node, SizeProfile};
 use runtime::settings::values;
 use runtime::{clock, process};
 
+use self::access::NodeAccess;
 use self::event_loop::EventLoop;
 use crate::metrics::NodeMetricsServer;
 
@@ -83,10 +85,9 @@ pub struct NodeArgs {
 
 /// Runs a node until it is told to stop.
 pub fn run(args: NodeArgs) -> anyhow::Result<()> {
-    let credentials = args.auth.load()?;
     let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
-    credentials.require_password(args.listen)?;
-    credentials.require_secret(peer_listen)?;
+    let listen = args.listen;
+    let access = args.auth.load_and_watch(move |it| NodeAccess::new(it, listen, peer_listen))?;
     ensure!(
         peer_listen != args.listen || peer_listen.port() == 0,
         "clients and peers cannot share {peer_listen}: change --peer-listen"
@@ -106,12 +107,12 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         "node started"
     );
     exit_helpers::spawn();
-    let (settings, now) = (args.settings(profile.clone(), &credentials), clock::now());
+    let (settings, now) = (args.settings(profile.clone()), clock::now());
     let node = match state {
         Some(state) => Node::restored(settings, state, now),
         None => Node::new(settings, now),
     };
-    EventLoop::new(node, clients, peers, credentials, &profile, &args.controller, metrics)?.run()
+    EventLoop::new(node, clients, peers, access, &profile, &args.controller, metrics)?.run()
 }
 
 impl NodeArgs {
@@ -135,11 +136,7 @@ impl NodeArgs {
         })
     }
 
-    fn settings(
-        &self,
-        profile: NodeProfile,
-        credentials: &auth::Credentials,
-    ) -> node::NodeSettings {
+    fn settings(&self, profile: NodeProfile) -> node::NodeSettings {
         node::NodeSettings {
             profile,
             controllers: self.controller.clone(),
@@ -148,7 +145,6 @@ impl NodeArgs {
             verify_reads: self.verify_reads,
             max_clients: self.clients_that_fit(),
             commands: commands::CommandSettings {
-                password: credentials.password().map(str::to_owned),
                 limits: self.memory.map_or(RequestLimits::MAX, RequestLimits::for_memory),
                 scripts_enabled: !self.no_scripts,
                 process_id: std::process::id(),

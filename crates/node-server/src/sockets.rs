@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use auth::{self, Credentials};
+use auth::{self, Credentials, HandshakeError};
 use cluster::timeouts::{CLIENT_READ_SLICE, CLIENT_WRITE_SLICE, CLUSTER_READ_SLICE};
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
@@ -108,14 +108,21 @@ impl SocketTable {
             Err(error) => return self.errors.log_accept_error(&connection.address, &error.into()),
         };
         self.connections.insert(token, connection);
-        if kind == ConnKind::Client
-            && self.credentials.password().is_none()
-            && self.credentials.tls().is_none()
-        {
+        if kind == ConnKind::Client && !node.requires_login() && self.credentials.tls().is_none() {
             return self.admit(token, node, clock::now());
         }
         self.unauthenticated.insert(kind, token, from.ip(), clock::instant());
         self.enforce_limits(node);
+    }
+
+    /// Uses new credentials from now on, and closes the connections that a withdrawn secret has opened
+    /// or could yet open. Nodes dial each other again at once.
+    pub fn set_credentials(&mut self, credentials: Credentials, node: &mut Node) {
+        let withdrawn = self.connections.iter().filter(|(_, it)| !it.may_stay_under(&credentials));
+        for token in withdrawn.map(|(&token, _)| token).collect::<Vec<_>>() {
+            self.fail(token, HandshakeError::SecretWithdrawn.into(), node);
+        }
+        self.credentials = credentials;
     }
 
     /// Closes an unauthenticated connection if the process is out of files, and returns whether
@@ -261,7 +268,12 @@ impl SocketTable {
         let mut input = connection.receive(&mut self.read_buffer, &self.credentials)?;
         let now = clock::now();
         if !connection.is_closing() {
-            connection.advance(&mut input, &self.credentials, &self.own_address)?;
+            connection.advance(
+                &mut input,
+                &self.credentials,
+                &self.own_address,
+                node.requires_login(),
+            )?;
         }
         let first_input = match &mut connection.stage {
             ConnStage::Open => Some(input.to_vec()),

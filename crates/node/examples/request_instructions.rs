@@ -185,7 +185,6 @@ fn settings(index: usize) -> NodeSettings {
         verify_reads: false,
         max_clients: 1,
         commands: commands::CommandSettings {
-            password: None,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,

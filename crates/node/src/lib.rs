@@ -134,6 +134,16 @@ impl Node {
         node
     }
 
+    /// Replaces the users whom clients may authenticate as. A new node is open to all.
+    pub fn set_users(&mut self, users: commands::UserTable) {
+        self.clients.set_users(users);
+    }
+
+    /// Whether a client must go through [`Self::screen`] before it is accepted.
+    pub fn requires_login(&self) -> bool {
+        self.clients.requires_login()
+    }
+
     /// Runs the first request of a client that has yet to give the password, and appends the reply.
     /// Such a client is accepted only once it has given the password, so it cannot use up the
     /// connections or memory of the others.
@@ -229,6 +239,7 @@ impl Node {
         clients.guard_caches(is_tick, &mut context);
         let busy = busy + clients.resume(&mut context, actions);
         context.lanes.run_background_work(context.txn_options, load, busy);
+        clients.close_killed(actions);
         clients.deliver_pushes(&mut context);
         // A slow request and a large delta do not share a turn. The next turn runs no request.
         let has_time = !self.clients.has_overrun();

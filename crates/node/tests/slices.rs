@@ -40,7 +40,6 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
         verify_reads: false,
         max_clients: 10,
         commands: commands::CommandSettings {
-            password: None,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,

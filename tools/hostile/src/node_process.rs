@@ -83,7 +83,6 @@ impl NodeProcess {
             verify_reads: false,
             max_clients: 10_000,
             commands: commands::CommandSettings {
-                password: None,
                 limits: commands::RequestLimits::for_memory(memory_bytes),
                 scripts_enabled: true,
                 process_id: 0,

@@ -197,7 +197,6 @@ impl ProcessTable {
             verify_reads: self.scenario.verify_reads,
             max_clients: 1000,
             commands: commands::CommandSettings {
-                password: None,
                 scripts_enabled: true,
                 process_id: node_address.0 as u32,
                 seed,

@@ -19,7 +19,7 @@ impl TestEndpoint {
         binding: &[u8],
         (oldest, newest): (u16, u16),
     ) -> Self {
-        let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        let secret = vec![ClusterSecret::new(secret)];
         let mut handshake =
             Handshake::new(side, ProcessRole::Node, &[ProcessRole::Node], secret, binding);
         handshake.versions = VersionRange::new(oldest, newest);

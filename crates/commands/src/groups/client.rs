@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
-use super::tracking;
+use super::{kill, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::request::CommandFlag::{Fast, NoMulti};
@@ -27,6 +27,9 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|list", -2, &[], list, "Describes this node's connections.")
         .admin()
         .with_difference(NO_BUFFERS),
+    node("client|kill", -3, &[NoMulti], kill::kill, "Closes this node's connections that match.")
+        .admin()
+        .with_difference("Has no `LADDR`. `MAXAGE` is from Redis 7.4."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](clients.md#client-side-caching)."),
@@ -94,11 +97,10 @@ fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let everyone = context.shared.sessions.keys().copied();
     let clients = match args.len() {
         2 => everyone.collect(),
-        4 if args[2].is_keyword("type") => match &*args[3].excerpt().to_lowercase() {
-            "normal" => everyone.collect(),
-            "master" | "replica" | "slave" | "pubsub" => BTreeSet::new(),
-            _ => return fail(format!("ERR Unknown client type '{}'", args[3].excerpt())),
-        },
+        4 if args[2].is_keyword("type") => {
+            let is_normal = kill::is_normal_type(&args[3])?;
+            everyone.filter(|_| is_normal).collect()
+        }
         4.. if args[2].is_keyword("id") => {
             let ids = args.skip(3).iter().map(|id| Some(ClientId(parse_integer(id)? as u64)));
             ids.collect::<Option<_>>().ok_or("ERR Invalid client ID")?
@@ -136,7 +138,9 @@ fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> 
     let flags = if flags.is_empty() { "N" } else { &flags };
     format!(
         "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 multi={queued} \
-         cmd={latest_command} user=default resp={} lib-name={library} lib-ver={library_version}\n",
-        client.0, session.protocol as u8,
+         cmd={latest_command} user={} resp={} lib-name={library} lib-ver={library_version}\n",
+        client.0,
+        session.user_name(),
+        session.protocol as u8,
     )
 }

@@ -1,20 +1,22 @@
 //! Commands that set up, authenticate and close a connection.
 
 use resp::{RequestArgs, RespVersion, parse_integer};
-use subtle::ConstantTimeEq;
 
 use super::client::parse_name;
 use super::tracking::NEEDS_RESP3;
+use crate::acl::{DEFAULT_USER, Denial, DenialContext, DenialReason};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
 use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
-use crate::request::{CommandSpec, CommandTxn, RequestContext, data, node};
+use crate::request::{ClientSession, CommandSpec, CommandTxn, RequestContext, data, node};
 use crate::settings::REDIS_VERSION;
 
 // AUTH and HELLO carry the password. The `Fast` flag keeps them out of the slow log.
 pub const COMMANDS: &[CommandSpec] = &[
-    node("auth", -2, &[Fast, NoAuth], auth, "Gives the password.")
-        .with_difference("The only user is `default`."),
+    node("auth", -2, &[Fast, NoAuth], auth, "Gives a password, and perhaps a user's name.")
+        .with_difference(
+            "Where there are several users, the tenth wrong password closes the connection.",
+        ),
     node(
         "hello",
         -1,
@@ -31,13 +33,17 @@ pub const COMMANDS: &[CommandSpec] = &[
     node("quit", -1, &[Fast, NoAuth, Unqueued], quit, "Closes the connection."),
 ];
 
+/// A client that has authenticated is not delayed for a wrong password, so it must be kept from
+/// guessing at another user's.
+const MAX_WRONG_PASSWORDS: u8 = 10;
+
 fn auth(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     match args.len() {
-        2 if context.shared.settings.password.is_none() => fail(
+        2 if !context.shared.access.users.requires_login() => fail(
             "ERR AUTH <password> called without any password configured for the default user. \
              Are you sure your configuration is correct?",
         ),
-        2 => log_in(context, b"default", &args[1]),
+        2 => log_in(context, DEFAULT_USER.as_bytes(), &args[1]),
         3 => log_in(context, &args[1], &args[2]),
         _ => fail(SYNTAX),
     }?;
@@ -45,16 +51,27 @@ fn auth(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     Ok(())
 }
 
-fn log_in(context: &mut RequestContext, user: &[u8], given: &[u8]) -> CommandResult {
-    let password = context.shared.settings.password.as_ref();
-    if user != b"default"
-        || password.is_some_and(|password| password.as_bytes().ct_ne(given).into())
-    {
-        context.session().gave_wrong_password = true;
-        return fail("WRONGPASS invalid username-password pair or user is disabled.");
+fn log_in(context: &mut RequestContext, name: &[u8], password: &[u8]) -> CommandResult {
+    let has_other_users = context.shared.access.users.iter().len() > 1;
+    let is_locked_out =
+        |session: &ClientSession| has_other_users && session.wrong_passwords >= MAX_WRONG_PASSWORDS;
+    let user = context.shared.access.users.get(name).filter(|user| user.accepts(password)).cloned();
+    let session = context.session();
+    // One `EXEC` could make thousands of guesses before its connection is closed.
+    if user.is_some() && !is_locked_out(session) {
+        session.user = user;
+        return Ok(());
     }
-    context.session().authenticated = true;
-    Ok(())
+    session.wrong_passwords = session.wrong_passwords.saturating_add(1);
+    context.closing = is_locked_out(session);
+    let denial = Denial {
+        reason: DenialReason::Auth,
+        context: DenialContext::TopLevel,
+        object: "AUTH".into(),
+        user: name.excerpt().into_owned(),
+    };
+    context.shared.access.denials.get_mut().record(denial, context.client, context.now_us);
+    fail("WRONGPASS invalid username-password pair or user is disabled.")
 }
 
 fn hello(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
@@ -78,7 +95,7 @@ fn hello(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         log_in(context, user, password)?;
     }
     let session = context.session();
-    if !session.authenticated {
+    if session.user.is_none() {
         return fail(
             "NOAUTH HELLO must be called with the client already authenticated, otherwise the \
              HELLO AUTH <user> <pass> option can be used to authenticate the client and select \
@@ -140,9 +157,9 @@ fn select(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     context.shared.observers.tracker.disable(context.client);
-    let open_to_all = context.shared.settings.password.is_none();
+    let user = context.shared.access.users.anonymous().cloned();
     let session = context.session();
-    session.authenticated = open_to_all;
+    session.user = user;
     session.protocol = RespVersion::Resp2;
     session.name.clear();
     context.reply.simple("RESET");

@@ -154,6 +154,11 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("tracking_total_prefixes", tracked_prefixes);
     report.field("tracking_evictions", tracker.evictions);
     report.field("total_error_replies", context.shared.errors);
+    for (reason, count) in
+        ["auth", "cmd", "key"].iter().zip(context.shared.access.denials.borrow().totals)
+    {
+        report.field(&format!("acl_access_denied_{reason}"), count);
+    }
     report.field("key_reads", stats.reads.count());
     report.field("key_writes", stats.writes.count());
     report.field("key_refusals", stats.refusals);

@@ -1,5 +1,6 @@
 //! The commands, each declared beside its code.
 
+mod acl;
 mod bitfield;
 mod bits;
 mod client;
@@ -12,6 +13,7 @@ mod hashes;
 mod info;
 mod introspection;
 mod keys;
+mod kill;
 mod lcs;
 mod object;
 mod scan;
@@ -61,6 +63,6 @@ static GROUPS: &[CommandGroup] = &[
     CommandGroup {
         title: "The node",
         group: "server",
-        parts: &[server::COMMANDS, info::COMMANDS, introspection::COMMANDS],
+        parts: &[server::COMMANDS, acl::COMMANDS, info::COMMANDS, introspection::COMMANDS],
     },
 ];

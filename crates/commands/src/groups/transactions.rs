@@ -1,13 +1,16 @@
 //! `MULTI` to `EXEC`: many commands, one transaction, one delta.
 
+use std::sync::Arc;
+
 use cluster::HashSlot;
 use resp::{OwnedArgs, ReplyWriter, RequestArgs};
 
+use crate::acl::{AclUser, DenialContext};
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::request::CommandFlag::{Fast, NoMulti, Unqueued};
 use crate::request::{
     ClientSession, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue, RequestContext,
-    node, same_slot,
+    authorize, node, same_slot,
 };
 use crate::settings::MAX_REQUEST_BYTES;
 use crate::slot::slot_of;
@@ -175,6 +178,9 @@ fn run_queue(
             .meter
             .charge(QUEUED_COMMAND_NS + args.iter().map(|word| 8 + word.len()).sum::<usize>())?;
         slot = same_slot(slot, command.slot(args)?)?;
+        // The user's rights may have changed since the command was queued.
+        let RequestContext { shared, meter, now_us, .. } = &*context;
+        authorize(&shared.access, (command, args), DenialContext::Multi, meter, *now_us)?;
     }
     if queue.dirty {
         return fail("EXECABORT Transaction discarded because of previous errors.");
@@ -210,19 +216,21 @@ fn run_queue(
 /// All that a queued node command can change. One that changes anything else must be `NoMulti`.
 struct SessionCheckpoint {
     labels: [String; 3],
+    user: Option<Arc<AclUser>>,
     slowlog: SlowLog,
 }
 
 impl SessionCheckpoint {
     fn take(context: &mut RequestContext) -> Self {
-        let ClientSession { name, library, library_version, .. } = context.session();
+        let ClientSession { name, library, library_version, user, .. } = context.session();
         let labels = [name.clone(), library.clone(), library_version.clone()];
-        Self { labels, slowlog: context.shared.slowlog.clone() }
+        Self { labels, user: user.clone(), slowlog: context.shared.slowlog.clone() }
     }
 
     fn restore(self, context: &mut RequestContext) {
         let session = context.session();
         [session.name, session.library, session.library_version] = self.labels;
+        session.user = self.user;
         context.shared.slowlog = self.slowlog;
     }
 }

@@ -10,6 +10,7 @@ use resp::{ReplyWriter, RequestArgs};
 use rustc_hash::FxHashMap;
 
 use super::{ClientId, ClientSession, CommandHandler, CommandSpec, CommandTable, KeySpec};
+use crate::acl::{AccessControl, UserTable};
 use crate::category::Category;
 use crate::cost::CommandCosts;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED};
@@ -31,6 +32,9 @@ pub struct SharedState {
     pub settings: CommandSettings,
     pub table: &'static CommandTable,
     pub sessions: FxHashMap<ClientId, ClientSession>,
+    pub access: AccessControl,
+    /// The clients whose connections the node has yet to close.
+    pub killed: Vec<ClientId>,
     pub observers: TxnObservers,
     pub scripts: RefCell<ScriptCache>,
     pub topology: TopologyCache,
@@ -71,8 +75,9 @@ pub struct CommandTxn<'t, 'm> {
     pub random: &'t mut SplitMix64,
     /// This is only a cache, so it need not be rolled back.
     pub scripts: &'t RefCell<ScriptCache>,
-    /// For `redis.call`.
+    /// These two are for `redis.call`.
     pub table: &'static CommandTable,
+    pub access: &'t AccessControl,
 }
 
 impl CommandTxn<'_, '_> {
@@ -119,9 +124,11 @@ impl CommandTxn<'_, '_> {
 }
 
 impl SharedState {
-    pub fn new(settings: CommandSettings, table: &'static CommandTable) -> Self {
+    pub fn new(settings: CommandSettings, table: &'static CommandTable, users: UserTable) -> Self {
         Self {
             sessions: FxHashMap::default(),
+            access: AccessControl { users, restricted_caller: None, denials: RefCell::default() },
+            killed: Vec::new(),
             observers: TxnObservers {
                 watches: WatchTable::new(settings.seed),
                 tracker: InvalidationTracker::new(settings.seed, settings.limits.tracking_bytes),
@@ -139,6 +146,12 @@ impl SharedState {
             settings,
             table,
         }
+    }
+
+    /// Logs a client out at once, and has the node close its connection in this turn.
+    pub fn kill(&mut self, client: ClientId) {
+        self.sessions.get_mut(&client).expect("only open clients are killed").user = None;
+        self.killed.push(client);
     }
 
     /// Drops a client's queue and its watches.
@@ -189,6 +202,7 @@ impl RequestContext<'_> {
                 random: &mut shared.random,
                 scripts: &shared.scripts,
                 table: shared.table,
+                access: &shared.access,
             });
             if let Ok(()) | Err(CommandFailure::Reply(_)) = outcome
                 && let Err(excess) = meter.reserve_for_commit(space.transaction_size())

@@ -6,11 +6,13 @@
 //! context carries.
 
 mod context;
+mod rights;
 mod session;
 mod spec;
 mod table;
 
 pub use context::{CommandTxn, RequestContext, SharedState};
+pub use rights::{authorize, missing_right};
 pub use session::{ClientSession, MultiQueue};
 pub use spec::{
     CommandFlag, CommandHandler, CommandSpec, KeySpec, container, data, node, same_slot,

@@ -1,10 +1,12 @@
 //! What a node remembers of one connection.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 
 use super::CommandSpec;
+use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::scan_progress::ScanProgress;
 use crate::watch::SessionWatches;
@@ -16,8 +18,9 @@ pub struct ClientSession {
     /// parsed.
     pub preparsed_requests: Range<u64>,
     pub protocol: RespVersion,
-    pub authenticated: bool,
-    pub gave_wrong_password: bool,
+    /// Who the client has authenticated as.
+    pub user: Option<Arc<AclUser>>,
+    pub wrong_passwords: u8,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
@@ -95,15 +98,20 @@ impl MultiQueue {
 }
 
 impl ClientSession {
-    pub fn new(address: &str, unix_us: u64, authenticated: bool) -> Self {
+    pub fn new(address: &str, unix_us: u64, user: Option<Arc<AclUser>>) -> Self {
         Self {
-            authenticated,
+            user,
             latest_command: "NULL",
             latest_us: unix_us,
             opened_us: unix_us,
             address: address.to_owned(),
             ..Self::default()
         }
+    }
+
+    /// As in Redis, a client that has yet to authenticate goes by `default`.
+    pub fn user_name(&self) -> &str {
+        self.user.as_ref().map_or(DEFAULT_USER, |user| &user.name)
     }
 
     /// The bytes that the session holds between requests.

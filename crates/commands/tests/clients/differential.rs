@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use resp::{RespReply, encode_request};
+use stripewell_commands::UserTable;
 use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
@@ -353,5 +354,33 @@ fn commands_have_the_categories_that_redis_gives_them() {
     for category in categories.split(' ') {
         let [ours, theirs] = listed(&format!("filterby aclcat {category}")).map(|it| &it & &shared);
         assert_eq!(&ours ^ &theirs, BTreeSet::new(), "@{category}");
+    }
+}
+
+#[test]
+fn a_user_is_refused_what_redis_refuses() {
+    for rules in [
+        "~{a}[0-3] +@all -@hash +hget -set -@admin",
+        "%R~* ~{a}1 +@read +@write +@connection +@transaction +@scripting -@dangerous",
+        "~* +@string +@transaction +eval -@write +incr +client|getname",
+    ] {
+        let mut pair = DifferentialPair::new(2);
+        pair.redis.exchange(1, format!("acl setuser a on nopass {rules}\r\n").as_bytes());
+        let file = format!("user default on nopass ~* +@all\nuser a on nopass {rules}");
+        pair.ours.clients.set_users(UserTable::new(Some(&file), &[]).unwrap());
+        pair.compare_shape("auth a x");
+        for _ in 0..ROUNDS / 10 {
+            let shape = pair.requests.pick(&[
+                "get|incr|strlen|ttl|hgetall|del|watch {a}0|{a}1|{a}4",
+                "set|hget|append {a}0|{a}1|{a}4 1",
+                "mget|del {a}0|{a}1|{a}4 {a}1|{a}3",
+                "eval|eval_ro return(redis.pcall(unpack(ARGV))) 1 {a}1|{a}2 get|incr|hlen {a}1|{a}4",
+                "multi|exec|exec|discard",
+                "client getname",
+                "acl whoami",
+                "slowlog len",
+            ]);
+            pair.compare_shape(shape);
+        }
     }
 }

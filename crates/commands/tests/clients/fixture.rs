@@ -2,7 +2,7 @@
 
 use cluster::WorkClocks;
 use resp::{RespReply, encode_request};
-use stripewell_commands::{ClientId, CommandEngine, CommandSettings, StepResult};
+use stripewell_commands::{ClientId, CommandEngine, CommandSettings, StepResult, UserTable};
 
 use crate::host::{SETTINGS, TestHost};
 
@@ -25,8 +25,22 @@ impl TestClients {
         Self::with_both(SETTINGS, clocks)
     }
 
+    pub fn with_password(password: &str) -> Self {
+        Self::with_users(UserTable::new(None, &[password.into()]).unwrap())
+    }
+
+    pub fn with_users(users: UserTable) -> Self {
+        let mut engine = CommandEngine::new(SETTINGS, WorkClocks::STOPPED);
+        engine.set_users(users);
+        Self::open_at(engine)
+    }
+
     pub fn with_both(settings: CommandSettings, clocks: WorkClocks) -> Self {
-        let (host, mut clients) = (TestHost::default(), CommandEngine::new(settings, clocks));
+        Self::open_at(CommandEngine::new(settings, clocks))
+    }
+
+    fn open_at(mut clients: CommandEngine) -> Self {
+        let host = TestHost::default();
         let ids = ["10.1.1.1:1", "10.1.1.2:2"].map(|address| clients.open(address, host.unix_us));
         Self { host, clients, ids }
     }

@@ -15,7 +15,6 @@ use stripewell_commands::{CommandHost, CommandSettings, HostError, TxnBody};
 
 pub const ME: NodeId = NodeId(1);
 pub const SETTINGS: CommandSettings = CommandSettings {
-    password: None,
     limits: stripewell_commands::RequestLimits::MAX,
     scripts_enabled: true,
     process_id: 42,

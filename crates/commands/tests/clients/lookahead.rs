@@ -3,10 +3,9 @@
 use std::ops::ControlFlow;
 
 use proptest::prelude::*;
-use stripewell_commands::{CommandSettings, StepResult};
+use stripewell_commands::StepResult;
 
 use crate::fixture::TestClients;
-use crate::host::SETTINGS;
 
 fn request() -> impl Strategy<Value = Vec<u8>> {
     let long = format!("MGET{}", " {a}1".repeat(3000));
@@ -45,8 +44,7 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
 
 /// Each step names a client, and how many keys to look ahead at before its next request runs.
 fn replies(inputs: &[Vec<u8>; 2], steps: &[(usize, usize)], seed: u64) -> [Vec<u8>; 2] {
-    let password = Some("secret".to_owned());
-    let mut test = TestClients::with(CommandSettings { password, ..SETTINGS });
+    let mut test = TestClients::with_password("secret");
     test.ask("AUTH secret");
     test.other_asks("AUTH secret");
     let mut inputs = inputs.each_ref().map(Vec::as_slice);

@@ -1,5 +1,6 @@
 //! The commands as clients see them, on a host whose lanes are plain vectors.
 
+mod acl;
 mod arbitrary_input;
 mod bits;
 mod clocks;

@@ -1,12 +1,11 @@
 //! The password, and what a connection can learn.
 
-use stripewell_commands::{CommandSettings, ScreeningResult, StepResult};
+use stripewell_commands::{ScreeningResult, StepResult};
 
 use crate::fixture::{TestClients, assert_contains};
-use crate::host::SETTINGS;
 
 fn locked() -> TestClients {
-    TestClients::with(CommandSettings { password: Some("sesame".into()), ..SETTINGS })
+    TestClients::with_password("sesame")
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use cluster::timeouts::{MAX_REQUEST_CPU_TIME, REQUEST_SLICE, REQUEST_SLICE_OVERRUN};
 use cluster::{ClockReading, LaneId, LatencyHistogram, MonoTime};
-use commands::{ClientId, CommandEngine};
+use commands::{ClientId, CommandEngine, UserTable};
 use probes::{RarePath, reach};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -205,6 +205,24 @@ impl ClientConns {
             slice_state: SliceState::Normal,
             fair_queue_goes_first: false,
             woken_credit_us: 0,
+        }
+    }
+
+    pub fn set_users(&mut self, users: UserTable) {
+        self.runner.engine.set_users(users);
+    }
+
+    pub fn requires_login(&self) -> bool {
+        self.runner.engine.requires_login()
+    }
+
+    /// Closes the connections that `CLIENT KILL` has named, and those whose user is gone.
+    #[inline]
+    pub fn close_killed(&mut self, actions: &mut ActionQueue) {
+        while let Some(client) = self.runner.engine.poll_killed() {
+            if let Some(&conn) = self.conn_ids.get(&client) {
+                self.close(conn, actions);
+            }
         }
     }
 

@@ -144,7 +144,6 @@ fn settings() -> NodeSettings {
         verify_reads: false,
         max_clients: 10,
         commands: commands::CommandSettings {
-            password: None,
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
             process_id: 0,

@@ -151,7 +151,7 @@ mod tests {
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
              --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
-             --tls-ca c --tls-cert d --tls-key e --state-dir f",
+             --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f",
             ports[0].number()
         );
         let CliCommand::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {

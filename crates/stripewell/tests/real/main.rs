@@ -1,7 +1,9 @@
 //! Tests of real processes on real sockets. They share one binary, which is linked once.
 
 mod authentication;
+mod caching;
 mod control_plane;
+mod credentials;
 mod failover;
 mod fixture;
 mod flood;

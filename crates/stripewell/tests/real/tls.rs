@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -13,6 +14,7 @@ use testkit::program::{CapturedRun, expect_failure, redis_cli};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::credentials::rewrite;
 use crate::flood::during_flood;
 use crate::program::{small_plan, stripewell};
 
@@ -46,12 +48,21 @@ impl TestCertificates {
         ["ca", "cert", "key"].map(|file| format!("--tls-{file} {}", self.path(file))).join(" ")
     }
 
+    fn read(&self, file: &str) -> Result<String> {
+        Ok(std::fs::read_to_string(self.path(file))?)
+    }
+
     fn cluster(&self) -> Result<TestCluster> {
+        self.cluster_with(&[])
+    }
+
+    fn cluster_with(&self, node_flags: &[&str]) -> Result<TestCluster> {
+        let node_flags = node_flags.iter().map(|flag| (*flag).to_owned()).collect();
         let variable = |file: &str| format!("STRIPEWELL_TLS_{}", file.to_uppercase());
         let mut env =
             Vec::from(["ca", "cert", "key"].map(|file| (variable(file), self.path(file))));
         env.push(("STRIPEWELL_SECRET".into(), "the secret of the cluster".into()));
-        TestCluster::start(ClusterPlan { env, ..small_plan() })
+        TestCluster::start(ClusterPlan { env, node_flags, ..small_plan() })
     }
 
     fn session(&self) -> Result<ClientConnection> {
@@ -125,6 +136,62 @@ fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Resul
     })?;
     assert_eq!(cluster.status()?["nodes"].as_array().map(Vec::len), Some(4));
     cluster.wait_until("protected")
+}
+
+#[test]
+fn the_certificate_and_its_authority_are_changed_while_a_client_writes() -> Result<()> {
+    let (old, new) =
+        (TestCertificates::naming("127.0.0.1")?, TestCertificates::naming("127.0.0.1")?);
+    let mut cluster = old.cluster()?;
+    let mut client = old.client(&cluster.address(0))?;
+    let key = client.own_key()?;
+    let [ca_file, cert_file, key_file] = ["ca", "cert", "key"].map(|it| old.dir.path().join(it));
+    let steps = [
+        vec![(&*ca_file, old.read("ca")? + &new.read("ca")?)],
+        vec![(&*cert_file, new.read("cert")?), (&*key_file, new.read("key")?)],
+        vec![(&*ca_file, new.read("ca")?)],
+    ];
+    let is_done = AtomicBool::new(false);
+    let count = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut count = 0;
+            while !is_done.load(Ordering::Relaxed) {
+                count += 1;
+                ensure!(client.call(&["INCR", &key])? == count.to_string());
+            }
+            Ok(count)
+        });
+        let outcome = steps.iter().try_for_each(|files| rewrite(&cluster, &cluster.parts(), files));
+        is_done.store(true, Ordering::Relaxed);
+        outcome.and(writer.join().expect("the writer does not panic"))
+    })?;
+    assert_eq!(new.client(&cluster.address(0))?.call(&["GET", &key])?, count.to_string());
+    assert!(old.client(&cluster.address(0))?.call(&["PING"]).is_err());
+
+    cluster.kill(ProcessId::Node(1));
+    cluster.restart(ProcessId::Node(1))?;
+    cluster.wait_until("protected")?;
+    cluster.run(&["scrub"]).map(drop)
+}
+
+#[test]
+fn only_a_client_with_a_certificate_from_the_clients_authority_is_admitted() -> Result<()> {
+    let (servers, clients) =
+        (TestCertificates::naming("127.0.0.1")?, TestCertificates::naming("shop")?);
+    // Operator commands show the servers' certificate.
+    std::fs::write(clients.path("both"), clients.read("ca")? + &servers.read("ca")?)?;
+    let cluster = servers.cluster_with(&["--tls-client-ca", &clients.path("both")])?;
+    let port = cluster.supervised(ProcessId::Node(0)).client.number();
+    let ping = |identity: Option<&TestCertificates>| {
+        let shown =
+            identity.map(|it| format!(" --cert {} --key {}", it.path("cert"), it.path("key")));
+        let flags = format!("--tls --cacert {}{}", servers.path("ca"), shown.unwrap_or_default());
+        redis_cli(port, &flags.split(' ').collect::<Vec<_>>(), &["PING".into()])
+    };
+    assert_eq!(ping(Some(&clients))?, ["PONG"]);
+    assert_ne!(ping(Some(&TestCertificates::naming("shop")?))?, ["PONG"]);
+    assert_ne!(ping(None)?, ["PONG"]);
+    Ok(())
 }
 
 #[test]

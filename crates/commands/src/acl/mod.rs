@@ -1,0 +1,56 @@
+//! Users, and what each may do.
+
+mod denials;
+mod user;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use self::denials::{Denial, DenialContext, DenialLog, DenialReason};
+pub use self::user::{AclUser, DEFAULT_USER, KeyPattern, hash_password};
+use crate::client_id::ClientId;
+
+/// Every user of a node. One of them is `default`.
+#[derive(Clone)]
+pub struct UserTable(BTreeMap<String, Arc<AclUser>>);
+
+impl UserTable {
+    pub(crate) fn of(users: impl IntoIterator<Item = AclUser>) -> Self {
+        let table =
+            Self(users.into_iter().map(|user| (user.name.clone(), Arc::new(user))).collect());
+        assert!(table.0.contains_key(DEFAULT_USER));
+        table
+    }
+
+    /// Whether a connection must authenticate before it can do anything.
+    pub fn requires_login(&self) -> bool {
+        self.anonymous().is_none()
+    }
+
+    /// Whether some user can be authenticated as without a password.
+    pub fn has_open_user(&self) -> bool {
+        self.iter().any(|user| user.is_enabled && user.accepts_any_password)
+    }
+
+    /// The user that a new connection starts as, if any.
+    pub(crate) fn anonymous(&self) -> Option<&Arc<AclUser>> {
+        Some(&self.0[DEFAULT_USER]).filter(|user| user.is_enabled && user.accepts_any_password)
+    }
+
+    pub(crate) fn get(&self, name: &[u8]) -> Option<&Arc<AclUser>> {
+        self.0.get(str::from_utf8(name).ok()?)
+    }
+
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<AclUser>> {
+        self.0.values()
+    }
+}
+
+pub struct AccessControl {
+    pub users: UserTable,
+    /// The client of the running request and its user, unless that user may do everything.
+    pub restricted_caller: Option<(ClientId, Arc<AclUser>)>,
+    /// A denial is logged even if its transaction is rolled back.
+    pub denials: RefCell<DenialLog>,
+}

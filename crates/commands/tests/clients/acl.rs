@@ -1,0 +1,173 @@
+//! Users and their rights. `differential` compares what is refused with Redis.
+
+use stripewell_commands::{StepResult, UserTable};
+
+use crate::fixture::{TestClients, assert_contains};
+use crate::host::HostFault;
+
+const USERS: &str = "
+    # Comments and blank lines are skipped.
+
+    user admin on >root ~* +@all
+    user shop on >old >new ~{cart}* %R~{cart}price +@all -@dangerous -del
+    user viewer on >look %R~* +@read +@scripting +@transaction -@dangerous
+    user former off >gone ~* +@all";
+
+fn users(file: &str) -> UserTable {
+    UserTable::new(Some(file), &[]).unwrap()
+}
+
+fn with_users(file: &str) -> TestClients {
+    TestClients::with_users(users(file))
+}
+
+#[test]
+fn a_user_needs_one_of_its_passwords_and_default_is_off_unless_it_is_named() {
+    let mut clients = with_users(USERS);
+    assert_contains(clients.ask("get k"), "NOAUTH");
+    for wrong in ["auth root", "auth default ''", "auth shop root", "auth former gone", "auth x y"]
+    {
+        assert_contains(clients.ask(wrong), "WRONGPASS");
+    }
+    assert_eq!(clients.ask("auth shop old; auth shop new; acl whoami"), "shop");
+    assert_contains(clients.ask("client info"), " user=shop ");
+}
+
+#[test]
+fn a_hash_of_a_password_and_the_listed_rules_can_be_loaded_again() {
+    let mut clients = with_users(USERS);
+    clients.ask("auth admin root");
+    let listed = clients.ask("acl list");
+    assert!(!listed.contains("root"));
+    // The hash of `root`, from `sha256sum`.
+    assert_contains(
+        listed.clone(),
+        "#4813494d137e1631bba301d5acab6e7bb7aa74ce1185d456565ef51d737677b2",
+    );
+    let mut copy = with_users(&listed.trim_matches(['[', ']']).replace(" user ", "\nuser "));
+    assert_eq!(copy.ask("auth admin root; acl list"), listed);
+}
+
+#[test]
+fn a_mistake_in_the_file_is_located_and_not_quoted() {
+    for (file, advice) in [
+        ("user a on\nuser b on sesame", "line 2, word 4: there is no such rule"),
+        ("user a -flushal", "no such command"),
+        ("user a -config|sett", "no such command"),
+        ("user a -@dangerus", "no such category"),
+        ("user a #abc", "64 hexadecimal digits"),
+        ("user a %W~*", "not only written"),
+        ("user a (+get ~a)", "no selectors"),
+        ("user a\nuser a", "same user"),
+        ("a on", "must start with `user`"),
+    ] {
+        assert_contains(UserTable::new(Some(file), &[]).err().unwrap().to_string(), advice);
+    }
+    assert!(UserTable::new(Some("user default on nopass"), &["sesame".into()]).is_err());
+    users(
+        "user a on nopass sanitize-payload resetchannels &* +@pubsub -lpush -config|set +xinfo|stream",
+    );
+}
+
+#[test]
+fn a_script_has_its_callers_rights_even_to_keys_that_it_does_not_declare() {
+    let mut clients = with_users("user a on nopass ~{k}mine +@all -del");
+    clients.ask("auth a x");
+    let mut run =
+        |call: &str| clients.ask(&format!("eval \"return redis.call({call})\" 1 {{k}}mine"));
+    assert_eq!(run("'set', KEYS[1], 1"), "OK");
+    assert_contains(run("'get', '{k}theirs'"), "can't access at least one of the keys");
+    assert_contains(run("'del', KEYS[1]"), "can't run this command");
+    assert_contains(clients.ask("acl log 1"), "reason command context lua object del username a ");
+}
+
+#[test]
+fn new_rights_apply_to_open_connections_and_to_what_they_have_queued() {
+    let mut clients = with_users(USERS);
+    clients.ask("auth shop old; multi; set {cart}a 1; set {cart}b 1");
+    clients.clients.set_users(users("user shop on >other ~{cart}a +@all"));
+    assert_contains(clients.ask("exec"), "NOPERM");
+    assert_eq!(clients.ask("get {cart}a"), "nil");
+    assert_eq!(clients.clients.poll_killed(), None);
+
+    clients.clients.set_users(users("user shop off >other ~* +@all"));
+    assert_contains(clients.ask("get {cart}a"), "NOAUTH");
+    assert_eq!(clients.clients.poll_killed(), Some(clients.ids[0]));
+}
+
+#[test]
+fn a_flush_that_has_begun_is_finished_though_its_right_is_withdrawn() {
+    let mut clients = with_users("user default on nopass ~* +@all");
+    clients.host.faults = vec![HostFault::Wait, HostFault::Nothing];
+    let step =
+        clients.clients.step(clients.ids[0], b"flushall\r\n", &mut clients.host, &mut Vec::new());
+    assert_eq!(step, StepResult::Waiting);
+    clients.clients.set_users(users("user default on nopass ~* +@all -flushall"));
+    assert_eq!(clients.ask("flushall"), "OK");
+    assert_contains(clients.ask("flushall"), "NOPERM");
+}
+
+#[test]
+fn one_user_cannot_go_on_guessing_at_anothers_password() {
+    let mut clients = with_users(USERS);
+    clients.ask(&format!(
+        "auth viewer look; multi; {} auth admin root",
+        "auth admin guess;".repeat(10)
+    ));
+    let mut reply = Vec::new();
+    let step = clients.clients.step(clients.ids[0], b"exec\r\n", &mut clients.host, &mut reply);
+    assert_eq!(step, StepResult::Close);
+    assert!(!String::from_utf8_lossy(&reply).contains("+OK"));
+}
+
+#[test]
+fn denials_are_logged_and_counted() {
+    let mut clients = with_users(USERS);
+    clients.ask("auth shop guess; auth shop new; get other; get other; flushall; auth admin root");
+    assert_contains(
+        clients.ask("acl log"),
+        "[count 2 reason key context toplevel object other username shop ",
+    );
+    assert_contains(
+        clients.ask("info"),
+        "auth:1\r\nacl_access_denied_cmd:1\r\nacl_access_denied_key:2",
+    );
+    assert_contains(
+        clients.ask("acl dryrun viewer set k 1"),
+        "no permissions to run the 'set' command",
+    );
+    assert_eq!(clients.ask("acl log reset; acl log"), "[]");
+}
+
+#[test]
+fn client_kill_closes_only_the_connections_that_match() {
+    for (filter, reply, kills_other) in [
+        ("10.1.1.2:2", "OK", true),
+        ("10.1.1.2:3", "ERR No such client", false),
+        ("id 2", "1", true),
+        ("id 1", "0", false),
+        ("user shop", "1", true),
+        ("user viewer", "0", false),
+        ("user nobody", "ERR No such user 'nobody'", false),
+        ("type normal", "1", true),
+        ("type pubsub", "0", false),
+        ("user shop addr 10.1.1.1:1", "0", false),
+        ("maxage 5", "1", true),
+        ("maxage 6", "0", false),
+        ("id 2 skipme", "ERR syntax error", false),
+    ] {
+        let mut clients = with_users(USERS);
+        clients.other_asks("auth shop new");
+        clients.host.unix_us += 5_000_000;
+        assert_eq!(clients.ask(&format!("auth admin root; client kill {filter}")), reply);
+        assert_eq!(
+            clients.clients.poll_killed(),
+            kills_other.then_some(clients.ids[1]),
+            "{filter}"
+        );
+    }
+    let mut clients = TestClients::new();
+    let request = b"client kill id 1 skipme no\r\n";
+    let step = clients.clients.step(clients.ids[0], request, &mut clients.host, &mut Vec::new());
+    assert_eq!(step, StepResult::Close);
+}
