@@ -1,4 +1,4 @@
-//! Deltas, and the undo log that keeps the unsaved ones.
+//! Deltas.
 //!
 //! A delta is the old bytes XOR the new, so applying it a second time undoes it. It is encoded as a
 //! sequence of extents:
@@ -7,14 +7,11 @@
 //! | offset: u32 | plane: 1 bit, length: 31 bits | length bytes | ... the next extent
 //! ```
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BufferPool, Position};
-
 const HEADER_BYTES: usize = 8;
-const MAX_COPIED_BYTES: usize = 2 << 20;
 
 /// Which of a lane's two byte ranges an extent applies to: the pages, or the array of their
 /// checksums. Parity covers both in the same way.
@@ -32,13 +29,53 @@ pub struct Extent<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Some consecutive bytes of a plane.
+#[derive(Clone, Copy, Debug)]
+pub struct PlaneRange {
+    pub plane: Plane,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl PlaneRange {
+    #[inline]
+    pub fn indices(self) -> Range<usize> {
+        self.offset as usize..self.offset as usize + self.length as usize
+    }
+}
+
+impl Extent<'_> {
+    #[inline]
+    pub fn range(self) -> PlaneRange {
+        PlaneRange { plane: self.plane, offset: self.offset, length: self.bytes.len() as u32 }
+    }
+
+    #[inline]
+    pub fn encoded_bytes(self) -> usize {
+        HEADER_BYTES + self.bytes.len()
+    }
+
+    /// Writes the extent at the start of `out`, and returns its size there.
+    #[inline]
+    pub fn encode(self, out: &mut [u8]) -> usize {
+        let (header, bytes) = out[..self.encoded_bytes()].split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&header_of(self.range()));
+        bytes.copy_from_slice(self.bytes);
+        self.encoded_bytes()
+    }
+}
+
+#[inline]
+fn header_of(PlaneRange { plane, offset, length }: PlaneRange) -> [u8; HEADER_BYTES] {
+    (u64::from(length << 1 | plane as u32) << 32 | u64::from(offset)).to_le_bytes()
+}
+
 /// Encodes a delta, one difference at a time.
 #[derive(Default)]
 pub struct DeltaBuilder {
     pub bytes: Vec<u8>,
-    /// The last extent: the index of its header in `bytes`, its plane, and the offset at which it
-    /// ends.
-    last: Option<(usize, Plane, u32)>,
+    /// The last extent, with the index of its header in `bytes`.
+    last: Option<(usize, PlaneRange)>,
 }
 
 impl DeltaBuilder {
@@ -46,17 +83,19 @@ impl DeltaBuilder {
     /// extent.
     #[inline]
     pub fn push_difference(&mut self, plane: Plane, offset: u32, old: &[u8], new: &[u8]) {
-        let header = match self.last {
-            Some((header, last_plane, end)) if (last_plane, end) == (plane, offset) => header,
+        let (header, mut range) = match self.last {
+            Some((header, last)) if (last.plane, last.offset + last.length) == (plane, offset) => {
+                (header, last)
+            }
             _ => {
-                self.bytes.extend_from_slice(&u64::from(offset).to_le_bytes());
-                self.bytes.len() - HEADER_BYTES
+                self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+                (self.bytes.len() - HEADER_BYTES, PlaneRange { plane, offset, length: 0 })
             }
         };
         self.bytes.extend(old.iter().zip(new).map(|(old, new)| old ^ new));
-        let length = (self.bytes.len() - header - HEADER_BYTES) as u32;
-        self.bytes[header + 4..][..4].copy_from_slice(&(length << 1 | plane as u32).to_le_bytes());
-        self.last = Some((header, plane, offset + new.len() as u32));
+        range.length += new.len() as u32;
+        self.bytes[header..][..HEADER_BYTES].copy_from_slice(&header_of(range));
+        self.last = Some((header, range));
     }
 
     #[inline]
@@ -66,7 +105,14 @@ impl DeltaBuilder {
     }
 }
 
+/// The ranges that a delta changes.
+#[inline]
+pub fn ranges(delta: &[u8]) -> impl Iterator<Item = PlaneRange> {
+    extents(delta).map(Extent::range)
+}
+
 /// Decodes a delta into its extents.
+#[inline]
 pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
     std::iter::from_fn(move || {
         let (header, rest) = delta.split_first_chunk::<HEADER_BYTES>()?;
@@ -76,108 +122,4 @@ pub fn extents(mut delta: &[u8]) -> impl Iterator<Item = Extent<'_>> {
         delta = rest;
         Some(Extent { plane, offset: header as u32, bytes })
     })
-}
-
-/// The undo log of a data lane: its deltas above the stable mark, like `unstable` in etcd's Raft.
-///
-/// Invariant: `entries[i]` is the delta at position `stable + 1 + i`.
-#[derive(Default)]
-pub struct UnstableLog {
-    stable: Position,
-    entries: VecDeque<UnstableDelta>,
-    size_bytes: usize,
-}
-
-struct UnstableDelta {
-    delta: Vec<u8>,
-    length_before: u32,
-}
-
-impl UnstableLog {
-    pub fn starting_at(stable: Position) -> Self {
-        Self { stable, ..Self::default() }
-    }
-
-    pub fn stable(&self) -> Position {
-        self.stable
-    }
-
-    pub fn position(&self) -> Position {
-        Position(self.stable.0 + self.entries.len() as u64)
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
-    }
-
-    pub fn push(&mut self, delta: &[u8], length_before: u32, pool: &mut BufferPool) {
-        self.entries.push_back(UnstableDelta { delta: pool.copy(delta), length_before });
-        self.size_bytes += delta.len();
-    }
-
-    /// Like [`Self::push`], but takes a large delta out of `buffer`. A copy into fresh memory would
-    /// lengthen a commit, which no meter can stop.
-    #[inline]
-    pub fn push_from(&mut self, buffer: &mut Vec<u8>, length_before: u32, pool: &mut BufferPool) {
-        if buffer.len() <= MAX_COPIED_BYTES {
-            return self.push(buffer, length_before, pool);
-        }
-        self.size_bytes += buffer.len();
-        self.entries.push_back(UnstableDelta { delta: std::mem::take(buffer), length_before });
-    }
-
-    /// The deltas above `position`, oldest first. Their concatenation is also a valid delta.
-    pub fn above(&self, position: Position) -> impl Iterator<Item = &[u8]> {
-        self.entries.range(self.count_up_to(position)..).map(|entry| &*entry.delta)
-    }
-
-    /// The delta at `position` and the lane's length before it, or `None` if that delta is not in
-    /// the log.
-    pub fn entry(&self, position: Position) -> Option<(&[u8], u32)> {
-        let entry = self.entries.get(position.0.checked_sub(self.stable.0 + 1)? as usize)?;
-        Some((&entry.delta, entry.length_before))
-    }
-
-    /// The deltas above `position`, each with the length that it leaves the lane at. `length` is
-    /// that of the last.
-    pub fn with_lengths_above(
-        &self,
-        position: Position,
-        length: u32,
-    ) -> impl Iterator<Item = (&[u8], u32)> {
-        let lengths =
-            self.entries.range(self.count_up_to(position)..).skip(1).map(|it| it.length_before);
-        self.above(position).zip(lengths.chain([length]))
-    }
-
-    /// The lane's length as of `position`, or `None` if the log has no later delta.
-    pub fn length_at(&self, position: Position) -> Option<u32> {
-        self.entries.get(self.count_up_to(position)).map(|entry| entry.length_before)
-    }
-
-    /// Drops the deltas above `cut`. The caller undoes them in the pages.
-    pub fn truncate(&mut self, cut: Position) {
-        let undone = self.entries.drain(self.count_up_to(cut)..);
-        self.size_bytes -= undone.map(|entry| entry.delta.len()).sum::<usize>();
-    }
-
-    /// Raises the stable mark to `stable`, and drops the deltas that it passes.
-    pub fn advance_stable(&mut self, stable: Position, pool: &mut BufferPool) {
-        while self.stable < stable
-            && let Some(entry) = self.entries.pop_front()
-        {
-            self.size_bytes -= entry.delta.len();
-            self.stable.0 += 1;
-            pool.recycle(entry.delta);
-        }
-    }
-
-    /// Frees the spare capacity that a burst of writes left.
-    pub fn shrink_buffers(&mut self) {
-        self.entries.shrink_to(16);
-    }
-
-    fn count_up_to(&self, position: Position) -> usize {
-        (position.0.saturating_sub(self.stable.0) as usize).min(self.entries.len())
-    }
 }

@@ -1,16 +1,15 @@
 //! The interface through which a lane uses its node: the network, bandwidth and memory.
 
-use crate::{BufferPool, HolderId, LaneMessage, PrefetchQueue};
+use crate::{HolderId, LaneMessage, PrefetchQueue, UndoLog};
 
-/// Caches that all of a node's lanes share. They hold no state of the protocol, and are safe to
-/// drop.
+/// Working space that all of a node's lanes share. Between changes, it holds nothing that matters.
 #[derive(Default)]
 pub struct SharedBuffers {
     /// Memory that the lanes will soon read. The node issues these prefetches before it flushes its
     /// lanes.
     pub prefetch_queue: PrefetchQueue,
-    /// Buffers for the lanes' undo logs.
-    pub pool: BufferPool,
+    /// The old bytes of the change under way. With a state directory, it must be that directory's.
+    pub undo: UndoLog,
 }
 
 /// A lane's access to its node. Messages to one holder must arrive exactly once and in order, or
@@ -29,7 +28,7 @@ pub trait LaneIo {
     /// Whether `to` has been responding lately. Only a hint: safety never depends on it.
     fn is_reachable(&self, to: HolderId) -> bool;
 
-    /// The caches that the node's lanes share.
+    /// The working space that the node's lanes share.
     fn shared_buffers(&mut self) -> &mut SharedBuffers;
 
     /// Reserves memory for a lane to grow from `held` bytes to `wanted`. Returns the length now

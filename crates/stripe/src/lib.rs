@@ -8,7 +8,6 @@
 //! `docs/design.md` describes the whole protocol, and `docs/glossary.md` defines its terms. A name
 //! in brackets, such as `[fence]`, is one of the design's rules.
 
-mod buffer_pool;
 mod config;
 mod deferred_free;
 mod delta;
@@ -16,6 +15,7 @@ mod dormant;
 mod geometry;
 mod image;
 mod io;
+mod log;
 mod message;
 mod owner;
 mod page_set;
@@ -26,7 +26,6 @@ mod region;
 mod snapshot;
 mod state_dir;
 
-pub use buffer_pool::BufferPool;
 pub use config::{Epoch, HolderEntry, HolderId, Incarnation, StripeConfig};
 pub use deferred_free::DeferredFree;
 pub use dormant::{DormantLane, EmptyLane};
@@ -37,4 +36,4 @@ pub use message::{LaneMessage, Position};
 pub use owner::{CopyProgress, DeltaBuffers, LaneTxn, Owner, RepairScope, TxnError, VerifyPages};
 pub use parity::Parity;
 pub use prefetch::PrefetchQueue;
-pub use state_dir::{LaneLabel, RestoredLanes, StateDir, StateDirError};
+pub use state_dir::{LaneLabel, RestoredLanes, StateDir, StateDirError, UndoLog};

@@ -5,13 +5,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::delta::{self, DeltaBuilder, Extent, Plane};
+use crate::delta::{self, DeltaBuilder, Extent, Plane, PlaneRange};
 use crate::geometry::PageSpan;
 use crate::region::MemoryRegion;
 use crate::state_dir::LaneFiles;
 use crate::state_dir::file_region::FileRegion;
-use crate::state_dir::log::LogRecord;
-use crate::{Geometry, LaneLabel, PrefetchQueue};
+use crate::{Geometry, PrefetchQueue};
 
 pub const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
@@ -22,18 +21,14 @@ pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
 /// The pages of a data or parity lane. Pages beyond the allocated ones count as zeros.
 ///
-/// If the pages are in files, every change first logs the bytes that it overwrites. The holder then
-/// ends the change with [`Self::log`], [`Self::checkpoint`] or [`Self::reverse`].
+/// Whoever changes the pages of a complete lane must tell its [`LaneLog`](crate::log::LaneLog).
 pub struct LanePages {
     geometry: Geometry,
     bytes: MemoryRegion,
     checksums: MemoryRegion,
     hash_of_zeros: u64,
-    files: Option<Box<LaneFiles>>,
-    /// Whether the lane has every page. An incomplete lane is not worth restoring, so it keeps no
-    /// log.
-    is_complete: bool,
-    /// The XOR of all the checksums, while a log is kept. It ties the log to the other two files.
+    files: Option<LaneFiles>,
+    /// The XOR of all the checksums. It ties the files of the pages to that of the log.
     sums_digest: u32,
     /// The pages from this one on have not been checked since they were restored.
     pub unchecked_from: Option<u32>,
@@ -49,13 +44,13 @@ impl LanePages {
     }
 
     pub(crate) fn in_files(geometry: Geometry, planes: [FileRegion; 2], files: LaneFiles) -> Self {
-        Self::from_regions(geometry, planes.map(MemoryRegion::File), Some(Box::new(files)))
+        Self::from_regions(geometry, planes.map(MemoryRegion::File), Some(files))
     }
 
     fn from_regions(
         geometry: Geometry,
         [bytes, checksums]: [MemoryRegion; 2],
-        files: Option<Box<LaneFiles>>,
+        files: Option<LaneFiles>,
     ) -> Self {
         let hash_of_zeros = XxHash3_64::oneshot(&vec![0; geometry.page_bytes()]);
         Self {
@@ -64,7 +59,6 @@ impl LanePages {
             checksums,
             hash_of_zeros,
             files,
-            is_complete: false,
             sums_digest: 0,
             unchecked_from: None,
         }
@@ -94,7 +88,8 @@ impl LanePages {
     #[inline]
     pub fn write(&mut self, offset: u32, new: &[u8]) {
         let range = offset as usize..offset as usize + new.len();
-        self.change(Plane::Bytes, range, |old| old.copy_from_slice(new));
+        self.bytes.allocate(range.clone());
+        self.bytes.bytes_mut()[range].copy_from_slice(new);
     }
 
     /// The memory that the pages and checksums take once all have been written.
@@ -112,7 +107,7 @@ impl LanePages {
 
     /// Notes that the files have just been restored. They have every page, but none has been checked.
     pub fn mark_restored(&mut self) {
-        (self.is_complete, self.unchecked_from) = (true, Some(0));
+        self.unchecked_from = Some(0);
         self.sums_digest = digest_of(self.checksums.bytes());
     }
 
@@ -179,139 +174,63 @@ impl LanePages {
     }
 
     /// Adds `factor` times an extent in GF(2^8), allocating pages as needed.
+    #[inline]
     pub fn add(&mut self, factor: u8, extent: Extent<'_>) {
-        if extent.bytes.is_empty() {
-            return;
+        self.change(extent.range(), |old| code::mul_add(old, factor, extent.bytes));
+    }
+
+    /// The bytes of a range, whose pages are allocated if need be.
+    #[inline]
+    pub fn bytes_at(&mut self, range: PlaneRange) -> &mut [u8] {
+        if range.length == 0 {
+            return &mut [];
         }
-        let (start, end) = (extent.offset as usize, extent.offset as usize + extent.bytes.len());
-        self.grow_to(match extent.plane {
-            Plane::Bytes => end as u32,
-            Plane::Checksums => (end.div_ceil(CHECKSUM_BYTES) as u32) << self.geometry.page_shift,
+        let end = range.offset + range.length;
+        self.grow_to(match range.plane {
+            Plane::Bytes => end,
+            Plane::Checksums => end.div_ceil(CHECKSUM_BYTES as u32) << self.geometry.page_shift,
         });
-        self.change(extent.plane, start..end, |old| code::mul_add(old, factor, extent.bytes));
+        let region =
+            if range.plane == Plane::Bytes { &mut self.bytes } else { &mut self.checksums };
+        region.allocate(range.indices());
+        &mut region.bytes_mut()[range.indices()]
     }
 
-    /// Changes some bytes of a plane, once their old values are in the log.
     #[inline]
-    fn change(&mut self, plane: Plane, range: Range<usize>, change: impl FnOnce(&mut [u8])) {
-        let region = if plane == Plane::Bytes { &mut self.bytes } else { &mut self.checksums };
-        let Some(files) = &mut self.files else { return change(&mut region.bytes_mut()[range]) };
-        region.allocate(range.clone());
-        let (offset, bytes) = (range.start as u32, &mut region.bytes_mut()[range]);
-        if files.log.is_kept() {
-            files.log.append(&LogRecord::Undo { plane, offset, old: bytes });
-        }
-        let digest = |bytes: &[u8]| if plane == Plane::Checksums { digest_of(bytes) } else { 0 };
-        self.sums_digest ^= digest(bytes);
+    fn change(&mut self, range: PlaneRange, change: impl FnOnce(&mut [u8])) {
+        let bytes = self.bytes_at(range);
+        let digest =
+            |bytes: &[u8]| if range.plane == Plane::Checksums { digest_of(bytes) } else { 0 };
+        let before = digest(bytes);
         change(bytes);
-        self.sums_digest ^= digest(bytes);
+        self.sums_digest ^= before ^ digest(bytes);
     }
 
-    /// Rolls back `delta`, an uncommitted change to a data lane, in the pages and in the log.
-    pub fn reverse(&mut self, delta: &[u8]) {
-        self.xor_delta(delta);
-        if let Some(files) = self.files.as_mut().filter(|files| files.log.is_kept()) {
-            files.log.roll_back();
-        }
-    }
-
-    /// Commits the change that is under way by appending a record. `record` is passed the XOR of
-    /// all the checksums.
+    /// Whether the files have run out of space, so that the lane would not survive a restart.
     #[inline]
-    pub fn log<'r>(&mut self, record: impl FnOnce(u32) -> LogRecord<'r>) {
-        if self.files.as_ref().is_some_and(|files| files.log.is_kept())
-            && self.allocate_unwritten_pages()
-            && let Some(files) = &mut self.files
-        {
-            files.log.append(&record(self.sums_digest));
-        }
-    }
-
-    /// Whether the holder should call [`Self::checkpoint`], as soon as no change is under way.
-    #[inline]
-    pub fn wants_checkpoint(&self, unsaved_bytes: impl FnOnce() -> usize) -> bool {
-        self.files.as_ref().is_some_and(|it| it.log.wants_checkpoint(unsaved_bytes()))
-            && self.is_restorable()
-    }
-
-    /// Commits the change that is under way by starting the log afresh, with the streams' records.
-    pub fn checkpoint<'r>(&mut self, streams: impl Iterator<Item = LogRecord<'r>>) {
-        if self.is_restorable()
-            && self.allocate_unwritten_pages()
-            && let Some(files) = &mut self.files
-        {
-            let (label, file_id, sums_digest) = (files.label, files.file_id, self.sums_digest);
-            let first = LogRecord::Lane { label, file_id, sums_digest };
-            files.log.checkpoint(&Vec::from_iter([first].into_iter().chain(streams)));
-        }
-    }
-
-    /// Records whether the lane has every page. A lane that loses a page abandons its log.
-    #[inline]
-    pub fn set_complete(&mut self, is_complete: bool) {
-        if std::mem::replace(&mut self.is_complete, is_complete) && !is_complete {
-            self.files.iter_mut().for_each(|files| files.log.abandon());
-        }
-    }
-
-    /// Whether the lane's files have run out of space, so that the lane would not survive a
-    /// restart.
     pub fn has_spilled(&self) -> bool {
-        let has_spilled = |region: &MemoryRegion| matches!(region, MemoryRegion::File(file) if file.has_spilled());
-        has_spilled(&self.bytes)
-            || has_spilled(&self.checksums)
-            || self.files.as_ref().is_some_and(|it| it.log.has_spilled())
+        self.bytes.has_spilled() || self.checksums.has_spilled()
     }
 
-    /// Moves some of what has spilled back into the files. Returns whether that has just been finished,
-    /// in which case a checkpoint makes the lane restorable again.
-    pub fn write_back(&mut self) -> bool {
-        if !self.has_spilled() {
-            return false;
-        }
-        if let Some(files) = &mut self.files {
-            files.log.abandon();
-            files.log.write_back();
-        }
-        for region in [&mut self.bytes, &mut self.checksums] {
-            if let MemoryRegion::File(file) = region {
-                file.write_back();
-            }
-        }
-        !self.has_spilled()
+    /// Moves some of what has spilled back into the files.
+    pub fn write_back(&mut self) {
+        self.bytes.write_back();
+        self.checksums.write_back();
     }
 
-    /// Whether the lane has every page, and all of them are in its files.
-    pub fn is_restorable(&self) -> bool {
-        self.files.is_some() && self.is_complete && !self.has_spilled()
-    }
-
+    #[inline]
     pub fn sums_digest(&self) -> u32 {
         self.sums_digest
     }
 
-    pub fn set_label(&mut self, label: LaneLabel) {
-        self.files.iter_mut().for_each(|files| files.label = label);
-    }
-
     pub fn remove_files(&mut self) {
-        self.files.take().into_iter().for_each(|files| files.remove());
+        self.files.take().into_iter().for_each(LaneFiles::remove);
     }
 
-    /// The memory that the lane's log takes.
-    pub fn log_bytes(&self) -> usize {
-        self.files.as_ref().map_or(0, |files| files.log.size_bytes())
-    }
-
-    /// Allocates any pages that have stayed zero, since a file that is short of its lane counts as
-    /// damaged. If the lane has spilled into private memory, abandons the log and returns false.
+    /// Allocates the pages that have stayed zero.
     #[inline]
-    fn allocate_unwritten_pages(&mut self) -> bool {
+    pub fn allocate_unwritten(&mut self) {
         self.bytes.allocate(0..self.bytes().len());
-        if self.has_spilled() {
-            self.files.iter_mut().for_each(|files| files.log.abandon());
-        }
-        !self.has_spilled()
     }
 
     /// Queues a prefetch of the bytes that `extent` will be added to.
@@ -356,20 +275,18 @@ impl LanePages {
     /// Brings a data page's checksum up to date, and appends that change to `delta`.
     pub fn update_checksum(&mut self, place: u8, page: u32, delta: &mut DeltaBuilder) {
         let sum = self.checksum(place, self.slice(PageSpan::page(page)));
-        let offset = page as usize * CHECKSUM_BYTES;
-        self.change(Plane::Checksums, offset..offset + CHECKSUM_BYTES, |stored| {
-            delta.push_difference(Plane::Checksums, offset as u32, stored, &sum);
+        let range = checksum_range(page);
+        self.change(range, |stored| {
+            delta.push_difference(Plane::Checksums, range.offset, stored, &sum);
             stored.copy_from_slice(&sum);
         });
     }
 
     /// Zeroes a page and its checksum.
     pub fn clear(&mut self, page: u32) {
-        let (page, page_bytes) = (page as usize, self.geometry.page_bytes());
-        self.change(Plane::Bytes, page * page_bytes..(page + 1) * page_bytes, |old| old.fill(0));
-        self.change(Plane::Checksums, page * CHECKSUM_BYTES..(page + 1) * CHECKSUM_BYTES, |old| {
-            old.fill(0)
-        });
+        let length = self.geometry.page_bytes() as u32;
+        let bytes = PlaneRange { plane: Plane::Bytes, offset: page * length, length };
+        [bytes, checksum_range(page)].into_iter().for_each(|it| self.change(it, |old| old.fill(0)));
     }
 
     /// The checksum of one page of the data lane at `place`. The protocol needs three properties:
@@ -394,6 +311,13 @@ impl LanePages {
         self.bytes.bytes_mut()[offset as usize] ^= 1 << (bit % 8);
         Some(offset >> self.geometry.page_shift)
     }
+}
+
+/// Where a page's checksum is.
+#[inline]
+pub fn checksum_range(page: u32) -> PlaneRange {
+    let length = CHECKSUM_BYTES as u32;
+    PlaneRange { plane: Plane::Checksums, offset: page * length, length }
 }
 
 /// The XOR of some checksums.

@@ -12,6 +12,9 @@ const MAX_HEAP_BYTES: usize = 1 << 20;
 /// For a shorter range, taking the page faults is cheaper than a call to `madvise`.
 const MIN_POPULATE_BYTES: usize = 16 << 10;
 
+/// The most that a log grows by beyond what it needs.
+const MAX_LOG_GROWTH_BYTES: usize = 256 << 10;
+
 /// Padding for each mapping. With round sizes, every lane's hot first page would fall in the same
 /// few sets of the TLB.
 pub const STAGGER_BYTES: usize = 17 << 12;
@@ -86,6 +89,53 @@ impl MemoryRegion {
     pub fn allocate(&mut self, range: Range<usize>) {
         if let Self::File(file) = self {
             file.allocate(range);
+        }
+    }
+
+    /// Makes a log at least `end` bytes long, with all of it safe to touch.
+    #[inline]
+    pub fn extend_to(&mut self, end: usize) {
+        if end > self.bytes().len() {
+            self.extend(end);
+        }
+    }
+
+    /// Growing a file takes two system calls, so a log grows by a half, within limits.
+    #[cold]
+    fn extend(&mut self, end: usize) {
+        let length = self.bytes().len();
+        let to = self.round_up(end.max(length + (length / 2).min(MAX_LOG_GROWTH_BYTES)));
+        if let Self::Heap(bytes) = self {
+            bytes.reserve_exact(to - length);
+        }
+        self.resize(to);
+        self.allocate(0..to);
+        self.populate(length..to);
+    }
+
+    /// Frees the memory of a log beyond about `length` bytes.
+    pub fn truncate(&mut self, length: usize) {
+        self.resize(self.round_up(length).min(self.bytes().len()));
+        if let Self::Heap(bytes) = self {
+            bytes.shrink_to_fit();
+        }
+    }
+
+    fn round_up(&self, bytes: usize) -> usize {
+        let is_heap = matches!(self, Self::Heap(_));
+        bytes.next_multiple_of(if is_heap { 1 << 10 } else { rustix::param::page_size() })
+    }
+
+    /// Whether the region is a file that ran out of space, so that some of it is in private memory.
+    #[inline]
+    pub fn has_spilled(&self) -> bool {
+        matches!(self, Self::File(file) if file.has_spilled())
+    }
+
+    /// Moves some of what has spilled back into the file.
+    pub fn write_back(&mut self) {
+        if let Self::File(file) = self {
+            file.write_back();
         }
     }
 

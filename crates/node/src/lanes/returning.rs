@@ -29,7 +29,7 @@ pub fn label(cluster: ClusterId, lane: LaneId, origin: MapVersion) -> LaneLabel 
 
 impl Lanes {
     /// Adopts the lanes found in a state directory as dormant, and creates all later lanes there.
-    pub fn restore(&mut self, state: RestoredState) {
+    pub fn restore(&mut self, mut state: RestoredState) {
         for (label, lane) in state.lanes {
             let id = LaneId { stripe: StripeId(label.stripe), place: label.place };
             let kept = KeptLane {
@@ -42,6 +42,7 @@ impl Lanes {
         }
         self.table.resources.active_lane = state.active_lane;
         self.state_dir_free_bytes = state.free_bytes;
+        self.table.resources.buffers.undo = state.dir.take_undo_log();
         self.table.state_dir = Some(state.dir);
     }
 

@@ -182,7 +182,7 @@ impl LaneTable {
         self.discard_retired(now);
         for (&id, lane) in &mut self.held {
             match lane.role_and_io(&mut self.resources) {
-                (LaneRole::Parity(parity), _) => parity.tick(),
+                (LaneRole::Parity(parity), mut io) => parity.tick(&mut io),
                 (LaneRole::Data(data), mut io) => {
                     data.owner.tick(&mut io);
                     if now - data.since > HANDOVER_TIMEOUT {
@@ -203,6 +203,7 @@ impl LaneTable {
             self.resources.reservations.count_at_least(dir.used_bytes());
         }
         self.bound_replay_logs(now);
+        self.resources.buffers.undo.tick();
         // A directory that has been removed still serves the lanes that are open, and makes no more.
         self.state_dir.iter_mut().for_each(|dir| _ = dir.tick());
     }

@@ -59,7 +59,7 @@ impl Owner {
         io: &mut dyn LaneIo,
     ) -> CopyProgress {
         let (geometry, stable) = (*self.pages.geometry(), self.stable());
-        let length = self.unstable.length_at(stable).unwrap_or(self.length);
+        let length = self.unstable().length_at(stable);
         let left = geometry.page_count(length).saturating_sub(first);
         let span = PageSpan { first, count: left.min(geometry.background_span_pages) };
         if !self.is_serving() || !span.pages().all(|page| self.verify(page, io)) {
@@ -70,7 +70,7 @@ impl Owner {
             image::write_span(out, stable, length, self.pages.slice(span));
         } else {
             let mut copy = PageBuf::new(geometry, span, self.pages.slice(span));
-            let unsaved = self.unstable.above(stable).flat_map(delta::extents);
+            let unsaved = self.unstable().above(stable).flat_map(delta::extents);
             unsaved.for_each(|extent| copy.add(1, extent));
             image::write_span(out, stable, length, copy.slice(span));
         }
@@ -81,10 +81,10 @@ impl Owner {
     #[inline]
     pub(super) fn log_for_backup(&mut self, stable: Position) {
         let Some(log) = &mut self.backup_log else { return };
-        let before = self.unstable.stable();
-        let unsaved = self.unstable.with_lengths_above(before, self.length);
-        for (position, (delta, length)) in (before.0 + 1..=stable.0).zip(unsaved) {
-            log.push(Position(position), delta, length);
+        let unstable = self.log.stream(self.place);
+        let saved = (unstable.stable.0 + 1..=stable.0).map(Position);
+        for (position, delta) in saved.zip(unstable.above(unstable.stable)) {
+            log.push(position, delta, unstable.length_at(position));
         }
     }
 }

@@ -66,7 +66,7 @@ impl Owner {
             return;
         }
         let mut pages = Vec::new();
-        for delta in self.unstable.above(self.stable()) {
+        for delta in self.unstable().above(self.stable()) {
             reach(RarePath::JoinedWithUnsavedWrites);
             self.list_pages(delta, &mut pages);
         }

@@ -25,9 +25,9 @@ use self::fold::FoldProgress;
 use self::replay::{Learner, Lineage, ReplayLog};
 use self::takeover::Takeover;
 pub use self::transaction::{DeltaBuffers, LaneTxn, TxnError, VerifyPages};
-use crate::delta::UnstableLog;
 use crate::geometry::PageSpan;
 use crate::image::DeltaLog;
+use crate::log::{LaneLog, UnstableDeltas};
 use crate::message::{PagePriority, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
@@ -44,7 +44,7 @@ const STABLE_MARK_INTERVAL_BYTES: usize = 8 << 10;
 /// A data lane: its pages, and the streams of deltas that keep its followers up to date.
 ///
 /// Invariant, between transactions: the pages that are present include every delta up to
-/// [`Self::position`], and undoing `unstable` gives the lane as of the stable mark.
+/// [`Self::position`], and undoing the deltas in `log` gives the lane as of the stable mark.
 pub struct Owner {
     place: u8,
     config: StripeConfig,
@@ -55,7 +55,7 @@ pub struct Owner {
     length: u32,
     /// Pages that have yet to be decoded. They hold zeros, and no transaction may touch them.
     absent: PageSet,
-    unstable: UnstableLog,
+    log: LaneLog,
     /// The size of the saved deltas that followers still keep, because they lack the latest stable
     /// mark.
     unmarked_bytes: usize,
@@ -126,7 +126,7 @@ struct PageRequest {
 impl Owner {
     /// Opens an empty lane, at the start of its history.
     pub fn empty(lane: EmptyLane, place: u8, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
-        let mut owner = Self::new(lane.0, place, config, OwnerPhase::Serving);
+        let mut owner = Self::new(lane, place, config, OwnerPhase::Serving);
         owner.open_streams(io);
         owner
     }
@@ -138,8 +138,7 @@ impl Owner {
         config: StripeConfig,
         io: &mut dyn LaneIo,
     ) -> Self {
-        let mut owner =
-            Self::new(lane.0, place, config, OwnerPhase::TakingOver(Takeover::new(None)));
+        let mut owner = Self::new(lane, place, config, OwnerPhase::TakingOver(Takeover::new(None)));
         owner.fence(io);
         owner
     }
@@ -147,7 +146,7 @@ impl Owner {
     /// Starts to take over a lane that was moved here, into `copy`. The takeover waits for the
     /// former owner's handover, or for [`Self::stop_waiting`].
     pub fn inherit(place: u8, config: StripeConfig, copy: Parity) -> Self {
-        let no_pages = LanePages::new(*copy.geometry());
+        let no_pages = EmptyLane::private(*copy.geometry());
         Self::new(no_pages, place, config, OwnerPhase::TakingOver(Takeover::new(Some(copy))))
     }
 
@@ -161,7 +160,14 @@ impl Owner {
         owner
     }
 
-    fn new(pages: LanePages, place: u8, config: StripeConfig, phase: OwnerPhase) -> Self {
+    fn new(
+        EmptyLane { pages, mut log }: EmptyLane,
+        place: u8,
+        config: StripeConfig,
+        phase: OwnerPhase,
+    ) -> Self {
+        log.open_streams(place, &config);
+        log.set_author(place.into(), config.owners[usize::from(place)].id.incarnation, true);
         Self {
             place,
             config,
@@ -170,7 +176,7 @@ impl Owner {
             pages,
             length: 0,
             absent: PageSet::default(),
-            unstable: UnstableLog::default(),
+            log,
             unmarked_bytes: 0,
             retracted: Position::default(),
             followers: Vec::new(),
@@ -258,7 +264,8 @@ impl Owner {
         }
         self.finish_folds(io);
         if self.is_serving() {
-            self.checkpoint_if_due();
+            self.log.set_complete(self.absent.is_empty(), &mut self.pages);
+            self.log.trim();
             self.pages.trim(self.length);
         }
     }
@@ -272,10 +279,7 @@ impl Owner {
             self.release_space(io);
             self.pages.resize_to(self.length);
             self.pages.release_room(self.reserved_bytes);
-            self.unstable.shrink_buffers();
-            if self.pages.write_back() {
-                self.checkpoint();
-            }
+            self.log.tick(&mut self.pages);
         }
         if self.is_whole() {
             self.pages.use_huge_pages();
@@ -352,7 +356,7 @@ impl Owner {
 
     /// Whether the lane has every page, in files that would outlive the process.
     pub fn is_restorable(&self) -> bool {
-        self.copy().map_or(self.pages.is_restorable(), Parity::is_restorable)
+        self.copy().map_or(self.log.is_restorable(&self.pages), Parity::is_restorable)
     }
 
     /// The lane's length in bytes, including unsaved writes.
@@ -384,13 +388,12 @@ impl Owner {
         self.pages.size_bytes()
     }
 
-    /// The memory that the undo log, the residuals and the replay log take.
+    /// The memory that the log, the residuals and the replay log take.
     pub fn buffer_bytes(&self) -> usize {
-        self.unstable.size_bytes()
+        self.log.size_bytes()
             + self.decodes.size_bytes()
             + self.snapshots.size_bytes()
             + self.replay_log_bytes()
-            + self.pages.log_bytes()
     }
 
     /// The size of the pages that remain to be decoded or folded.
@@ -426,6 +429,11 @@ impl Owner {
         (scope == RepairScope::All || is_next()) && !(is_returning && is_replay_quicker())
     }
 
+    #[inline]
+    fn unstable(&self) -> UnstableDeltas<'_> {
+        self.log.stream(self.place)
+    }
+
     fn incarnation(&self) -> Incarnation {
         self.config.owners[usize::from(self.place)].id.incarnation
     }
@@ -451,7 +459,7 @@ impl Owner {
         }
         reach(RarePath::DataPageDamaged);
         self.damaged_pages += 1;
-        self.pages.set_complete(false);
+        self.log.set_complete(false, &mut self.pages);
         self.pages.clear(page);
         if page < self.pages.geometry().page_count(self.length) {
             self.absent.insert(page);

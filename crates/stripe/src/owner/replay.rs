@@ -187,16 +187,19 @@ impl Owner {
         });
     }
 
-    /// The message for the delta at `position`, from the replay log or from the undo log.
+    /// The message for the delta at `position`, from the replay log or from the lane's log.
     fn delta_at(&self, position: Position) -> LaneMessage<'_> {
         let entry = |position: Position| match &self.replay_log {
             Some(log) if position <= self.stable() => {
                 let (delta, length_before) = &log.deltas[(position.0 - log.start.0 - 1) as usize];
                 Some((&**delta, *length_before))
             }
-            _ => self.unstable.entry(position),
+            _ => {
+                let length_before = self.unstable().length_at(Position(position.0 - 1));
+                Some((self.unstable().get(position)?, length_before))
+            }
         };
-        let (extents, _) = entry(position).expect("the replay log and the undo log leave no gap");
+        let (extents, _) = entry(position).expect("the two logs leave no gap");
         let length = entry(Position(position.0 + 1)).map_or(self.length, |(_, before)| before);
         let stable = self.stable().min(Position(position.0 - 1));
         LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents })

@@ -9,10 +9,8 @@
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::{Learner, Lineage, Owner, OwnerPhase};
-use crate::delta::UnstableLog;
 use crate::message::{PagePriority, StreamPosition, ToFollower};
 use crate::page_set::PageSet;
-use crate::parity::DeltaStream;
 use crate::{DeferredFree, DormantLane, Epoch, HolderId, LaneIo, LaneMessage, Parity, Position};
 
 pub struct Takeover {
@@ -74,9 +72,7 @@ impl Owner {
             OwnerPhase::Serving
                 if self.absent.is_empty() || self.config.owners[usize::from(self.place)].whole =>
             {
-                let mut streams = DeltaStream::all(self.place, true, &self.config);
-                streams[usize::from(self.place)].take_over_from(self.unstable, self.length);
-                Some(DormantLane { pages: self.pages, streams, absent: self.absent })
+                Some(DormantLane { pages: self.pages, log: self.log, absent: self.absent })
             }
             _ => {
                 self.discard(deferred_free);
@@ -261,9 +257,9 @@ impl Owner {
             .chain(takeover.copy.as_ref().map(|it| it.stands_at(lane)));
         self.lineage = Lineage { cut, ancestors: holders.map(|it| it.author).collect() };
         let has_copy = takeover.copy.is_some();
-        self.unstable = UnstableLog::starting_at(cut);
         if let Some(copy) = &mut takeover.copy {
-            (self.pages, self.length, self.unstable) = copy.take_pages(lane, cut);
+            (self.pages, self.log) = copy.take_pages(lane, cut, io);
+            self.length = self.log.stream(lane).length;
             assert!(
                 length.is_none_or(|length| length == self.length),
                 "followers agree at the cut"
@@ -283,6 +279,7 @@ impl Owner {
             }
         } else {
             self.length = length.expect("a lane with no copy is taken over from a parity");
+            self.log.restart_stream(lane, cut, self.length);
             self.absent = PageSet::below(self.pages.geometry().page_count(self.length));
         }
         self.phase = OwnerPhase::Serving;
@@ -293,9 +290,10 @@ impl Owner {
         for place in self.config.unfinished_parity_places() {
             self.await_return(place);
         }
+        self.log.set_author(lane, self.incarnation(), true);
         self.settle_at(cut, io);
-        self.pages.set_complete(self.absent.is_empty());
-        self.checkpoint();
+        self.log.set_complete(self.absent.is_empty(), &mut self.pages);
+        self.log.checkpoint(&mut self.pages);
         self.open_streams(io);
         if let Some(Learner::Waiting { id, stands_at }) = self.learner {
             self.handle_resume(id, stands_at, io);

@@ -13,7 +13,8 @@ use std::ops::Range;
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
-use crate::delta::{DeltaBuilder, Plane};
+use crate::delta::{self, DeltaBuilder, Plane, PlaneRange};
+use crate::pages::checksum_range;
 use crate::{LaneIo, Position};
 
 /// A write is compared with the old bytes in chunks of this size, and unchanged chunks stay out of
@@ -146,11 +147,15 @@ impl LaneTxn<'_> {
     /// twice, and no transaction can read it in between.
     pub fn look_back(&mut self) {
         assert!(self.buffers.delta.bytes.is_empty());
-        let (unstable, stable) = (&self.owner.unstable, self.owner.stable());
-        self.length = unstable.length_at(stable).unwrap_or(self.length);
+        let (unstable, stable) = (self.owner.unstable(), self.owner.stable());
+        self.length = unstable.length_at(stable);
         unstable.above(stable).for_each(|delta| self.buffers.delta.bytes.extend_from_slice(delta));
         self.owner.pages.grow(self.owner.length, self.length);
-        self.owner.pages.xor_delta(&self.buffers.delta.bytes);
+        let (Owner { log, pages, .. }, undone) = (&mut *self.owner, &self.buffers.delta.bytes);
+        if !undone.is_empty() {
+            log.save_old_bytes(delta::ranges(undone), pages, &mut self.io.shared_buffers().undo);
+        }
+        pages.xor_delta(undone);
         self.base = (self.length, self.buffers.delta.bytes.len());
     }
 
@@ -201,7 +206,11 @@ impl LaneTxn<'_> {
             if start < done {
                 let (old, new, at) = (&old[start..done], &new[start..done], offset + start as u32);
                 self.buffers.delta.push_difference(Plane::Bytes, at, old, new);
-                self.owner.pages.write(at, new);
+                let range =
+                    PlaneRange { plane: Plane::Bytes, offset: at, length: new.len() as u32 };
+                let Owner { log, pages, .. } = self.owner;
+                log.save_old_bytes([range], pages, &mut self.io.shared_buffers().undo);
+                pages.write(at, new);
             }
         }
         Ok(())
@@ -264,10 +273,11 @@ impl LaneTxn<'_> {
             self.owner.fold_ahead(written, self.io);
             self.owner.pages.xor_delta(&delta.bytes);
         }
-        written
-            .iter()
-            .for_each(|&page| self.owner.pages.update_checksum(self.owner.place, page, delta));
-        let position = self.owner.publish(&mut delta.bytes, self.length, self.io);
+        let Owner { log, pages, place, .. } = self.owner;
+        let checksums = written.iter().map(|&page| checksum_range(page));
+        log.save_old_bytes(checksums, pages, &mut self.io.shared_buffers().undo);
+        written.iter().for_each(|&page| pages.update_checksum(*place, page, delta));
+        let position = self.owner.publish(&delta.bytes, self.length, self.io);
         delta.clear();
         position
     }
@@ -296,7 +306,8 @@ impl Drop for LaneTxn<'_> {
         self.buffers.touched.get_mut().clear();
         if !self.buffers.delta.bytes.is_empty() {
             reach(RarePath::RolledBack);
-            self.owner.pages.reverse(&self.buffers.delta.bytes);
+            self.owner.pages.xor_delta(&self.buffers.delta.bytes);
+            self.owner.log.roll_back();
             self.buffers.delta.clear();
         }
         let TouchedPages { absent, corrupt, .. } = self.buffers.touched.get_mut();

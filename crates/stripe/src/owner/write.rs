@@ -5,30 +5,28 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use super::Owner;
 use crate::delta::{self, Plane};
 use crate::message::ToFollower;
-use crate::parity::DeltaStream;
-use crate::state_dir::log::LogRecord;
 use crate::{HolderId, LaneIo, LaneMessage, Position};
 
 impl Owner {
     /// The position of the latest delta.
     pub fn position(&self) -> Position {
-        self.unstable.position()
+        self.unstable().position()
     }
 
     /// The stable mark: the highest position that every follower holds.
     pub fn stable(&self) -> Position {
-        self.unstable.stable()
+        self.unstable().stable
     }
 
     /// The size of the deltas above the stable mark.
     pub fn unsaved_bytes(&self) -> usize {
-        self.unstable.size_bytes()
+        self.unstable().size_bytes
     }
 
     /// Backpressure: whether further writes should wait, because too much is unsaved or a follower
     /// is unreachable.
     pub fn is_backlogged(&self, io: &dyn LaneIo) -> bool {
-        self.unstable.size_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(io)
+        self.unsaved_bytes() > self.pages.geometry().unsaved_bytes || self.is_stalled(io)
     }
 
     /// Whether a follower is unreachable, so that no write will be saved soon.
@@ -39,8 +37,11 @@ impl Owner {
     /// Undoes the unsaved writes with one more delta, so that the lane shows only what is saved.
     /// Returns false, and changes nothing, while one of their pages is absent.
     pub fn retract(&mut self, io: &mut dyn LaneIo) -> bool {
-        let Some(length) = self.unstable.length_at(self.retracted) else { return true };
-        let mut delta = self.unstable.above(self.retracted).collect::<Vec<_>>().concat();
+        if self.retracted.max(self.stable()) >= self.position() {
+            return true;
+        }
+        let length = self.unstable().length_at(self.retracted);
+        let delta = self.unstable().above(self.retracted).collect::<Vec<_>>().concat();
         let mut pages = Vec::new();
         self.list_pages(&delta, &mut pages);
         if !pages.iter().all(|&page| self.verify(page, io)) {
@@ -49,8 +50,10 @@ impl Owner {
         reach(RarePath::WritesRetracted);
         self.fold_ahead(&pages, io);
         self.pages.grow(self.length, length);
+        let undo = &mut io.shared_buffers().undo;
+        self.log.save_old_bytes(delta::ranges(&delta), &mut self.pages, undo);
         self.pages.xor_delta(&delta);
-        self.retracted = self.publish(&mut delta, length, io);
+        self.retracted = self.publish(&delta, length, io);
         true
     }
 
@@ -65,35 +68,21 @@ impl Owner {
 
     /// Gives the next position to a delta that is already applied to the pages, and sends it to
     /// every follower.
-    /// A large one is taken out of `buffer`.
-    pub(super) fn publish(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        length: u32,
-        io: &mut dyn LaneIo,
-    ) -> Position {
-        self.unstable.push_from(buffer, self.length, &mut io.shared_buffers().pool);
+    pub(super) fn publish(&mut self, extents: &[u8], length: u32, io: &mut dyn LaneIo) -> Position {
+        self.log.push(self.place.into(), extents, length);
+        self.log.commit_delta(self.place.into(), &mut self.pages);
         (self.length, self.unmarked_bytes) = (length, 0);
         let (position, stable) = (self.position(), self.stable());
-        let (extents, _) = self.unstable.entry(position).expect("the delta was just added");
-        let (lane, author) = (self.place, self.incarnation());
-        self.snapshots.record(lane.into(), position, extents, self.pages.geometry());
-        self.pages.log(|sums_digest| LogRecord::Delta {
-            lane,
-            author,
-            stable,
-            length,
-            sums_digest,
-            extents,
-        });
+        self.snapshots.record(self.place.into(), position, extents, self.pages.geometry());
         let delta =
             LaneMessage::ToFollower(ToFollower::Delta { position, stable, length, extents });
         for follower in &mut self.followers {
             follower.sent_stable_mark = stable;
             io.send(follower.id, &delta);
         }
-        self.checkpoint_if_due();
-        self.advance_stable(io);
+        if self.followers.is_empty() {
+            self.advance_stable(io);
+        }
         position
     }
 
@@ -113,42 +102,20 @@ impl Owner {
 
     /// Lets go of the deltas up to `stable`, which are saved.
     pub(super) fn settle_at(&mut self, stable: Position, io: &mut dyn LaneIo) {
-        let before = self.unstable.size_bytes();
+        let (unstable, unsaved_bytes) = (self.log.stream(self.place), self.unsaved_bytes());
+        let before = unstable.stable;
+        if stable <= before {
+            return;
+        }
         if let Some(log) = &mut self.replay_log {
-            let saved = (self.unstable.stable().0 + 1..=stable.0)
-                .filter_map(|it| self.unstable.entry(Position(it)));
-            saved.for_each(|(delta, length_before)| log.push(delta, length_before));
+            for (position, delta) in (before.0..stable.0).zip(unstable.above(before)) {
+                log.push(delta, unstable.length_at(Position(position)));
+            }
         }
         self.log_for_backup(stable);
-        if stable > self.stable() {
-            let (lane, author) = (self.place, self.incarnation());
-            self.pages.log(|_| LogRecord::Mark { lane, author, stable });
-        }
-        let newly_saved = stable.0.saturating_sub(self.stable().0);
-        self.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
-        self.keep_pace_with_writes(newly_saved, io);
-        self.unmarked_bytes += before - self.unstable.size_bytes();
-    }
-
-    #[inline]
-    pub(super) fn checkpoint_if_due(&mut self) {
-        self.pages.set_complete(self.absent.is_empty());
-        if self.pages.wants_checkpoint(|| self.unstable.size_bytes()) {
-            self.checkpoint();
-        }
-    }
-
-    /// Starts the log afresh. It is restored as a copy of this lane, with the unsaved deltas.
-    pub(super) fn checkpoint(&mut self) {
-        let (streams, own) =
-            (DeltaStream::all(self.place, true, &self.config), usize::from(self.place));
-        let digest = self.pages.sums_digest();
-        self.pages.checkpoint(streams.iter().enumerate().flat_map(|(lane, stream)| {
-            match lane == own {
-                true => stream.records(true, &self.unstable, self.length, digest),
-                false => stream.records(false, stream.unstable(), 0, digest),
-            }
-        }));
+        self.log.advance_stable(self.place.into(), stable);
+        self.keep_pace_with_writes(stable.0 - before.0, io);
+        self.unmarked_bytes += unsaved_bytes - self.unsaved_bytes();
     }
 
     /// Sends the stable mark by itself. It normally rides on the next delta, but an idle lane sends

@@ -14,16 +14,16 @@ use probes::{RarePath, Rule, follows_rule, reach};
 
 use self::scratch::{Scratch, ScratchPurpose};
 use self::scrub::ScrubProgress;
-use crate::delta::{self, Extent, UnstableLog};
+use crate::delta::{self, Extent};
 use crate::geometry::PageSpan;
+use crate::log::LaneLog;
 use crate::message::{StreamPosition, ToFollower, ToOwner};
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
 use crate::snapshot::SnapshotSource;
-use crate::state_dir::log::LogRecord;
 use crate::{
-    BufferPool, DeferredFree, DormantLane, EmptyLane, Geometry, HolderId, Incarnation, LaneIo,
-    LaneMessage, Position, SharedBuffers, StripeConfig,
+    DeferredFree, DormantLane, EmptyLane, Geometry, HolderId, LaneIo, LaneMessage, Position,
+    StripeConfig, UndoLog,
 };
 
 /// How many spans of fresh pages one flush faults in: 512 KiB on a real machine.
@@ -33,7 +33,9 @@ const GROWTH_STEP_SPANS: u32 = 8;
 pub struct Parity {
     config: StripeConfig,
     pages: LanePages,
-    /// The stream from each data lane, by place.
+    /// Deltas wait here for the next flush, so that the cache misses of a whole batch overlap.
+    log: LaneLog,
+    /// The state of the stream from each data lane that the log does not keep, by place.
     streams: Vec<DeltaStream>,
     scratches: Vec<Scratch>,
     /// The finished scratches of background decodes, whose residuals wait for bandwidth. Short or
@@ -46,22 +48,9 @@ pub struct Parity {
 }
 
 /// A follower's state for one data lane.
-pub(crate) struct DeltaStream {
-    lane: usize,
-    factor: u8,
+struct DeltaStream {
     /// The latest owner that has sent a message. Earlier owners are fenced.
     owner: Option<HolderId>,
-    /// The latest owner that sent a message while it was serving. The deltas here belong to its
-    /// history.
-    author: Incarnation,
-    /// Whether the pages are the data lane itself, as `author` left it. If so, they include every
-    /// delta that `author` sent.
-    was_owner: bool,
-    unstable: UnstableLog,
-    /// The deltas above this position have yet to be added to the pages. They wait for the next
-    /// flush, so that the cache misses of a whole batch overlap.
-    applied: Position,
-    length: u32,
     claimed_bytes: u32,
     contents: StreamContents,
     /// Whether the next flush must send `Held`.
@@ -81,161 +70,24 @@ enum StreamContents {
     Current,
 }
 
-impl DeltaStream {
-    /// The initial streams of the holder at `place`. `whole` means that no data lane needs to be
-    /// folded in.
-    pub(crate) fn all(place: u8, whole: bool, config: &StripeConfig) -> Vec<Self> {
-        let stream = |lane: usize| {
-            let factor = match usize::from(place).checked_sub(config.k()) {
-                Some(row) => code::coefficient(row, lane),
-                None => u8::from(lane == usize::from(place)),
-            };
-            let is_current = whole || factor == 0;
-            let contents =
-                if is_current { StreamContents::Current } else { StreamContents::Partial };
-            Self { contents, ..Self::new(lane, factor, config.owners[lane].id.incarnation) }
-        };
-        (0..config.k()).map(stream).collect()
-    }
-
-    fn new(lane: usize, factor: u8, author: Incarnation) -> Self {
-        Self {
-            lane,
-            factor,
-            owner: None,
-            author,
-            was_owner: false,
-            unstable: UnstableLog::default(),
-            applied: Position::default(),
-            length: 0,
-            claimed_bytes: 0,
-            contents: StreamContents::Current,
-            ack_due: false,
-        }
-    }
-
-    /// Starts a lane's log afresh from its streams, all of whose deltas must be in the pages.
-    pub(crate) fn checkpoint(streams: &[Self], pages: &mut LanePages) {
-        let digest = pages.sums_digest();
-        pages.checkpoint(
-            streams.iter().flat_map(|it| it.records(it.was_owner, &it.unstable, it.length, digest)),
-        );
-    }
-
-    /// The checkpoint's records for this stream: its state at the stable mark, and then each delta
-    /// in `unstable`. `length` is the lane's length after the last of them.
-    pub(crate) fn records<'t>(
-        &self,
-        is_owner: bool,
-        unstable: &'t UnstableLog,
-        length: u32,
-        sums_digest: u32,
-    ) -> impl Iterator<Item = LogRecord<'t>> + use<'t> {
-        let (lane, factor, author, stable) =
-            (self.lane as u8, self.factor, self.author, unstable.stable());
-        let stable_length = unstable.length_at(stable).unwrap_or(length);
-        let first =
-            LogRecord::Stream { lane, factor, is_owner, author, stable, length: stable_length };
-        let delta = move |(extents, length)| LogRecord::Delta {
-            lane,
-            author,
-            stable,
-            length,
-            sums_digest,
-            extents,
-        };
-        [first].into_iter().chain(unstable.with_lengths_above(stable, length).map(delta))
-    }
-
-    /// Applies one log record to the streams that the earlier records built. Returns `None` if the
-    /// record cannot follow those.
-    pub(crate) fn replay(
-        streams: &mut Vec<Self>,
-        record: &LogRecord<'_>,
-        pool: &mut BufferPool,
-    ) -> Option<()> {
-        match *record {
-            LogRecord::Stream { lane, factor, is_owner, author, stable, length }
-                if usize::from(lane) == streams.len() =>
-            {
-                let (unstable, new) =
-                    (UnstableLog::starting_at(stable), Self::new(lane.into(), factor, author));
-                streams.push(Self {
-                    was_owner: is_owner,
-                    unstable,
-                    applied: stable,
-                    length,
-                    ..new
-                });
-            }
-            LogRecord::Delta { lane, author, stable, length, extents, .. } => {
-                let stream = streams.get_mut(usize::from(lane))?;
-                stream.unstable.push(extents, stream.length, pool);
-                stream.unstable.advance_stable(stable, pool);
-                (stream.author, stream.applied, stream.length) =
-                    (author, stream.unstable.position(), length);
-            }
-            LogRecord::Mark { lane, author, stable } => {
-                let stream = streams.get_mut(usize::from(lane))?;
-                stream.unstable.advance_stable(stable, pool);
-                stream.author = author;
-            }
-            _ => return None,
-        }
-        Some(())
-    }
-
-    pub(crate) fn unstable(&self) -> &UnstableLog {
-        &self.unstable
-    }
-
-    /// Adopts the undo log and length of an owner, whose pages already include those deltas.
-    pub(crate) fn take_over_from(&mut self, unstable: UnstableLog, length: u32) {
-        (self.applied, self.unstable, self.length) = (unstable.position(), unstable, length);
-        self.was_owner = true;
-    }
-
-    pub(crate) fn length(&self) -> u32 {
-        self.length
-    }
-
-    pub(crate) fn unstable_bytes(&self) -> usize {
-        self.unstable.size_bytes()
-    }
-
-    fn stands_at(&self) -> StreamPosition {
-        StreamPosition {
-            author: self.author,
-            stable: self.unstable.stable(),
-            position: self.unstable.position(),
-        }
-    }
-
-    /// Adds part of a delta to the sum, and to the scratches that still await this lane's reply.
-    fn add(&self, extent: Extent<'_>, pages: &mut LanePages, scratches: &mut [Scratch]) {
-        pages.add(self.factor, extent);
-        scratches
-            .iter_mut()
-            .for_each(|scratch| scratch.apply_delta(self.lane, self.factor, extent));
-    }
-
-    fn add_above(&self, position: Position, pages: &mut LanePages, scratches: &mut [Scratch]) {
-        let extents = self.unstable.above(position).flat_map(delta::extents);
-        extents.for_each(|extent| self.add(extent, pages, scratches));
-    }
-}
-
 impl Parity {
     /// Opens a lane of zeros. It can be `whole` only if the data lanes are empty too.
     pub fn new(
-        EmptyLane(mut pages): EmptyLane,
+        EmptyLane { mut pages, mut log }: EmptyLane,
         place: u8,
         whole: bool,
         config: StripeConfig,
     ) -> Self {
-        let streams = DeltaStream::all(place, whole, &config);
-        pages.set_complete(whole);
-        Self::reopen(DormantLane { pages, streams, absent: PageSet::default() }, config)
+        log.open_streams(place, &config);
+        log.set_complete(whole, &mut pages);
+        let mut parity =
+            Self::reopen(DormantLane { pages, log, absent: PageSet::default() }, config);
+        for (stream, logged) in parity.streams.iter_mut().zip(parity.log.streams()) {
+            if !whole && logged.factor != 0 {
+                stream.contents = StreamContents::Partial;
+            }
+        }
+        parity
     }
 
     /// Opens a former holder's lane as the stripe's returning copy, and asks each owner to replay
@@ -243,29 +95,28 @@ impl Parity {
     pub fn resume(lane: DormantLane, config: StripeConfig, io: &mut dyn LaneIo) -> Self {
         assert!(lane.is_complete(), "deltas cannot be added to a page that is absent");
         let mut parity = Self::reopen(lane, config);
-        for stream in parity.streams.iter_mut().filter(|stream| stream.factor != 0) {
-            (stream.contents, stream.was_owner) = (StreamContents::Behind, false);
-            let resume = ToOwner::Resume { stands_at: stream.stands_at() };
-            io.send(parity.config.owners[stream.lane].id, &LaneMessage::ToOwner(resume));
+        for (lane, stream) in parity.streams.iter_mut().enumerate() {
+            let (factor, stands_at) =
+                (parity.log.stream(lane).factor, parity.log.stream(lane).stands_at());
+            if factor != 0 {
+                stream.contents = StreamContents::Behind;
+                parity.log.set_author(lane, stands_at.author, false);
+                let resume = LaneMessage::ToOwner(ToOwner::Resume { stands_at });
+                io.send(parity.config.owners[lane].id, &resume);
+            }
         }
-        parity.checkpoint();
+        parity.log.checkpoint(&mut parity.pages);
         parity
     }
 
     /// Reopens a lane on its old pages. Every data lane must then go through a takeover, since the
     /// deltas that were in flight to this holder are lost.
-    pub fn reopen(
-        DormantLane { pages, mut streams, .. }: DormantLane,
-        config: StripeConfig,
-    ) -> Self {
-        for stream in &mut streams {
-            (stream.contents, stream.ack_due) = match stream.contents {
-                StreamContents::Partial => (StreamContents::Partial, false),
-                _ => (StreamContents::Current, false),
-            };
-        }
+    pub fn reopen(DormantLane { pages, log, .. }: DormantLane, config: StripeConfig) -> Self {
+        let contents = StreamContents::Current;
+        let stream = |_| DeltaStream { owner: None, claimed_bytes: 0, contents, ack_due: false };
         Self {
-            streams,
+            streams: log.streams().iter().map(stream).collect(),
+            log,
             config,
             pages,
             scratches: Vec::new(),
@@ -299,11 +150,11 @@ impl Parity {
         let lane = usize::from(from.place);
         let needs_pending_applied = match message {
             ToFollower::Delta { .. } | ToFollower::Claim { .. } => false,
-            ToFollower::StableMark { stable } => stable > self.streams[lane].applied,
+            ToFollower::StableMark { stable } => stable > self.log.stream(lane).applied,
             _ => true,
         };
         if needs_pending_applied {
-            self.apply_pending();
+            self.apply_pending(io);
         }
         let stream = &mut self.streams[lane];
         if matches!(
@@ -313,54 +164,52 @@ impl Parity {
                 | ToFollower::Join { .. }
                 | ToFollower::Rewind { .. }
         ) {
-            stream.author = from.incarnation;
+            self.log.set_author(lane, from.incarnation, false);
         }
         let mut reply = |message| io.send(from, &LaneMessage::ToOwner(message));
         match message {
             ToFollower::Delta { position, stable, length, extents } => {
-                assert_eq!(position.0, stream.unstable.position().0 + 1, "a stream has no gaps");
-                let SharedBuffers { prefetch_queue, pool } = io.shared_buffers();
-                delta::extents(extents)
-                    .for_each(|extent| self.pages.prefetch_extent(extent, prefetch_queue));
+                let logged = self.log.stream(lane);
+                assert_eq!(position.0, logged.position().0 + 1, "a stream has no gaps");
+                let prefetches = &mut io.shared_buffers().prefetch_queue;
+                delta::extents(extents).for_each(|it| self.pages.prefetch_extent(it, prefetches));
                 self.snapshots.record(lane, position, extents, self.pages.geometry());
-                stream.unstable.advance_stable(stable.min(stream.applied), pool);
-                stream.unstable.push(extents, stream.length, pool);
-                (stream.length, stream.ack_due) = (length, true);
+                if stable > logged.stable {
+                    self.log.advance_stable(lane, stable);
+                }
+                self.log.push(lane, extents, length);
+                stream.ack_due = true;
             }
-            ToFollower::StableMark { stable } => {
-                stream.unstable.advance_stable(stable, &mut io.shared_buffers().pool);
-                let author = from.incarnation;
-                self.pages.log(|_| LogRecord::Mark { lane: from.place, author, stable });
-            }
+            ToFollower::StableMark { stable } => self.log.advance_stable(lane, stable),
             ToFollower::Fence { epoch } => {
-                reply(ToOwner::Fenced { epoch, stands_at: stream.stands_at() })
+                reply(ToOwner::Fenced { epoch, stands_at: self.log.stream(lane).stands_at() })
             }
             ToFollower::Cut { epoch, cut } => {
-                self.cut(lane, cut);
-                reply(ToOwner::CutDone { epoch, length: self.streams[lane].length });
+                self.cut(lane, cut, io);
+                let done = ToOwner::CutDone { epoch, length: self.log.stream(lane).length };
+                io.send(from, &LaneMessage::ToOwner(done));
             }
             ToFollower::Join { position, length } => {
-                (stream.unstable, stream.applied) = (UnstableLog::starting_at(position), position);
-                (stream.length, stream.ack_due) = (length, true);
+                self.log.restart_stream(lane, position, length);
+                stream.ack_due = true;
             }
             ToFollower::Fold(pages) => {
-                self.pages.grow_to(stream.length);
+                let logged = self.log.stream(lane);
+                self.pages.grow_to(logged.length);
                 self.pages.populate(pages.span());
                 let extents = pages.extents(self.pages.geometry());
-                extents
-                    .into_iter()
-                    .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
+                add(lane, logged.factor, extents, &mut self.pages, &mut self.scratches);
             }
             ToFollower::Folded => {
                 stream.contents = StreamContents::Current;
                 let is_partial = |stream: &DeltaStream| stream.contents == StreamContents::Partial;
-                self.pages.set_complete(!self.streams.iter().any(is_partial));
+                self.log.set_complete(!self.streams.iter().any(is_partial), &mut self.pages);
             }
             ToFollower::Rewind { position } => {
                 // This holder may already have the unsaved deltas that the owner is waiting on, in
                 // which case no further delta would prompt an acknowledgement.
                 stream.ack_due = true;
-                self.cut(lane, position);
+                self.cut(lane, position, io);
             }
             ToFollower::CannotReplay => stream.contents = StreamContents::TooOld,
             ToFollower::Decode { request, epoch, span, priority } if epoch == self.config.epoch => {
@@ -394,21 +243,18 @@ impl Parity {
             self.pages.populate(step);
             return Poll::Pending;
         }
-        if self.apply_up_to(self.step_bytes()).is_pending() {
+        if self.apply_up_to(self.step_bytes(), &mut io.shared_buffers().undo).is_pending() {
             return Poll::Pending;
         }
-        let unsaved_bytes = || self.streams.iter().map(DeltaStream::unstable_bytes).sum();
-        if self.pages.wants_checkpoint(unsaved_bytes) {
-            self.checkpoint();
-        }
+        self.log.trim();
         if self.is_whole() {
             self.pages.trim(self.length());
         }
-        for stream in &mut self.streams {
+        for (stream, logged) in self.streams.iter_mut().zip(self.log.streams()) {
             if let (true, Some(owner)) = (std::mem::take(&mut stream.ack_due), stream.owner) {
                 io.send(
                     owner,
-                    &LaneMessage::ToOwner(ToOwner::Held { position: stream.unstable.position() }),
+                    &LaneMessage::ToOwner(ToOwner::Held { position: logged.position() }),
                 );
             }
         }
@@ -417,7 +263,7 @@ impl Parity {
 
     /// The size of the deltas that have been received and not yet applied.
     pub fn pending_bytes(&self) -> usize {
-        self.streams.iter().flat_map(|it| it.unstable.above(it.applied)).map(<[u8]>::len).sum()
+        self.log.pending_bytes()
     }
 
     /// The most that one flush applies, unless a single delta is larger.
@@ -431,10 +277,10 @@ impl Parity {
     /// flushes before the deltas are applied. That is only for speed: whatever needs the pages sooner
     /// applies the deltas at once.
     fn is_growing(&self) -> bool {
-        let needed_pages = self.pages.geometry().page_count(self.length());
-        needed_pages > self.pages.count() + self.growth_step_pages()
+        let needed_pages = || self.pages.geometry().page_count(self.length());
+        self.pending_bytes() > 0
+            && needed_pages() > self.pages.count() + self.growth_step_pages()
             && self.is_whole()
-            && self.streams.iter().any(|stream| stream.applied != stream.unstable.position())
     }
 
     fn growth_step_pages(&self) -> u32 {
@@ -442,11 +288,11 @@ impl Parity {
     }
 
     /// Periodic maintenance: frees memory, and resumes a paused scrub.
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, io: &mut dyn LaneIo) {
         if self.is_growing() || self.pending_bytes() > self.step_bytes() {
             return;
         }
-        self.apply_pending();
+        self.apply_pending(io);
         // The sum is zero beyond the longest data lane, and an undo would simply grow it again.
         // Before the parity is whole, though, a lane's folds may arrive ahead of its length.
         if self.is_whole() {
@@ -454,10 +300,7 @@ impl Parity {
             self.pages.release_room(self.reserved_bytes());
             self.pages.use_huge_pages();
         }
-        if self.pages.write_back() {
-            self.checkpoint();
-        }
-        self.streams.iter_mut().for_each(|stream| stream.unstable.shrink_buffers());
+        self.log.tick(&mut self.pages);
         self.scrub.resume();
         self.snapshots.tick();
     }
@@ -472,8 +315,11 @@ impl Parity {
             self.discard(deferred_free);
             return None;
         }
-        self.apply_pending();
-        Some(DormantLane { pages: self.pages, streams: self.streams, absent: PageSet::default() })
+        // The pending deltas were never acknowledged, so they may as well have been lost on the way.
+        for lane in 0..self.streams.len() {
+            self.log.truncate(lane, self.log.stream(lane).applied);
+        }
+        Some(DormantLane { pages: self.pages, log: self.log, absent: PageSet::default() })
     }
 
     /// Whether this holder returned with its pages, but an owner cannot replay the deltas that it
@@ -494,12 +340,12 @@ impl Parity {
 
     /// Whether the parity is whole and has no delta that a cut could undo.
     pub fn is_quiescent(&self) -> bool {
-        self.is_whole() && self.streams.iter().all(|s| s.unstable.position() == s.unstable.stable())
+        self.is_whole() && self.log.streams().iter().all(|it| it.position() == it.stable)
     }
 
     /// The length of the longest data lane.
     pub fn length(&self) -> u32 {
-        self.streams.iter().map(|stream| stream.length).max().unwrap_or(0)
+        self.log.length()
     }
 
     /// The allocated part of the sum. The rest is zero.
@@ -512,12 +358,11 @@ impl Parity {
         self.pages.size_bytes()
     }
 
-    /// The memory that the undo logs and scratches take.
+    /// The memory that the log and the scratches take.
     pub fn buffer_bytes(&self) -> usize {
-        let undo_logs = self.streams.iter().map(|stream| stream.unstable.size_bytes());
         let scratches = self.scratches.iter().chain(&self.unsent_residuals);
-        undo_logs.chain(scratches.map(Scratch::size_bytes)).sum::<usize>()
-            + self.pages.log_bytes()
+        scratches.map(Scratch::size_bytes).sum::<usize>()
+            + self.log.size_bytes()
             + self.snapshots.size_bytes()
     }
 
@@ -533,7 +378,7 @@ impl Parity {
 
     /// Whether the lane has every page, in files that would outlive the process.
     pub fn is_restorable(&self) -> bool {
-        self.pages.is_restorable()
+        self.log.is_restorable(&self.pages)
     }
 
     pub(crate) fn geometry(&self) -> &Geometry {
@@ -542,28 +387,26 @@ impl Parity {
 
     /// Whether the pages are data lane `lane` itself, as its owner left it.
     pub(crate) fn was_owner(&self, lane: usize) -> bool {
-        self.streams[lane].was_owner
+        self.log.stream(lane).is_owner
     }
 
     /// How much of one data lane's stream this holder has.
     pub(crate) fn stands_at(&self, lane: usize) -> StreamPosition {
-        self.streams[lane].stands_at()
+        self.log.stream(lane).stands_at()
     }
 
-    /// Cuts an incoming copy at `cut`, and takes its pages, length and undo log for the lane's new
-    /// owner.
+    /// Cuts an incoming copy at `cut`, and takes its pages and log for the lane's new owner.
     pub(crate) fn take_pages(
         &mut self,
         lane: usize,
         cut: Position,
-    ) -> (LanePages, u32, UnstableLog) {
-        self.cut(lane, cut);
+        io: &mut dyn LaneIo,
+    ) -> (LanePages, LaneLog) {
+        self.cut(lane, cut, io);
         let none = LanePages::new(*self.pages.geometry());
-        let stream = &mut self.streams[lane];
         (
             std::mem::replace(&mut self.pages, none),
-            stream.length,
-            std::mem::take(&mut stream.unstable),
+            std::mem::replace(&mut self.log, LaneLog::private()),
         )
     }
 
@@ -581,60 +424,52 @@ impl Parity {
     }
 
     /// Adds the waiting deltas to the pages. Call this before anything reads the pages.
-    fn apply_pending(&mut self) {
-        _ = self.apply_up_to(usize::MAX);
+    fn apply_pending(&mut self, io: &mut dyn LaneIo) {
+        _ = self.apply_up_to(usize::MAX, &mut io.shared_buffers().undo);
     }
 
     /// Adds waiting deltas to the pages: at least one, and further ones up to `max_bytes` in all.
-    fn apply_up_to(&mut self, max_bytes: usize) -> Poll<()> {
+    fn apply_up_to(&mut self, max_bytes: usize, undo: &mut UndoLog) -> Poll<()> {
         let mut applied_bytes = 0;
-        for stream in self.streams.iter_mut().filter(|it| it.applied != it.unstable.position()) {
-            let added = stream.applied;
-            let (lane, author, stable) =
-                (stream.lane as u8, stream.author, stream.unstable.stable());
-            for (extents, length) in stream.unstable.with_lengths_above(added, stream.length) {
-                if applied_bytes > 0 && applied_bytes + extents.len() > max_bytes {
+        for lane in 0..self.streams.len() {
+            while let applied = self.log.stream(lane).applied
+                && let Some(delta) = self.log.stream(lane).get(Position(applied.0 + 1))
+            {
+                if applied_bytes > 0 && applied_bytes + delta.len() > max_bytes {
                     return Poll::Pending;
                 }
-                applied_bytes += extents.len();
-                stream.applied.0 += 1;
-                delta::extents(extents)
-                    .for_each(|it| stream.add(it, &mut self.pages, &mut self.scratches));
-                self.pages.grow_to(length);
-                self.pages.log(|sums_digest| LogRecord::Delta {
-                    lane,
-                    author,
-                    stable,
-                    length,
-                    sums_digest,
-                    extents,
-                });
+                applied_bytes += delta.len();
+                self.add_logged(lane, Position(applied.0 + 1), undo);
+                self.log.commit_delta(lane, &mut self.pages);
             }
         }
         Poll::Ready(())
     }
 
-    fn checkpoint(&mut self) {
-        self.pages.grow_to(self.length());
-        DeltaStream::checkpoint(&self.streams, &mut self.pages);
+    /// Adds a delta from the log to the pages, which undoes it if it is there already.
+    #[inline]
+    fn add_logged(&mut self, lane: usize, position: Position, undo: &mut UndoLog) {
+        self.log.save_bytes_under(lane, position, &mut self.pages, undo);
+        let logged = self.log.stream(lane);
+        let extents = delta::extents(logged.get(position).expect("the delta is in the log"));
+        add(lane, logged.factor, extents, &mut self.pages, &mut self.scratches);
     }
 
     /// Undoes the deltas above `cut`, which a former owner sent but never saved. [cut]
-    fn cut(&mut self, lane: usize, cut: Position) {
-        self.apply_pending();
-        let stream = &mut self.streams[lane];
-        assert!(stream.unstable.stable() <= cut, "a cut never drops a saved write");
-        assert!(cut <= stream.unstable.position(), "a cut is the lowest position");
-
-        let Some(length) = stream.unstable.length_at(cut) else { return };
-        reach(RarePath::CutUndidDeltas);
-        stream.length = length;
-        if follows_rule(Rule::Cut) {
-            stream.add_above(cut, &mut self.pages, &mut self.scratches);
+    fn cut(&mut self, lane: usize, cut: Position, io: &mut dyn LaneIo) {
+        self.apply_pending(io);
+        let StreamPosition { stable, position, .. } = self.stands_at(lane);
+        assert!(stable <= cut, "a cut never drops a saved write");
+        assert!(cut <= position, "a cut is the lowest position");
+        if cut == position {
+            return;
         }
-        stream.unstable.truncate(cut);
-        stream.applied = cut;
-        self.checkpoint();
+        reach(RarePath::CutUndidDeltas);
+        for undone in (cut.0 + 1..=position.0).filter(|_| follows_rule(Rule::Cut)) {
+            self.add_logged(lane, Position(undone), &mut io.shared_buffers().undo);
+        }
+        self.log.truncate(lane, cut);
+        self.log.checkpoint(&mut self.pages);
     }
 
     /// Grants as much of a claim as the node can. All data lanes share the parity's pages, so only
@@ -645,5 +480,20 @@ impl Parity {
         let bytes = if self.pages.reserve(self.length(), granted) { granted } else { held };
         self.streams[usize::from(owner.place)].claimed_bytes = bytes;
         io.send(owner, &LaneMessage::ToOwner(ToOwner::Granted { bytes }));
+    }
+}
+
+/// Adds part of a data lane to the sum, and to the scratches that still await that lane's reply.
+#[inline]
+fn add<'a>(
+    lane: usize,
+    factor: u8,
+    extents: impl IntoIterator<Item = Extent<'a>>,
+    pages: &mut LanePages,
+    scratches: &mut [Scratch],
+) {
+    for extent in extents {
+        pages.add(factor, extent);
+        scratches.iter_mut().for_each(|scratch| scratch.apply_delta(lane, factor, extent));
     }
 }

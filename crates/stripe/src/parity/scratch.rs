@@ -93,7 +93,7 @@ impl Parity {
         assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
         scratch.awaited &= !(1 << lane);
         scratch.absent[lane] = absent;
-        scratch.pages.add_slice(self.streams[lane].factor, slice);
+        scratch.pages.add_slice(self.log.stream(lane).factor, slice);
         if scratch.awaited == 0 {
             let scratch = self.scratches.swap_remove(index);
             self.finish_scratch(scratch, io);
@@ -121,6 +121,7 @@ impl Parity {
                 self.correct_errors(
                     &scratch.pages,
                     scratch.absent.iter().fold(0, |any, mask| any | mask),
+                    io,
                 );
             }
             ScratchPurpose::Decode { owner, request, priority: PagePriority::Urgent } => {

@@ -8,6 +8,7 @@ use probes::{RarePath, reach};
 
 use super::{Parity, ScratchPurpose};
 use crate::LaneIo;
+use crate::delta::Extent;
 use crate::geometry::PageSpan;
 use crate::pages::PageBuf;
 
@@ -36,7 +37,7 @@ impl Parity {
     /// How many bytes this pass has yet to check. Zero for the copy of a data lane, which is not
     /// scrubbed.
     pub fn unscrubbed_bytes(&self) -> u64 {
-        if self.streams.iter().any(|stream| stream.factor == 0) {
+        if self.log.streams().iter().any(|stream| stream.factor == 0) {
             return 0;
         }
         // This counts allocated pages rather than the length, since a lane may shrink and grow
@@ -53,7 +54,7 @@ impl Parity {
             && !self.scrub.paused
             && self.unscrubbed_bytes() > 0
         {
-            self.apply_pending();
+            self.apply_pending(io);
             let span =
                 PageSpan::around(self.scrub.cursor, self.pages.geometry().background_span_pages);
             self.start_scratch(span, ScratchPurpose::Scrub, io);
@@ -67,18 +68,20 @@ impl Parity {
 
     /// XORs the errors that remain in `buf` out of the parity. Skips the pages in `absent`, which
     /// some data lane lacked.
-    pub(super) fn correct_errors(&mut self, buf: &PageBuf, absent: u64) {
+    pub(super) fn correct_errors(&mut self, buf: &PageBuf, absent: u64, io: &mut dyn LaneIo) {
         let (span, corrected_before) = (buf.span(), self.scrub.corrected_pages);
         for error in span.pages_in(!absent).map(|page| buf.slice(PageSpan::page(page))) {
             if !error.is_zero() {
                 reach(RarePath::ParityPageCorrected);
                 self.scrub.corrected_pages += 1;
                 let extents = error.extents(self.pages.geometry());
+                let undo = &mut io.shared_buffers().undo;
+                self.log.save_old_bytes(extents.map(Extent::range), &mut self.pages, undo);
                 extents.into_iter().for_each(|extent| self.pages.add(1, extent));
             }
         }
         if self.scrub.corrected_pages > corrected_before {
-            self.checkpoint();
+            self.log.checkpoint(&mut self.pages);
         }
         if absent == 0 {
             self.scrub.cursor = span.end();

@@ -26,12 +26,13 @@ impl Parity {
         request: SnapshotRequest,
         io: &mut dyn LaneIo,
     ) {
-        self.apply_pending();
+        self.apply_pending(io);
         let is_whole = self.is_whole();
-        let versions = self.streams.iter().filter(|_| is_whole).map(|stream| {
-            let latest = (stream.author, stream.unstable.position());
-            self.snapshots.version(stream.lane, latest, request.span, self.pages.geometry())
-        });
+        let versions =
+            self.log.streams().iter().enumerate().filter(|_| is_whole).map(|(lane, stream)| {
+                let latest = (stream.author, stream.position());
+                self.snapshots.version(lane, latest, request.span, self.pages.geometry())
+            });
         request.answer(to, versions.collect(), &mut self.pages, io);
     }
 }

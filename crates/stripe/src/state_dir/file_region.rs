@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
 
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::FallocateFlags;
@@ -119,6 +119,7 @@ impl FileRegion {
     }
 
     /// Whether the file system ran out of space, so that part of the region is in private memory.
+    #[inline]
     pub fn has_spilled(&self) -> bool {
         self.spilled_from.is_some()
     }
@@ -277,6 +278,21 @@ impl FileRegion {
     fn is_allocated(&self, chunk: u32) -> bool {
         (chunk as usize) < self.dense_bytes / self.chunk_bytes || self.sparse_chunks.contains(chunk)
     }
+}
+
+/// Sets the first eight of `bytes` with one store, which is ordered after every earlier store and
+/// before every later one. A kill leaves all of it or none.
+#[inline]
+#[allow(unsafe_code)]
+pub fn publish_word(bytes: &mut [u8], word: u64) {
+    let target = bytes[..8].as_mut_ptr().cast::<u64>();
+    assert!(target.is_aligned());
+    probes::crash_point();
+    compiler_fence(Ordering::SeqCst);
+    // SAFETY: the eight bytes are borrowed exclusively, and aligned.
+    unsafe { target.write_volatile(word.to_le()) };
+    compiler_fence(Ordering::SeqCst);
+    probes::crash_point();
 }
 
 #[cfg(test)]

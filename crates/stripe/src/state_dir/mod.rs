@@ -1,15 +1,16 @@
 //! Lanes that outlive their process, in a directory on a tmpfs.
 //!
 //! Each lane has three files, `N.pages`, `N.sums` and `N.log`, which are mapped into memory. The first
-//! two *are* the lane: nothing is copied to them. [`log`] makes each change all or nothing, [`restore`]
-//! reads a lane back, and [`identity`] decides whether the directory can be trusted at all.
+//! two *are* the lane: nothing is copied to them. [`log_file`] and the node's one [`undo`] log make each
+//! change all or nothing, [`restore`] reads a lane back, and [`identity`] decides whether the directory can be trusted at all.
 
 pub(crate) mod file_region;
 mod identity;
-pub(crate) mod log;
+pub(crate) mod log_file;
 mod restore;
 #[cfg(test)]
 mod tests;
+mod undo;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
@@ -23,12 +24,16 @@ use twox_hash::XxHash3_64;
 
 use self::file_region::{FileRegion, FileUsage};
 use self::identity::{DirIdentity, Distrust, file_id};
-use self::log::{FILE_FORMAT, LOG_CAPACITY_BYTES, LaneLog, LogError};
+use self::log_file::{FILE_FORMAT, LOG_CAPACITY_BYTES, LogError, LogHeader};
+pub use self::undo::UndoLog;
+use crate::log::LaneLog;
+use crate::page_set::PageSet;
 use crate::pages::LanePages;
 use crate::{DormantLane, EmptyLane, Geometry};
 
 /// The log is removed first and made last, so that a lane with a log has all three.
 const EXTENSIONS: [&str; 3] = ["log", "pages", "sums"];
+const UNDO_FILE: &str = "undo";
 const MAP_FILE: &str = "map";
 const MAP_DRAFT_FILE: &str = "map-draft";
 
@@ -71,6 +76,8 @@ pub struct StateDir {
     identity: DirIdentity,
     next_number: u64,
     usage: FileUsage,
+    /// The undo log, until the node takes it.
+    undo: UndoLog,
 }
 
 /// What a directory held when it was opened.
@@ -84,20 +91,13 @@ pub struct RestoredLanes {
     pub damaged_count: usize,
 }
 
-/// A lane's log, with what is needed to write a checkpoint or to remove the lane's files.
-pub(crate) struct LaneFiles {
-    pub log: LaneLog,
-    pub label: LaneLabel,
-    pub file_id: u64,
-    /// The files' path, less the extension.
-    stem: PathBuf,
-}
+/// The path of a lane's files, less the extension.
+pub(crate) struct LaneFiles(PathBuf);
 
 impl LaneFiles {
     /// Unlinks the files. Their memory is freed once they are no longer mapped.
-    pub fn remove(mut self) {
-        self.log.abandon();
-        remove_files(&self.stem);
+    pub fn remove(self) {
+        remove_files(&self.0);
     }
 }
 
@@ -113,11 +113,15 @@ impl StateDir {
         let numbers = lane_numbers(path)?;
         let next_number = numbers.last().map_or(0, |last| last + 1);
         let usage = FileUsage::default();
-        let mut dir = Self { path: path.into(), geometry, identity, next_number, usage };
+        let undo = UndoLog::default();
+        let mut dir = Self { path: path.into(), geometry, identity, next_number, usage, undo };
+        let undo_file = dir.map_undo_file()?;
         let distrust = verdict.err().filter(|_| !numbers.is_empty());
         let mut restored = RestoredLanes { distrust, ..RestoredLanes::default() };
         for stem in numbers.into_iter().map(|number| path.join(number.to_string())) {
-            match verdict.map_or(Err(LogError::Incomplete), |()| dir.restore_lane(&stem)) {
+            match verdict
+                .map_or(Err(LogError::Incomplete), |()| dir.restore_lane(&stem, undo_file.bytes()))
+            {
                 Ok(lane) => restored.lanes.push(lane),
                 Err(LogError::UnknownFormat(format)) => {
                     return Err(StateDirError::UnknownFormat(format));
@@ -136,6 +140,7 @@ impl StateDir {
             reach(RarePath::StateDirDistrusted);
         }
         dir.identity.advance_clock()?;
+        dir.undo = UndoLog::in_file(undo_file);
         Ok((dir, restored))
     }
 
@@ -160,12 +165,19 @@ impl StateDir {
         let stem = self.path.join(self.next_number.to_string());
         self.next_number += 1;
         let create = || {
-            let (planes, log, file_id) = self.map_files(&stem, true)?;
-            let log = LaneLog::create(log).ok_or(io::ErrorKind::StorageFull)?;
-            let files = LaneFiles { log, label, file_id, stem: stem.clone() };
-            Ok(EmptyLane(LanePages::in_files(self.geometry, planes, files)))
+            let (planes, mut log, file_id) = self.map_files(&stem, true)?;
+            let header = LogHeader::create(&mut log, label, file_id);
+            let log = LaneLog::in_file(log, header.ok_or(io::ErrorKind::StorageFull)?, Vec::new());
+            let pages = LanePages::in_files(self.geometry, planes, LaneFiles(stem.clone()));
+            Ok(EmptyLane { pages, log })
         };
         create().inspect_err(|_| remove_files(&stem))
+    }
+
+    /// The undo log for the [`SharedBuffers`](crate::SharedBuffers) of this directory's lanes. There
+    /// is only one.
+    pub fn take_undo_log(&mut self) -> UndoLog {
+        std::mem::take(&mut self.undo)
     }
 
     /// Marks the directory as newer than any copy made so far. Call it several times a second.
@@ -183,12 +195,16 @@ impl StateDir {
         self.identity.free_bytes()
     }
 
-    fn restore_lane(&self, stem: &Path) -> Result<(LaneLabel, DormantLane), LogError> {
+    fn restore_lane(
+        &self,
+        stem: &Path,
+        undo_file: &[u8],
+    ) -> Result<(LaneLabel, DormantLane), LogError> {
         // An incomplete lane's files may be sparse, and to map them would allocate the rest.
-        if LaneLog::is_abandoned(&stem.with_extension("log")) {
+        if LogHeader::is_abandoned(&stem.with_extension("log")) {
             return Err(LogError::Incomplete);
         }
-        let (mut planes, log, file_id) =
+        let (planes, log, file_id) =
             self.map_files(stem, false).map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound if !stem.with_extension("log").exists() => {
                     LogError::Incomplete
@@ -196,14 +212,46 @@ impl StateDir {
                 io::ErrorKind::NotFound | io::ErrorKind::FileTooLarge => LogError::Damaged,
                 _ => LogError::Io(error),
             })?;
-        let log = LaneLog::open(log)?;
-        let logged = restore::replay(&log, planes.each_mut())?;
-        logged.check(&self.geometry, planes.each_ref())?;
-        if logged.file_id != file_id {
+        self.read_lane(stem, planes, log, file_id, undo_file)
+    }
+
+    fn read_lane(
+        &self,
+        stem: &Path,
+        mut planes: [FileRegion; 2],
+        log: FileRegion,
+        file_id: u64,
+        undo_file: &[u8],
+    ) -> Result<(LaneLabel, DormantLane), LogError> {
+        let (header, streams) = LogHeader::read(log.bytes())?;
+        if header.file_id != file_id {
             return Err(LogError::Damaged);
         }
-        let files = LaneFiles { log, label: logged.label, file_id, stem: stem.into() };
-        Ok((files.label, logged.into_dormant(LanePages::in_files(self.geometry, planes, files))))
+        restore::undo_torn_change(&header, undo_file, planes.each_mut())?;
+        restore::check(&header, &streams, &self.geometry, planes.each_ref())?;
+
+        let label = header.label;
+        let mut pages = LanePages::in_files(self.geometry, planes, LaneFiles(stem.into()));
+        pages.mark_restored();
+        let mut log = LaneLog::in_file(log, header, streams);
+        log.set_complete(true, &mut pages);
+        // The undo log may reach beyond the lane's length, so the change must be ended before the
+        // files are truncated.
+        log.roll_back();
+        pages.resize_to(log.length());
+        Ok((label, DormantLane { pages, log, absent: PageSet::default() }))
+    }
+
+    fn map_undo_file(&self) -> io::Result<FileRegion> {
+        let file = open_private(&self.path.join(UNDO_FILE), true)?;
+        if file.metadata()?.len() > self.log_capacity() as u64 {
+            file.set_len(0)?;
+        }
+        FileRegion::open(file, self.log_capacity(), self.usage.clone())
+    }
+
+    fn log_capacity(&self) -> usize {
+        LOG_CAPACITY_BYTES.min(64 * self.geometry.delta_bytes)
     }
 
     /// Maps a lane's pages and checksums, and its log. Also returns a hash of the three inode
@@ -221,7 +269,7 @@ impl StateDir {
         };
         let [bytes_capacity, sums_capacity] = LanePages::capacities(&self.geometry);
         let planes = [map("pages", bytes_capacity)?, map("sums", sums_capacity)?];
-        let log = map("log", LOG_CAPACITY_BYTES.min(64 * self.geometry.delta_bytes))?;
+        let log = map("log", self.log_capacity())?;
         Ok((planes, log, id))
     }
 }
@@ -237,9 +285,7 @@ fn open_private(path: &Path, create: bool) -> io::Result<File> {
         .mode(0o600)
         .custom_flags(no_follow)
         .open(path)?;
-    if !create {
-        file.set_permissions(fs::Permissions::from_mode(0o600))?;
-    }
+    file.set_permissions(fs::Permissions::from_mode(0o600))?;
     Ok(file)
 }
 

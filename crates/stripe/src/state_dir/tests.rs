@@ -3,13 +3,13 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tempfile::TempDir;
 
-use super::log::LogRecord;
 use super::*;
 use crate::geometry::PageSpan;
 use crate::message::ToFollower;
@@ -25,13 +25,14 @@ const PARITY: HolderId = HolderId { node: 1, place: 1, incarnation: Incarnation(
 
 #[derive(Default)]
 struct TestIo {
-    sent: Vec<Vec<u8>>,
+    /// The messages for the owner, and those for the parity.
+    sent: [Vec<Vec<u8>>; 2],
     buffers: SharedBuffers,
 }
 
 impl LaneIo for TestIo {
-    fn send(&mut self, _: HolderId, message: &LaneMessage<'_>) {
-        self.sent.push(postcard::to_stdvec(message).unwrap());
+    fn send(&mut self, to: HolderId, message: &LaneMessage<'_>) {
+        self.sent[usize::from(to.place)].push(postcard::to_stdvec(message).unwrap());
     }
 
     fn has_bandwidth(&self, _: HolderId) -> bool {
@@ -59,8 +60,8 @@ impl LaneIo for TestIo {
 struct MirroredLane {
     owner: Owner,
     parity: Parity,
-    owner_io: TestIo,
-    parity_io: TestIo,
+    /// The two share an undo log, as two lanes of one node do.
+    io: TestIo,
     /// The lane's bytes at each position.
     history: Vec<Vec<u8>>,
 }
@@ -76,19 +77,23 @@ fn config(owner: HolderId) -> StripeConfig {
 }
 
 impl MirroredLane {
-    fn new(mut create: impl FnMut(LaneLabel) -> EmptyLane) -> Self {
-        let config = config(OWNER);
-        let mut owner_io = TestIo::default();
-        let owner = Owner::empty(create(label(OWNER)), OWNER.place, config.clone(), &mut owner_io);
-        let mut parity = Parity::new(create(label(PARITY)), PARITY.place, true, config);
-        assert!(parity.flush(&mut TestIo::default()).is_ready());
-        Self { owner, parity, owner_io, parity_io: TestIo::default(), history: vec![Vec::new()] }
+    fn new(dir: &mut StateDir) -> Self {
+        let lanes = [OWNER, PARITY].map(|holder| dir.create_lane(label(holder)).unwrap());
+        Self::on(lanes, dir)
+    }
+
+    fn on([data, parity]: [EmptyLane; 2], dir: &mut StateDir) -> Self {
+        let (config, mut io) = (config(OWNER), TestIo::default());
+        io.buffers.undo = dir.take_undo_log();
+        let owner = Owner::empty(data, OWNER.place, config.clone(), &mut io);
+        let parity = Parity::new(parity, PARITY.place, true, config);
+        Self { owner, parity, io, history: vec![Vec::new()] }
     }
 
     /// Resizes the lane and writes to it. Then `end` gets the transaction, and tells whether to commit.
     fn change(&mut self, length: u32, offset: u32, bytes: &[u8], end: impl FnOnce() -> bool) {
         let mut buffers = DeltaBuffers::default();
-        let mut txn = self.owner.begin(VerifyPages::Always, &mut buffers, &mut self.owner_io);
+        let mut txn = self.owner.begin(VerifyPages::Always, &mut buffers, &mut self.io);
         if txn.resize(length).is_err() {
             drop(txn);
             self.deliver();
@@ -102,18 +107,18 @@ impl MirroredLane {
     }
 
     fn deliver(&mut self) {
-        self.owner.flush(&mut self.owner_io);
-        while !self.owner_io.sent.is_empty() {
-            for bytes in std::mem::take(&mut self.owner_io.sent) {
+        self.owner.flush(&mut self.io);
+        while !self.io.sent[1].is_empty() {
+            for bytes in std::mem::take(&mut self.io.sent[1]) {
                 let message = postcard::from_bytes(&bytes).unwrap();
-                self.parity.handle_message(OWNER, message, &mut self.parity_io);
+                self.parity.handle_message(OWNER, message, &mut self.io);
             }
-            while self.parity.flush(&mut self.parity_io).is_pending() {}
-            for bytes in std::mem::take(&mut self.parity_io.sent) {
+            while self.parity.flush(&mut self.io).is_pending() {}
+            for bytes in std::mem::take(&mut self.io.sent[0]) {
                 let message = postcard::from_bytes(&bytes).unwrap();
-                self.owner.handle_message(PARITY, message, &mut self.owner_io);
+                self.owner.handle_message(PARITY, message, &mut self.io);
             }
-            self.owner.flush(&mut self.owner_io);
+            self.owner.flush(&mut self.io);
         }
     }
 
@@ -126,8 +131,8 @@ impl MirroredLane {
             self.deliver();
         }
         if step % 16 == 15 {
-            self.owner.tick(&mut self.owner_io);
-            self.parity.tick();
+            self.owner.tick(&mut self.io);
+            self.parity.tick(&mut self.io);
         }
     }
 }
@@ -139,7 +144,8 @@ struct Snapshot(BTreeMap<PathBuf, Vec<u8>>);
 impl Snapshot {
     fn of(dir: &Path) -> Self {
         let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-        let lane_files = paths.filter(|path| path.extension().is_some());
+        let lane_files =
+            paths.filter(|path| path.extension().is_some() || path.ends_with(UNDO_FILE));
         Self(lane_files.map(|path| (path.clone(), fs::read(path).unwrap())).collect())
     }
 
@@ -179,15 +185,14 @@ fn holds(pages: &LanePages, bytes: &[u8]) -> bool {
 /// as a cut may ask it to. Returns the position.
 #[track_caller]
 fn check_against(history: &[Vec<u8>], mut lane: DormantLane) -> Position {
-    let unstable = lane.streams[0].unstable();
-    let (stable, latest) = (unstable.stable(), unstable.position());
+    let unstable = lane.log.stream(0_u8);
+    let (stable, latest) = (unstable.stable, unstable.position());
     assert_eq!(lane.length() as usize, history[latest.0 as usize].len());
     for position in (stable.0..=latest.0).rev() {
         assert!(holds(&lane.pages, &history[position as usize]), "wrong at position {position}");
         if position > stable.0 {
-            let (delta, length_before) = unstable.entry(Position(position)).unwrap();
-            lane.pages.xor_delta(delta);
-            lane.pages.grow_to(length_before);
+            lane.pages.xor_delta(unstable.get(Position(position)).unwrap());
+            lane.pages.grow_to(unstable.length_at(Position(position - 1)));
         }
     }
     latest
@@ -196,7 +201,7 @@ fn check_against(history: &[Vec<u8>], mut lane: DormantLane) -> Position {
 #[test]
 fn a_kill_at_any_crash_point_keeps_every_commit_and_no_part_of_a_later_change() {
     let (path, mut dir) = new_dir();
-    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let mut lane = MirroredLane::new(&mut dir);
     lane.deliver();
     let mut kills = Vec::new();
     for step in 0..120 {
@@ -208,11 +213,8 @@ fn a_kill_at_any_crash_point_keeps_every_commit_and_no_part_of_a_later_change() 
     let history = std::mem::take(&mut lane.history);
     drop((lane, dir));
 
-    let log_starts =
-        kills.iter().flat_map(|(snapshot, _)| snapshot.0.get(&path.path().join("0.log")));
-    let mut log_starts = Vec::from_iter(log_starts.map(|log| &log[16..20]));
-    log_starts.dedup();
-    assert!(log_starts.len() > 2, "no checkpoint went back to the start of the log");
+    let log_bytes = fs::metadata(path.path().join("0.log")).unwrap().len() as usize;
+    assert!(log_bytes < history.len() * 100, "the log never used its space again");
 
     for (index, (snapshot, least)) in kills.iter().enumerate() {
         let positions = |snapshot: &Snapshot| {
@@ -246,26 +248,27 @@ proptest! {
     #[test]
     fn a_damaged_log_never_panics_and_never_vouches_for_a_wrong_page(
         steps in 1_u32..8,
+        file in prop::sample::select(&["0.log", UNDO_FILE]),
         flips in prop::collection::vec((any::<bool>(), any::<Index>(), 1..=u8::MAX), 1..4),
         cut in prop::option::weighted(0.1, any::<Index>()),
     ) {
         let (path, mut dir) = new_dir();
-        let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+        let mut lane = MirroredLane::new(&mut dir);
         let mut snapshot = killed_in_a_transaction(&mut lane, steps, path.path());
         let history = std::mem::take(&mut lane.history);
         drop((lane, dir));
 
-        let log = snapshot.0.get_mut(&path.path().join("0.log")).unwrap();
-        let end = u32::from_le_bytes(log[20..24].try_into().unwrap()) as usize;
+        let log = snapshot.0.get_mut(&path.path().join(file)).unwrap();
+        let end = log.iter().rposition(|&byte| byte != 0).unwrap() + 1;
         for (is_in_header, index, mask) in flips {
-            log[index.index(if is_in_header { 24 } else { end })] ^= mask;
+            log[index.index(if is_in_header { 24.min(end) } else { end })] ^= mask;
         }
         log.truncate(cut.map_or(log.len(), |cut| cut.index(end)));
 
         let restored = snapshot.restore(path.path()).unwrap();
         prop_assert!(restored.lanes.iter().any(|&(it, _)| it == label(PARITY)));
         for (_, lane) in restored.lanes {
-            let mut expected = history[lane.streams[0].unstable().position().0 as usize].clone();
+            let mut expected = history[lane.log.streams()[0].position().0 as usize].clone();
             expected.resize(lane.pages.bytes().len(), 0);
             for (page, expected) in (0..).zip(expected.chunks(GEOMETRY.page_bytes())) {
                 let slice = lane.pages.slice(PageSpan::page(page));
@@ -276,38 +279,50 @@ proptest! {
 }
 
 #[test]
+fn a_torn_lane_is_dropped_if_the_undo_log_is_of_another_change() {
+    let (path, mut dir) = new_dir();
+    let mut lane = MirroredLane::new(&mut dir);
+    let mut snapshot = killed_in_a_transaction(&mut lane, 3, path.path());
+    let mut later = killed_in_a_transaction(&mut lane, 3, path.path());
+    drop((lane, dir));
+    snapshot.0.extend(later.0.remove_entry(&path.path().join(UNDO_FILE)));
+    let restored = snapshot.restore(path.path()).unwrap();
+    assert_eq!((restored.damaged_count, restored.lanes.len()), (1, 1));
+}
+
+#[test]
 fn a_parity_applies_large_deltas_one_flush_at_a_time() {
     let (_path, mut dir) = new_dir();
-    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let mut lane = MirroredLane::new(&mut dir);
     let length = GEOMETRY.unsaved_bytes;
     lane.change(length as u32, 0, &vec![1; length], || true);
     lane.deliver();
     (2..5).for_each(|fill| lane.change(length as u32, 0, &vec![fill; length], || true));
-    for bytes in std::mem::take(&mut lane.owner_io.sent) {
+    for bytes in std::mem::take(&mut lane.io.sent[1]) {
         let message = postcard::from_bytes(&bytes).unwrap();
-        lane.parity.handle_message(OWNER, message, &mut lane.parity_io);
+        lane.parity.handle_message(OWNER, message, &mut lane.io);
     }
 
     for left in [2, 1] {
-        lane.parity.tick();
-        assert!(lane.parity.flush(&mut lane.parity_io).is_pending());
+        lane.parity.tick(&mut lane.io);
+        assert!(lane.parity.flush(&mut lane.io).is_pending());
         assert_eq!(lane.parity.pending_bytes() / length, left);
-        assert!(lane.parity_io.sent.is_empty(), "a delta was acknowledged before it was applied");
+        assert!(lane.io.sent[0].is_empty(), "a delta was acknowledged before it was applied");
     }
-    assert!(lane.parity.flush(&mut lane.parity_io).is_ready());
-    assert_eq!(lane.parity_io.sent.len(), 1);
+    assert!(lane.parity.flush(&mut lane.io).is_ready());
+    assert_eq!(lane.io.sent[0].len(), 1);
 }
 
 /// The next owner but one knows only its predecessor, and would refuse to catch an older name up.
 #[test]
 fn a_parity_remembers_a_new_owner_that_has_written_nothing() {
     let (path, mut dir) = new_dir();
-    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let mut lane = MirroredLane::new(&mut dir);
     (0..3).for_each(|step| lane.step(step));
     let heir = HolderId { node: 2, incarnation: Incarnation(7), ..OWNER };
     let mark = LaneMessage::ToFollower(ToFollower::StableMark { stable: lane.owner.stable() });
     lane.parity.handle_config(config(heir));
-    lane.parity.handle_message(heir, mark, &mut lane.parity_io);
+    lane.parity.handle_message(heir, mark, &mut lane.io);
     drop((lane, dir));
 
     let (_, restored) = Snapshot::of(path.path()).restore(path.path()).unwrap().lanes.remove(1);
@@ -324,7 +339,7 @@ fn a_newer_format_is_refused_whatever_follows_its_number() {
     }
     let outcome = StateDir::open(path.path(), GEOMETRY, BOOT);
     assert!(matches!(outcome, Err(StateDirError::UnknownFormat(2))));
-    assert_eq!(Snapshot::of(path.path()).0.len(), 3);
+    assert!(EXTENSIONS.iter().all(|it| path.path().join("0").with_extension(it).exists()));
 }
 
 /// The files outlive releases. If a test here fails, raise `FILE_FORMAT`, keep these files as a test
@@ -332,24 +347,26 @@ fn a_newer_format_is_refused_whatever_follows_its_number() {
 mod golden {
     use super::*;
 
-    const FILES: [&[u8]; 3] = [
-        include_bytes!("../../tests/golden/format-1.log"),
-        include_bytes!("../../tests/golden/format-1.pages"),
-        include_bytes!("../../tests/golden/format-1.sums"),
+    const FILES: [(&str, &[u8]); 4] = [
+        ("0.log", include_bytes!("../../tests/golden/format-1.log")),
+        ("0.pages", include_bytes!("../../tests/golden/format-1.pages")),
+        ("0.sums", include_bytes!("../../tests/golden/format-1.sums")),
+        (UNDO_FILE, include_bytes!("../../tests/golden/format-1.undo")),
     ];
     /// Stands in for the files' inodes, which differ from run to run.
     const FILE_ID: u64 = 0xF11E;
 
     /// The directory of the golden lane, and that lane's history.
     fn write_lane() -> (TempDir, Snapshot, Vec<Vec<u8>>) {
-        let (path, dir) = new_dir();
-        let mut lane = MirroredLane::new(|label| {
-            let stem = path.path().join(label.place.to_string());
-            let (planes, log, _) = dir.map_files(&stem, true).unwrap();
-            let log = LaneLog::create(log).unwrap();
-            let files = LaneFiles { log, label, file_id: FILE_ID, stem };
-            EmptyLane(LanePages::in_files(GEOMETRY, planes, files))
+        let (path, mut dir) = new_dir();
+        let lanes = [OWNER, PARITY].map(|holder| {
+            let stem = path.path().join(holder.place.to_string());
+            let (planes, mut log, _) = dir.map_files(&stem, true).unwrap();
+            let header = LogHeader::create(&mut log, label(holder), FILE_ID).unwrap();
+            let pages = LanePages::in_files(GEOMETRY, planes, LaneFiles(stem));
+            EmptyLane { pages, log: LaneLog::in_file(log, header, Vec::new()) }
         });
+        let mut lane = MirroredLane::on(lanes, &mut dir);
         let snapshot = killed_in_a_transaction(&mut lane, 4, path.path());
         (path, snapshot, lane.history)
     }
@@ -358,8 +375,9 @@ mod golden {
     fn golden_files_come_from_the_same_writes() {
         let (path, snapshot, _) = write_lane();
         let mut differing = Vec::new();
-        for (extension, golden) in EXTENSIONS.into_iter().zip(FILES) {
-            let bytes = &snapshot.0[&path.path().join("0").with_extension(extension)];
+        for (name, golden) in FILES {
+            let (bytes, extension) =
+                (&snapshot.0[&path.path().join(name)], name.trim_start_matches("0."));
             let bytes = &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |it| it + 1)];
             if bytes != golden {
                 let written =
@@ -372,59 +390,48 @@ mod golden {
     }
 
     #[test]
-    fn golden_files_have_every_kind_of_record_and_are_restored() {
+    fn golden_files_have_an_unsaved_delta_and_a_torn_change_and_are_restored() {
         let (path, dir) = new_dir();
         let stem = path.path().join("0");
-        for (extension, golden) in EXTENSIONS.into_iter().zip(FILES) {
-            fs::write(stem.with_extension(extension), [golden, &[0; 4096]].concat()).unwrap();
+        for (name, golden) in FILES {
+            fs::write(path.path().join(name), [golden, &[0; 4096]].concat()).unwrap();
         }
-        let (mut planes, log, _) = dir.map_files(&stem, false).unwrap();
-        let log = LaneLog::open(log).unwrap();
-        let kind = |record: &LogRecord<'_>| match record {
-            LogRecord::Lane { .. } => 0,
-            LogRecord::Stream { .. } => 1,
-            LogRecord::Delta { .. } => 2,
-            LogRecord::Mark { .. } => 3,
-            LogRecord::Undo { .. } => 4,
-        };
-        assert_eq!(BTreeSet::from_iter(log.records().unwrap().iter().map(kind)).len(), 5);
+        let (planes, log, _) = dir.map_files(&stem, false).unwrap();
+        let (header, streams) = LogHeader::read(log.bytes()).unwrap();
+        assert!(header.is_changing() && !streams[0].entries.is_empty());
 
-        let logged = restore::replay(&log, planes.each_mut()).unwrap();
-        logged.check(&GEOMETRY, planes.each_ref()).unwrap();
-        assert_eq!((logged.label, logged.file_id), (label(OWNER), FILE_ID));
-        let files = LaneFiles { log, label: logged.label, file_id: FILE_ID, stem };
-        let lane = logged.into_dormant(LanePages::in_files(GEOMETRY, planes, files));
+        let undo_file = dir.map_undo_file().unwrap();
+        let (found, lane) = dir.read_lane(&stem, planes, log, FILE_ID, undo_file.bytes()).unwrap();
+        assert_eq!(found, label(OWNER));
         assert_eq!(check_against(&write_lane().2, lane), Position(4));
     }
 }
 
 #[test]
-fn a_large_delta_is_not_copied_into_a_checkpoint_straight_after_it_is_logged() {
+fn a_log_holds_a_delta_once() {
     const DELTA_BYTES: u64 = 40_000;
     let (path, mut dir) = new_dir();
-    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let mut lane = MirroredLane::new(&mut dir);
     lane.change(1000, 0, &[1], || true);
     lane.deliver();
     let mut buffers = DeltaBuffers::default();
-    let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.owner_io);
+    let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
     (0..DELTA_BYTES / 1000).for_each(|round| txn.write(0, &[round as u8 + 2; 1000]).unwrap());
     txn.commit();
 
-    // The log holds the undo records and the delta, and no third copy.
     let log_bytes = fs::metadata(path.path().join("0.log")).unwrap().len();
-    assert!((2 * DELTA_BYTES..3 * DELTA_BYTES).contains(&log_bytes), "{log_bytes}");
+    assert!((DELTA_BYTES..DELTA_BYTES * 3 / 2).contains(&log_bytes), "{log_bytes}");
 }
 
 #[test]
 fn a_log_gives_back_the_room_of_a_large_change_without_waiting_for_a_tick() {
     let (path, mut dir) = new_dir();
-    let mut lane = MirroredLane::new(|label| dir.create_lane(label).unwrap());
+    let mut lane = MirroredLane::new(&mut dir);
     lane.change(1000, 0, &[1], || true);
     for commits in [false, true] {
         let mut buffers = DeltaBuffers::default();
-        let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.owner_io);
-        (0..15).for_each(|round| txn.write(0, &[round + 2; 1000]).unwrap());
-        (0..100).for_each(|_| txn.write(0, &[16; 1000]).unwrap());
+        let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+        (0..200).for_each(|round| txn.write(0, &[round + 2; 1000]).unwrap());
         if commits {
             txn.commit();
         } else {
@@ -438,7 +445,7 @@ fn a_log_gives_back_the_room_of_a_large_change_without_waiting_for_a_tick() {
 #[test]
 fn a_copy_that_is_less_than_a_tick_old_is_found_out() {
     let (path, mut dir) = new_dir();
-    drop((MirroredLane::new(|label| dir.create_lane(label).unwrap()), dir));
+    drop((MirroredLane::new(&mut dir), dir));
     let identity = path.path().join("identity");
     fs::write(&identity, fs::read(&identity).unwrap()).unwrap();
     let (_, restored) = StateDir::open(path.path(), GEOMETRY, BOOT).unwrap();
@@ -446,16 +453,24 @@ fn a_copy_that_is_less_than_a_tick_old_is_found_out() {
 }
 
 #[test]
-fn a_log_that_spills_in_a_checkpoint_keeps_its_header() {
+fn a_lane_whose_log_spills_is_given_up_and_keeps_its_deltas() {
     use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
     let file = File::from(memfd_create("log", MemfdFlags::ALLOW_SEALING).unwrap());
-    let region = FileRegion::open(file.try_clone().unwrap(), 1 << 20, Default::default());
-    let mut log = LaneLog::create(region.unwrap()).unwrap();
+    let mut region =
+        FileRegion::open(file.try_clone().unwrap(), 1 << 20, Default::default()).unwrap();
+    let header = LogHeader::create(&mut region, label(OWNER), 0).unwrap();
+    let (mut log, mut pages) =
+        (LaneLog::in_file(region, header, Vec::new()), LanePages::new(GEOMETRY));
+    let read_back =
+        || LogHeader::read(&fs::read(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap());
+    log.open_streams(OWNER.place, &config(OWNER));
+    log.set_complete(true, &mut pages);
+    assert!(read_back().is_ok());
+
     fcntl_add_seals(&file, SealFlags::GROW).unwrap();
-    let (author, stable, extents) = (OWNER.incarnation, Position(0), &[1; 200 << 10]);
-    let delta = LogRecord::Delta { lane: 0, author, stable, length: 0, sums_digest: 0, extents };
-    log.checkpoint(&[delta]);
-    assert!(log.has_spilled() && !log.is_kept());
-    log.abandon();
+    log.push(0, &[1; 200 << 10], 0);
+    log.commit_delta(0, &mut pages);
+    assert!(!log.is_restorable(&pages) && matches!(read_back(), Err(LogError::Incomplete)));
+    assert_eq!(log.stream(0_u8).get(Position(1)), Some(&[1; 200 << 10][..]));
 }

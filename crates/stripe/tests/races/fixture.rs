@@ -394,7 +394,7 @@ impl TestStripe {
             io,
         );
         while parity.flush(io).is_pending() {}
-        parity.tick();
+        parity.tick(io);
         true
     }
 
@@ -410,7 +410,7 @@ impl TestStripe {
         let mut sizes = vec![parity.page_bytes()];
         loop {
             let is_done = parity.flush(io).is_ready();
-            parity.tick();
+            parity.tick(io);
             sizes.push(parity.page_bytes());
             if is_done {
                 return sizes;
@@ -483,12 +483,13 @@ impl TestStripe {
         self.parity(node).restart_scrub();
         while self.parity(node).unscrubbed_bytes() > 0 {
             let parity = self.parities.get_mut(&node).unwrap();
-            parity.tick();
-            parity.scrub(&mut TestLaneIo {
+            let io = &mut TestLaneIo {
                 from: node,
                 links: &mut self.links,
                 buffers: SharedBuffers::default(),
-            });
+            };
+            parity.tick(io);
+            parity.scrub(io);
             self.repair();
         }
         self.parity(node).take_corrected_pages()

@@ -1,0 +1,332 @@
+//! A lane's log: how much of each data lane its pages include, and the deltas that a cut could undo.
+//!
+//! A holder copies each delta here once. It is sent, applied, undone or replayed from that copy. With
+//! a state directory the log's memory is a file, so the same copy also outlives the process:
+//! [`log_file`](crate::state_dir::log_file) describes that format.
+//!
+//! Every change to the pages of a complete lane goes in three steps:
+//!
+//! 1. [`LaneLog::save_old_bytes`], before any byte is overwritten.
+//! 2. The pages change.
+//! 3. [`LaneLog::commit_delta`] or [`LaneLog::checkpoint`]; or [`LaneLog::roll_back`] if the pages have been changed back.
+
+mod space;
+mod stream;
+
+use self::space::LogSpace;
+pub use self::stream::{LogEntry, StreamLog, UnstableDeltas};
+use crate::delta::{self, PlaneRange};
+use crate::pages::LanePages;
+use crate::region::MemoryRegion;
+use crate::state_dir::file_region::FileRegion;
+use crate::state_dir::log_file::{self, HEADER_BYTES, LogHeader, RECORD_HEADER_BYTES};
+use crate::{Incarnation, LaneLabel, Position, StripeConfig, UndoLog};
+
+/// More unused memory than this is freed at once. Any less waits for a tick, since a busy lane
+/// would soon need it again.
+const MAX_SPARE_BYTES: usize = 128 << 10;
+/// A log this small is never shrunk.
+const UNTRIMMED_BYTES: usize = 16 << 10;
+
+pub struct LaneLog {
+    region: MemoryRegion,
+    space: LogSpace,
+    /// The stream from each data lane, by place.
+    streams: Vec<StreamLog>,
+    /// The size of the deltas that have yet to be added to the pages.
+    pending_bytes: usize,
+    /// The most of the region that has been in use since the last tick.
+    peak_bytes: usize,
+    /// Whether the lane has every page. An incomplete lane is not worth restoring.
+    is_complete: bool,
+    /// Set if the region is a file.
+    header: Option<LogHeader>,
+}
+
+impl LaneLog {
+    /// A log with no streams, in the process's own memory.
+    pub fn private() -> Self {
+        Self::new(MemoryRegion::Heap(Vec::new()), None, Vec::new())
+    }
+
+    pub fn in_file(file: FileRegion, header: LogHeader, streams: Vec<StreamLog>) -> Self {
+        let mut log = Self::new(MemoryRegion::File(file), Some(header), streams);
+        log.space.occupy(0..HEADER_BYTES);
+        let entries = log.streams.iter().flat_map(|stream| &stream.entries);
+        entries.for_each(|entry| log.space.occupy(entry.record()));
+        log
+    }
+
+    fn new(region: MemoryRegion, header: Option<LogHeader>, streams: Vec<StreamLog>) -> Self {
+        let space = LogSpace::default();
+        Self { region, space, streams, pending_bytes: 0, peak_bytes: 0, is_complete: false, header }
+    }
+
+    /// Gives a new log the streams of the holder at `place`, with every data lane empty.
+    pub fn open_streams(&mut self, place: u8, config: &StripeConfig) {
+        let stream = |lane: usize| {
+            let factor = match usize::from(place).checked_sub(config.k()) {
+                Some(row) => code::coefficient(row, lane),
+                None => u8::from(lane == usize::from(place)),
+            };
+            StreamLog::new(factor, config.owners[lane].id.incarnation)
+        };
+        self.streams = (0..config.k()).map(stream).collect();
+    }
+
+    #[inline]
+    pub fn stream(&self, lane: impl Into<usize>) -> UnstableDeltas<'_> {
+        UnstableDeltas { stream: &self.streams[lane.into()], log: self.region.bytes() }
+    }
+
+    #[inline]
+    pub fn streams(&self) -> &[StreamLog] {
+        &self.streams
+    }
+
+    /// The length of the longest data lane.
+    #[inline]
+    pub fn length(&self) -> u32 {
+        self.streams.iter().map(|stream| stream.length).max().unwrap_or(0)
+    }
+
+    /// The size of the deltas that have yet to be added to the pages.
+    #[inline]
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    /// The memory that the log takes.
+    pub fn size_bytes(&self) -> usize {
+        self.region.bytes().len()
+    }
+
+    /// Says whose history a stream is. That is committed with the stream's next change.
+    #[inline]
+    pub fn set_author(&mut self, lane: usize, author: Incarnation, is_owner: bool) {
+        (self.streams[lane].author, self.streams[lane].is_owner) = (author, is_owner);
+    }
+
+    /// Starts a stream of an incomplete lane afresh, after `position`.
+    pub fn restart_stream(&mut self, lane: usize, position: Position, length: u32) {
+        assert!(!self.is_kept(), "a complete lane skips no delta");
+        self.truncate(lane, self.streams[lane].stable);
+        let stream = &mut self.streams[lane];
+        (stream.stable, stream.applied, stream.length) = (position, position, length);
+    }
+
+    /// Adds a stream's next delta, after which the lane is `length` bytes long. The delta is pending
+    /// until [`Self::commit_delta`].
+    #[inline]
+    pub fn push(&mut self, lane: usize, delta: &[u8], length: u32) {
+        let stream = &mut self.streams[lane];
+        let offset = self.space.allocate(RECORD_HEADER_BYTES + delta.len());
+        let (delta_bytes, length_before) = (delta.len() as u32, stream.length);
+        let entry = LogEntry { offset: offset as u32, delta_bytes, length_before };
+        self.peak_bytes = self.peak_bytes.max(entry.record().end);
+        self.region.extend_to(entry.record().end);
+        let bytes = self.region.bytes_mut();
+        bytes[entry.delta()].copy_from_slice(delta);
+        if self.header.is_some() {
+            log_file::seal_record(bytes, entry, stream);
+        }
+        stream.entries.push_back(entry);
+        stream.length = length;
+        stream.size_bytes += delta.len();
+        self.pending_bytes += delta.len();
+    }
+
+    /// Commits the change that has added a stream's first pending delta to the pages.
+    #[inline]
+    pub fn commit_delta(&mut self, lane: usize, pages: &mut LanePages) {
+        let stream = &mut self.streams[lane];
+        self.pending_bytes -=
+            stream.entries[stream.count_up_to(stream.applied)].delta_bytes as usize;
+        stream.applied.0 += 1;
+        pages.grow_to(stream.length_at(stream.applied));
+        self.commit(lane, pages);
+    }
+
+    /// Drops a stream's deltas above `cut`. If any were applied, the caller has undone them in the
+    /// pages, and must write a checkpoint next.
+    pub fn truncate(&mut self, lane: usize, cut: Position) {
+        let stream = &mut self.streams[lane];
+        stream.length = stream.length_at(cut);
+        while stream.position() > cut {
+            let is_pending = stream.position() > stream.applied;
+            let entry = stream.entries.pop_back().expect("a cut never drops a saved write");
+            self.pending_bytes -= if is_pending { entry.delta_bytes as usize } else { 0 };
+            stream.size_bytes -= entry.delta_bytes as usize;
+            self.space.free(entry.record());
+        }
+        stream.applied = stream.applied.min(cut);
+    }
+
+    /// Raises a stream's stable mark as far towards `stable` as its deltas have been applied, and
+    /// drops the deltas that it passes. No change may be under way.
+    #[inline]
+    pub fn advance_stable(&mut self, lane: usize, stable: Position) {
+        let stream = &mut self.streams[lane];
+        while stream.stable < stable.min(stream.applied) {
+            let entry = stream.entries.pop_front().expect("an applied delta is in the log");
+            stream.stable.0 += 1;
+            stream.size_bytes -= entry.delta_bytes as usize;
+            self.space.free(entry.record());
+        }
+        // The file must stop referring to those deltas before their space is used again.
+        if let Some(header) = self.header.as_mut().filter(|header| header.is_kept()) {
+            header.commit(self.region.bytes_mut(), lane, stream, None);
+        }
+    }
+
+    /// Begins or continues a change, by saving the bytes that it is about to overwrite.
+    #[inline]
+    pub fn save_old_bytes(
+        &mut self,
+        ranges: impl IntoIterator<Item = PlaneRange>,
+        pages: &mut LanePages,
+        undo: &mut UndoLog,
+    ) {
+        if self.begin_change(undo) {
+            undo.save(ranges, pages);
+        }
+    }
+
+    /// Begins or continues a change that adds one of the log's own deltas to the pages.
+    #[inline]
+    pub fn save_bytes_under(
+        &mut self,
+        lane: usize,
+        position: Position,
+        pages: &mut LanePages,
+        undo: &mut UndoLog,
+    ) {
+        if self.begin_change(undo) {
+            undo.save(self.stream(lane).get(position).into_iter().flat_map(delta::ranges), pages);
+        }
+    }
+
+    /// Commits the change that is under way, with the present state of one stream.
+    #[inline]
+    fn commit(&mut self, lane: usize, pages: &mut LanePages) {
+        if self.is_kept()
+            && self.fits_in_files(pages)
+            && let Some(header) = &mut self.header
+        {
+            let digest = Some(pages.sums_digest());
+            header.commit(self.region.bytes_mut(), lane, &self.streams[lane], digest);
+        }
+    }
+
+    /// Ends a change that has been reversed in the pages.
+    #[inline]
+    pub fn roll_back(&mut self) {
+        if let Some(header) = self.header.as_mut().filter(|header| header.is_kept()) {
+            header.set_changing(self.region.bytes_mut(), false);
+        }
+    }
+
+    /// Commits the change that is under way, with the label and the state of every stream.
+    pub fn checkpoint(&mut self, pages: &mut LanePages) {
+        if !self.is_restorable(pages) {
+            return;
+        }
+        let lengths = self.streams.iter().map(|stream| stream.length_at(stream.applied));
+        pages.grow_to(lengths.max().unwrap_or(0));
+        if self.fits_in_files(pages)
+            && let Some(header) = &mut self.header
+        {
+            header.checkpoint(self.region.bytes_mut(), &self.streams, pages.sums_digest());
+        }
+    }
+
+    /// Records whether the lane has every page. Only then do its files vouch for it. No change may
+    /// be under way.
+    #[inline]
+    pub fn set_complete(&mut self, is_complete: bool, pages: &mut LanePages) {
+        self.is_complete = is_complete;
+        if !is_complete {
+            self.abandon();
+        } else if !self.is_kept() {
+            self.checkpoint(pages);
+        }
+    }
+
+    pub fn set_label(&mut self, label: LaneLabel) {
+        self.header.iter_mut().for_each(|header| header.label = label);
+    }
+
+    /// Whether the lane has every page, and all of it is in its files.
+    #[inline]
+    pub fn is_restorable(&self, pages: &LanePages) -> bool {
+        self.header.is_some() && self.is_complete && !self.has_spilled(pages)
+    }
+
+    /// Frees the room that a large delta left.
+    #[inline]
+    pub fn trim(&mut self) {
+        if self.size_bytes() > MAX_SPARE_BYTES
+            && self.size_bytes() > MAX_SPARE_BYTES + 2 * self.space.end()
+        {
+            self.region.truncate(self.space.end());
+        }
+    }
+
+    /// Frees the room that has not been used since the last call, and moves back into the files some
+    /// of what had spilled out of them.
+    pub fn tick(&mut self, pages: &mut LanePages) {
+        let needed_bytes = std::mem::take(&mut self.peak_bytes).max(self.space.end());
+        if self.size_bytes() > 4 * needed_bytes.max(UNTRIMMED_BYTES / 4) {
+            self.region.truncate(needed_bytes);
+            self.space.shrink_buffers();
+            self.streams.iter_mut().for_each(|stream| stream.entries.shrink_to(16));
+        }
+        if self.has_spilled(pages) {
+            self.abandon();
+            self.region.write_back();
+            pages.write_back();
+            self.checkpoint(pages);
+        }
+    }
+
+    /// Whether the files are recording changes, so that the lane could be restored after a kill.
+    #[inline]
+    fn is_kept(&self) -> bool {
+        self.header.as_ref().is_some_and(LogHeader::is_kept)
+    }
+
+    /// Returns whether the change must save the bytes that it overwrites.
+    #[inline]
+    fn begin_change(&mut self, undo: &mut UndoLog) -> bool {
+        let Some(header) = self.header.as_mut().filter(|it| it.is_kept()) else { return false };
+        if !header.is_changing() {
+            undo.begin(header.change_id());
+            header.set_changing(self.region.bytes_mut(), true);
+        }
+        true
+    }
+
+    #[inline]
+    fn abandon(&mut self) {
+        if let Some(header) = self.header.as_mut().filter(|header| header.is_kept()) {
+            header.abandon(self.region.bytes_mut());
+        }
+    }
+
+    #[inline]
+    fn has_spilled(&self, pages: &LanePages) -> bool {
+        self.region.has_spilled() || pages.has_spilled()
+    }
+
+    /// Allocates any pages that have stayed zero, since a file that is short of its lane counts as
+    /// damaged. If the lane has spilled into private memory, abandons the files and returns false.
+    #[inline]
+    fn fits_in_files(&mut self, pages: &mut LanePages) -> bool {
+        pages.allocate_unwritten();
+        let has_spilled = self.has_spilled(pages);
+        if has_spilled {
+            self.abandon();
+        }
+        !has_spilled
+    }
+}

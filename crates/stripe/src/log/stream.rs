@@ -1,0 +1,111 @@
+//! One data lane's part of a [`LaneLog`](super::LaneLog).
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::message::StreamPosition;
+use crate::state_dir::log_file::RECORD_HEADER_BYTES;
+use crate::{Incarnation, Position};
+
+/// How much of one data lane a holder's pages include, and where its unsaved deltas are.
+///
+/// Invariants: `entries[i]` is the delta at position `stable + 1 + i`, and `stable <= applied`.
+pub struct StreamLog {
+    /// What the lane's deltas are multiplied by before they are added to the pages.
+    pub factor: u8,
+    /// The latest owner that sent a message while it was serving. The deltas here belong to its
+    /// history.
+    pub author: Incarnation,
+    /// Whether the pages are the data lane itself, as `author` wrote it. If so, they include every
+    /// delta that `author` sent.
+    pub is_owner: bool,
+    pub stable: Position,
+    /// The deltas above this position have yet to be added to the pages.
+    pub applied: Position,
+    /// The lane's length after its latest delta.
+    pub length: u32,
+    pub entries: VecDeque<LogEntry>,
+    pub size_bytes: usize,
+}
+
+/// Where a delta is in the log.
+#[derive(Clone, Copy)]
+pub struct LogEntry {
+    /// The start of the delta's record.
+    pub offset: u32,
+    pub delta_bytes: u32,
+    pub length_before: u32,
+}
+
+impl LogEntry {
+    #[inline]
+    pub fn record(self) -> Range<usize> {
+        self.offset as usize..self.delta().end
+    }
+
+    #[inline]
+    pub fn delta(self) -> Range<usize> {
+        let start = self.offset as usize + RECORD_HEADER_BYTES;
+        start..start + self.delta_bytes as usize
+    }
+}
+
+impl StreamLog {
+    /// The stream of an empty lane.
+    pub fn new(factor: u8, author: Incarnation) -> Self {
+        let (stable, applied, entries) = Default::default();
+        Self { factor, author, is_owner: false, stable, applied, length: 0, entries, size_bytes: 0 }
+    }
+
+    #[inline]
+    pub fn position(&self) -> Position {
+        Position(self.stable.0 + self.entries.len() as u64)
+    }
+
+    /// The lane's length as of `position`, which is not below the stable mark.
+    #[inline]
+    pub fn length_at(&self, position: Position) -> u32 {
+        self.entries.get(self.count_up_to(position)).map_or(self.length, |it| it.length_before)
+    }
+
+    #[inline]
+    pub fn count_up_to(&self, position: Position) -> usize {
+        (position.0.saturating_sub(self.stable.0) as usize).min(self.entries.len())
+    }
+}
+
+/// A data lane's deltas above the stable mark, like `unstable` in etcd's Raft.
+#[derive(Clone, Copy)]
+pub struct UnstableDeltas<'a> {
+    pub(super) stream: &'a StreamLog,
+    pub(super) log: &'a [u8],
+}
+
+impl std::ops::Deref for UnstableDeltas<'_> {
+    type Target = StreamLog;
+
+    #[inline]
+    fn deref(&self) -> &StreamLog {
+        self.stream
+    }
+}
+
+impl<'a> UnstableDeltas<'a> {
+    pub fn stands_at(self) -> StreamPosition {
+        StreamPosition { author: self.author, stable: self.stable, position: self.position() }
+    }
+
+    /// The deltas above `position`, oldest first. Their concatenation is also a valid delta.
+    #[inline]
+    pub fn above(self, position: Position) -> impl Iterator<Item = &'a [u8]> {
+        let entries = self.stream.entries.range(self.count_up_to(position)..);
+        entries.map(move |entry| &self.log[entry.delta()])
+    }
+
+    /// The delta at `position`, if it is in the log.
+    #[inline]
+    pub fn get(self, position: Position) -> Option<&'a [u8]> {
+        let entry = self.entries.get(position.0.checked_sub(self.stable.0 + 1)? as usize)?;
+        Some(&self.log[entry.delta()])
+    }
+}

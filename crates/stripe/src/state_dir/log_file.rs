@@ -1,0 +1,315 @@
+//! The file behind a [`LaneLog`](crate::log::LaneLog), from which a lane can be opened again after a
+//! kill at any instruction.
+//!
+//! ```text
+//! 0    | "swlanlog" | format: u32 | check: u32 | commit word: u64 |
+//! 64   | the label          | the label again   |   a pair of slots, 32 bytes each
+//! 128  | stream 0's state   | its state again   |   and a pair for every other data lane
+//! 768  | records, wherever there is room ...
+//!
+//! record        | checksum: u32 | size: u32 | previous record: u32 | length before: u32 | delta |
+//! commit word   | kept: 1 bit | changing: 1 bit | ... | which slot of each pair: 11 bits | check: 32 bits |
+//! ```
+//!
+//! A stream's state points to the record of its latest applied delta, and each record to the one
+//! before, down to the stable mark.
+//!
+//! This is shadow paging. A commit writes the unused slot of a pair, and then switches to it with one
+//! store of the commit word. A process that is killed loses no store that it has executed, so nothing
+//! is ever flushed: the compiler must only be kept from reordering the steps. While *changing* is set,
+//! the pages may be torn, and the node's [`UndoLog`](super::UndoLog) has their old bytes.
+//!
+//! The word's *check* is the XOR of the hashes of the slots in use and of all the lane's page
+//! checksums. So it ties the word, the slots and the other two files together.
+//!
+//! The first 16 bytes mean the same in every format. The format is also stored four times inverted, so
+//! that damage to it is not mistaken for another release's work, which a node refuses to start on.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use twox_hash::XxHash3_64;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::LaneLabel;
+use super::file_region::{FileRegion, publish_word};
+use crate::log::{LogEntry, StreamLog};
+use crate::{Incarnation, Position};
+
+const MAGIC: [u8; 8] = *b"swlanlog";
+/// The format of a state directory's files.
+pub const FILE_FORMAT: u32 = 1;
+const COMMIT_WORD_OFFSET: usize = 16;
+const SLOTS_OFFSET: usize = 64;
+const SLOT_BYTES: usize = 32;
+/// The label has the first pair of slots, and the streams follow.
+const SLOT_PAIRS: usize = 1 + code::MAX_K;
+pub const HEADER_BYTES: usize = SLOTS_OFFSET + 2 * SLOT_BYTES * SLOT_PAIRS;
+pub const RECORD_HEADER_BYTES: usize = size_of::<RecordHeader>();
+/// Room for the largest change and all that is unsaved before it, several times over.
+pub const LOG_CAPACITY_BYTES: usize = 2 << 30;
+
+/// The flags in the high half of the commit word. Below them is a bit for each pair of slots.
+const KEPT_FLAG: u32 = 1 << 31;
+const CHANGING_FLAG: u32 = 1 << 30;
+
+#[derive(FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct LabelSlot {
+    cluster: u64,
+    origin: u64,
+    /// Identifies the lane's three files.
+    file_id: u64,
+    stripe: u16,
+    place: u8,
+    stream_count: u8,
+    unused: u32,
+}
+
+/// A stream as of its latest applied delta.
+#[derive(FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct StreamSlot {
+    author: u64,
+    stable: u64,
+    record_count: u32,
+    last_record: u32,
+    length: u32,
+    factor: u8,
+    is_owner: u8,
+    unused: u16,
+}
+
+#[derive(FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct RecordHeader {
+    /// A hash of the rest of the record, and of its position.
+    checksum: u32,
+    delta_bytes: u32,
+    previous_record: u32,
+    length_before: u32,
+}
+
+const _: () =
+    assert!(size_of::<LabelSlot>() == SLOT_BYTES && size_of::<StreamSlot>() == SLOT_BYTES);
+const _: () = assert!(cfg!(target_endian = "little"), "slots are stored as they are in memory");
+
+/// Why a log cannot be read.
+#[derive(Debug)]
+pub enum LogError {
+    /// The lane lacked some pages, so its log was not being kept.
+    Incomplete,
+    Damaged,
+    UnknownFormat(u32),
+    Io(std::io::Error),
+}
+
+/// What the file's header says. Its methods are passed the file's bytes.
+pub struct LogHeader {
+    pub label: LaneLabel,
+    pub file_id: u64,
+    /// The high half of the commit word. It is zero while the log is not being kept.
+    flags: u32,
+    /// The hash of the slot in use in each pair.
+    slot_hashes: [u32; SLOT_PAIRS],
+    /// The XOR of the lane's page checksums, as of the last commit.
+    pub sums_digest: u32,
+}
+
+impl LogHeader {
+    /// Starts a log that is not yet kept, if the file system has room for one.
+    pub fn create(file: &mut FileRegion, label: LaneLabel, file_id: u64) -> Option<Self> {
+        file.try_allocate(0..HEADER_BYTES).then_some(())?;
+        file.resize(HEADER_BYTES);
+        file.bytes_mut()[8..12].copy_from_slice(&FILE_FORMAT.to_le_bytes());
+        file.bytes_mut()[12..16].copy_from_slice(&[!FILE_FORMAT as u8; 4]);
+        file.bytes_mut()[..8].copy_from_slice(&MAGIC);
+        Some(Self { label, file_id, flags: 0, slot_hashes: [0; SLOT_PAIRS], sums_digest: 0 })
+    }
+
+    /// Whether the file at `path` is a log of this format that is not being kept.
+    pub fn is_abandoned(path: &Path) -> bool {
+        let mut header = [0; COMMIT_WORD_OFFSET + 8];
+        File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
+            && header[8..12] == FILE_FORMAT.to_le_bytes()
+            && header[COMMIT_WORD_OFFSET..] == [0; 8]
+    }
+
+    /// Reads a log. The slots are right only if [`Self::sums_digest`] then matches the checksums.
+    pub fn read(file: &[u8]) -> Result<(Self, Vec<StreamLog>), LogError> {
+        let start = file.first_chunk::<SLOTS_OFFSET>().ok_or(LogError::Incomplete)?;
+        let word = |offset: usize| u32::from_le_bytes(start.as_chunks().0[offset / 4]);
+        let (check, flags) = (word(COMMIT_WORD_OFFSET), word(COMMIT_WORD_OFFSET + 4));
+        let is_sound = |&format: &u8| start[..8] == MAGIC && start[12..16] == [!format; 4];
+        match u8::try_from(word(8)).ok().filter(is_sound).map(u32::from) {
+            Some(format) if format != FILE_FORMAT => Err(LogError::UnknownFormat(format)),
+            _ if (check, flags) == (0, 0) => Err(LogError::Incomplete),
+            Some(_) => Self::read_slots(file, flags, check).ok_or(LogError::Damaged),
+            None => Err(LogError::Damaged),
+        }
+    }
+
+    fn read_slots(file: &[u8], flags: u32, check: u32) -> Option<(Self, Vec<StreamLog>)> {
+        let slots = file.get(..HEADER_BYTES)?;
+        let slot = |pair| &slots[slot_offset(pair, flags)..][..SLOT_BYTES];
+        let LabelSlot { cluster, origin, file_id, stripe, place, stream_count, .. } =
+            LabelSlot::read_from_bytes(slot(0)).ok()?;
+        let pairs = Some(1 + usize::from(stream_count)).filter(|&pairs| pairs <= SLOT_PAIRS)?;
+        let slot_hashes =
+            std::array::from_fn(
+                |pair| if pair < pairs { hash(slot(pair), pair as u64) } else { 0 },
+            );
+        let label = LaneLabel { cluster, stripe, place, origin };
+        let mut header = Self { label, file_id, flags, slot_hashes, sums_digest: 0 };
+        header.sums_digest = header.check() ^ check;
+        let stream = |pair| read_stream(file, &StreamSlot::read_from_bytes(slot(pair)).ok()?);
+        Some((header, (1..pairs).map(stream).collect::<Option<_>>()?))
+    }
+
+    #[inline]
+    pub fn is_kept(&self) -> bool {
+        self.flags != 0
+    }
+
+    /// Whether a change to the pages has begun and not ended.
+    #[inline]
+    pub fn is_changing(&self) -> bool {
+        self.flags & CHANGING_FLAG != 0
+    }
+
+    /// Identifies the change that follows the last commit, so that an undo log of any other is never
+    /// applied.
+    #[inline]
+    pub fn change_id(&self) -> u32 {
+        self.slots_hash() ^ self.sums_digest
+    }
+
+    #[inline]
+    pub fn set_changing(&mut self, file: &mut [u8], is_changing: bool) {
+        self.flags = self.flags & !CHANGING_FLAG | if is_changing { CHANGING_FLAG } else { 0 };
+        self.publish(file);
+    }
+
+    /// Commits one stream's state. With a new `sums_digest`, it commits a change to the pages too.
+    #[inline]
+    pub fn commit(
+        &mut self,
+        file: &mut [u8],
+        lane: usize,
+        stream: &StreamLog,
+        sums_digest: Option<u32>,
+    ) {
+        assert!(sums_digest.is_some() || !self.is_changing(), "a commit ends a change");
+        self.write_slot(file, 1 + lane, StreamSlot::of(stream).as_bytes());
+        self.sums_digest = sums_digest.unwrap_or(self.sums_digest);
+        self.set_changing(file, false);
+    }
+
+    /// Commits the label, every stream's state, and any change to the pages.
+    pub fn checkpoint(&mut self, file: &mut [u8], streams: &[StreamLog], sums_digest: u32) {
+        let (LaneLabel { cluster, stripe, place, origin }, file_id) = (self.label, self.file_id);
+        let stream_count = streams.len() as u8;
+        let label = LabelSlot { cluster, origin, file_id, stripe, place, stream_count, unused: 0 };
+        self.write_slot(file, 0, label.as_bytes());
+        for (lane, stream) in streams.iter().enumerate() {
+            self.write_slot(file, 1 + lane, StreamSlot::of(stream).as_bytes());
+        }
+        (self.flags, self.sums_digest) = (self.flags | KEPT_FLAG, sums_digest);
+        self.set_changing(file, false);
+    }
+
+    /// Stops keeping the log. The lane cannot be restored until the next checkpoint.
+    pub fn abandon(&mut self, file: &mut [u8]) {
+        self.flags = 0;
+        publish_word(&mut file[COMMIT_WORD_OFFSET..], 0);
+    }
+
+    /// Writes the unused slot of a pair, which the next commit word will switch to.
+    #[inline]
+    fn write_slot(&mut self, file: &mut [u8], pair: usize, slot: &[u8]) {
+        self.flags ^= 1 << pair;
+        file[slot_offset(pair, self.flags)..][..SLOT_BYTES].copy_from_slice(slot);
+        self.slot_hashes[pair] = hash(slot, pair as u64);
+    }
+
+    #[inline]
+    fn publish(&self, file: &mut [u8]) {
+        let word = u64::from(self.flags) << 32 | u64::from(self.check());
+        publish_word(&mut file[COMMIT_WORD_OFFSET..], word);
+    }
+
+    #[inline]
+    fn check(&self) -> u32 {
+        // The odd factor spreads a flipped flag over many bits.
+        self.change_id() ^ (self.flags ^ self.flags >> 16).wrapping_mul(0x9E37_79B1)
+    }
+
+    #[inline]
+    fn slots_hash(&self) -> u32 {
+        self.slot_hashes.iter().fold(0, |all, hash| all ^ hash)
+    }
+}
+
+impl StreamSlot {
+    #[inline]
+    fn of(stream: &StreamLog) -> Self {
+        let count = stream.count_up_to(stream.applied);
+        Self {
+            author: stream.author.0,
+            stable: stream.stable.0,
+            record_count: count as u32,
+            last_record: count.checked_sub(1).map_or(0, |last| stream.entries[last].offset),
+            length: stream.length_at(stream.applied),
+            factor: stream.factor,
+            is_owner: stream.is_owner.into(),
+            unused: 0,
+        }
+    }
+}
+
+/// Writes the header of the record of `stream`'s next delta, which is already in place.
+#[inline]
+pub fn seal_record(file: &mut [u8], entry: LogEntry, stream: &StreamLog) {
+    let LogEntry { delta_bytes, length_before, .. } = entry;
+    let previous_record = stream.entries.back().map_or(0, |previous| previous.offset);
+    let header = RecordHeader { checksum: 0, delta_bytes, previous_record, length_before };
+    let record = &mut file[entry.record()];
+    record[..RECORD_HEADER_BYTES].copy_from_slice(header.as_bytes());
+    let checksum = hash(&record[4..], stream.position().0 + 1);
+    record[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn read_stream(file: &[u8], slot: &StreamSlot) -> Option<StreamLog> {
+    let applied = Position(slot.stable.checked_add(slot.record_count.into())?);
+    let mut stream = StreamLog {
+        is_owner: slot.is_owner != 0,
+        stable: Position(slot.stable),
+        applied,
+        length: slot.length,
+        ..StreamLog::new(slot.factor, Incarnation(slot.author))
+    };
+    let mut offset = slot.last_record;
+    for position in (slot.stable..applied.0).rev().map(|before| before + 1) {
+        let (RecordHeader { checksum, delta_bytes, previous_record, length_before }, _) =
+            RecordHeader::read_from_prefix(file.get(offset as usize..)?).ok()?;
+        let entry = LogEntry { offset, delta_bytes, length_before };
+        (hash(&file.get(entry.record())?[4..], position) == checksum).then_some(())?;
+        stream.entries.push_front(entry);
+        stream.size_bytes += delta_bytes as usize;
+        offset = previous_record;
+    }
+    Some(stream)
+}
+
+#[inline]
+fn slot_offset(pair: usize, flags: u32) -> usize {
+    SLOTS_OFFSET + SLOT_BYTES * (2 * pair + (flags >> pair & 1) as usize)
+}
+
+/// Hashes some bytes together with a number. Seeding XXH3 would cost more than the hash itself.
+#[inline]
+pub fn hash(bytes: &[u8], salt: u64) -> u32 {
+    let mixed = XxHash3_64::oneshot(bytes).wrapping_add(salt).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed >> 32) as u32
+}

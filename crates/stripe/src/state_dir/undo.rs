@@ -1,0 +1,107 @@
+//! The old bytes of the one change that a node has under way, in the file `undo`.
+//!
+//! An XOR that was half done can be neither finished nor reversed without them. A node changes one
+//! lane at a time, so all its lanes share this file, and its few kilobytes stay in the CPU's cache.
+//!
+//! ```text
+//! | end: u32 | checksum: u32 | batch | batch | ...
+//! batch   | size: u32 | the old bytes, as the extents of a delta |
+//! ```
+//!
+//! A batch counts once `end` takes it in, which is a single store. The checksum is chained through the
+//! batches from the id of the change, so the log fits only the lane and the moment that it was for.
+
+use super::file_region::{FileRegion, publish_word};
+use super::log_file::hash;
+use crate::delta::{self, Extent, PlaneRange};
+use crate::pages::LanePages;
+use crate::region::MemoryRegion;
+
+const HEADER_BYTES: usize = 8;
+const SIZE_BYTES: usize = 4;
+/// The file keeps this much room between changes, and a tick frees any more.
+const KEPT_BYTES: usize = 64 << 10;
+
+/// A node's undo log. The default is for a node with no state directory, which never uses it.
+pub struct UndoLog {
+    region: MemoryRegion,
+    end: usize,
+    checksum: u32,
+}
+
+impl Default for UndoLog {
+    fn default() -> Self {
+        Self { region: MemoryRegion::Heap(Vec::new()), end: 0, checksum: 0 }
+    }
+}
+
+impl UndoLog {
+    /// Takes over a file whose contents are no longer needed.
+    pub(super) fn in_file(file: FileRegion) -> Self {
+        Self { region: MemoryRegion::File(file), ..Self::default() }
+    }
+
+    /// The memory that the log takes.
+    pub fn size_bytes(&self) -> usize {
+        self.region.bytes().len()
+    }
+
+    /// Frees the room that a large change left, and returns to the file if the log has spilled.
+    pub fn tick(&mut self) {
+        if self.size_bytes() > KEPT_BYTES {
+            self.region.truncate(KEPT_BYTES);
+        }
+        self.region.write_back();
+    }
+
+    #[inline]
+    pub(crate) fn begin(&mut self, change_id: u32) {
+        self.region.extend_to(HEADER_BYTES);
+        (self.end, self.checksum) = (HEADER_BYTES, change_id);
+        self.publish();
+    }
+
+    /// Appends the present bytes of some ranges, as one batch.
+    #[inline]
+    pub(crate) fn save(
+        &mut self,
+        ranges: impl IntoIterator<Item = PlaneRange>,
+        pages: &mut LanePages,
+    ) {
+        let start = self.end + SIZE_BYTES;
+        let mut end = start;
+        self.region.extend_to(end);
+        for range in ranges {
+            let extent =
+                Extent { plane: range.plane, offset: range.offset, bytes: pages.bytes_at(range) };
+            self.region.extend_to(end + extent.encoded_bytes());
+            end += extent.encode(&mut self.region.bytes_mut()[end..]);
+        }
+        let file = self.region.bytes_mut();
+        file[self.end..start].copy_from_slice(&((end - start) as u32).to_le_bytes());
+        (self.end, self.checksum) = (end, hash(&file[start..end], self.checksum.into()));
+        self.publish();
+    }
+
+    /// If the log has spilled, its file lacks what the word refers to, and fails the checksum.
+    #[inline]
+    fn publish(&mut self) {
+        publish_word(self.region.bytes_mut(), u64::from(self.checksum) << 32 | self.end as u64);
+    }
+}
+
+/// The old bytes in an undo log's file, in the order in which to put them back. Returns `None` if the
+/// file is damaged, or is of another change.
+pub fn read(file: &[u8], change_id: u32) -> Option<Vec<Extent<'_>>> {
+    let word = u64::from_le_bytes(*file.first_chunk()?);
+    let mut rest = file.get(HEADER_BYTES..word as u32 as usize)?;
+    let (mut batches, mut checksum) = (Vec::new(), change_id);
+    while !rest.is_empty() {
+        let (size, after) = rest.split_first_chunk::<SIZE_BYTES>()?;
+        let (batch, after) = after.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+        (rest, checksum) = (after, hash(batch, checksum.into()));
+        batches.push(batch);
+    }
+    let extents = || batches.into_iter().rev().flat_map(delta::extents).collect();
+    (checksum == (word >> 32) as u32).then(extents)
+}
