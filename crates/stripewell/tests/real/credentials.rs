@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use testkit::program::{expect_failure, wait_to_print};
 use testkit::raw_client::{RawClient, read_until_closed};
@@ -64,19 +64,23 @@ fn the_secret_and_a_password_are_changed_under_load() -> Result<()> {
                     .any(|it| it["address"] == cluster.address(straggler) && it["state"] == "up")
             }))
         };
-        wait_for("a node to join", TEST_TIMEOUT, || Ok(ensure!(has_straggler(cluster)?)))?;
+        wait_for("a node to join", TEST_TIMEOUT, || {
+            has_straggler(cluster)?.then_some(()).context("not yet")
+        })?;
 
         for secrets in [[OLD_SECRET, NEW_SECRET], [NEW_SECRET, OLD_SECRET], [NEW_SECRET, ""]] {
             rewrite(cluster, &processes, &[(&secret, secrets.join("\n"))])?;
             await_writes(load)?;
         }
         wait_for("the holder of the old secret to be put out", TEST_TIMEOUT, || {
-            Ok(ensure!(!has_straggler(cluster)?))
+            (!has_straggler(cluster)?).then_some(()).context("not yet")
         })?;
         cluster.kill(ProcessId::Node(straggler));
 
         rewrite(cluster, &processes, &[(&password, format!("{LOAD_PASSWORD}\nnew\n"))])?;
-        wait_for("the new password", TEST_TIMEOUT, || Ok(ensure!(logs_in(cluster, &["new"])?)))?;
+        wait_for("the new password", TEST_TIMEOUT, || {
+            logs_in(cluster, &["new"])?.then_some(()).context("not yet")
+        })?;
         ensure!(!logs_in(cluster, &["old"])? && early_client.call(&["PING"])? == "PONG");
         cluster.wait_until("protected")?;
         cluster.kill(ProcessId::Node(1));
