@@ -90,7 +90,7 @@ impl CommandEngine {
                 && let Ok(command) = COMMAND_TABLE.resolve(args)
             {
                 let is_write =
-                    command.has_flag(CommandFlag::Write) && command.keys != KeySpec::Counted;
+                    command.has_flag(CommandFlag::Write) && command.keys != KeySpec::SCRIPT;
                 let session = shared.sessions.get(&client).filter(|_| cursor.bytes == 0);
                 let queue = session.and_then(|session| session.queue.as_ref());
                 let queued = queue.into_iter().flat_map(MultiQueue::iter);

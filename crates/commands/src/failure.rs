@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use keyspace::{HashError, MAX_VALUE_BYTES, TxnAbort};
+use keyspace::{MAX_MEMBER_BYTES, MAX_VALUE_BYTES, TxnAbort, ValueError};
 
 use crate::host::HostError;
 
@@ -46,7 +46,7 @@ pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
 
 impl CommandFailure {
     pub fn value_too_large() -> Self {
-        format!("ERR a value or a whole hash may take at most {MAX_VALUE_BYTES} bytes").into()
+        format!("ERR a value may take at most {MAX_VALUE_BYTES} bytes").into()
     }
 
     /// The failure for a transaction on `slot` that the host did not run.
@@ -78,12 +78,15 @@ impl From<TxnAbort> for CommandFailure {
     }
 }
 
-impl From<HashError> for CommandFailure {
-    fn from(error: HashError) -> Self {
+impl From<ValueError> for CommandFailure {
+    fn from(error: ValueError) -> Self {
         match error {
-            HashError::Aborted(abort) => abort.into(),
-            HashError::WrongKind => WRONG_TYPE.into(),
-            HashError::TooLarge => Self::value_too_large(),
+            ValueError::Aborted(abort) => abort.into(),
+            ValueError::WrongKind => WRONG_TYPE.into(),
+            ValueError::NameTooLong => {
+                format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into()
+            }
+            ValueError::ValueTooLong => Self::value_too_large(),
         }
     }
 }

@@ -362,6 +362,15 @@ impl WorkMeter for RequestMeter {
     fn charge(&self, work_ns: usize) -> CommandResult {
         self.charge(work_ns)
     }
+
+    #[inline]
+    fn charge_memory(&self, bytes: usize) -> CommandResult {
+        self.charge_memory(bytes)
+    }
+
+    fn check_transaction(&self, size: TransactionSize) -> CommandResult {
+        self.reserve_for_commit(size)
+    }
 }
 
 #[inline]

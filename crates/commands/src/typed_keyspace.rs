@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use keyspace::{
-    HashView, KeyEntry, Keyspace, LookupKey, MAX_VALUE_BYTES, StringPart, Value, ValueKind,
-    ValuePiece,
+    CollectionView, KeyEntry, Keyspace, LookupKey, MAX_VALUE_BYTES, Member, MemberUpdate,
+    StringPart, Value, ValueKind, ValuePiece,
 };
 
 use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, fail};
@@ -16,6 +16,9 @@ const KEY_ACCESS_NS: usize = 1_000;
 /// About what a transaction remembers of each key that it has looked up or changed.
 const KEY_ACCESS_BYTES: usize = 32;
 const VALUE_OVER_LIMIT: &str = "ERR the value, or a member of it, is too long; nothing was changed";
+
+/// A collection that is open for reading, and whose reads are charged to the request.
+pub type Collection<'a> = CollectionView<'a, RequestMeter>;
 
 /// The lane's keys, with Redis's rules on types and our limits on size.
 pub struct TypedKeyspace<'t, 'm> {
@@ -130,6 +133,12 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         Ok(self.space.expiry(lookup)?)
     }
 
+    /// When `key` or one of its fields next expires, if it exists.
+    pub fn next_expiry(&mut self, key: &[u8]) -> CommandResult<Option<Option<u64>>> {
+        let lookup = self.access(key)?;
+        Ok(self.space.next_expiry(lookup)?)
+    }
+
     pub fn footprint(&mut self, key: &[u8]) -> CommandResult<Option<u64>> {
         let lookup = self.access(key)?;
         Ok(self.space.footprint(lookup)?)
@@ -172,53 +181,77 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         Ok(existed)
     }
 
-    /// The hash in `key`, which is empty if the key is missing.
-    pub fn hash(&mut self, key: &[u8]) -> CommandResult<HashView<'_>> {
-        let meter = self.meter;
-        let lookup = self.access(key)?;
-        self.space.hash(lookup, meter)
+    /// Returns whether `from` existed. It must not be `to`.
+    pub fn rename(&mut self, from: &[u8], to: &[u8]) -> CommandResult<bool> {
+        let (source, target) = (self.access(from)?, self.access(to)?);
+        let existed = self.space.rename(source, target)?;
+        if existed {
+            self.observers.record_write(from);
+            self.observers.record_write(to);
+        }
+        Ok(existed)
     }
 
-    /// Shows `update` the value of one field, and stores the value that it returns, if any.
-    pub fn update_field<V: AsRef<[u8]>>(
+    /// Returns whether `from` existed. It must not be `to`.
+    pub fn copy(&mut self, from: &[u8], to: &[u8]) -> CommandResult<bool> {
+        let (source, target) = (self.access(from)?, self.access(to)?);
+        let existed = self.space.copy(source, target, self.meter)?;
+        if existed {
+            self.observers.record_write(to);
+        }
+        Ok(existed)
+    }
+
+    /// The collection in `key`, which is empty if the key is missing.
+    #[inline]
+    pub fn collection(&mut self, key: &[u8], kind: ValueKind) -> CommandResult<Collection<'_>> {
+        let lookup = self.access(key)?;
+        self.space.collection(lookup, kind, self.meter)
+    }
+
+    /// Shows `update` one field of a hash, and does what it returns.
+    #[inline]
+    pub fn update_field<'v>(
         &mut self,
         key: &[u8],
-        field: &[u8],
-        update: impl FnOnce(Option<&[u8]>) -> CommandResult<Option<V>>,
+        name: &[u8],
+        update: impl FnOnce(Option<Member<'_>>) -> CommandResult<MemberUpdate<'v>>,
     ) -> CommandResult {
-        let meter = self.meter;
         let lookup = self.access(key)?;
-        if self.space.update_field(lookup, field, meter, update)? {
+        if self.space.update_field(lookup, name, self.meter, update)? {
             self.observers.record_write(key);
         }
         Ok(())
     }
 
-    /// Returns how many of the fields are new.
-    pub fn set_fields<'f>(
+    /// For each of `items`, shows `update` the member with that name, and does what it returns.
+    /// After an error from `update`, nothing has changed.
+    pub fn update_members<'n, 'v, T>(
         &mut self,
         key: &[u8],
-        pairs: impl Iterator<Item = (&'f [u8], &'f [u8])> + Clone,
-    ) -> CommandResult<usize> {
-        let meter = self.meter;
+        kind: ValueKind,
+        items: impl Iterator<Item = (&'n [u8], T)>,
+        update: impl FnMut(Option<Member<'_>>, T) -> CommandResult<MemberUpdate<'v>>,
+    ) -> CommandResult {
         let lookup = self.access(key)?;
-        let added = self.space.set_fields(lookup, pairs, meter)?;
-        self.observers.record_write(key);
-        Ok(added)
-    }
-
-    /// Returns how many of the fields existed.
-    pub fn remove_fields<'f>(
-        &mut self,
-        key: &[u8],
-        fields: impl Iterator<Item = &'f [u8]>,
-    ) -> CommandResult<usize> {
-        let meter = self.meter;
-        let lookup = self.access(key)?;
-        let removed = self.space.remove_fields(lookup, fields, meter)?;
-        if removed > 0 {
+        if self.space.update_members(lookup, kind, items, self.meter, update)? {
             self.observers.record_write(key);
         }
+        Ok(())
+    }
+
+    /// Returns how many of the members existed.
+    pub fn remove_members<'n>(
+        &mut self,
+        key: &[u8],
+        kind: ValueKind,
+        names: impl Iterator<Item = &'n [u8]>,
+    ) -> CommandResult<usize> {
+        let mut removed = 0;
+        self.update_members(key, kind, names.map(|name| (name, ())), |old, ()| {
+            removed += usize::from(old.is_some());
+            Ok(MemberUpdate::Remove)
+        })?;
         Ok(removed)
     }
 
@@ -230,7 +263,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
 
     /// Notes that the client may cache what it has read of `key`.
     pub fn track_read(&mut self, key: &[u8]) -> CommandResult {
-        let expires_at_ms = self.expiry(key)?.flatten();
+        let expires_at_ms = self.next_expiry(key)?.flatten();
         self.observers.tracker.record_read(key, expires_at_ms);
         Ok(())
     }

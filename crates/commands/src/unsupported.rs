@@ -20,20 +20,6 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
                    lpush lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
     },
     AbsentFeature {
-        name: "sets",
-        advice: KEEP_A_REDIS,
-        commands: "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember \
-         smove spop srandmember srem sscan sunion sunionstore",
-    },
-    AbsentFeature {
-        name: "sorted sets",
-        advice: KEEP_A_REDIS,
-        commands: "zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard \
-         zinterstore zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex \
-         zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank zremrangebyscore \
-         zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore",
-    },
-    AbsentFeature {
         name: "commands that block",
         advice: "poll with ZPOPMIN, ZPOPMAX or ZMPOP",
         commands: "bzmpop bzpopmax bzpopmin",

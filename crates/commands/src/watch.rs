@@ -2,7 +2,7 @@
 //!
 //! A key can change in three ways. A write by a transaction on this node is counted here. A move of
 //! the lane, or a retraction of unsaved writes, changes the lane's generation. Expiry and
-//! `FLUSHALL` only ever remove keys, so they show as a key that existed and no longer does.
+//! `FLUSHALL` only ever remove keys and fields, so they show as a change of the key's [`KeyState`].
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -12,10 +12,13 @@ use siphasher::sip::SipHasher13;
 /// About what one watch costs, beside its key.
 const OVERHEAD_BYTES: usize = 128;
 
+/// `None` for a missing key, and otherwise when it or one of its fields next expires.
+pub type KeyState = Option<Option<u64>>;
+
 /// One client's watch on one key.
 pub struct KeyWatch {
     pub generation: Option<u64>,
-    pub existed: bool,
+    pub state: KeyState,
     hash: u64,
     writes: u64,
 }
@@ -71,13 +74,13 @@ impl WatchTable {
         own: &mut SessionWatches,
         key: &[u8],
         generation: Option<u64>,
-        existed: bool,
+        state: KeyState,
     ) {
         let Entry::Vacant(entry) = own.by_key.entry(key.into()) else { return };
         let hash = self.hasher.hash(key);
         let watched = self.keys.entry(hash).or_default();
         watched.watchers += 1;
-        entry.insert(KeyWatch { generation, existed, hash, writes: watched.writes });
+        entry.insert(KeyWatch { generation, state, hash, writes: watched.writes });
         own.key_bytes += key.len();
     }
 

@@ -1,27 +1,32 @@
 //! The blocks of the heap. They have no alignment and no padding.
 //!
-//! A block is either a *record*, which holds one key and its value, or an *index block*. Its
+//! A block is a *record*, which holds one key and its value, an *index block*, or a *node* of a large
+//! collection's tree. Its
 //! description is in a trailer, and pointers to a record give the offset where it ends. So the heap
 //! can be read from the top down, which is the order that compaction needs.
 //!
 //! ```text
 //! record      | value | key | expiry: 0, 6 or 8 | lengths: 2, 3 or 4 | tag |
 //! index block | part of the index               | number: 4          | tag |
+//! node        | part of a tree | size: 3       | tree: 4            | tag |
 //!
 //! tag's bits  7 6 5 4   3            2         1 0
 //! record      kind      compressed   expires   form of the lengths
 //! index block 0         0            0         level
+//! node        14        0            0         1 for a leaf
 //! ```
 //!
 //! [`RecordKind`] lists the kinds of record. Format 1 never sets the bit for compression.
 
 use arrayvec::ArrayVec;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::{MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index_layout::{INDEX_TRAILER_BYTES, IndexBlockId, IndexLevel};
 
 const KIND_SHIFT: u8 = 4;
 const INDEX_KIND: u8 = 0;
+const NODE_KIND: u8 = 14;
 const EXPIRES_FLAG: u8 = 1 << 2;
 
 /// What a record's value is. The numbers are those of the tag.
@@ -33,6 +38,13 @@ pub enum RecordKind {
     SortedSet = 4,
     /// A packed hash in which some field has an expiry.
     ExpiringHash = 5,
+    /// This and the next three hold only the number of a large collection.
+    LargeExpiringHash = 6,
+    LargeHash = 7,
+    LargeSet = 8,
+    LargeSortedSet = 9,
+    /// The anchor of a large collection. It is no key.
+    Anchor = 10,
 }
 
 impl RecordKind {
@@ -47,14 +59,45 @@ impl RecordKind {
         }
     }
 
+    /// The kind of record that names a large collection of `kind`.
+    pub fn large(kind: ValueKind, has_weights: bool) -> Self {
+        match kind {
+            ValueKind::Hash if has_weights => Self::LargeExpiringHash,
+            ValueKind::Hash => Self::LargeHash,
+            ValueKind::Set => Self::LargeSet,
+            ValueKind::SortedSet => Self::LargeSortedSet,
+            ValueKind::String => panic!("a string is no collection"),
+        }
+    }
+
+    #[inline]
+    pub fn is_large(self) -> bool {
+        matches!(
+            self,
+            Self::LargeExpiringHash | Self::LargeHash | Self::LargeSet | Self::LargeSortedSet
+        )
+    }
+
+    #[inline]
+    pub fn has_expiring_fields(self) -> bool {
+        matches!(self, Self::ExpiringHash | Self::LargeExpiringHash)
+    }
+
+    #[inline]
+    pub fn is_key(self) -> bool {
+        self != Self::Anchor
+    }
+
     /// The type that clients see.
     #[inline]
     pub fn value_kind(self) -> ValueKind {
         match self {
-            Self::String => ValueKind::String,
-            Self::Hash | Self::ExpiringHash => ValueKind::Hash,
-            Self::Set => ValueKind::Set,
-            Self::SortedSet => ValueKind::SortedSet,
+            Self::String | Self::Anchor => ValueKind::String,
+            Self::Hash | Self::ExpiringHash | Self::LargeHash | Self::LargeExpiringHash => {
+                ValueKind::Hash
+            }
+            Self::Set | Self::LargeSet => ValueKind::Set,
+            Self::SortedSet | Self::LargeSortedSet => ValueKind::SortedSet,
         }
     }
 
@@ -66,6 +109,11 @@ impl RecordKind {
             3 => Self::Set,
             4 => Self::SortedSet,
             5 => Self::ExpiringHash,
+            6 => Self::LargeExpiringHash,
+            7 => Self::LargeHash,
+            8 => Self::LargeSet,
+            9 => Self::LargeSortedSet,
+            10 => Self::Anchor,
             _ => Self::String,
         }
     }
@@ -129,6 +177,7 @@ pub struct HeapBlock {
 pub enum BlockContent {
     Record(RecordMeta),
     Index(IndexBlockId),
+    Node(NodeMeta),
 }
 
 impl BlockContent {
@@ -137,6 +186,7 @@ impl BlockContent {
         match self {
             Self::Record(meta) => meta.size(),
             Self::Index(index_block) => index_block.level.size(),
+            Self::Node(meta) => meta.size,
         }
     }
 }
@@ -153,11 +203,18 @@ impl HeapBlock {
     pub fn content(trailer: [u8; TRAILER_BYTES]) -> BlockContent {
         let tag = trailer[TRAILER_BYTES - 1];
         let mut bits = TrailerReader(u128::from_le_bytes(trailer));
-        if tag >> KIND_SHIFT != INDEX_KIND {
-            return BlockContent::Record(RecordMeta::decode(tag, bits));
+        match tag >> KIND_SHIFT {
+            INDEX_KIND => {
+                let level = IndexLevel::ALL[bits.take(8) as usize % IndexLevel::ALL.len()];
+                BlockContent::Index(IndexBlockId { level, number: bits.take(32) as u32 })
+            }
+            NODE_KIND => BlockContent::Node(NodeMeta {
+                is_leaf: bits.take(8) & 1 == 1,
+                tree: TreeId(bits.take(32) as u32),
+                size: bits.take(24) as u32,
+            }),
+            _ => BlockContent::Record(RecordMeta::decode(tag, bits)),
         }
-        let level = IndexLevel::ALL[bits.take(8) as usize % IndexLevel::ALL.len()];
-        BlockContent::Index(IndexBlockId { level, number: bits.take(32) as u32 })
     }
 
     /// This block as a record. An index entry must have pointed to it.
@@ -207,6 +264,12 @@ impl RecordMeta {
             + self.expires_at_ms.map_or(0, |_| form.expiry_bytes)
             + form.lengths_bytes()
             + 1
+    }
+
+    /// Whether the key or some of its fields have an expiry.
+    #[inline]
+    pub fn has_any_expiry(self) -> bool {
+        self.expires_at_ms.is_some() || self.kind.has_expiring_fields()
     }
 
     pub fn has_expired(self, now_ms: u64) -> bool {
@@ -277,4 +340,54 @@ impl HeapRecord {
 pub fn index_trailer(index_block: IndexBlockId) -> [u8; INDEX_TRAILER_BYTES as usize] {
     let [a, b, c, d] = index_block.number.to_le_bytes();
     [a, b, c, d, index_block.level as u8]
+}
+
+/// Which of a large collection's two trees is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TreeRole {
+    ByName,
+    ByWeight,
+}
+
+impl TreeRole {
+    pub const ALL: [Self; 2] = [Self::ByName, Self::ByWeight];
+}
+
+/// A collection's number, followed by one bit for the tree's role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(transparent)]
+pub struct TreeId(u32);
+
+impl TreeId {
+    pub const MAX_COLLECTION: u32 = u32::MAX >> 1;
+
+    pub fn new(collection: u32, role: TreeRole) -> Self {
+        Self(collection << 1 | role as u32)
+    }
+
+    pub fn collection(self) -> u32 {
+        self.0 >> 1
+    }
+
+    pub fn role(self) -> TreeRole {
+        TreeRole::ALL[self.0 as usize & 1]
+    }
+}
+
+pub const NODE_TRAILER_BYTES: u32 = 8;
+
+/// What a node's trailer says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeMeta {
+    pub tree: TreeId,
+    pub size: u32,
+    pub is_leaf: bool,
+}
+
+impl NodeMeta {
+    pub fn encode(self) -> [u8; NODE_TRAILER_BYTES as usize] {
+        assert!(self.size < 1 << 24, "a node holds a few members at most");
+        let tag = NODE_KIND << KIND_SHIFT | u8::from(self.is_leaf);
+        (u64::from(tag) << 56 | u64::from(self.tree.0) << 24 | u64::from(self.size)).to_le_bytes()
+    }
 }

@@ -12,18 +12,29 @@ impl HashTable<'_> {
         let header = self.heap.header;
         assert_eq!(header.keys == 0, header.buckets == 0, "only keys have an index");
 
-        let KeyspaceHeader { buckets, soonest_expiry_ms, .. } = header;
-        let mut counted = KeyspaceHeader { buckets, soonest_expiry_ms, ..KeyspaceHeader::EMPTY };
-        let mut blocks = Vec::new();
+        let KeyspaceHeader {
+            buckets, soonest_expiry_ms, last_collection, deleted_collection, ..
+        } = header;
+        let mut counted = KeyspaceHeader {
+            buckets,
+            soonest_expiry_ms,
+            last_collection,
+            deleted_collection,
+            ..KeyspaceHeader::EMPTY
+        };
+        let (mut blocks, mut records) = (Vec::new(), Vec::new());
         for bucket in 0..buckets {
             let contents = self.heap.bucket_contents(bucket)?;
             let overflows = overflows_for(contents.entries.len());
             assert_eq!(contents.overflows.len(), overflows, "a chain is dense");
-            for span in self.blocks_of(bucket)? {
+            let (own_records, own_blocks) = self.blocks_of(bucket)?;
+            for span in own_blocks {
                 self.check_block(span, bucket, &mut counted)?;
                 blocks.push(span);
             }
+            records.extend(own_records);
         }
+        self.heap.check_collections(&records, &mut blocks, &mut counted)?;
         assert_eq!(counted, header);
         self.check_free_map(blocks);
         Ok(())
@@ -40,18 +51,23 @@ impl HashTable<'_> {
         match block.content {
             BlockContent::Record(meta) => {
                 let record = HeapRecord { span, meta };
-                let found =
-                    self.heap.find(self.heap.bytes(record.key())?, self.hash_of(record)?)?;
+                let found = self.heap.find(
+                    self.heap.bytes(record.key())?,
+                    self.hash_of(record)?,
+                    |kind| kind.is_key() == meta.kind.is_key(),
+                )?;
                 assert_eq!(
                     found.map(|found| found.record.span),
                     Some(span),
                     "the index finds every record"
                 );
-                counted.keys += 1;
-                counted.expiring_keys += u32::from(meta.expires_at_ms.is_some());
-                counted.raw_bytes += meta.raw_bytes();
-                counted.record_bytes += span.size();
-                return Ok(());
+                if meta.kind.is_key() {
+                    counted.keys += 1;
+                    counted.expiring_keys += u32::from(meta.has_any_expiry());
+                    counted.raw_bytes += meta.raw_bytes();
+                    counted.record_bytes += span.size();
+                    return Ok(());
+                }
             }
             BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
                 assert_eq!(number, bucket)
@@ -59,6 +75,7 @@ impl HashTable<'_> {
             BlockContent::Index(index_block) => {
                 assert_eq!(self.heap.start_of(index_block)?, span.start)
             }
+            BlockContent::Node(_) => panic!("the index leads to {block:?}"),
         }
         counted.index_bytes += span.size();
         Ok(())

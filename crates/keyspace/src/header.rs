@@ -19,7 +19,7 @@ pub const ROOTS_OFFSET: u32 = HEADER_OFFSET + size_of::<KeyspaceHeader>() as u32
 /// Where the heap begins.
 pub const HEAP_START: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
 
-const _: () = assert!(ROOTS_OFFSET == 56 && HEAP_START <= 1024);
+const _: () = assert!(ROOTS_OFFSET == 64 && HEAP_START <= 1024);
 const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machines as they are");
 
 /// The keyspace's counters. The ones that most writes change are adjacent, so that they make one
@@ -29,6 +29,10 @@ const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machin
 pub struct KeyspaceHeader {
     /// A lower bound on every expiry that has been set since the expiry scan last reset this field.
     pub soonest_expiry_ms: u64,
+    /// The number that was last given to a large collection.
+    pub last_collection: u32,
+    /// The head of the list of large collections that are deleted but not yet freed, or 0.
+    pub deleted_collection: u32,
     /// Zero exactly when there are no keys.
     pub buckets: u32,
     pub index_bytes: u32,
@@ -41,6 +45,8 @@ pub struct KeyspaceHeader {
 impl KeyspaceHeader {
     pub const EMPTY: Self = Self {
         soonest_expiry_ms: u64::MAX,
+        last_collection: 0,
+        deleted_collection: 0,
         buckets: 0,
         index_bytes: 0,
         keys: 0,

@@ -65,6 +65,10 @@ impl<'t> Heap<'t> {
         free_map
     }
 
+    pub fn hash_seed(&self) -> u64 {
+        self.superblock.hash_seed()
+    }
+
     /// The bytes of the memory that are in no block.
     pub fn free_bytes(&self) -> u32 {
         self.memory.length().saturating_sub(HEAP_START + self.header.used_bytes())

@@ -5,41 +5,51 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `value`, `substring`, `hash` and `operations`: what a transaction may do with whole values, fields and keys.
+//! 1. `value`, `transfer`, `substring`, `collection` and `operations`: what a transaction may do with
+//!    keys, strings and members.
 //! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, and walks over all keys.
 //! 3. `table`: keeps the records, the index and the counts in step.
-//! 4. `index`: finds a key's record, by linear hashing.
-//! 5. `heap`: allocates blocks within the bytes.
-//! 6. `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
-//! 7. `block`, `header`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
+//! 4. `large`: keeps the trees of a large collection in step.
+//! 5. `index` finds a record by linear hashing, and `tree` keeps members in order.
+//! 6. `heap`: allocates blocks within the bytes.
+//! 7. `meter`, `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
+//! 8. `member`, `pairs`, `block`, `header`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
 
 mod block;
 mod check;
+mod collection;
 mod entry;
 mod free_map;
-mod hash;
 mod header;
 mod heap;
 mod index;
 mod index_layout;
 mod key;
+mod large;
 mod maintenance;
+mod member;
 mod memory;
+mod meter;
 mod operations;
+mod pairs;
 mod plain;
 mod scan;
 mod substring;
 mod superblock;
 mod table;
+mod transfer;
+mod tree;
 mod value;
 
+pub use collection::{CollectionView, MAX_MEMBER_BYTES, MemberUpdate};
 pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
-pub use hash::{HashError, HashView, WorkMeter};
 pub use index::{IndexWalk, PrefetchProbe};
 pub use key::{LookupKey, SeededHash};
 pub use maintenance::{MaintenanceBacklog, MaintenanceState};
+pub use member::{Direction, Member};
 pub use memory::{ExpiredItem, KeyAccess, TransactionSize, TxnAbort, TxnMemory};
+pub use meter::{Unmetered, ValueError, WorkMeter};
 pub use operations::{Keyspace, KeyspaceUsage};
 pub use plain::{PlainMemory, TxnCost};
 pub use substring::StringPart;

@@ -59,7 +59,8 @@ pub trait TxnMemory {
     /// The length of the memory in bytes.
     fn length(&self) -> u32;
 
-    /// The bytes at `offset`, which must lie within the length.
+    /// The bytes at `offset`, which must lie within the length. After an absent page a caller may
+    /// go on reading, to have more pages decoded at once, but it must then pass the abort up.
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort>;
 
     /// Whether the bytes at `offset` are present. Those that are absent are decoded, as after a read

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
-use crate::index::{IndexWalk, KeyLocation};
+use crate::index::IndexWalk;
 use crate::key::LookupKey;
 use crate::maintenance::{MaintenanceBacklog, MaintenanceState};
 use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
@@ -16,7 +16,7 @@ use crate::table::HashTable;
 pub struct KeyspaceUsage {
     /// Keys, with those that have expired but are not yet reclaimed.
     pub keys: u64,
-    /// The keys that have an expiry.
+    /// The keys that have an expiry, or have fields that do.
     pub expiring_keys: u64,
     /// The bytes of all keys and values.
     pub raw_bytes: u64,
@@ -34,7 +34,7 @@ pub struct KeyspaceUsage {
 pub struct Keyspace<'m> {
     pub(crate) memory: &'m mut dyn TxnMemory,
     superblock: Superblock,
-    now_ms: u64,
+    pub(crate) now_ms: u64,
     misses: u64,
 }
 
@@ -50,30 +50,24 @@ impl<'m> Keyspace<'m> {
         &mut self,
         key: impl Into<LookupKey<'k>>,
     ) -> Result<Option<KeyEntry<'_>>, TxnAbort> {
-        Ok(self.read_record(key.into())?.map(|(meta, value)| KeyEntry {
-            kind: meta.kind.value_kind(),
-            expires_at_ms: meta.expires_at_ms,
-            value,
-        }))
+        let Some(record) = self.find_record(key.into())? else { return Ok(None) };
+        let RecordMeta { kind, expires_at_ms, .. } = record.meta;
+        Ok(Some(KeyEntry { kind: kind.value_kind(), expires_at_ms, value: self.value_of(record)? }))
     }
 
-    /// The trailer and the value of the record of `key`, unless it has expired.
+    /// The record of `key`, unless it has expired.
     #[inline]
-    pub(crate) fn read_record(
-        &mut self,
-        key: LookupKey<'_>,
-    ) -> Result<Option<(RecordMeta, &[u8])>, TxnAbort> {
-        let found = self.with_table(|table| table.look_up_live(key))?;
-        let Some((_, KeyLocation { record, .. })) = found else { return Ok(None) };
-        Ok(Some((record.meta, self.memory.read(record.value().start, record.meta.value_bytes)?)))
-    }
-
-    /// Where the record of `key` is, unless it has expired.
     pub(crate) fn find_record(
         &mut self,
         key: LookupKey<'_>,
     ) -> Result<Option<HeapRecord>, TxnAbort> {
-        Ok(self.with_table(|table| table.look_up_live(key))?.map(|(_, found)| found.record))
+        let found = self.with_table(|table| table.look_up_live(key))?;
+        Ok(found.map(|(_, found)| found.record))
+    }
+
+    #[inline]
+    pub(crate) fn value_of(&mut self, record: HeapRecord) -> Result<&[u8], TxnAbort> {
+        self.memory.read(record.value().start, record.meta.value_bytes)
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
@@ -84,6 +78,21 @@ impl<'m> Keyspace<'m> {
         let key = key.into();
         let found = self.with_table(|table| table.look_up_live(key))?;
         Ok(found.map(|(_, found)| found.record.meta.expires_at_ms))
+    }
+
+    /// When `key` or one of its fields next expires, if it exists. Until then it changes only by
+    /// being written.
+    pub fn next_expiry<'k>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+    ) -> Result<Option<Option<u64>>, TxnAbort> {
+        let Some(record) = self.find_record(key.into())? else { return Ok(None) };
+        if !record.meta.kind.has_expiring_fields() {
+            return Ok(Some(record.meta.expires_at_ms));
+        }
+        let field_ms =
+            Some(self.open()?.soonest_field_expiry(record)?).filter(|&ms| ms != u64::MAX);
+        Ok(Some(field_ms.into_iter().chain(record.meta.expires_at_ms).min()))
     }
 
     /// Makes `key` hold `entry`. That cannot fail for lack of space if the record gets no larger.
@@ -114,7 +123,12 @@ impl<'m> Keyspace<'m> {
         assert!(key.bytes().len() <= MAX_KEY_BYTES && value.len() <= MAX_VALUE_BYTES);
         let meta = RecordMeta::of(kind, key.bytes(), value, expires_at_ms);
         self.with_table(|table| match table.look_up(key)? {
-            (hash, Some(found)) => table.replace(hash, found, key.bytes(), meta, value),
+            (hash, Some(found)) => {
+                if found.record.meta.kind.is_large() {
+                    table.heap.discard_collection(found.record)?;
+                }
+                table.replace(hash, found, key.bytes(), meta, value)
+            }
             (hash, None) => table.insert(hash, key.bytes(), meta, value),
         })
     }
@@ -150,7 +164,7 @@ impl<'m> Keyspace<'m> {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             let meta = RecordMeta { expires_at_ms, ..found.record.meta };
             if meta.size() == found.record.meta.size() {
-                table.rewrite_meta(hash, found.record, key.bytes(), meta)?;
+                table.rewrite_meta(hash, found.record, meta)?;
             } else {
                 let value = &table.heap.bytes(found.record.value())?.to_vec();
                 table.replace(hash, found, key.bytes(), meta, value)?;
@@ -165,6 +179,15 @@ impl<'m> Keyspace<'m> {
         self.with_table(|table| {
             let Some((hash, found)) = table.look_up_live(key)? else { return Ok(false) };
             table.delete(hash, found).map(|()| true)
+        })
+    }
+
+    /// Tells the expiry scan that some field may expire at this time.
+    pub(crate) fn expect_expiry(&mut self, at_ms: u64) -> Result<(), TxnAbort> {
+        self.with_table(|table| {
+            let header = &mut table.heap.header;
+            header.soonest_expiry_ms = header.soonest_expiry_ms.min(at_ms);
+            Ok(())
         })
     }
 
@@ -205,7 +228,9 @@ impl<'m> Keyspace<'m> {
             let Some((_, found)) = table.look_up_live(key)? else { return Ok(None) };
             let header = table.heap.header;
             let share = header.index_bytes / header.keys;
-            Ok(Some((found.record.meta.size() + share).into()))
+            let is_large = found.record.meta.kind.is_large();
+            let nodes = if is_large { table.heap.collection_bytes(found.record)? } else { 0 };
+            Ok(Some((found.record.meta.size() + nodes + share).into()))
         })
     }
 
@@ -271,7 +296,11 @@ impl<'m> Keyspace<'m> {
         self.memory.record_access(KeyAccess::ReadAll);
     }
 
-    fn open(&mut self) -> Result<HashTable<'_>, TxnAbort> {
+    pub(crate) fn hash_seed(&self) -> u64 {
+        self.superblock.hash_seed()
+    }
+
+    pub(crate) fn open(&mut self) -> Result<HashTable<'_>, TxnAbort> {
         HashTable::open(self.memory, &self.superblock, self.now_ms)
     }
 
@@ -282,7 +311,7 @@ impl<'m> Keyspace<'m> {
     }
 
     /// Runs `operation`, and stores the header if it changed.
-    fn with_table<T>(
+    pub(crate) fn with_table<T>(
         &mut self,
         operation: impl FnOnce(&mut HashTable<'_>) -> Result<T, TxnAbort>,
     ) -> Result<T, TxnAbort> {

@@ -24,7 +24,7 @@ impl HashTable<'_> {
             let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
-            for record in records.iter().filter(|record| !record.meta.has_expired(self.now_ms)) {
+            for record in records.iter().filter(|record| self.is_live_key(record)) {
                 // The cursor differs from the bucket's number only if its own bucket has since been
                 // merged into this one. The keys that were already here have then been shown.
                 if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {
@@ -43,12 +43,16 @@ impl HashTable<'_> {
         let buckets = u64::from(self.heap.header.buckets);
         for step in 0..buckets.min(RANDOM_KEY_BUCKETS.into()) {
             let mut records = self.records_in(((random % buckets + step) % buckets) as u32)?;
-            records.retain(|record| !record.meta.has_expired(self.now_ms));
+            records.retain(|record| self.is_live_key(record));
             if let Some(rank) = (random / buckets).checked_rem(records.len() as u64) {
                 return Ok(Some(self.heap.bytes(records[rank as usize].key())?.to_vec()));
             }
         }
         Ok(None)
+    }
+
+    fn is_live_key(&self, record: &HeapRecord) -> bool {
+        record.meta.kind.is_key() && !record.meta.has_expired(self.now_ms)
     }
 
     pub fn records_in(&self, bucket: u32) -> Result<Vec<HeapRecord>, TxnAbort> {

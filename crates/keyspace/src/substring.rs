@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use crate::block::{ByteRange, RecordKind};
 use crate::entry::MAX_VALUE_BYTES;
-use crate::hash::HashError;
 use crate::key::LookupKey;
+use crate::meter::ValueError;
 use crate::operations::Keyspace;
 
 /// What [`Keyspace::read_part`] returns.
@@ -23,17 +23,17 @@ impl Keyspace<'_> {
         &mut self,
         key: impl Into<LookupKey<'k>>,
         range: Range<usize>,
-    ) -> Result<Option<StringPart<'_>>, HashError> {
-        let Some(record) = self.find_record(key.into()).map_err(HashError::Aborted)? else {
+    ) -> Result<Option<StringPart<'_>>, ValueError> {
+        let Some(record) = self.find_record(key.into())? else {
             return Ok(None);
         };
         if record.meta.kind != RecordKind::String {
-            return Err(HashError::WrongKind);
+            return Err(ValueError::WrongKind);
         }
         let whole_length = record.meta.value_bytes as usize;
         let range = clamp(range, whole_length);
         let bytes = self.memory.read(record.value().start + range.start, range.size());
-        Ok(Some(StringPart { bytes: bytes.map_err(HashError::Aborted)?, whole_length }))
+        Ok(Some(StringPart { bytes: bytes?, whole_length }))
     }
 
     /// Writes `bytes` at `offset` of the string in `key`, which is first created, or padded with zeros,
@@ -43,11 +43,11 @@ impl Keyspace<'_> {
         key: impl Into<LookupKey<'k>>,
         offset: usize,
         bytes: &[u8],
-    ) -> Result<usize, HashError> {
+    ) -> Result<usize, ValueError> {
         let (key, end) = (key.into(), offset.saturating_add(bytes.len()));
         let old_length = self.read_part(key, 0..0)?.map(|part| part.whole_length);
         if end > MAX_VALUE_BYTES {
-            return Err(HashError::TooLarge);
+            return Err(ValueError::ValueTooLong);
         }
         let mut padded = vec![0; offset.saturating_sub(old_length.unwrap_or(0))];
         padded.extend_from_slice(bytes);
@@ -55,7 +55,7 @@ impl Keyspace<'_> {
             Some(length) => self.splice(key, clamp(offset..end, length), &padded),
             None => self.put_record(key, RecordKind::String, &padded, None),
         };
-        written.map_err(HashError::Aborted)?;
+        written?;
         Ok(end.max(old_length.unwrap_or(0)))
     }
 }

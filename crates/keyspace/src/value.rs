@@ -4,15 +4,17 @@
 //! A collection may be too large for one transaction, so it is read and written in *pieces*. A piece is
 //! a value with some of the members.
 
+use crate::collection::MemberUpdate;
 use crate::entry::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
-use crate::hash::{HashError, WorkMeter};
 use crate::key::LookupKey;
+use crate::member::Member;
+use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 
 const PIECE_MEMBERS: usize = 256;
 const PIECE_BYTES: usize = 64 << 10;
-/// About what it takes to allocate a copy of one member.
-const MEMBER_COPY_NS: usize = 100;
+/// About what a copy of one member takes, besides its bytes.
+const MEMBER_COPY_BYTES: usize = 100;
 
 /// What a key holds, or a piece of that.
 #[derive(Clone, Debug, PartialEq)]
@@ -103,6 +105,18 @@ impl Value {
         }
     }
 
+    fn push(&mut self, Member { name, value, score, expires_at_ms }: Member<'_>) {
+        let name = name.to_vec();
+        match self {
+            Self::String(_) => unreachable!("a string has no members"),
+            Self::Hash(fields) => {
+                fields.push(HashField { name, value: value.into(), expires_at_ms })
+            }
+            Self::Set(members) => members.push(name),
+            Self::SortedSet(members) => members.push((name, score)),
+        }
+    }
+
     /// Whether this is a hash in which some field has an expiry.
     pub fn has_expiring_fields(&self) -> bool {
         matches!(self, Self::Hash(fields) if fields.iter().any(|it| it.expires_at_ms.is_some()))
@@ -115,27 +129,29 @@ impl Keyspace<'_> {
     pub fn read_piece<'k, M: WorkMeter>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
-        _cursor: u64,
+        cursor: u64,
         meter: &M,
     ) -> Result<Option<ValuePiece>, M::Error> {
         let key = key.into();
-        let Some(entry) = self.get(key).map_err(HashError::Aborted)? else { return Ok(None) };
-        let expires_at_ms = entry.expires_at_ms;
-        meter.charge(entry.value.len())?;
-        let value = match entry.kind {
-            ValueKind::String => Value::String(entry.value.to_vec()),
-            ValueKind::Hash => {
-                let mut fields = Vec::new();
-                for (name, value) in self.hash(key, meter)?.iter() {
-                    meter.charge(MEMBER_COPY_NS)?;
-                    let (name, value) = (name.to_vec(), value.to_vec());
-                    fields.push(HashField { name, value, expires_at_ms: None });
-                }
-                Value::Hash(fields)
+        let Some(entry) = self.get(key)? else { return Ok(None) };
+        let KeyEntry { kind, expires_at_ms, .. } = entry;
+        let mut value = match kind {
+            ValueKind::String => {
+                meter.charge(entry.value.len())?;
+                let value = Value::String(entry.value.to_vec());
+                return Ok(Some(ValuePiece { value, expires_at_ms, next_cursor: None }));
             }
-            ValueKind::Set | ValueKind::SortedSet => return Err(HashError::WrongKind.into()),
+            ValueKind::Hash => Value::Hash(Vec::new()),
+            ValueKind::Set => Value::Set(Vec::new()),
+            ValueKind::SortedSet => Value::SortedSet(Vec::new()),
         };
-        Ok(Some(ValuePiece { value, expires_at_ms, next_cursor: None }))
+        let collection = self.collection(key, kind, meter)?;
+        let next = collection.scan(cursor, PIECE_MEMBERS, PIECE_BYTES, |member| {
+            meter.charge_memory(MEMBER_COPY_BYTES + member.name.len() + member.value.len())?;
+            value.push(member);
+            Ok(())
+        })?;
+        Ok(Some(ValuePiece { value, expires_at_ms, next_cursor: (next != 0).then_some(next) }))
     }
 
     /// The whole value of `key`, and when it expires.
@@ -155,7 +171,7 @@ impl Keyspace<'_> {
     }
 
     /// Makes `key` hold a string, or adds a piece's members to its collection, and then sets its expiry.
-    /// Writing a piece again changes nothing.
+    /// Fields that have expired are left out. Writing a piece again changes nothing.
     pub fn write_piece<'k, M: WorkMeter>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
@@ -166,21 +182,36 @@ impl Keyspace<'_> {
         let key = key.into();
         match piece {
             Value::String(value) if value.len() > MAX_VALUE_BYTES => {
-                return Err(HashError::TooLarge.into());
+                return Err(ValueError::ValueTooLong.into());
             }
             Value::String(value) => {
                 meter.charge(value.len())?;
                 let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value };
-                return Ok(self.put(key, entry).map_err(HashError::Aborted)?);
+                return Ok(self.put(key, entry)?);
             }
-            Value::Hash(fields) if !piece.has_expiring_fields() => {
-                self.set_fields(key, fields.iter().map(|it| (&*it.name, &*it.value)), meter)?;
+            Value::Hash(fields) => {
+                let now_ms = self.now_ms;
+                let live =
+                    fields.iter().filter(|it| it.expires_at_ms.is_none_or(|at| now_ms <= at));
+                let items = live.map(|field| (&*field.name, field));
+                self.update_members(key, ValueKind::Hash, items, meter, |_, field| {
+                    let expires_at_ms = field.expires_at_ms.map(|at| at.min(i64::MAX as u64));
+                    Ok(MemberUpdate::field(&field.value, expires_at_ms))
+                })?;
             }
-            Value::Hash(_) | Value::Set(_) | Value::SortedSet(_) => {
-                return Err(HashError::WrongKind.into());
+            Value::Set(members) => {
+                let items = members.iter().map(|name| (&**name, MemberUpdate::ADD));
+                self.update_members(key, ValueKind::Set, items, meter, |_, update| Ok(update))?;
+            }
+            Value::SortedSet(members) => {
+                let items =
+                    members.iter().map(|(name, score)| (&**name, MemberUpdate::score(*score)));
+                self.update_members(key, ValueKind::SortedSet, items, meter, |_, update| {
+                    Ok(update)
+                })?;
             }
         }
-        self.set_expiry(key, expires_at_ms).map_err(HashError::Aborted)?;
+        self.set_expiry(key, expires_at_ms)?;
         Ok(())
     }
 }

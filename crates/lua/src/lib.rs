@@ -28,6 +28,7 @@ mod vm;
 pub use budget::{MAX_STRING_BYTES, StopReason};
 pub use code::CompiledScript;
 pub use library::Library;
+pub use number::format_trimmed;
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
 use crate::budget::RunBudget;

@@ -67,7 +67,7 @@ pub fn pay_for_digits(
     budget.spend((4 + digits + exponent) * (4 + exponent / 16))
 }
 
-/// `%g` with this many significant digits, which must be at least one.
+/// [`format_trimmed`], paid for.
 pub fn format_general(
     value: f64,
     digits: usize,
@@ -78,12 +78,17 @@ pub fn format_general(
         return Ok(itoa::Buffer::new().format(value as i64).to_owned());
     }
     pay_for_digits(value, digits, budget)?;
+    Ok(format_trimmed(value, digits))
+}
+
+/// C's `%g` with this many significant digits, which must be at least one.
+pub fn format_trimmed(value: f64, digits: usize) -> String {
     let padded = format_padded(value, digits);
     let (mantissa, exponent) = padded.split_at(padded.find('e').unwrap_or(padded.len()));
     if !mantissa.contains('.') {
-        return Ok(padded);
+        return padded;
     }
-    Ok(mantissa.trim_end_matches('0').trim_end_matches('.').to_owned() + exponent)
+    mantissa.trim_end_matches('0').trim_end_matches('.').to_owned() + exponent
 }
 
 /// `%#g`, which keeps the zeros at the end.

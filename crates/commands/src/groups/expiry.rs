@@ -77,8 +77,8 @@ pub struct TimeFormat {
 impl TimeFormat {
     pub const SECONDS: Self = Self { unit_ms: 1000, from_now: true };
     pub const MILLISECONDS: Self = Self { unit_ms: 1, from_now: true };
-    const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
-    const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
+    pub const UNIX_SECONDS: Self = Self { unit_ms: 1000, from_now: false };
+    pub const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, from_now: false };
 
     /// The format that an option of `SET` names, such as `EX` or `PXAT`.
     pub fn of_option(word: &[u8]) -> Option<Self> {
@@ -98,8 +98,15 @@ impl TimeFormat {
         Ok(deadline.ok_or_else(|| invalid_time(command))? as u64)
     }
 
-    fn deadline(self, time: i64, now_ms: i64) -> Option<i64> {
+    pub fn deadline(self, time: i64, now_ms: i64) -> Option<i64> {
         time.checked_mul(self.unit_ms)?.checked_add(self.origin_ms(now_ms))
+    }
+
+    /// What `TTL` and its kin say of something that exists, and has this expiry.
+    pub fn report(self, expires_at_ms: Option<u64>, now_ms: i64) -> i64 {
+        let Some(deadline) = expires_at_ms else { return -1 };
+        let ms = (deadline as i64 - self.origin_ms(now_ms)).max(0);
+        ms.saturating_add(self.unit_ms / 2) / self.unit_ms
     }
 
     fn origin_ms(self, now_ms: i64) -> i64 {
@@ -107,13 +114,13 @@ impl TimeFormat {
     }
 }
 
-fn invalid_time(command: &str) -> CommandFailure {
+pub fn invalid_time(command: &str) -> CommandFailure {
     format!("ERR invalid expire time in '{command}' command").into()
 }
 
 /// The options NX, XX, GT and LT of `EXPIRE`, in that order.
 #[derive(Default)]
-struct ExpireConditions {
+pub struct ExpireConditions {
     if_persistent: bool,
     if_expiring: bool,
     if_later: bool,
@@ -121,7 +128,7 @@ struct ExpireConditions {
 }
 
 impl ExpireConditions {
-    fn parse(args: RequestArgs) -> CommandResult<Self> {
+    pub fn parse(args: RequestArgs) -> CommandResult<Self> {
         let mut conditions = Self::default();
         for word in args.iter() {
             match &word.to_ascii_lowercase()[..] {
@@ -143,7 +150,7 @@ impl ExpireConditions {
         Ok(conditions)
     }
 
-    fn allow(&self, old: Option<u64>, new: i64) -> bool {
+    pub fn allow(&self, old: Option<u64>, new: i64) -> bool {
         match old.map(|old| old as i64) {
             None => !self.if_expiring && !self.if_later,
             Some(old) => {
@@ -169,15 +176,8 @@ fn expire(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> Comman
 }
 
 fn write_expiry(txn: &mut CommandTxn, args: RequestArgs, format: TimeFormat) -> CommandResult {
-    let time = match txn.keys.expiry(&args[1])? {
-        None => -2,
-        Some(None) => -1,
-        Some(Some(deadline)) => {
-            let ms = (deadline as i64 - format.origin_ms(txn.now_ms())).max(0);
-            ms.saturating_add(format.unit_ms / 2) / format.unit_ms
-        }
-    };
-    txn.reply.integer(time);
+    let expiry = txn.keys.expiry(&args[1])?;
+    txn.reply.integer(expiry.map_or(-2, |expiry| format.report(expiry, txn.now_ms())));
     Ok(())
 }
 

@@ -125,7 +125,7 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     reply.integer(command.arity.into());
     let flags =
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
-    let movable = (command.keys == KeySpec::Counted).then_some("movablekeys");
+    let movable = command.keys.count_index().map(|_| "movablekeys");
     write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
     key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
     reply.set(command.categories.names().count());
@@ -145,7 +145,8 @@ fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
 /// The first key, the last, and the step between them.
 fn key_range(keys: KeySpec) -> [i64; 3] {
     match keys {
-        KeySpec::None | KeySpec::Counted => [0, 0, 0],
+        KeySpec::None | KeySpec::Counted(_) => [0, 0, 0],
+        KeySpec::OneAndCounted => [1, 1, 1],
         KeySpec::At(index) => [index.into(), index.into(), 1],
         KeySpec::From(index) => [index.into(), -1, 1],
         KeySpec::Two => [1, 2, 1],
@@ -154,33 +155,25 @@ fn key_range(keys: KeySpec) -> [i64; 3] {
 }
 
 fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
-    if command.keys == KeySpec::None {
-        return reply.set(0);
-    }
-    reply.set(1);
-    reply.map(3);
+    let ([first, last, step], count_index) = (key_range(command.keys), command.keys.count_index());
+    reply.set(usize::from(first > 0) + usize::from(count_index.is_some()));
     let access: &[_] = if command.has_flag(CommandFlag::Read) {
         &["RO", "access"]
     } else {
         &["RW", "access", "update"]
     };
-    write_statuses(access, reply.key("flags"));
-    if command.keys == KeySpec::Counted {
-        write_search(reply.key("begin_search"), "index", &[("index", 2)]);
-        write_search(
-            reply.key("find_keys"),
-            "keynum",
-            &[("keynumidx", 0), ("firstkey", 1), ("keystep", 1)],
-        );
-    } else {
-        let [first, last, step] = key_range(command.keys);
+    let mut write_spec = |start: i64, kind: &str, search: &[(&str, i64)]| {
+        reply.map(3);
+        write_statuses(access, reply.key("flags"));
+        write_search(reply.key("begin_search"), "index", &[("index", start)]);
+        write_search(reply.key("find_keys"), kind, search);
+    };
+    if first > 0 {
         let last = if last < 0 { last } else { last - first };
-        write_search(reply.key("begin_search"), "index", &[("index", first)]);
-        write_search(
-            reply.key("find_keys"),
-            "range",
-            &[("lastkey", last), ("keystep", step), ("limit", 0)],
-        );
+        write_spec(first, "range", &[("lastkey", last), ("keystep", step), ("limit", 0)]);
+    }
+    if let Some(index) = count_index {
+        write_spec(index.into(), "keynum", &[("keynumidx", 0), ("firstkey", 1), ("keystep", 1)]);
     }
 }
 

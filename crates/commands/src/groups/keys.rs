@@ -1,13 +1,12 @@
 //! Commands on keys of any kind.
 
-use keyspace::{KeyEntry, ValueKind};
+use keyspace::ValueKind;
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
-use crate::typed_keyspace::TypedKeyspace;
 
 const SUM_REPLIES_TIPS: &[&str] = &["request_policy:multi_shard", "response_policy:agg_sum"];
 
@@ -24,11 +23,13 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("touch", -2, &[Read, Fast], exists, "The same as `EXISTS`.")
         .keys(KeySpec::Every(1))
         .tips(SUM_REPLIES_TIPS),
-    data("type", 2, &[Read, Fast], kind, "Returns `string`, `hash` or `none`."),
+    data("type", 2, &[Read, Fast], kind, "Returns `string`, `hash`, `set`, `zset` or `none`."),
     data("rename", 3, &[Write], rename, "Renames a key.").keys(KeySpec::Two),
     data("renamenx", 3, &[Write], renamenx, "Renames a key, if the new name is free.")
         .keys(KeySpec::Two),
-    data("copy", -3, &[Write, Grows], copy, "Copies a key.").keys(KeySpec::Two),
+    data("copy", -3, &[Write, Grows], copy, "Copies a key.")
+        .keys(KeySpec::Two)
+        .with_difference("A collection must be small enough to write in one request."),
 ];
 
 const NO_SUCH_KEY: &str = "ERR no such key";
@@ -61,17 +62,18 @@ fn kind(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn rename(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (from, to) = (&args[1], &args[2]);
-    let entry = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
+    let existed = if from == to { txn.keys.exists(from)? } else { txn.keys.rename(from, to)? };
     txn.reply.ok();
-    if from == to { Ok(()) } else { entry.relocate(&mut txn.keys, from, to) }
+    if existed { Ok(()) } else { fail(NO_SUCH_KEY) }
 }
 
 fn renamenx(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (from, to) = (&args[1], &args[2]);
-    let entry = OwnedEntry::read(&mut txn.keys, from)?.ok_or(NO_SUCH_KEY)?;
-    let free = !txn.keys.exists(to)?;
-    txn.reply.integer(free.into());
-    if free { entry.relocate(&mut txn.keys, from, to) } else { Ok(()) }
+    if !txn.keys.exists(from)? {
+        return fail(NO_SUCH_KEY);
+    }
+    txn.reply.integer((!txn.keys.exists(to)? && txn.keys.rename(from, to)?).into());
+    Ok(())
 }
 
 fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
@@ -80,9 +82,8 @@ fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         return fail("ERR source and destination objects are the same");
     }
     let allowed = replaces || !txn.keys.exists(to)?;
-    let entry = OwnedEntry::read(&mut txn.keys, from)?.filter(|_| allowed);
-    txn.reply.integer(entry.is_some().into());
-    entry.map_or(Ok(()), |entry| entry.put(&mut txn.keys, to))
+    txn.reply.integer((allowed && txn.keys.copy(from, to)?).into());
+    Ok(())
 }
 
 /// Returns whether `REPLACE` was given.
@@ -105,35 +106,4 @@ fn parse_copy_options(args: RequestArgs) -> CommandResult<bool> {
         return fail("ERR Copying to another database is not allowed in cluster mode");
     }
     Ok(replaces)
-}
-
-/// An entry copied out of the lane, since writing may move its record.
-struct OwnedEntry {
-    kind: ValueKind,
-    expires_at_ms: Option<u64>,
-    value: Vec<u8>,
-}
-
-impl OwnedEntry {
-    fn read(keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult<Option<Self>> {
-        let to_owned = |KeyEntry { kind, expires_at_ms, value }| Self {
-            kind,
-            expires_at_ms,
-            value: value.into(),
-        };
-        Ok(keys.get(key)?.map(to_owned))
-    }
-
-    fn put(&self, keys: &mut TypedKeyspace, key: &[u8]) -> CommandResult {
-        keys.put(
-            key,
-            KeyEntry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value },
-        )
-    }
-
-    /// Removes the old record first, so that the new one can reuse its space.
-    fn relocate(&self, keys: &mut TypedKeyspace, from: &[u8], to: &[u8]) -> CommandResult {
-        keys.remove(from)?;
-        self.put(keys, to)
-    }
 }

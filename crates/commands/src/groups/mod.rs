@@ -5,11 +5,11 @@ mod bitfield;
 mod bits;
 mod client;
 mod cluster;
+mod collections;
 mod connection;
 mod counters;
 mod dump;
 mod expiry;
-mod hashes;
 mod info;
 mod introspection;
 mod keys;
@@ -41,7 +41,13 @@ static GROUPS: &[CommandGroup] = &[
         parts: &[strings::COMMANDS, set::COMMANDS, counters::COMMANDS, lcs::COMMANDS],
     },
     CommandGroup { title: "Bits", group: "bitmap", parts: &[bits::COMMANDS, bitfield::COMMANDS] },
-    CommandGroup { title: "Hashes", group: "hash", parts: &[hashes::COMMANDS] },
+    CommandGroup { title: "Hashes", group: "hash", parts: collections::HASH_COMMANDS },
+    CommandGroup { title: "Sets", group: "set", parts: collections::SET_COMMANDS },
+    CommandGroup {
+        title: "Sorted sets",
+        group: "sorted-set",
+        parts: collections::SORTED_SET_COMMANDS,
+    },
     CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
     CommandGroup {
         title: "Keys",

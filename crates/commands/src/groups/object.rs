@@ -13,7 +13,7 @@ pub const COMMANDS: &[CommandSpec] = &[container("object", OBJECT, "Tells how a 
 const OBJECT: &[CommandSpec] = &[
     data("object|encoding", 3, &[Read, Fast], encoding, "Returns the name of a value's form.")
         .keys(KeySpec::At(2))
-        .with_difference("A string is always `raw`, and a packed collection `listpack`."),
+        .with_difference("A string is always `raw`, and a packed collection `listpack`. A large one has the name that Redis would give it."),
     data("object|refcount", 3, &[Read, Fast], refcount, "Returns 1, since keys share no values.")
         .keys(KeySpec::At(2)),
     data("object|idletime", 3, &[Read, Fast], untracked, "Fails: reads leave no trace.")
@@ -25,8 +25,14 @@ const OBJECT: &[CommandSpec] = &[
 ];
 
 fn encoding(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let name = |kind| if kind == ValueKind::String { "raw" } else { "listpack" };
-    txn.reply.optional_bulk(txn.keys.get(&args[2])?.map(|entry| name(entry.kind).as_bytes()));
+    let name = match txn.keys.get(&args[2])?.map(|entry| entry.kind) {
+        None => None,
+        Some(ValueKind::String) => Some("raw"),
+        Some(kind) if txn.keys.collection(&args[2], kind)?.is_packed() => Some("listpack"),
+        Some(ValueKind::SortedSet) => Some("skiplist"),
+        Some(ValueKind::Hash | ValueKind::Set) => Some("hashtable"),
+    };
+    txn.reply.optional_bulk(name);
     Ok(())
 }
 

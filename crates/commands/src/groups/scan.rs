@@ -39,7 +39,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 const MAX_SCAN_COUNT: usize = 10_000;
 /// `SCAN` returns early once it has found this much, which is within any node's limit on a reply.
-const MAX_SCAN_BYTES: usize = 1 << 20;
+pub const MAX_SCAN_BYTES: usize = 1 << 20;
 const KEYS_PER_TRANSACTION: usize = 256;
 const LANES_AWAITED: &str =
     "TRYAGAIN This node has been restarted, and has yet to take up its lanes";
@@ -323,7 +323,7 @@ pub fn parse_cursor(word: &[u8]) -> CommandResult<u64> {
 pub struct ScanOptions<'a> {
     pub pattern: GlobPattern<'a>,
     pub kind: Option<&'a [u8]>,
-    count: usize,
+    pub count: usize,
 }
 
 impl<'a> ScanOptions<'a> {

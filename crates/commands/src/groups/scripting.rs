@@ -18,7 +18,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         |txn, args| eval(txn, args, ScriptAccess::Write),
         "Runs a script, all or nothing.",
     )
-    .keys(KeySpec::Counted),
+    .keys(KeySpec::SCRIPT),
     data(
         "eval_ro",
         -3,
@@ -26,7 +26,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         |txn, args| eval(txn, args, ScriptAccess::Read),
         "Runs a script that may not write.",
     )
-    .keys(KeySpec::Counted),
+    .keys(KeySpec::SCRIPT),
     data(
         "evalsha",
         -3,
@@ -34,7 +34,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         |txn, args| evalsha(txn, args, ScriptAccess::Write),
         "`EVAL`, by a script's SHA-1.",
     )
-    .keys(KeySpec::Counted),
+    .keys(KeySpec::SCRIPT),
     data(
         "evalsha_ro",
         -3,
@@ -42,7 +42,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         |txn, args| evalsha(txn, args, ScriptAccess::Read),
         "`EVAL_RO`, by a script's SHA-1.",
     )
-    .keys(KeySpec::Counted),
+    .keys(KeySpec::SCRIPT),
     container("script", SUBCOMMANDS, "Manages this node's scripts."),
 ];
 

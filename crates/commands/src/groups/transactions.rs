@@ -15,7 +15,7 @@ use crate::request::{
 use crate::settings::MAX_REQUEST_BYTES;
 use crate::slot::slot_of;
 use crate::slowlog::SlowLog;
-use crate::watch::SessionWatches;
+use crate::watch::{KeyState, SessionWatches};
 
 pub const COMMANDS: &[CommandSpec] = &[
     node("multi", 1, &[Fast, Unqueued], multi, "Starts to queue commands.").with_difference("The queue may take 16 MiB. `EXEC` is one request, with one request's limits."),
@@ -79,16 +79,16 @@ fn watch(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     // A watch detects only later writes. So this client's reads must include the earlier unsaved
     // ones, and may not look back.
     context.host.forbid_look_back();
-    let mut existed = Vec::new();
+    let mut states = Vec::new();
     context.transact(slot, |txn| {
-        existed = keys.iter().map(|key| txn.keys.exists(key)).collect::<CommandResult<_>>()?;
+        states = keys.iter().map(|key| txn.keys.next_expiry(key)).collect::<CommandResult<_>>()?;
         Ok(())
     })?;
     let generation = lane_generation(context, slot)?;
     let mut own = std::mem::take(&mut context.session().watches);
     context.shared.session_bytes -= own.held_bytes();
-    for (key, existed) in keys.iter().zip(existed) {
-        context.shared.observers.watches.begin(&mut own, key, generation, existed);
+    for (key, state) in keys.iter().zip(states) {
+        context.shared.observers.watches.begin(&mut own, key, generation, state);
     }
     context.shared.session_bytes += own.held_bytes();
     context.session().watches = own;
@@ -236,7 +236,7 @@ impl SessionCheckpoint {
 }
 
 /// A watched key, and whether it must exist.
-type WatchExpectation<'w> = (&'w [u8], bool);
+type WatchExpectation<'w> = (&'w [u8], KeyState);
 
 /// What the transaction must find, or `None` if a watch has already been broken.
 fn expected_keys<'w>(
@@ -249,7 +249,7 @@ fn expected_keys<'w>(
         let intact = generation.is_some()
             && watch.generation == generation
             && !context.shared.observers.watches.was_written(watch);
-        intact.then_some((key, watch.existed))
+        intact.then_some((key, watch.state))
     });
     Ok(expected.collect())
 }
@@ -258,8 +258,8 @@ fn expectations_hold(
     txn: &mut CommandTxn,
     expected: Option<&[WatchExpectation]>,
 ) -> CommandResult<bool> {
-    for (key, existed) in expected.unwrap_or_default() {
-        if txn.keys.exists(key)? != *existed {
+    for (key, state) in expected.unwrap_or_default() {
+        if txn.keys.next_expiry(key)? != *state {
             return Ok(false);
         }
     }

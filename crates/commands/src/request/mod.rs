@@ -15,7 +15,7 @@ pub use context::{CommandTxn, RequestContext, SharedState};
 pub use rights::{authorize, missing_right};
 pub use session::{ClientSession, MultiQueue};
 pub use spec::{
-    CommandFlag, CommandHandler, CommandSpec, KeySpec, container, data, node, same_slot,
+    CommandFlag, CommandHandler, CommandSpec, DataFn, KeySpec, container, data, node, same_slot,
 };
 pub use table::{CommandGroup, CommandTable};
 

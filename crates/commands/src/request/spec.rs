@@ -11,7 +11,7 @@ use crate::failure::{CROSS_SLOT, CommandResult, fail};
 use crate::slot::slot_of;
 use crate::statistics::CommandId;
 
-type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
+pub type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
 /// The declaration of one command. Dispatch, `COMMAND` and the manual all come from it.
@@ -100,8 +100,24 @@ pub enum KeySpec {
     Two,
     /// From the first after the name to the end, at this step.
     Every(u8),
-    /// The second word after the name says how many follow it.
-    Counted,
+    /// The word at this index says how many follow it.
+    Counted(u8),
+    /// The first after the name, and then as many as the word after that says.
+    OneAndCounted,
+}
+
+impl KeySpec {
+    /// The keys of `EVAL` and its kin.
+    pub const SCRIPT: Self = Self::Counted(2);
+
+    /// The index of the word that counts keys, if there is one.
+    pub fn count_index(self) -> Option<u8> {
+        match self {
+            Self::Counted(index) => Some(index),
+            Self::OneAndCounted => Some(2),
+            _ => None,
+        }
+    }
 }
 
 /// A command on the key that follows its name, unless [`CommandSpec::keys`] says otherwise.
@@ -222,18 +238,25 @@ impl CommandSpec {
 
     /// The keys in a request, whose arity must have been checked.
     pub fn keys_in<'a>(&self, args: RequestArgs<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let counted_at = |index: u8| {
+            let count = parse_integer(&args[index.into()]).and_then(|it| usize::try_from(it).ok());
+            (
+                index + 1,
+                count.filter(|count| *count < args.len() - usize::from(index)).unwrap_or(0),
+                1,
+            )
+        };
         let (first, count, step) = match self.keys {
             KeySpec::None => (0, 0, 1),
             KeySpec::At(index) => (index, 1, 1),
             KeySpec::From(index) => (index, usize::MAX, 1),
             KeySpec::Two => (1, 2, 1),
             KeySpec::Every(step) => (1, usize::MAX, step),
-            KeySpec::Counted => {
-                let count = parse_integer(&args[2]).and_then(|count| usize::try_from(count).ok());
-                (3, count.filter(|count| *count <= args.len() - 3).unwrap_or(0), 1)
-            }
+            KeySpec::Counted(index) => counted_at(index),
+            KeySpec::OneAndCounted => counted_at(2),
         };
-        args.skip(first.into()).iter().step_by(step.into()).take(count)
+        let one = args.get(1).filter(|_| self.keys == KeySpec::OneAndCounted && count > 0);
+        one.into_iter().chain(args.skip(first.into()).iter().step_by(step.into()).take(count))
     }
 
     /// The one slot of the request's keys, if it has any.

@@ -107,11 +107,13 @@ fn complete(
     command.subcommands(subcommands.leak())
 }
 
-/// A name in lower case as one integer, which is quick to hash. The leading 1 marks its length.
+/// A name in lower case as one integer, which is quick to hash. A leading 1 marks the length of
+/// any but the longest names, which therefore must not start with a 0 or a 1.
 #[inline]
 fn pack_name(name: &[u8]) -> Option<u128> {
     let push = |packed, byte: &u8| packed << 8 | u128::from(byte.to_ascii_lowercase());
-    (name.len() < size_of::<u128>()).then(|| name.iter().fold(1, push))
+    let fits = name.len() < size_of::<u128>() || name.len() == size_of::<u128>() && name[0] > 1;
+    fits.then(|| name.iter().fold(1, push))
 }
 
 #[cold]

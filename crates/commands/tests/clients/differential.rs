@@ -13,7 +13,10 @@ use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
 use crate::fixture::{TestClients, invalidated_keys};
 use crate::host::HostFault;
-use crate::requests::{RequestGenerator, Words};
+use crate::requests::{
+    BULK_TEMPLATES, NAME_RANGE_TEMPLATES, RequestGenerator, UNORDERED_TEMPLATES, VALKEY_TEMPLATES,
+    Words,
+};
 
 const ROUNDS: usize = 30_000;
 
@@ -28,12 +31,16 @@ struct RedisServer {
 
 impl RedisServer {
     fn start() -> Self {
+        Self::of(Command::new("redis-server"))
+    }
+
+    fn of(program: Command) -> Self {
         let (dir, ports) =
             (tempfile::tempdir().unwrap(), [(); 2].map(|()| ReservedPort::reserve().unwrap()));
         let flags = "--unixsocket socket --hash-max-listpack-entries 10000 \
                      --hash-max-listpack-value 100000";
-        let process = redis_server::start(Command::new("redis-server"), &ports, dir.path(), flags)
-            .expect("redis-server is installed");
+        let process = redis_server::start(program, &ports, dir.path(), flags)
+            .expect("`cargo xtask install` has been run");
         let connect = || {
             wait_for("Redis to listen", TEST_TIMEOUT, || {
                 Ok(RawClient::over(UnixStream::connect(dir.path().join("socket"))?))
@@ -81,7 +88,11 @@ struct DifferentialPair {
 
 impl DifferentialPair {
     fn new(protocol: u8) -> Self {
-        let (mut redis, mut ours) = (RedisServer::start(), TestClients::new());
+        Self::with(RedisServer::start(), protocol)
+    }
+
+    fn with(mut redis: RedisServer, protocol: u8) -> Self {
+        let mut ours = TestClients::new();
         let hello = format!("hello {protocol}\r\n");
         redis.exchange(0, hello.as_bytes());
         ours.exchange(0, hello.as_bytes());
@@ -90,7 +101,7 @@ impl DifferentialPair {
         Self {
             redis,
             ours,
-            requests: RequestGenerator(fastrand::Rng::with_seed(seed)),
+            requests: RequestGenerator(fastrand::Rng::with_seed(seed), 6),
             recent: Vec::new(),
         }
     }
@@ -115,7 +126,7 @@ impl DifferentialPair {
     }
 
     fn compare(&mut self, client: usize, words: &Words) {
-        let [ours, theirs] = self.both(client, words);
+        let [ours, theirs] = self.both(client, words).map(without_negative_zeros);
         // Once a watch is broken Redis stops queueing, and so misses a command in another slot.
         let outranked = words[0] == b"exec"
             && ours.starts_with(b"-CROSSSLOT")
@@ -137,8 +148,22 @@ impl DifferentialPair {
     /// Our clock stands still, so times may differ by as much as Redis's has run.
     fn compare_expiry(&mut self) {
         let words = self.requests.fill("ttl|pttl|expiretime|pexpiretime $k");
-        let [ours, theirs] = self.both(0, &words).map(|reply| parse(&reply).as_integer().unwrap());
-        let unit_us = if words[0][0] == b'p' { 1000 } else { 1_000_000 };
+        let times = self.both(0, &words).map(|reply| parse(&reply).as_integer().unwrap());
+        self.compare_times(&words, times);
+    }
+
+    /// Sets an expiry from now, and compares what is left of it.
+    fn compare_field_lifetimes(&mut self) {
+        self.compare_shape("hsetex {a}timed ex|px $t fields 1 f $v");
+        self.compare_shape("hexpire|hpexpire {a}timed $t [xx] fields 1 f");
+        let words = self.requests.fill("httl|hpttl {a}timed fields 1 f");
+        let time = |reply: Vec<u8>| parse(&reply).as_array().unwrap()[0].as_integer().unwrap();
+        let times = self.both(0, &words).map(time);
+        self.compare_times(&words, times);
+    }
+
+    fn compare_times(&mut self, words: &Words, [ours, theirs]: [i64; 2]) {
+        let unit_us = if words[0][..2].contains(&b'p') { 1000 } else { 1_000_000 };
         let slack = if ours < 0 {
             0
         } else {
@@ -153,7 +178,8 @@ impl DifferentialPair {
 
     fn compare_unordered(&mut self, shape: &str) {
         let words = self.requests.fill(shape);
-        let replies = self.both(0, &words);
+        let replies = self.both(0, &words).map(without_negative_zeros);
+        assert_eq!(replies[0][0], replies[1][0], "{}", self.recent.join("\n"));
         let [ours, theirs] = replies.each_ref().map(|reply| sorted(parse(reply)));
         assert_eq!(ours, theirs, "{}", self.recent.join("\n"));
     }
@@ -175,6 +201,17 @@ impl DifferentialPair {
             words[3][0] ^= 1;
         }
         self.compare(0, &words);
+    }
+
+    /// Compares what cannot be queued or scripted, because its order or its key is special.
+    fn compare_collections(&mut self) {
+        let templates = self.requests.pick(&[UNORDERED_TEMPLATES, NAME_RANGE_TEMPLATES]);
+        match self.requests.pick(templates) {
+            shape if templates == UNORDERED_TEMPLATES || shape.starts_with("zscan") => {
+                self.compare_unordered(shape)
+            }
+            shape => self.compare_shape(shape),
+        }
     }
 
     fn compare_transaction(&mut self) {
@@ -248,13 +285,14 @@ impl DifferentialPair {
             0 => self.compare_shape("flushall|flushdb [sync|async|now]"),
             1 => self.compare_shape("exec|discard"),
             2 => self.compare_unordered("keys *|{a}*|*1|?a?2"),
-            3 => {
-                self.compare_unordered("scan 0 count 1000 [match *1|{a}*] [type hash|string|list]")
-            }
+            3 => self.compare_unordered(
+                "scan 0 count 1000 [match *1|{a}*] [type hash|string|list|set|zset]",
+            ),
             4 => self.compare_unordered("hrandfield $k 100"),
             5..20 => self.compare_expiry(),
             20..40 => self.compare_transaction(),
             40..48 => self.compare_dump(),
+            48..62 => self.compare_collections(),
             _ => {
                 let words = self.requests.any();
                 self.compare(0, &words);
@@ -267,7 +305,17 @@ fn parse(bytes: &[u8]) -> RespReply<'_> {
     RespReply::parse(bytes).unwrap().unwrap().0
 }
 
+/// Redis keeps a score of -0 in a large sorted set only, and we never do.
+fn without_negative_zeros(reply: Vec<u8>) -> Vec<u8> {
+    let lines = reply.split_inclusive(|byte| *byte == b'\n');
+    lines.flat_map(|line| if line == b",-0\r\n" { b",0\r\n" } else { line }).copied().collect()
+}
+
 fn sorted(reply: RespReply<'_>) -> RespReply<'_> {
+    if let RespReply::Map(mut pairs) = reply {
+        pairs.sort();
+        return RespReply::Map(pairs);
+    }
     let RespReply::Array(items) = reply else { return reply };
     let mut items: Vec<_> = items.into_iter().map(sorted).collect();
     items.sort();
@@ -299,6 +347,58 @@ fn replies_match_redis_in_resp2() {
 #[test]
 fn replies_match_redis_in_resp3() {
     replies_match(3);
+}
+
+#[test]
+fn replies_match_redis_for_large_collections() {
+    let mut pair = DifferentialPair::new(3);
+    pair.requests.1 = 600;
+    for _ in 0..ROUNDS / 2 {
+        match pair.requests.0.u8(..100) {
+            0..20 => {
+                let words = pair.requests.one_of(BULK_TEMPLATES);
+                pair.compare(0, &words);
+            }
+            20 => pair.compare_shape(&format!("zadd {{a}}names {}", "7 $m ".repeat(200))),
+            21 => pair.compare_dump(),
+            22..40 => pair.compare_collections(),
+            _ => {
+                // Most commands on strings would only replace the collections.
+                let is_wanted = |words: &Words| {
+                    let name = str::from_utf8(&words[0]).unwrap();
+                    let is_unordered = ["hkeys", "hvals", "hgetall", "hscan"].contains(&name);
+                    let others = ["del", "rename", "copy", "type", "expire", "get"];
+                    name.starts_with(['h', 's', 'z']) && !name.starts_with("set") && !is_unordered
+                        || others.contains(&name)
+                };
+                let words =
+                    std::iter::repeat_with(|| pair.requests.data()).find(is_wanted).unwrap();
+                pair.compare(0, &words);
+            }
+        }
+    }
+    pair.ours.check_lanes();
+}
+
+#[test]
+fn the_expiry_of_fields_matches_valkey() {
+    for (protocol, names) in [(2, 6), (3, 6), (2, 200)] {
+        let valkey = RedisServer::of(Command::new(redis_server::valkey_program()));
+        let mut pair = DifferentialPair::with(valkey, protocol);
+        pair.requests.1 = names;
+        for _ in 0..ROUNDS / 3 {
+            match pair.requests.0.u8(..100) {
+                0..5 if names > 6 => pair.compare_shape("hset $k $H $H"),
+                5..10 => pair.compare_unordered("hgetall $k"),
+                10..14 => pair.compare_field_lifetimes(),
+                _ => {
+                    let words = pair.requests.one_of(VALKEY_TEMPLATES);
+                    pair.compare(0, &words);
+                }
+            }
+        }
+        pair.ours.check_lanes();
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Two clients at one node, and replies in a form that is easy to assert on.
 
 use cluster::WorkClocks;
+use keyspace::{Keyspace, Superblock};
 use resp::{RespReply, encode_request};
 use stripewell_commands::{ClientId, CommandEngine, CommandSettings, StepResult, UserTable};
 
@@ -57,6 +58,15 @@ impl TestClients {
                     return reply.strip_prefix(EARLIER).unwrap().to_vec();
                 }
             }
+        }
+    }
+
+    /// Audits the structure of every lane.
+    pub fn check_lanes(&mut self) {
+        for memory in self.host.lanes.values_mut().filter(|memory| !memory.bytes().is_empty()) {
+            let superblock = Superblock::read(memory.bytes()).unwrap();
+            Keyspace::new(memory, superblock, 0).check().unwrap();
+            memory.commit();
         }
     }
 

@@ -222,6 +222,8 @@ impl TxnMemory for FaultyMemory<'_> {
     }
 
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
+        // Reads may go on after an abort, to ask for more pages. Writes may not.
+        self.accesses_left.get().ok_or(TxnAbort::Absent)?;
         self.access()?;
         self.read_bytes.update(|bytes| bytes.saturating_add(length));
         self.memory.read(offset, length)

@@ -1,6 +1,6 @@
 //! What is too large gets an error, changes nothing, and leaves the connection usable.
 
-use keyspace::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use keyspace::{MAX_KEY_BYTES, MAX_MEMBER_BYTES, MAX_VALUE_BYTES};
 use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::fixture::{TestClients, assert_contains};
@@ -19,12 +19,20 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
         &["append", &key, "v"],
         &["setrange", &key, "9223372036854775807", "v"],
         &["mset", "{k}1", "v", "{k}2", &larger],
-        &["hset", "{k}3", "field", &value],
+        &["hset", "{k}3", "small", "v", "field", &larger],
     ] {
         assert_contains(clients.send(words), "at most 1048576 bytes");
     }
+    let (member, longer) = ("m".repeat(MAX_MEMBER_BYTES), "m".repeat(MAX_MEMBER_BYTES + 1));
+    for words in
+        [["hset", "h", &longer, "v"], ["sadd", "s", "m", &longer], ["zadd", "z", "1", &longer]]
+    {
+        assert_contains(clients.send(&words), "at most 65536 bytes");
+    }
     assert_eq!(clients.ask("dbsize"), "1");
     assert!(clients.send(&["get", &key]) == value);
+    assert_eq!(clients.send(&["hset", "h", &member, &value, "another", &value]), "2");
+    assert!(clients.send(&["hget", "h", &member]) == value);
 }
 
 #[test]

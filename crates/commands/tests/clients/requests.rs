@@ -27,6 +27,56 @@ const DATA_TEMPLATES: &[&str] = &[
     "bitfield|bitfield_ro $k [set|incrby $w $b $u] [get $w $b]",
     // If every write fails, Redis lengthens the string and yet breaks no watch. So the first never does.
     "bitfield $k incrby u8 0 1 overflow wrap|sat|fail|x set|incrby $w $b $u [incrby $w $b $u] get $w $b",
+    "sadd|sadd|srem $k $m [$m]", "scard $k", "sismember $k $m", "smismember $k $m [$m]", "smove $k $k $m",
+    "sinterstore|sunionstore|sdiffstore $k $k [$k]", "sintercard $K [limit $n]",
+    "zadd $k $s $m [$s $m]", "zadd $k $s $m $s $m [$s $m]", "zadd $k [nx|xx|gt|lt|ch|INCR] $s $m [$s $m]",
+    "zincrby $k $s $m", "zrem $k $m [$m]", "zcard $k", "zscore $k $m", "zmscore $k $m [$m]",
+    "zrank|zrevrank $k $m", "zpopmin|zpopmax $k [$n]", "zmpop $K min|MAX|x [count $n]",
+    "zrange|zrevrange $k $r|$i $r|$i [withscores|rev]", "zrange $k $r $r limit $n $n",
+    "zrange $k $S $S byscore [rev|withscores|bylex] [limit $n $n]", "zcount $k $S $S",
+    "zrangebyscore|zrevrangebyscore $k $S $S [withscores] [limit $n $n]",
+    "zrangestore $k $k $r $r [rev|withscores]", "zrangestore $k $k $S $S byscore [rev] [limit $n $n]",
+    "zremrangebyrank $k $r $r", "zremrangebyscore $k $S $S",
+    "zunion|zinter|zdiff $K [withscores] [aggregate sum|min|MAX|x]", "zintercard $K [limit $n]",
+    "zunion|zinter 2 $k $k weights $s $s [aggregate min|max] withscores",
+    "zunionstore|zinterstore|zdiffstore $k $K [aggregate min|max]",
+    "zunionstore|zinterstore $k 3 $k $k $k weights $s $s [$s]",
+];
+
+/// Their replies may be in any order.
+#[rustfmt::skip]
+pub const UNORDERED_TEMPLATES: &[&str] = &[
+    "smembers $k", "sunion|sinter|sdiff $k [$k]", "spop|srandmember $k 0|5000|x|-9223372036854775808 [x]",
+    "zrandmember $k 0|5000|x [withscores]", "sscan $k 0|x count 10000 [match $g]", "hgetall|hkeys|hvals $k",
+    "hscan $k 0 count 10000 [match $g]", "hrandfield $k 5000 [withvalues]",
+];
+
+/// Ranges of names mean something only where all scores are equal, so these have a key of their own.
+#[rustfmt::skip]
+pub const NAME_RANGE_TEMPLATES: &[&str] = &[
+    "zadd {a}names 7 $m [7 $m]", "zadd {a}names 7 $m 7 $m 7 $m", "zlexcount {a}names $l $l",
+    "zrangebylex|zrevrangebylex {a}names $l $l [limit $n $n]", "zremrangebylex {a}names $l $l",
+    "zrange {a}names $l $l bylex [rev|withscores] [limit $n $n]", "zrangestore $k {a}names $l $l bylex [rev]",
+    "zscan {a}names 0 count 10000 [match $g]",
+];
+
+/// What Valkey 9 has and Redis 7.0 lacks, and the commands that must keep or clear a field's expiry.
+#[rustfmt::skip]
+pub const VALKEY_TEMPLATES: &[&str] = &[
+    "hset $k $h $v [$h $i]", "hset $k $h $i", "hincrby $k $h $n", "hincrbyfloat $k $h 0.5", "hdel $k $h",
+    "hsetnx $k $h $v", "hlen|type|del|persist $k", "hmget $k $h $h $h", "set $k $v", "rename $k $k",
+    "copy $k $k replace", "hexpireat|hpexpireat $k $t [nx|xx|gt|lt] $F", "hexpireat|hpexpireat $k $t $F",
+    "hexpire|hpexpire $k 0|-1|x|9223372036854775807 [xx|lt] $F", "hexpiretime|hpexpiretime $k $F",
+    "hexpiretime|hpexpiretime $k $F", "hpersist|hgetdel $k $F", "hgetex $k [persist|keepttl] $F",
+    "hgetex $k [exat|pxat $t] $F", "hgetex $k ex|px 0|-1 $F", "hsetex $k [fnx|fxx|nx|xx|keepttl] $P",
+    "hsetex $k [fnx|fxx] exat|pxat $t [keepttl|persist] $P", "hsetex $k pxat $t $P",
+    "zadd $k $n $m", "zrank|zrevrank $k $m [withscore|x]",
+];
+
+/// These make collections large, or change many members at once.
+#[rustfmt::skip]
+pub const BULK_TEMPLATES: &[&str] = &[
+    "sadd|sadd|sadd|srem|zrem|hdel $k $M", "zadd $k $Z", "zadd $k $Z", "hset $k $H",
 ];
 
 #[rustfmt::skip]
@@ -41,19 +91,28 @@ const FLOATS: &str = "0.1 0.2 1.5 -2.25 3e3 1e-5 1e17 1.23456789012345678e20 1e3
     1e-18 -1e-20 inf -inf nan 0x10 0x1.8p1 0x.8 .5 5. . +1 -0 1e 1e+2 --1 10.50 5.0e3 1_0 0.000000000000000005";
 const INTEGERS: &str = "0 1 -1 2 -2 5 -7 100 -100 9223372036854775807 -9223372036854775807 \
     -9223372036854775808 9223372036854775808 007 +1 -0 1.0";
+const SCORES: &str =
+    "0 1 1 2 2 3 -1 -2 1.5 0.1 -0.25 1e10 1e-7 1e300 -1e300 inf -inf +inf 0x10 1234567890123";
 const GLOBS: &str = r"* f* *1 f? ?? f[0-3] f[^12] f[3-1]* \f* f[\1] f[ *[a-]x]* *f*f* f\ [^";
 const JUNK: &[&str] = &["", "junk", "-1", "0", " 1", "{a}9"];
 
-pub struct RequestGenerator(pub Rng);
+/// The number is how many names of fields and members there are.
+pub struct RequestGenerator(pub Rng, pub u16);
 
 impl RequestGenerator {
     /// A command on keys, now and then malformed.
     pub fn data(&mut self) -> Words {
-        let shape = self.pick(DATA_TEMPLATES);
+        self.one_of(DATA_TEMPLATES)
+    }
+
+    pub fn one_of(&mut self, templates: &[&str]) -> Words {
+        let shape = self.pick(templates);
         let mut words = self.fill(shape);
         match self.0.u8(..40) {
             // Without its count, it picks at random.
-            _ if shape.starts_with("hrandfield") => {}
+            _ if shape.contains("rand") => {}
+            // These take one more word here than in Redis 7.0.
+            _ if shape.starts_with("zrank") => {}
             0 if words.len() > 1 => drop(words.pop()),
             1 => words.push(self.pick(JUNK).into()),
             2 if words.len() > 2 => {
@@ -107,7 +166,31 @@ impl RequestGenerator {
         let text = match token {
             "$k" if self.0.u8(..50) == 0 => "{b}0".to_owned(),
             "$k" => format!("{{a}}{}", self.0.u8(..6)),
-            "$h" => format!("f{}", self.0.u8(..6)),
+            "$h" => format!("f{}", self.0.u16(..self.1)),
+            // Every third name is long enough to be abbreviated among the scores.
+            "$m" => match self.0.u16(..self.1) {
+                number if number % 3 == 0 => format!("f{number:040}"),
+                number => format!("f{number}"),
+            },
+            "$l" => {
+                let name = String::from_utf8(self.draw("$m").remove(0)).unwrap();
+                self.pick(&["[N", "(N", "[N", "(N", "-", "+", "[", "[f2", "N"]).replace('N', &name)
+            }
+            "$s" if self.0.u8(..40) == 0 => {
+                self.pick_from("nan x 1e400 1e-400 1e-310 .5 5. 1e", ' ')
+            }
+            "$s" if self.0.bool() => self.pick_from(SCORES, ' '),
+            "$s" => (self.0.i16(..) % self.1 as i16).to_string(),
+            "$S" => {
+                return vec![[self.pick(&["", "("]).into(), self.draw("$s").remove(0)].concat()];
+            }
+            "$K" if self.0.u8(..20) == 0 => return self.fill("0|-1|x|2|9 $k"),
+            "$K" => return self.counted("", "$k ", 3),
+            "$F" => return self.counted("fields", "$h ", 3),
+            "$P" => return self.counted("fields", "$h $v ", 3),
+            "$M" => return self.fill(&"$m ".repeat(150)),
+            "$H" => return self.fill(&"$h $v ".repeat(150)),
+            "$Z" => return self.fill(&"$r $m ".repeat(150)),
             "$v" => (0..self.pick(&[0, 1, 3, 8, 150]))
                 .map(|_| self.pick(&['a', 'b', '1', ' ', '{', '}', '\n']))
                 .collect(),
@@ -137,6 +220,12 @@ impl RequestGenerator {
             word => word.to_owned(),
         };
         vec![text.into()]
+    }
+
+    /// A keyword, a count of up to `most`, and that many of `item`.
+    fn counted(&mut self, keyword: &str, item: &str, most: usize) -> Words {
+        let count = self.0.usize(1..=most);
+        self.fill(&format!("{keyword} {count} {}", item.repeat(count)))
     }
 
     fn pick_from(&mut self, list: &str, separator: char) -> String {

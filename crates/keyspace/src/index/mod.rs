@@ -10,7 +10,7 @@ pub use bucket::{BucketContents, EntryOffset, IndexEntry, overflows_for};
 pub use prefetch::PrefetchProbe;
 pub use walk::IndexWalk;
 
-use crate::block::{HeapBlock, HeapRecord, TRAILER_BYTES};
+use crate::block::{HeapBlock, HeapRecord, RecordKind, TRAILER_BYTES};
 use crate::heap::Heap;
 use crate::index_layout::{BUCKETS_PER_SEGMENT, IndexBlockId, IndexLevel, MAX_BUCKETS};
 use crate::key::SeededHash;
@@ -80,13 +80,24 @@ impl Heap<'_> {
         (bucket, last_of_run.wrapping_add(1).reverse_bits())
     }
 
-    pub fn find(&self, key: &[u8], hash: KeyHash) -> Result<Option<KeyLocation>, TxnAbort> {
+    #[inline]
+    pub fn find_key(&self, key: &[u8], hash: KeyHash) -> Result<Option<KeyLocation>, TxnAbort> {
+        self.find(key, hash, RecordKind::is_key)
+    }
+
+    /// Finds the record that has `key`, among those of the kinds that `is_wanted` accepts.
+    pub fn find(
+        &self,
+        key: &[u8],
+        hash: KeyHash,
+        is_wanted: impl Fn(RecordKind) -> bool,
+    ) -> Result<Option<KeyLocation>, TxnAbort> {
         if self.header.buckets == 0 {
             return Ok(None);
         }
         let found = self.search(self.bucket_of(hash), hash.tag(), |end| {
             let record = self.record(end)?;
-            Ok((self.bytes(record.key())? == key).then_some(record))
+            Ok((self.bytes(record.key())? == key && is_wanted(record.meta.kind)).then_some(record))
         })?;
         Ok(found.map(|(entry_offset, record)| KeyLocation { entry_offset, record }))
     }

@@ -162,6 +162,10 @@ impl HashTable<'_> {
                 let moved = self.heap.relocate(span, hole, side)?;
                 return self.heap.repoint(entry_offset, moved.end);
             }
+            BlockContent::Node(meta) => {
+                budget.spend(StepBudget::CHANGE_COST);
+                return self.heap.move_node(meta.tree, span, (hole, side));
+            }
             BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
                 self.heap.pointer_to_overflow(number, span.start)?
             }

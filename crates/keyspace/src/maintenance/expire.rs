@@ -1,4 +1,4 @@
-//! Active expiry: reclaims expired keys that no request accesses.
+//! Active expiry: reclaims expired keys and fields that no request accesses.
 //!
 //! A scan makes passes over the index, and is idle while no key can have expired: each pass records
 //! the soonest expiry that it sees, and the header records the soonest that is set meanwhile.
@@ -23,6 +23,8 @@ const MAX_CALLS_PER_PASS: u32 = 1024;
 /// The longest that the scan stays idle. A rolled-back deletion may restore a key that the last
 /// pass did not see.
 const MAX_IDLE_MS: u64 = 3_600_000;
+/// The most fields of one large hash that a step removes.
+const FIELDS_PER_STEP: u32 = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExpiryScan {
@@ -55,7 +57,12 @@ impl HashTable<'_> {
         }
         while scan.samples_left > 0 && !budget.is_spent() {
             if self.heap.header.expiring_keys > 0 {
-                self.expire_bucket(&mut pass, &mut scan.samples_left, budget)?;
+                let (bucket, next) = self.heap.bucket_at(pass.cursor);
+                if !self.expire_bucket(bucket, &mut pass, &mut scan.samples_left, budget)? {
+                    budget.spend(u32::MAX);
+                    break;
+                }
+                pass.cursor = next;
             }
             if pass.cursor == 0 || self.heap.header.expiring_keys == 0 {
                 let latest_ms = self.now_ms.saturating_add(MAX_IDLE_MS);
@@ -84,34 +91,49 @@ impl HashTable<'_> {
         Some(ExpiryPass { cursor: 0, soonest_ms: u64::MAX })
     }
 
+    /// Returns whether the bucket is done. It is not if a large hash has more fields to reclaim.
     fn expire_bucket(
         &mut self,
+        bucket: u32,
         pass: &mut ExpiryPass,
         samples: &mut u32,
         budget: &mut StepBudget,
-    ) -> Result<(), TxnAbort> {
-        let bucket;
-        (bucket, pass.cursor) = self.heap.bucket_at(pass.cursor);
+    ) -> Result<bool, TxnAbort> {
         let records = self.records_in(bucket)?;
         *samples = samples.saturating_sub(records.len().max(1) as u32);
         budget.spend((1 + records.len() as u32) * StepBudget::READ_COST);
 
-        for HeapRecord { span, meta } in records.into_iter().rev() {
-            pass.soonest_ms = pass.soonest_ms.min(meta.expires_at_ms.unwrap_or(u64::MAX));
-            if meta.has_expired(self.now_ms) {
-                self.reclaim(HeapRecord { span, meta })?;
+        for record in records.into_iter().rev() {
+            let mut soonest_ms = record.meta.expires_at_ms.unwrap_or(u64::MAX);
+            if record.meta.kind.has_expiring_fields() {
+                soonest_ms = soonest_ms.min(self.soonest_unreclaimed_expiry(record)?);
+            }
+            pass.soonest_ms = pass.soonest_ms.min(soonest_ms);
+            if self.now_ms > soonest_ms {
                 budget.spend(StepBudget::CHANGE_COST);
                 *samples += SAMPLES_PER_HIT.min(MAX_SAMPLE_CREDIT.saturating_sub(*samples));
+                if !self.reclaim(record, budget)? {
+                    return Ok(false);
+                }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
-    fn reclaim(&mut self, record: HeapRecord) -> Result<(), TxnAbort> {
+    /// Reclaims a key that has expired, or some of its fields. Returns whether that was all.
+    fn reclaim(&mut self, record: HeapRecord, budget: &mut StepBudget) -> Result<bool, TxnAbort> {
         let hash = self.hash_of(record)?;
-        self.delete(
-            hash,
-            KeyLocation { entry_offset: self.heap.entry_offset_of(hash, record.span.end)?, record },
-        )
+        let entry_offset = self.heap.entry_offset_of(hash, record.span.end)?;
+        let found = KeyLocation { entry_offset, record };
+        if record.meta.has_expired(self.now_ms) {
+            return self.delete(hash, found).map(|()| true);
+        }
+        budget.spend(record.meta.value_bytes);
+        if self.expire_fields(hash, found)?.is_none() || !record.meta.kind.is_large() {
+            return Ok(true);
+        }
+        let count = self.reclaim_fields(hash, record, FIELDS_PER_STEP)?;
+        budget.spend(count * StepBudget::CHANGE_COST);
+        Ok(count < FIELDS_PER_STEP)
     }
 }

@@ -16,8 +16,7 @@ pub struct MaintenanceState {
     /// Up to this many free bytes are not worth reclaiming, however small the lane is.
     pub tolerated_bytes: u32,
     expiry: expire::ExpiryScan,
-    /// The bucket cursor of the survey that rebuilds the free map.
-    rebuild_cursor: u32,
+    survey: rebuild_free_map::FreeMapSurvey,
     /// Where compaction next looks for a hole to widen, going down.
     compaction_cursor: u32,
 }
@@ -51,16 +50,21 @@ impl StepBudget {
 }
 
 impl HashTable<'_> {
-    /// Expiry runs first and merging of buckets next, so that compaction moves nothing that is
-    /// about to be freed. The survey of the free map uses up the budget until it is complete, so
-    /// compaction always knows every hole.
+    /// Expiry runs first, and the freeing of deleted collections and the merging of buckets next, so
+    /// that compaction moves nothing that is about to be freed. The survey of the free map uses up the
+    /// budget until it is complete, so compaction always knows every hole.
     pub fn maintain(
         &mut self,
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
         let mut budget = StepBudget::FULL;
         self.expire(&mut maintenance.expiry, &mut budget)?;
-        self.rebuild_free_map(&mut maintenance.rebuild_cursor, &mut budget)?;
+        while !budget.is_spent()
+            && let blocks @ 1.. = self.heap.free_deleted_blocks()?
+        {
+            budget.spend(StepBudget::CHANGE_COST + blocks * StepBudget::READ_COST);
+        }
+        self.rebuild_free_map(&mut maintenance.survey, &mut budget)?;
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
             budget.spend(2 * StepBudget::CHANGE_COST);
         }

@@ -1,17 +1,27 @@
 //! The survey that rebuilds a lane's free map after it has been reset.
 
 use super::StepBudget;
-use crate::block::ByteRange;
+use crate::block::{ByteRange, HeapRecord, TreeId, TreeRole};
 use crate::header::HEAP_START;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
+/// How far the survey has come.
+#[derive(Clone, Debug, Default)]
+pub struct FreeMapSurvey {
+    bucket_cursor: u32,
+    /// The trees whose anchors the survey has met, and which it has yet to finish. The last is next.
+    trees: Vec<TreeId>,
+    /// Where the survey goes on in that tree.
+    next_key: Vec<u8>,
+}
+
 impl HashTable<'_> {
-    /// Marks the blocks of each bucket as used, from `cursor` on, until no range is unknown or the
-    /// budget is spent.
+    /// Marks the blocks of each bucket as used, and those of the trees that hang from it, until no
+    /// range is unknown or the budget is spent.
     pub(super) fn rebuild_free_map(
         &mut self,
-        cursor: &mut u32,
+        survey: &mut FreeMapSurvey,
         budget: &mut StepBudget,
     ) -> Result<(), TxnAbort> {
         while !budget.is_spent() {
@@ -21,15 +31,36 @@ impl HashTable<'_> {
                 budget.spend(StepBudget::READ_COST);
                 continue;
             }
-            let bucket;
-            (bucket, *cursor) = self.heap.bucket_at(*cursor);
-            for block in self.blocks_of(bucket)? {
+            for block in self.next_blocks(survey)? {
                 self.heap.free_map().mark_used(block);
                 budget.spend(2 * StepBudget::READ_COST);
             }
             budget.spend(StepBudget::READ_COST);
         }
         Ok(())
+    }
+
+    fn next_blocks(&self, survey: &mut FreeMapSurvey) -> Result<Vec<ByteRange>, TxnAbort> {
+        if let Some(id) = survey.trees.pop() {
+            let key = std::mem::take(&mut survey.next_key);
+            let Some(tree) = self.heap.tree(id)? else { return Ok(Vec::new()) };
+            let (blocks, next_key) = tree.blocks_around(self.heap.memory, &key)?;
+            if let Some(next_key) = next_key {
+                survey.trees.push(id);
+                survey.next_key = next_key;
+            }
+            return Ok(blocks);
+        }
+        let bucket;
+        (bucket, survey.bucket_cursor) = self.heap.bucket_at(survey.bucket_cursor);
+        let (records, blocks) = self.blocks_of(bucket)?;
+        for record in records {
+            let number = self.heap.anchored_by(record)?;
+            survey.trees.extend(
+                number.iter().flat_map(|&it| TreeRole::ALL.map(|role| TreeId::new(it, role))),
+            );
+        }
+        Ok(blocks)
     }
 
     /// The header counts the bytes in use. Once the free map accounts for as many, the unknown
@@ -41,12 +72,13 @@ impl HashTable<'_> {
             == used_bytes
     }
 
-    /// The records and index blocks that belong to `bucket`. Every block belongs to exactly one
-    /// bucket.
-    pub fn blocks_of(&self, bucket: u32) -> Result<Vec<ByteRange>, TxnAbort> {
+    /// The records of `bucket`, and the blocks of those and of its part of the index. Every block but
+    /// a node belongs to exactly one bucket.
+    pub fn blocks_of(&self, bucket: u32) -> Result<(Vec<HeapRecord>, Vec<ByteRange>), TxnAbort> {
         let contents = self.heap.bucket_contents(bucket)?;
         let mut blocks = self.heap.index_blocks_of(bucket, &contents.overflows)?;
-        blocks.extend(self.heap.records(&contents.entries)?.iter().map(|record| record.span));
-        Ok(blocks)
+        let records = self.heap.records(&contents.entries)?;
+        blocks.extend(records.iter().map(|record| record.span));
+        Ok((records, blocks))
     }
 }

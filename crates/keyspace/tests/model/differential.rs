@@ -1,13 +1,19 @@
 //! A keyspace and a plain map, put through the same transactions. The fuzzer uses this too.
 
+#[path = "members.rs"]
+pub mod members;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use arbitrary::Arbitrary;
 use stripewell_keyspace::{
     FreeMap, KeyAccess, KeyEntry, Keyspace, MAX_KEY_BYTES, MaintenanceBacklog, MaintenanceState,
-    PlainMemory, Superblock, TxnAbort, TxnMemory, ValueKind,
+    PlainMemory, Superblock, TxnAbort, TxnMemory, Unmetered, ValueKind,
 };
+
+use self::members::{MemberOperation, ModelMembers, only_aborts};
 
 #[derive(Arbitrary, Clone, Debug)]
 pub struct ScriptedTxn {
@@ -22,11 +28,19 @@ pub enum Operation {
     Put(KeyRun, ValueSize, Expiry),
     SetExpiry(KeyRun, Expiry),
     Remove(KeyRun),
+    /// This and the next two take one of the first few keys.
+    Members(u8, MemberOperation),
+    Rename(u8, u8),
+    Copy(u8, u8),
     Clear,
-    Scan { count: u8 },
+    Scan {
+        count: u8,
+    },
     RandomKey(u64),
     Maintain,
-    Wait { ms: u8 },
+    Wait {
+        ms: u8,
+    },
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -74,11 +88,25 @@ struct ModelEntry {
     kind: ValueKind,
     expires_at_ms: Option<u64>,
     value: Vec<u8>,
+    members: Rc<ModelMembers>,
 }
 
 impl ModelEntry {
+    fn empty(kind: ValueKind) -> Self {
+        Self { kind, expires_at_ms: None, value: Vec::new(), members: Rc::default() }
+    }
+
     fn entry(&self) -> KeyEntry<'_> {
         KeyEntry { kind: self.kind, expires_at_ms: self.expires_at_ms, value: &self.value }
+    }
+
+    /// Drops the fields that have expired, and returns whether anything is left.
+    fn expire(&mut self, now_ms: u64) -> bool {
+        let is_live = |expiry: Option<u64>| expiry.is_none_or(|at_ms| at_ms >= now_ms);
+        if !self.members.values().all(|member| is_live(member.expires_at_ms)) {
+            Rc::make_mut(&mut self.members).retain(|_, member| is_live(member.expires_at_ms));
+        }
+        is_live(self.expires_at_ms) && (self.kind == ValueKind::String || !self.members.is_empty())
     }
 }
 
@@ -93,6 +121,9 @@ struct Model {
     unscanned: BTreeSet<Vec<u8>>,
     /// The keys that the scan has shown.
     scanned: BTreeSet<Vec<u8>>,
+    /// The keys that have been hashes. One whose fields have all expired is listed until it is
+    /// looked up or reclaimed.
+    hashes: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -131,7 +162,14 @@ impl DifferentialPair {
         }
         let outcome = operations.iter().try_for_each(|&operation| {
             let outcome = self.operate(operation);
-            let may_need_room = matches!(operation, Operation::Put(..) | Operation::SetExpiry(..));
+            let may_need_room = matches!(
+                operation,
+                Operation::Put(..)
+                    | Operation::SetExpiry(..)
+                    | Operation::Rename(..)
+                    | Operation::Copy(..)
+                    | Operation::Members(_, MemberOperation::Set { .. })
+            );
             assert!(may_need_room || outcome != Err(TxnAbort::Full), "{operation:?} wanted room");
             outcome
         });
@@ -159,34 +197,63 @@ impl DifferentialPair {
                 keys.each().try_for_each(|key| self.set_expiry(&key, expiry))?;
             }
             Operation::Remove(keys) => keys.each().try_for_each(|key| self.remove(&key))?,
+            Operation::Members(key, operation) => {
+                self.operate_on_members(few_keys(key), operation)?
+            }
+            Operation::Rename(from, to) => self.transfer(few_keys(from), few_keys(to), false)?,
+            Operation::Copy(from, to) => self.transfer(few_keys(from), few_keys(to), true)?,
             Operation::Clear => {
                 self.keyspace().clear()?;
                 self.model.live.clear();
             }
             Operation::Scan { count } => self.scan(count.into())?,
             Operation::RandomKey(random) => match self.keyspace().random_key(random)? {
-                Some(key) => assert!(self.model.live.contains_key(&key)),
+                Some(key) => {
+                    assert!(self.model.live.contains_key(&key) || self.model.hashes.contains(&key))
+                }
                 None => assert!(self.model.live.is_empty()),
             },
             Operation::Maintain => self.maintain().map(drop)?,
             Operation::Wait { ms } => self.model.now_ms += u64::from(ms),
         }
-        let Model { live, now_ms, unscanned, .. } = &mut self.model;
-        live.retain(|_, held| held.expires_at_ms.is_none_or(|at_ms| at_ms >= *now_ms));
+        let Model { live, now_ms, unscanned, hashes, .. } = &mut self.model;
+        live.retain(|_, held| held.expire(*now_ms));
+        hashes.extend(
+            live.iter().filter(|(_, it)| it.kind == ValueKind::Hash).map(|(key, _)| key.clone()),
+        );
         unscanned.retain(|key| live.contains_key(key));
         Ok(())
     }
 
     /// What `key` should hold, given that the current operation may itself have made it expire.
     fn expected(&self, key: &[u8]) -> Option<ModelEntry> {
-        let is_live =
-            |held: &&ModelEntry| held.expires_at_ms.is_none_or(|at| at >= self.model.now_ms);
-        self.model.live.get(key).filter(is_live).cloned()
+        let mut held = self.model.live.get(key)?.clone();
+        held.expire(self.model.now_ms).then_some(held)
     }
 
     fn get(&mut self, key: &[u8]) -> Result<(), TxnAbort> {
         let expected = self.expected(key);
+        if let Some(held) = expected.as_ref().filter(|held| held.kind != ValueKind::String) {
+            assert_eq!(self.keyspace().expiry(key)?, Some(held.expires_at_ms));
+            return self.read_members(key, held, 3).map_err(only_aborts);
+        }
         assert_eq!(self.keyspace().get(key)?, expected.as_ref().map(ModelEntry::entry));
+        Ok(())
+    }
+
+    fn transfer(&mut self, from: Vec<u8>, to: Vec<u8>, keeps_source: bool) -> Result<(), TxnAbort> {
+        if from == to {
+            return Ok(());
+        }
+        let (held, existed) = match keeps_source {
+            true => (
+                self.expected(&from),
+                self.keyspace().copy(&from, &to, &Unmetered).map_err(only_aborts)?,
+            ),
+            false => (self.model.live.remove(&from), self.keyspace().rename(&from, &to)?),
+        };
+        assert_eq!(existed, held.is_some());
+        self.model.live.extend(held.map(|held| (to, held)));
         Ok(())
     }
 
@@ -194,9 +261,9 @@ impl DifferentialPair {
         self.model.writes += 1;
         let salt = self.model.writes as usize;
         let held = ModelEntry {
-            kind: if salt.is_multiple_of(3) { ValueKind::Hash } else { ValueKind::String },
             expires_at_ms: expiry.at_ms(self.model.now_ms),
             value: (0..length).map(|at| (at * 31 + salt * 7) as u8).collect(),
+            ..ModelEntry::empty(ValueKind::String)
         };
         let needs_no_room = self
             .expected(&key)
@@ -230,7 +297,8 @@ impl DifferentialPair {
         let mut keyspace =
             Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), model.now_ms);
         model.scan_cursor = keyspace.scan(model.scan_cursor, count, &mut |key, kind| {
-            assert_eq!(model.live.get(key).map(|held| held.kind), Some(kind));
+            let lingering = model.hashes.contains(key).then_some(ValueKind::Hash);
+            assert_eq!(model.live.get(key).map(|held| held.kind).or(lingering), Some(kind));
             model.unscanned.remove(key);
             assert!(model.scanned.insert(key.to_vec()), "the scan showed a key twice");
         })?;
@@ -259,6 +327,10 @@ impl DifferentialPair {
             self.get(&key).unwrap();
         }
     }
+}
+
+fn few_keys(number: u8) -> Vec<u8> {
+    KeyRun { first: u16::from(number % 6), count: 0, stride: 0 }.each().next().unwrap()
 }
 
 impl KeyRun {

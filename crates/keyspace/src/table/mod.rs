@@ -1,6 +1,8 @@
 //! Adding, replacing and deleting records, with the index and the counts kept in step.
 
-use crate::block::{ByteRange, HeapRecord, RecordMeta};
+mod field_expiry;
+
+use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta};
 use crate::heap::Heap;
 use crate::index::{KeyHash, KeyLocation};
 use crate::key::LookupKey;
@@ -14,6 +16,8 @@ pub struct HashTable<'t> {
     pub now_ms: u64,
     /// How many look-ups have found no live key.
     pub misses: u64,
+    /// While this is set, a change to a key counts as an expiry, and not as a client's write.
+    pub is_expiring_fields: bool,
 }
 
 impl<'t> HashTable<'t> {
@@ -22,12 +26,8 @@ impl<'t> HashTable<'t> {
         superblock: &'t Superblock,
         now_ms: u64,
     ) -> Result<Self, TxnAbort> {
-        Ok(Self {
-            heap: Heap::open(memory, superblock)?,
-            seed: superblock.hash_seed(),
-            now_ms,
-            misses: 0,
-        })
+        let (heap, seed) = (Heap::open(memory, superblock)?, superblock.hash_seed());
+        Ok(Self { heap, seed, now_ms, misses: 0, is_expiring_fields: false })
     }
 
     pub fn hash_of(&self, record: HeapRecord) -> Result<KeyHash, TxnAbort> {
@@ -41,19 +41,22 @@ impl<'t> HashTable<'t> {
     ) -> Result<(KeyHash, Option<KeyLocation>), TxnAbort> {
         let hash = KeyHash(key.hash(self.seed));
         self.heap.memory.record_access(KeyAccess::Read(hash.0));
-        Ok((hash, self.heap.find(key.bytes(), hash)?))
+        Ok((hash, self.heap.find_key(key.bytes(), hash)?))
     }
 
-    /// Finds `key`, or deletes it if it has expired.
+    /// Finds `key`, or deletes it if it has expired. A hash loses the fields that have expired.
     pub fn look_up_live(
         &mut self,
         key: LookupKey<'_>,
     ) -> Result<Option<(KeyHash, KeyLocation)>, TxnAbort> {
         if let (hash, Some(found)) = self.look_up(key)? {
-            if !found.record.meta.has_expired(self.now_ms) {
+            if found.record.meta.has_expired(self.now_ms) {
+                self.delete(hash, found)?;
+            } else if !found.record.meta.kind.has_expiring_fields() {
+                return Ok(Some((hash, found)));
+            } else if let Some(found) = self.expire_fields(hash, found)? {
                 return Ok(Some((hash, found)));
             }
-            self.delete(hash, found)?;
         }
         self.misses += 1;
         Ok(None)
@@ -91,7 +94,7 @@ impl<'t> HashTable<'t> {
     ) -> Result<(), TxnAbort> {
         if meta.size() == old.meta.size() && meta.value_bytes == old.meta.value_bytes {
             self.heap.memory.write(old.value().start, value)?;
-            return self.rewrite_meta(hash, old, key, meta);
+            return self.rewrite_meta(hash, old, meta);
         }
         let span = self.heap.reallocate(old.span, meta.size())?;
         self.write_record(HeapRecord { span, meta }, key, value)?;
@@ -115,7 +118,7 @@ impl<'t> HashTable<'t> {
         let value = old.value();
         if replacement.len() == range.size() as usize {
             self.heap.memory.write(value.start + range.start, replacement)?;
-            return self.rewrite_meta(hash, old, key, old.meta);
+            return self.rewrite_meta(hash, old, old.meta);
         }
         let after =
             self.heap.bytes(ByteRange { start: value.start + range.end, end: value.end })?;
@@ -141,17 +144,35 @@ impl<'t> HashTable<'t> {
         &mut self,
         hash: KeyHash,
         old: HeapRecord,
-        key: &[u8],
         new: RecordMeta,
     ) -> Result<(), TxnAbort> {
         if new != old.meta {
-            self.heap.memory.write(old.key().end, &new.encode(key)[key.len()..])?;
+            self.heap.memory.write(old.key().end, &new.encode(&[]))?;
         }
         self.count_change(hash, Some(old.meta), Some(new));
         Ok(())
     }
 
-    pub fn delete(
+    /// Rewrites a record's trailer with another kind, or counts it as changed if it has that kind.
+    pub fn change_kind(
+        &mut self,
+        hash: KeyHash,
+        record: HeapRecord,
+        kind: RecordKind,
+    ) -> Result<(), TxnAbort> {
+        self.rewrite_meta(hash, record, RecordMeta { kind, ..record.meta })
+    }
+
+    /// Deletes a key, with its large collection if it has one.
+    pub fn delete(&mut self, hash: KeyHash, found: KeyLocation) -> Result<(), TxnAbort> {
+        if found.record.meta.kind.is_large() {
+            self.heap.discard_collection(found.record)?;
+        }
+        self.delete_record(hash, found)
+    }
+
+    /// Deletes only a key's record.
+    pub fn delete_record(
         &mut self,
         hash: KeyHash,
         KeyLocation { entry_offset, record }: KeyLocation,
@@ -181,7 +202,8 @@ impl<'t> HashTable<'t> {
     /// Records the access to a key, and updates the header's counters for a record that was added,
     /// replaced or removed.
     fn count_change(&mut self, hash: KeyHash, old: Option<RecordMeta>, new: Option<RecordMeta>) {
-        let expired = new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
+        let expired = self.is_expiring_fields
+            || new.is_none() && old.is_some_and(|old| old.has_expired(self.now_ms));
         self.heap.memory.record_access(if expired {
             KeyAccess::Expired
         } else {
@@ -192,7 +214,7 @@ impl<'t> HashTable<'t> {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
         };
         recount(&mut header.keys, |_| 1);
-        recount(&mut header.expiring_keys, |meta| meta.expires_at_ms.is_some().into());
+        recount(&mut header.expiring_keys, |meta| meta.has_any_expiry().into());
         recount(&mut header.raw_bytes, RecordMeta::raw_bytes);
         recount(&mut header.record_bytes, RecordMeta::size);
 

@@ -1,0 +1,239 @@
+//! Commands on hashes, sets and sorted sets. Only `keyspace` knows how a collection is stored.
+//!
+//! This file has what the three types share.
+
+mod combinations;
+mod field_expiry;
+mod hashes;
+mod ranges;
+mod sets;
+mod sorted_sets;
+
+use keyspace::{Member, MemberUpdate, ValueKind};
+use resp::{ReplyWriter, RequestArgs, RespVersion};
+
+use super::scan::{MAX_SCAN_BYTES, ScanOptions, parse_cursor};
+use crate::arg::ArgExt;
+use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::meter::RequestMeter;
+use crate::request::{CommandSpec, CommandTxn};
+use crate::score::{with_score_text, write_score};
+
+pub const HASH_COMMANDS: &[&[CommandSpec]] = &[hashes::COMMANDS, field_expiry::COMMANDS];
+pub const SET_COMMANDS: &[&[CommandSpec]] = &[sets::COMMANDS, combinations::SET_COMMANDS];
+pub const SORTED_SET_COMMANDS: &[&[CommandSpec]] =
+    &[sorted_sets::COMMANDS, ranges::COMMANDS, combinations::SORTED_SET_COMMANDS];
+
+const SCAN_NOTE: &str =
+    "`COUNT` is capped at 10,000. A packed collection is returned at once, as in Redis.";
+
+/// What a reply says of each member.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MemberFormat {
+    Name,
+    /// In RESP3, this and the next are an array of two for each member.
+    WithValue,
+    WithScore,
+}
+
+impl MemberFormat {
+    fn with_scores_if(has_scores: bool) -> Self {
+        if has_scores { Self::WithScore } else { Self::Name }
+    }
+
+    /// Starts an array of `count` members.
+    fn begin(self, reply: &mut ReplyWriter<'_>, count: usize) {
+        let is_flat_pair = self != Self::Name && reply.protocol == RespVersion::Resp2;
+        reply.array(if is_flat_pair { 2 * count } else { count });
+    }
+
+    fn write(
+        self,
+        reply: &mut ReplyWriter<'_>,
+        member: Member,
+        meter: &RequestMeter,
+    ) -> CommandResult {
+        if self != Self::Name && reply.protocol == RespVersion::Resp3 {
+            reply.array(2);
+        }
+        reply.bulk(member.name);
+        match self {
+            Self::Name => {}
+            Self::WithValue => reply.bulk(member.value),
+            Self::WithScore => write_score(reply, Some(member.score), meter)?,
+        }
+        meter.check_reply(reply)?;
+        meter.charge(member.name.len() + member.value.len())
+    }
+}
+
+/// A member of a set or a sorted set, copied out of the lane so that the lane can be written.
+struct OwnedMember {
+    name: Box<[u8]>,
+    score: f64,
+}
+
+impl OwnedMember {
+    /// The copy is charged with the most that any container adds to it.
+    fn copy(member: Member<'_>, meter: &RequestMeter) -> CommandResult<Self> {
+        meter.charge_memory(4 * size_of::<Self>() + member.name.len())?;
+        Ok(Self { name: member.name.into(), score: member.score })
+    }
+
+    /// A visitor that adds a copy of each member to `members`.
+    fn collector<'a>(
+        members: &'a mut Vec<Self>,
+        meter: &'a RequestMeter,
+    ) -> impl FnMut(Member<'_>) -> CommandResult {
+        |member| Self::copy(member, meter).map(|copy| members.push(copy))
+    }
+
+    fn borrowed(&self) -> Member<'_> {
+        Member { name: &self.name, score: self.score, ..Member::default() }
+    }
+}
+
+/// Makes `key` hold exactly `members`, whatever it held, and replies with their number.
+fn store(
+    txn: &mut CommandTxn,
+    key: &[u8],
+    kind: ValueKind,
+    members: &[OwnedMember],
+) -> CommandResult {
+    txn.reply.count(members.len());
+    txn.keys.remove(key)?;
+    let items = members.iter().map(|member| (&*member.name, member.score));
+    txn.keys.update_members(key, kind, items, |_, score| Ok(MemberUpdate::score(score)))
+}
+
+/// `HLEN`, `SCARD` and `ZCARD`.
+fn count(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
+    txn.reply.count(txn.keys.collection(&args[1], kind)?.len());
+    Ok(())
+}
+
+/// `HDEL`, `SREM` and `ZREM`.
+fn remove(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
+    txn.reply.count(txn.keys.remove_members(&args[1], kind, args.skip(2).iter())?);
+    Ok(())
+}
+
+/// `HEXISTS` and `SISMEMBER`.
+fn contains(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
+    txn.reply.integer(txn.keys.collection(&args[1], kind)?.get(&args[2])?.is_some().into());
+    Ok(())
+}
+
+/// Replies with an array of what `write` makes of each named member.
+fn reply_for_each(
+    txn: &mut CommandTxn,
+    key: &[u8],
+    kind: ValueKind,
+    names: RequestArgs,
+    write: impl Fn(&mut ReplyWriter<'_>, Option<Member<'_>>) -> CommandResult,
+) -> CommandResult {
+    txn.reply.array(names.len());
+    txn.keys.collection(key, kind)?.get_many(names.iter(), |member| {
+        write(&mut txn.reply, member)?;
+        txn.meter.check_reply(&txn.reply)?;
+        txn.meter.charge(member.map_or(0, |member| member.value.len()))
+    })
+}
+
+/// `HSCAN`, `SSCAN` and `ZSCAN`.
+fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
+    let cursor = parse_cursor(&args[2])?;
+    let collection = txn.keys.collection(&args[1], kind)?;
+    // Redis does not look at the options when the key is missing.
+    let options =
+        ScanOptions::parse(args.skip(if collection.is_empty() { args.len() } else { 3 }))?;
+    if options.kind.is_some() {
+        return fail(SYNTAX);
+    }
+    let (mut matching, mut count) = (Vec::new(), 0);
+    let mut writer = ReplyWriter::new(&mut matching, txn.reply.protocol);
+    let next = collection.scan(cursor, options.count, MAX_SCAN_BYTES, |member| {
+        if options.pattern.matches(member.name, txn.meter)? {
+            writer.bulk(member.name);
+            match kind {
+                ValueKind::Hash => writer.bulk(member.value),
+                ValueKind::SortedSet => {
+                    with_score_text(member.score, txn.meter, |it| writer.bulk(it))?
+                }
+                ValueKind::Set | ValueKind::String => {}
+            }
+            count += if kind == ValueKind::Set { 1 } else { 2 };
+        }
+        Ok(())
+    })?;
+    txn.reply.array(2);
+    txn.reply.bulk(itoa::Buffer::new().format(next));
+    txn.reply.array(count);
+    txn.reply.raw(&matching);
+    Ok(())
+}
+
+/// `HRANDFIELD`, `SRANDMEMBER` and `ZRANDMEMBER`.
+fn random_members(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
+    if kind == ValueKind::Set && args.len() > 3 {
+        return fail(SYNTAX);
+    }
+    let options = args.get(2).map(|count| parse_sample(count, args.skip(3), kind)).transpose()?;
+    let collection = txn.keys.collection(&args[1], kind)?;
+    let (wanted, format) = options.unwrap_or((1, MemberFormat::Name));
+    let repeats = wanted < 0 && !collection.is_empty();
+    let count =
+        (wanted.unsigned_abs() as usize).min(if repeats { usize::MAX } else { collection.len() });
+    match options {
+        Some(_) => format.begin(&mut txn.reply, count),
+        None if count == 0 => txn.reply.null(),
+        None => {}
+    }
+    let below = |bound| txn.random.below(bound);
+    collection
+        .sample(count, repeats, below, |member| format.write(&mut txn.reply, member, txn.meter))
+}
+
+/// The count, which is negative if members may repeat, and the format.
+fn parse_sample(
+    count: &[u8],
+    options: RequestArgs,
+    kind: ValueKind,
+) -> CommandResult<(i64, MemberFormat)> {
+    let count = count.integer()?;
+    if count == i64::MIN {
+        let bounds = format!("{} and {}", -i64::MAX, i64::MAX);
+        return fail(format!("ERR value is out of range, value must between {bounds}"));
+    }
+    let (keyword, format) = match kind {
+        ValueKind::Hash => ("withvalues", MemberFormat::WithValue),
+        _ => ("withscores", MemberFormat::WithScore),
+    };
+    match options.len() {
+        0 => Ok((count, MemberFormat::Name)),
+        1 if !options[0].is_keyword(keyword) => fail(SYNTAX),
+        1 if count.abs() > i64::MAX / 2 => fail("ERR value is out of range"),
+        1 => Ok((count, format)),
+        _ => fail(SYNTAX),
+    }
+}
+
+/// An integer of at least `least`. Anything else gets `error`.
+fn parse_at_least(word: &[u8], least: usize, error: &'static str) -> CommandResult<usize> {
+    let number = resp::parse_integer(word).and_then(|number| usize::try_from(number).ok());
+    Ok(number.filter(|number| *number >= least).ok_or(error)?)
+}
+
+/// The count of `SPOP` or `ZPOPMIN`, if there is one.
+fn parse_pop_count(args: RequestArgs) -> CommandResult<Option<usize>> {
+    if args.len() > 3 {
+        return fail(SYNTAX);
+    }
+    let parse = |count| parse_at_least(count, 0, "ERR value is out of range, must be positive");
+    args.get(2).map(parse).transpose()
+}
+
+/// The number of keys of `SINTERCARD` or `ZMPOP`.
+fn parse_key_count(args: RequestArgs) -> CommandResult<usize> {
+    parse_at_least(&args[1], 1, "ERR numkeys should be greater than 0")
+}

@@ -1,0 +1,291 @@
+//! Changing a collection. An operation first reads and decides everything, and only then writes. So
+//! an error from the caller changes nothing, and each node is written once however many of its
+//! members change.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use super::view::Content;
+use super::{MAX_MEMBER_BYTES, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, SEARCH_NS};
+use crate::block::{ByteRange, RecordKind};
+use crate::entry::{MAX_VALUE_BYTES, ValueKind};
+use crate::heap::Heap;
+use crate::key::LookupKey;
+use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection};
+use crate::member::{Member, pack, packed_members};
+use crate::memory::TransactionSize;
+use crate::meter::{ValueError, WorkMeter};
+use crate::operations::Keyspace;
+use crate::pairs::{Pair, is_same_name, placed_pairs};
+
+/// What is to become of a member.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MemberUpdate<'v> {
+    /// It stays as it is, present or absent.
+    Keep,
+    /// It is removed, if it is present.
+    Remove,
+    /// It is added or replaced. The parts are those of a [`Member`].
+    #[expect(missing_docs)]
+    Set { value: Cow<'v, [u8]>, score: f64, expires_at_ms: Option<u64> },
+}
+
+impl<'v> MemberUpdate<'v> {
+    /// Sets a set's member.
+    pub const ADD: Self = Self::score(0.0);
+
+    /// Sets a sorted set's member.
+    pub const fn score(score: f64) -> Self {
+        Self::Set { value: Cow::Borrowed(&[]), score, expires_at_ms: None }
+    }
+
+    /// Sets a hash's field.
+    #[inline]
+    pub fn field(value: impl Into<Cow<'v, [u8]>>, expires_at_ms: Option<u64>) -> Self {
+        Self::Set { value: value.into(), score: 0.0, expires_at_ms }
+    }
+
+    /// What the member will be, given what it is.
+    fn applied<'a>(&'a self, name: &'a [u8], old: Option<Member<'a>>) -> Option<Member<'a>> {
+        match *self {
+            Self::Keep => old,
+            Self::Remove => None,
+            Self::Set { ref value, score, expires_at_ms } => {
+                Some(Member { name, value, score, expires_at_ms })
+            }
+        }
+    }
+}
+
+/// The last update of a member that an operation changes.
+struct PendingChange<'a, 'v> {
+    found: FoundMember<'a>,
+    update: MemberUpdate<'v>,
+    /// How many other members had been changed before this one first was.
+    sequence: usize,
+}
+
+/// What an operation has decided to write. It borrows nothing from the lane.
+enum CollectionWrite {
+    Packed(RecordKind, Vec<u8>),
+    /// The edits of a large collection, or without one, those that fill a new one.
+    Large(Option<Box<LargeCollection>>, CollectionEdits),
+}
+
+impl Keyspace<'_> {
+    /// For each of `items` in turn, shows `update` the member with that name, as the earlier
+    /// updates have left it. The key is created with its first member, and removed with its last.
+    /// Returns whether any member was set or removed. Removals never fail for lack of space.
+    pub fn update_members<'k, 'n, 'v, M: WorkMeter, T>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        kind: ValueKind,
+        mut items: impl Iterator<Item = (&'n [u8], T)>,
+        meter: &M,
+        mut update: impl FnMut(Option<Member<'_>>, T) -> Result<MemberUpdate<'v>, M::Error>,
+    ) -> Result<bool, M::Error> {
+        let (key, seed) = (key.into(), self.hash_seed());
+        let view = self.collection(key, kind, meter)?;
+        let mut changes: BTreeMap<&[u8], PendingChange> = BTreeMap::new();
+        while let Some((name, item)) = items.next() {
+            let found = view.find_one_of_many(name, items.by_ref().map(|(name, _)| name))?;
+            let earlier = changes.get(name);
+            let old = earlier.map_or(view.live(found), |it| it.update.applied(name, None));
+            let sequence = earlier.map_or(changes.len(), |earlier| earlier.sequence);
+            let update = update(old, item)?;
+            let copied_bytes = match &update {
+                MemberUpdate::Keep => continue,
+                MemberUpdate::Remove if old.is_none() => continue,
+                MemberUpdate::Remove => 0,
+                MemberUpdate::Set { value, .. } => {
+                    check_lengths(name, value).map(|()| value.len())?
+                }
+            };
+            meter.charge_memory(2 * size_of::<PendingChange>() + copied_bytes)?;
+            changes.insert(name, PendingChange { found, update, sequence });
+        }
+        if changes.is_empty() {
+            return Ok(false);
+        }
+
+        let new_members = changes.iter().map(|(name, it)| (it, it.update.applied(name, None)));
+        let soonest_ms = new_members.clone().filter_map(|(_, new)| new?.expires_at_ms).min();
+        let write = match view.content {
+            Content::Packed(stored, run) => {
+                let members = merged_members(packed_members(stored, run), &changes);
+                plan_whole(kind, members, seed, meter)?
+            }
+            Content::Large(large, _) => {
+                let changes = new_members.map(|(change, new)| (change.found, new));
+                let edits = large.prepare(changes, |bytes| meter.charge_memory(bytes))?;
+                CollectionWrite::Large(Some(large), edits)
+            }
+        };
+        let expires_at_ms = view.key_expires_at_ms;
+        self.write_collection(key, kind, write, expires_at_ms, meter)?;
+        soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(at_ms))?;
+        Ok(true)
+    }
+
+    /// [`Self::update_members`] for one field of a hash. In a packed hash, this writes only the
+    /// field and what follows it, and allocates next to nothing.
+    #[inline]
+    pub fn update_field<'k, 'v, M: WorkMeter>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        name: &[u8],
+        meter: &M,
+        update: impl FnOnce(Option<Member<'_>>) -> Result<MemberUpdate<'v>, M::Error>,
+    ) -> Result<bool, M::Error> {
+        let key = key.into();
+        let view = self.collection(key, ValueKind::Hash, meter)?;
+        let Content::Packed(RecordKind::Hash, run @ [_, ..]) = view.content else {
+            return self.update_one(key, name, meter, update);
+        };
+        let mut passed = 0;
+        let found = placed_pairs(run).find(|(_, pair)| {
+            passed += 1;
+            is_same_name(pair.key, name)
+        });
+        let old = found.as_ref().map(|(_, it)| Member::decode(RecordKind::Hash, name, it.value));
+        let place = found.map_or(run.len()..run.len(), |(place, _)| place);
+        match update(old)? {
+            MemberUpdate::Keep => Ok(false),
+            MemberUpdate::Set { ref value, expires_at_ms: None, .. }
+                if (old.is_some() || passed < MAX_PACKED_MEMBERS)
+                    && let pair = (Pair { key: name, value }).encode()
+                    && run.len() - place.len() + pair.len() <= MAX_PACKED_BYTES =>
+            {
+                let range = ByteRange { start: place.start as u32, end: place.end as u32 };
+                self.splice(key, range, &pair)?;
+                Ok(true)
+            }
+            decided => self.update_one(key, name, meter, |_| Ok(decided)),
+        }
+    }
+
+    fn update_one<'v, M: WorkMeter>(
+        &mut self,
+        key: LookupKey<'_>,
+        name: &[u8],
+        meter: &M,
+        update: impl FnOnce(Option<Member<'_>>) -> Result<MemberUpdate<'v>, M::Error>,
+    ) -> Result<bool, M::Error> {
+        let item = std::iter::once((name, update));
+        self.update_members(key, ValueKind::Hash, item, meter, |old, update| update(old))
+    }
+
+    /// Makes `to` a copy of the large collection in `from`.
+    pub(crate) fn copy_large<M: WorkMeter>(
+        &mut self,
+        from: LookupKey<'_>,
+        to: LookupKey<'_>,
+        kind: ValueKind,
+        meter: &M,
+    ) -> Result<(), M::Error> {
+        let seed = self.hash_seed();
+        let view = self.collection(from, kind, meter)?;
+        let members = view.to_vec()?;
+        let soonest_ms = members.iter().filter_map(|member| member.expires_at_ms).min();
+        let write = plan_whole(kind, members, seed, meter)?;
+        let expires_at_ms = view.key_expires_at_ms;
+        self.write_collection(to, kind, write, expires_at_ms, meter)?;
+        Ok(soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(at_ms))?)
+    }
+
+    fn write_collection<M: WorkMeter>(
+        &mut self,
+        key: LookupKey<'_>,
+        kind: ValueKind,
+        write: CollectionWrite,
+        expires_at_ms: Option<u64>,
+        meter: &M,
+    ) -> Result<(), M::Error> {
+        let (large, edits) = match write {
+            CollectionWrite::Packed(_, run) if run.is_empty() => {
+                return Ok(self.remove(key).map(drop)?);
+            }
+            CollectionWrite::Packed(kind, run) => {
+                return Ok(self.put_record(key, kind, &run, expires_at_ms)?);
+            }
+            CollectionWrite::Large(large, edits) => (large, edits),
+        };
+        let mut large = match large {
+            Some(large) => *large,
+            None => {
+                // An anchor needs a key in the lane, so the record comes first, and its number after.
+                self.put_record(key, RecordKind::String, &0u32.to_le_bytes(), expires_at_ms)?;
+                let anchor = self.with_table(|table| table.heap.add_anchor())?;
+                let kind = RecordKind::large(kind, false);
+                self.put_record(key, kind, &anchor.number.to_le_bytes(), expires_at_ms)?;
+                LargeCollection { kind, anchor, seed: self.hash_seed() }
+            }
+        };
+        let mut table = self.open()?;
+        large.apply(&mut table.heap, edits, |heap: &Heap<'_>| {
+            meter.check_transaction(heap.memory.transaction_size())?;
+            meter.charge(2 * SEARCH_NS)
+        })?;
+        table.heap.store_anchor(&large.anchor)?;
+        let (hash, found) = table.look_up(key)?;
+        let found = found.expect("the key has just been read or written");
+        if large.len() == 0 {
+            table.delete(hash, found)?;
+        } else {
+            let kind = RecordKind::large(kind, !large.anchor.by_weight.is_empty());
+            table.change_kind(hash, found.record, kind)?;
+        }
+        Ok(table.heap.store_header()?)
+    }
+}
+
+fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {
+    match () {
+        () if name.len() > MAX_MEMBER_BYTES => Err(ValueError::NameTooLong),
+        () if value.len() > MAX_VALUE_BYTES => Err(ValueError::ValueTooLong),
+        () => Ok(()),
+    }
+}
+
+/// The `stored` members after `changes`. New ones come last, in the order of their first update.
+fn merged_members<'a>(
+    stored: impl Iterator<Item = Member<'a>>,
+    changes: &'a BTreeMap<&[u8], PendingChange<'_, '_>>,
+) -> Vec<Member<'a>> {
+    let mut added = vec![None; changes.len()];
+    for (name, change) in changes.iter().filter(|(_, change)| change.found.member.is_none()) {
+        added[change.sequence] = change.update.applied(name, None);
+    }
+    let kept = stored.filter_map(|member| match changes.get(member.name) {
+        Some(change) => change.update.applied(member.name, Some(member)),
+        None => Some(member),
+    });
+    let mut members = Vec::with_capacity(changes.len() + 16);
+    members.extend(kept.chain(added.into_iter().flatten()));
+    members
+}
+
+/// Plans to write a collection that has exactly these members.
+fn plan_whole<M: WorkMeter>(
+    kind: ValueKind,
+    mut members: Vec<Member<'_>>,
+    seed: u64,
+    meter: &M,
+) -> Result<CollectionWrite, M::Error> {
+    let changed_bytes = members.iter().map(|member| member.raw_bytes(kind) as usize).sum();
+    if members.len() <= MAX_PACKED_MEMBERS && changed_bytes <= MAX_PACKED_BYTES {
+        if kind == ValueKind::SortedSet {
+            members.sort_by_key(Member::sort_key);
+        }
+        let (kind, run) = pack(kind, members.iter().copied());
+        return Ok(CollectionWrite::Packed(kind, run));
+    }
+    meter.check_transaction(TransactionSize { changed_bytes, ..TransactionSize::default() })?;
+    let empty =
+        LargeCollection { kind: RecordKind::large(kind, false), anchor: Anchor::empty(0), seed };
+    let additions = members.into_iter().map(|member| {
+        (FoundMember { hash: empty.hash_of(member.name), ..FoundMember::default() }, Some(member))
+    });
+    let edits = empty.prepare(additions, |bytes| meter.charge_memory(bytes))?;
+    Ok(CollectionWrite::Large(None, edits))
+}

@@ -1,0 +1,265 @@
+//! Reading a collection.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::SEARCH_NS;
+use crate::block::RecordKind;
+use crate::entry::ValueKind;
+use crate::key::LookupKey;
+use crate::large::{FoundMember, LargeCollection, NameHash, READ_AHEAD_MEMBERS};
+use crate::member::{Direction, Member, packed_members, weight_of};
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::meter::{ValueError, WorkMeter};
+use crate::operations::Keyspace;
+use crate::pairs::{is_same_name, pairs};
+use crate::tree::FullKeys;
+
+/// About what it takes to pass one member to the caller.
+const VISIT_NS: usize = 50;
+
+/// A collection that is open for reading. A missing key reads as an empty collection.
+pub struct CollectionView<'a, M> {
+    pub(super) content: Content<'a>,
+    pub(super) key_expires_at_ms: Option<u64>,
+    meter: &'a M,
+}
+
+pub(super) enum Content<'a> {
+    Packed(RecordKind, &'a [u8]),
+    Large(Box<LargeCollection>, &'a dyn TxnMemory),
+}
+
+impl Keyspace<'_> {
+    /// The collection in `key`, which must be of this kind.
+    #[inline]
+    pub fn collection<'a, 'k, M: WorkMeter>(
+        &'a mut self,
+        key: impl Into<LookupKey<'k>>,
+        kind: ValueKind,
+        meter: &'a M,
+    ) -> Result<CollectionView<'a, M>, M::Error> {
+        let record = self.find_record(key.into())?;
+        let content = match record {
+            None => Content::Packed(RecordKind::packed(kind), &[]),
+            Some(record) if record.meta.kind.value_kind() != kind => {
+                return Err(ValueError::WrongKind.into());
+            }
+            Some(record) if record.meta.kind.is_large() => {
+                Content::Large(self.open()?.heap.large_collection(record)?.into(), &*self.memory)
+            }
+            Some(record) => {
+                let run = self.value_of(record)?;
+                meter.charge(run.len())?;
+                Content::Packed(record.meta.kind, run)
+            }
+        };
+        let key_expires_at_ms = record.and_then(|record| record.meta.expires_at_ms);
+        Ok(CollectionView { content, key_expires_at_ms, meter })
+    }
+}
+
+impl<'a, M: WorkMeter> CollectionView<'a, M> {
+    /// Whether the key is missing.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        matches!(self.content, Content::Packed(_, []))
+    }
+
+    /// Whether the collection is packed into its key's record.
+    pub fn is_packed(&self) -> bool {
+        matches!(self.content, Content::Packed(..))
+    }
+
+    /// The number of members.
+    pub fn len(&self) -> usize {
+        match &self.content {
+            Content::Packed(_, run) => pairs(run).count(),
+            Content::Large(large, _) => large.len(),
+        }
+    }
+
+    /// The member with this name.
+    #[inline]
+    pub fn get(&self, name: &[u8]) -> Result<Option<Member<'a>>, M::Error> {
+        Ok(self.live(self.find(name)?))
+    }
+
+    /// Shows the member with each of `names`, in their order.
+    pub fn get_many<'n>(
+        &self,
+        mut names: impl Iterator<Item = &'n [u8]>,
+        mut visit: impl FnMut(Option<Member<'a>>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        while let Some(name) = names.next() {
+            visit(self.live(self.find_one_of_many(name, &mut names)?))?;
+        }
+        Ok(())
+    }
+
+    /// Shows every member. A sorted set's come in the order of their ranks.
+    pub fn for_each(
+        &self,
+        visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        self.for_each_in(0..usize::MAX, Direction::Ascending, visit)
+    }
+
+    /// Shows the members of a sorted set that have these ranks. Rank 0 has the lowest score.
+    pub fn for_each_in(
+        &self,
+        mut ranks: Range<usize>,
+        direction: Direction,
+        mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        let (large, memory) = match &self.content {
+            Content::Packed(kind, run) => {
+                let mut members = packed_members(*kind, run).skip(ranks.start).take(ranks.len());
+                return match direction {
+                    Direction::Ascending => members.try_for_each(visit),
+                    Direction::Descending => {
+                        Vec::from_iter(members).into_iter().rev().try_for_each(visit)
+                    }
+                };
+            }
+            Content::Large(large, memory) => (large, *memory),
+        };
+        ranks.end = ranks.end.min(large.anchor.by_name.len());
+        while !ranks.is_empty() {
+            let mut members = large.take_members(memory, &mut ranks, direction)?;
+            if direction == Direction::Descending {
+                members.reverse();
+            }
+            for member in members {
+                self.meter.charge(SEARCH_NS / 2 + member.name.len() + member.value.len())?;
+                if large.is_live(&member) {
+                    visit(member)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// How many members of a sorted set come before this score and name.
+    pub fn rank_of(&self, score: f64, name: &[u8]) -> Result<usize, M::Error> {
+        match &self.content {
+            Content::Packed(kind, run) => {
+                let is_before = |member: &Member| (member.score, member.name) < (score, name);
+                Ok(packed_members(*kind, run).take_while(is_before).count())
+            }
+            Content::Large(large, memory) => Ok(large.rank_of(*memory, weight_of(score), name)?),
+        }
+    }
+
+    /// Shows about `count` members from `cursor`, which starts at 0, and returns the next cursor,
+    /// or 0 at the end. A member that is there throughout is shown. A packed collection is shown
+    /// whole. A scan returns early rather than show much over `max_bytes`.
+    pub fn scan(
+        &self,
+        cursor: u64,
+        count: usize,
+        max_bytes: usize,
+        mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<u64, M::Error> {
+        let Content::Large(large, memory) = &self.content else {
+            return self.for_each(visit).map(|()| 0);
+        };
+        let Ok(from) = u32::try_from(cursor) else { return Ok(0) };
+        let tree = &large.anchor.by_name;
+        let first = tree.rank_of(*memory, &from.to_be_bytes(), &FullKeys)?;
+        let (mut rank, mut bytes, mut last_hash) = (first, 0, None);
+        while rank < tree.len() {
+            let leaf = tree.leaf_at(*memory, rank)?;
+            for entry in leaf.entries(*memory)?.skip(rank - leaf.ranks().start) {
+                // A cursor is a hash, so it cannot fall between twins.
+                let hash: NameHash = *entry.key.first_chunk().expect("a key starts with a hash");
+                let is_enough = rank - first >= count || bytes >= max_bytes;
+                if last_hash.replace(hash).is_some_and(|last| last != hash) && is_enough {
+                    return Ok(u32::from_be_bytes(hash).into());
+                }
+                self.meter.charge(VISIT_NS + entry.key.len() + entry.value.len())?;
+                (rank, bytes) = (rank + 1, bytes + entry.key.len() + entry.value.len());
+                Some(large.member_by_name(entry))
+                    .filter(|it| large.is_live(it))
+                    .map_or(Ok(()), &mut visit)?;
+            }
+        }
+        Ok(0)
+    }
+
+    /// Shows `count` members, each drawn with equal odds. Unless `repeats` is set, they are
+    /// distinct, and `count` must be at most the length. `below(n)` draws a number under `n`.
+    pub fn sample(
+        &self,
+        count: usize,
+        repeats: bool,
+        mut below: impl FnMut(usize) -> usize,
+        mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        if let Content::Large(large, memory) = &self.content
+            && count < large.len() / 2
+        {
+            // A rank is drawn again if its member has expired, or has been drawn already.
+            let (tree, mut drawn, mut shown) = (&large.anchor.by_name, BTreeSet::new(), 0);
+            while shown < count {
+                self.meter.charge(SEARCH_NS)?;
+                let rank = below(tree.len());
+                let member = large.member_by_name(tree.entry_at(*memory, rank)?);
+                if large.is_live(&member) && (repeats || drawn.insert(rank)) {
+                    visit(member)?;
+                    shown += 1;
+                }
+            }
+            return Ok(());
+        }
+        let mut members = self.to_vec()?;
+        for shown in 0..count {
+            self.meter.charge(VISIT_NS)?;
+            let (first, length) = (if repeats { 0 } else { shown }, members.len());
+            members.swap(first, first + below(length - first));
+            visit(members[first])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn to_vec(&self) -> Result<Vec<Member<'a>>, M::Error> {
+        let mut members = Vec::new();
+        self.for_each(|member| {
+            members.push(member);
+            self.meter.charge_memory(size_of::<Member>())
+        })?;
+        Ok(members)
+    }
+
+    #[inline]
+    fn find(&self, name: &[u8]) -> Result<FoundMember<'a>, TxnAbort> {
+        match &self.content {
+            Content::Packed(kind, run) => {
+                let pair = pairs(run).find(|pair| is_same_name(pair.key, name));
+                let member = pair.map(|pair| Member::decode(*kind, pair.key, pair.value));
+                Ok(FoundMember { member, ..FoundMember::default() })
+            }
+            Content::Large(large, memory) => large.find(*memory, name),
+        }
+    }
+
+    /// Finds `name`. If a page is absent, it also touches the pages of the names that come `later`.
+    pub(super) fn find_one_of_many<'n>(
+        &self,
+        name: &[u8],
+        later: impl Iterator<Item = &'n [u8]>,
+    ) -> Result<FoundMember<'a>, M::Error> {
+        self.meter.charge(SEARCH_NS + name.len())?;
+        let read_ahead =
+            |_: &TxnAbort| later.take(READ_AHEAD_MEMBERS).for_each(|name| _ = self.find(name));
+        Ok(self.find(name).inspect_err(read_ahead)?)
+    }
+
+    #[inline]
+    pub(super) fn live(&self, found: FoundMember<'a>) -> Option<Member<'a>> {
+        match &self.content {
+            Content::Packed(..) => found.member,
+            Content::Large(large, _) => found.member.filter(|member| large.is_live(member)),
+        }
+    }
+}

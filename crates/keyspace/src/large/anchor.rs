@@ -1,0 +1,186 @@
+//! Anchors: the records from which the trees of large collections hang.
+//!
+//! An anchor is in the lane's index like any record, under its collection's number, but it is no
+//! key: it is not counted, scanned or found by a client. Every node names its collection, so
+//! compaction finds a node's parent by way of the anchor, whatever has become of the key.
+//!
+//! The anchors of deleted collections form a list, whose head is in the lane's header.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::{LargeCollection, WeightKeys};
+use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta, TreeId, TreeRole};
+use crate::heap::{Heap, HoleSide};
+use crate::index::{KeyHash, KeyLocation};
+use crate::member::read_weight;
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::tree::{FullKeys, Tree};
+
+/// The fields that most writes change are adjacent, so that they make one short extent in a delta.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct Anchor {
+    /// The fields whose expiry is before this are gone, whatever the clock says. A request that
+    /// finds any number of fields expired saves that fact by raising this one number, and
+    /// maintenance removes them later.
+    pub expired_before_ms: u64,
+    /// The soonest expiry among the other fields, or `u64::MAX`.
+    pub soonest_expiry_ms: u64,
+    pub number: u32,
+    /// If the collection has been deleted, the one that was deleted before it, or 0.
+    next_deleted: u32,
+    /// How many fields are gone but not yet removed. They are the first in the tree by weight.
+    pub expired: u32,
+    /// The raw bytes of the members. Zero once the collection has been deleted.
+    pub raw_bytes: u32,
+    pub by_name: Tree,
+    pub by_weight: Tree,
+}
+
+impl Anchor {
+    pub fn empty(number: u32) -> Self {
+        let [by_name, by_weight] = TreeRole::ALL.map(|role| Tree::empty(TreeId::new(number, role)));
+        Self {
+            expired_before_ms: 0,
+            soonest_expiry_ms: u64::MAX,
+            number,
+            next_deleted: 0,
+            expired: 0,
+            raw_bytes: 0,
+            by_name,
+            by_weight,
+        }
+    }
+
+    /// What [`Self::soonest_expiry_ms`] should be, in a hash.
+    pub fn first_live_expiry(&self, memory: &dyn TxnMemory) -> Result<u64, TxnAbort> {
+        if self.expired as usize == self.by_weight.len() {
+            return Ok(u64::MAX);
+        }
+        Ok(read_weight(self.by_weight.entry_at(memory, self.expired as usize)?.key))
+    }
+}
+
+impl Heap<'_> {
+    /// The large collection that a key's record names.
+    pub fn large_collection(&self, record: HeapRecord) -> Result<LargeCollection, TxnAbort> {
+        let anchor = self.anchor(self.word(record.value().start)?)?;
+        Ok(LargeCollection { kind: record.meta.kind, anchor, seed: self.hash_seed() })
+    }
+
+    /// The bytes of the blocks of the large collection that a key's record names.
+    pub fn collection_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
+        let Anchor { by_name, by_weight, .. } = self.large_collection(record)?.anchor;
+        Ok(by_name.block_bytes + by_weight.block_bytes)
+    }
+
+    /// Adds the anchor of a new collection. The lane must have a key, or its heap would count as
+    /// free. Any entry of the index may move.
+    pub fn add_anchor(&mut self) -> Result<Anchor, TxnAbort> {
+        let (number, hash) = loop {
+            let number = self.header.last_collection % TreeId::MAX_COLLECTION + 1;
+            self.header.last_collection = number;
+            if let (hash, None) = self.find_anchor(number)? {
+                break (number, hash);
+            }
+        };
+        let (anchor, key) = (Anchor::empty(number), number.to_le_bytes());
+        let meta = RecordMeta::of(RecordKind::Anchor, &key, anchor.as_bytes(), None);
+        let span = self.allocate(meta.size())?.ok_or(TxnAbort::Full)?;
+        self.memory.write(span.start, &[anchor.as_bytes(), &meta.encode(&key)].concat())?;
+        self.header.index_bytes += span.size();
+        self.index_insert(hash, span.end, self.hash_seed()).map(|()| anchor)
+    }
+
+    pub fn store_anchor(&mut self, anchor: &Anchor) -> Result<(), TxnAbort> {
+        let found = self.find_anchor(anchor.number)?.1.expect("an anchor is added first");
+        self.memory.write(found.record.value().start, anchor.as_bytes())
+    }
+
+    /// Puts the large collection that a key's record names on the list to be freed. No block moves.
+    #[cold]
+    pub fn discard_collection(&mut self, record: HeapRecord) -> Result<(), TxnAbort> {
+        let mut anchor = self.large_collection(record)?.anchor;
+        let header = &mut self.header;
+        anchor.next_deleted = std::mem::replace(&mut header.deleted_collection, anchor.number);
+        header.raw_bytes -= std::mem::take(&mut anchor.raw_bytes);
+        self.store_anchor(&anchor)
+    }
+
+    /// Frees a part of one deleted collection, and returns how many blocks that was. The tree by
+    /// weight goes first, since moving its nodes takes the other.
+    pub fn free_deleted_blocks(&mut self) -> Result<u32, TxnAbort> {
+        if self.header.deleted_collection == 0 {
+            return Ok(0);
+        }
+        let mut anchor = self.anchor(self.header.deleted_collection)?;
+        let tree =
+            if anchor.by_weight.is_empty() { &mut anchor.by_name } else { &mut anchor.by_weight };
+        if !tree.is_empty() {
+            let freed = tree.free_last_branch(self)?;
+            return self.store_anchor(&anchor).map(|()| freed);
+        }
+        self.header.deleted_collection = anchor.next_deleted;
+        let (hash, found) = self.find_anchor(anchor.number)?;
+        let KeyLocation { entry_offset, record } = found.expect("the anchor has just been read");
+        self.header.index_bytes -= record.span.size();
+        self.release(record.span);
+        self.index_remove(hash, entry_offset).map(|()| 1)
+    }
+
+    /// The numbers of the collections that have been deleted, and are yet to be freed.
+    pub fn deleted_collections(&self) -> Result<Vec<u32>, TxnAbort> {
+        let mut numbers = Vec::new();
+        let mut next = self.header.deleted_collection;
+        while next != 0 {
+            numbers.push(next);
+            next = self.anchor(next)?.next_deleted;
+        }
+        Ok(numbers)
+    }
+
+    /// Moves the node at `span`, which belongs to `tree`.
+    pub fn move_node(
+        &mut self,
+        tree: TreeId,
+        span: ByteRange,
+        to: (ByteRange, HoleSide),
+    ) -> Result<(), TxnAbort> {
+        let mut anchor = self.anchor(tree.collection())?;
+        let keys = WeightKeys(anchor.by_name);
+        match tree.role() {
+            TreeRole::ByName => anchor.by_name.move_node(self, span, to, &FullKeys)?,
+            TreeRole::ByWeight => anchor.by_weight.move_node(self, span, to, &keys)?,
+        }
+        self.store_anchor(&anchor)
+    }
+
+    /// The tree with this id, unless it has been freed.
+    pub fn tree(&self, id: TreeId) -> Result<Option<Tree>, TxnAbort> {
+        Ok(self.load_anchor(id.collection())?.map(|anchor| match id.role() {
+            TreeRole::ByName => anchor.by_name,
+            TreeRole::ByWeight => anchor.by_weight,
+        }))
+    }
+
+    /// The number of the collection that `record` anchors, if it anchors one.
+    pub fn anchored_by(&self, record: HeapRecord) -> Result<Option<u32>, TxnAbort> {
+        (!record.meta.kind.is_key()).then(|| self.word(record.key().start)).transpose()
+    }
+
+    pub fn anchor(&self, number: u32) -> Result<Anchor, TxnAbort> {
+        Ok(self.load_anchor(number)?.expect("a collection has an anchor"))
+    }
+
+    fn load_anchor(&self, number: u32) -> Result<Option<Anchor>, TxnAbort> {
+        let (_, Some(found)) = self.find_anchor(number)? else { return Ok(None) };
+        let anchor = Anchor::read_from_bytes(self.bytes(found.record.value())?);
+        Ok(Some(anchor.expect("every anchor has the same size")))
+    }
+
+    fn find_anchor(&self, number: u32) -> Result<(KeyHash, Option<KeyLocation>), TxnAbort> {
+        let key = number.to_le_bytes();
+        let hash = KeyHash::of(&key, self.hash_seed());
+        Ok((hash, self.find(&key, hash, |kind| kind == RecordKind::Anchor)?))
+    }
+}

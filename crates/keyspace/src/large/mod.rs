@@ -1,0 +1,325 @@
+//! A large collection: its two trees, and how they are kept in step.
+//!
+//! ```text
+//! tree        key                    value
+//! by name     name's hash: 4 | name  the member's payload
+//! by weight   weight: 8 | name       nothing
+//!   or        weight, trimmed        name's hash: 4          an abbreviated entry
+//! ```
+//!
+//! The order of hashes never changes, so a hash is a cursor that no write can invalidate.
+//!
+//! Storing a long name in both trees would double its memory. So its entry by weight is
+//! *abbreviated*, and the name is fetched from the other tree when it is needed: to return the
+//! member, or to order it among those of equal weight. That works only while one member has the
+//! hash. Members that share a hash are *twins*, and their entries are never abbreviated.
+
+mod anchor;
+mod check;
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+pub use self::anchor::Anchor;
+use crate::block::RecordKind;
+use crate::entry::ValueKind;
+use crate::heap::Heap;
+use crate::key::SeededHash;
+use crate::member::{Direction, Member, WEIGHT_BYTES, read_weight, score_of, trimmed};
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::pairs::{Pair, compare_keys, is_same_name};
+use crate::tree::{FullKeys, LeafKeys, MAX_LEAF_ENTRIES, Tree, TreeEdits};
+
+/// A name up to this long is stored in both trees, so that a range of a leaderboard is read from
+/// one or two leaves. Journal 072 has the prices of both forms.
+const MAX_UNABBREVIATED_BYTES: usize = 24;
+/// When a read meets an absent page, it touches the pages of up to this many more members, so that
+/// they are decoded together instead of one after another.
+pub const READ_AHEAD_MEMBERS: usize = 256;
+/// About what one pending edit of a tree takes, besides its bytes.
+const EDIT_BYTES: usize = 96;
+
+pub type NameHash = [u8; 4];
+
+/// A large collection, as of when its anchor was read.
+#[derive(Clone, Copy)]
+pub struct LargeCollection {
+    pub kind: RecordKind,
+    pub anchor: Anchor,
+    pub seed: u64,
+}
+
+/// What a search by name found.
+#[derive(Clone, Copy, Default)]
+pub struct FoundMember<'m> {
+    /// The member, even if it has expired.
+    pub member: Option<Member<'m>>,
+    pub hash: NameHash,
+    /// Whether a member with another name has the same hash.
+    pub has_twin: bool,
+}
+
+/// Changes to members, worked out as edits of the trees. They borrow nothing from the lane.
+#[derive(Default)]
+pub struct CollectionEdits {
+    /// Entries by weight that must be removed or spelled out while the old names can be fetched.
+    weights_before: TreeEdits,
+    names: TreeEdits,
+    /// New entries by weight. Placing them may take the new names.
+    weights_after: TreeEdits,
+    /// The hashes that new members share with present ones.
+    new_twins: Vec<NameHash>,
+    added_bytes: u32,
+    removed_bytes: u32,
+    /// How many of the members that are replaced or removed had expired.
+    reclaimed: u32,
+}
+
+impl LargeCollection {
+    pub fn len(&self) -> usize {
+        self.anchor.by_name.len() - self.anchor.expired as usize
+    }
+
+    /// Whether `member` is still to be seen. See [`Anchor::expired_before_ms`].
+    pub fn is_live(&self, member: &Member<'_>) -> bool {
+        member.expires_at_ms.is_none_or(|at_ms| at_ms >= self.anchor.expired_before_ms)
+    }
+
+    pub fn hash_of(&self, name: &[u8]) -> NameHash {
+        (SeededHash::of(name, self.seed).value as u32).to_be_bytes()
+    }
+
+    pub fn find<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        name: &[u8],
+    ) -> Result<FoundMember<'m>, TxnAbort> {
+        let mut found = FoundMember { hash: self.hash_of(name), ..FoundMember::default() };
+        self.anchor.by_name.for_each_with_prefix(memory, &found.hash, |entry| {
+            let member = self.member_by_name(entry);
+            if is_same_name(member.name, name) {
+                found.member = Some(member);
+            } else {
+                found.has_twin = true;
+            }
+        })?;
+        Ok(found)
+    }
+
+    pub fn member_by_name<'m>(&self, entry: Pair<'m>) -> Member<'m> {
+        Member::decode(self.kind, &entry.key[size_of::<NameHash>()..], entry.value)
+    }
+
+    /// The number of members that come before this weight and name.
+    pub fn rank_of(
+        &self,
+        memory: &dyn TxnMemory,
+        weight: u64,
+        name: &[u8],
+    ) -> Result<usize, TxnAbort> {
+        let keys = WeightKeys(self.anchor.by_name);
+        self.anchor.by_weight.rank_of(memory, &weight_key(weight, name), &keys)
+    }
+
+    /// Takes one leaf's worth of ranks off one end of `ranks`, and returns their members in
+    /// ascending order. A sorted set's ranks are by score. Others count expired members too.
+    pub fn take_members<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        ranks: &mut Range<usize>,
+        direction: Direction,
+    ) -> Result<ArrayVec<Member<'m>, MAX_LEAF_ENTRIES>, TxnAbort> {
+        let taken = self.take_leaf(memory, ranks, direction);
+        let limit = ranks.len().saturating_sub(READ_AHEAD_MEMBERS);
+        while taken.is_err() && ranks.len() > limit {
+            let before = ranks.len();
+            if self.take_leaf(memory, ranks, direction).is_err() && ranks.len() == before {
+                break;
+            }
+        }
+        taken
+    }
+
+    /// Goes as far as it can past absent pages. `ranks` stays the same only if a branch is absent.
+    fn take_leaf<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        ranks: &mut Range<usize>,
+        direction: Direction,
+    ) -> Result<ArrayVec<Member<'m>, MAX_LEAF_ENTRIES>, TxnAbort> {
+        let is_sorted = self.kind.value_kind() == ValueKind::SortedSet;
+        let tree = if is_sorted { &self.anchor.by_weight } else { &self.anchor.by_name };
+        let is_ascending = direction == Direction::Ascending;
+        let leaf = tree.leaf_at(memory, if is_ascending { ranks.start } else { ranks.end - 1 })?;
+        let taken = ranks.start.max(leaf.ranks().start)..ranks.end.min(leaf.ranks().end);
+        *ranks = if is_ascending { taken.end..ranks.end } else { ranks.start..taken.start };
+
+        let (mut members, mut outcome) = (ArrayVec::new(), Ok(()));
+        for entry in leaf.entries(memory)?.skip(taken.start - leaf.ranks().start).take(taken.len())
+        {
+            if !is_sorted {
+                members.push(self.member_by_name(entry));
+                continue;
+            }
+            let score = score_of(read_weight(entry.key));
+            match WeightKeys(self.anchor.by_name).name(memory, entry) {
+                Ok(name) => members.push(Member { name, score, ..Member::default() }),
+                Err(abort) => outcome = Err(abort),
+            }
+        }
+        outcome.map(|()| members)
+    }
+
+    /// Works out the edits that turn each member that was found into the one beside it. `charge` is
+    /// told of the memory that they take.
+    pub fn prepare<'a, E>(
+        &self,
+        changes: impl Iterator<Item = (FoundMember<'a>, Option<Member<'a>>)>,
+        charge: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<CollectionEdits, E> {
+        let (kind, mut edits) = (self.kind.value_kind(), CollectionEdits::default());
+        let mut weighted = Vec::new();
+        for (found, mut new) in changes {
+            let Some(Member { name, value, .. }) = new.or(found.member) else { continue };
+            charge(2 * (EDIT_BYTES + name.len()) + new.map_or(0, |_| value.len()))?;
+            // An earlier owner's clock may have been ahead of ours. A field must not be born expired.
+            if let Some(Member { expires_at_ms: Some(at_ms), .. }) = &mut new {
+                *at_ms = self.anchor.expired_before_ms.max(*at_ms);
+            }
+            let (key, mut pair) = ([&found.hash, name].concat(), Vec::new());
+            if let Some(new) = new {
+                pair.reserve(key.len() + value.len() + 16);
+                new.write_to(&mut pair, self.kind, &key);
+                edits.added_bytes += new.raw_bytes(kind);
+            }
+            edits.names.insert(key, pair);
+            if let Some(old) = found.member {
+                edits.removed_bytes += old.raw_bytes(kind);
+                edits.reclaimed += u32::from(!self.is_live(&old));
+            } else if found.has_twin {
+                edits.new_twins.push(found.hash);
+            }
+            let [old_weight, new_weight] = [found.member, new].map(|member| member?.weight(kind));
+            if old_weight != new_weight {
+                let removal = old_weight.map(|weight| (weight_key(weight, name), Vec::new()));
+                edits.weights_before.extend(removal);
+                weighted.extend(new_weight.map(|weight| (weight, name, found)));
+            }
+        }
+        for (weight, name, FoundMember { hash, has_twin, .. }) in weighted {
+            charge(EDIT_BYTES + name.len())?;
+            let second = || edits.names.range(hash.to_vec()..).nth(1);
+            let is_abbreviated = name.len() > MAX_UNABBREVIATED_BYTES
+                && !has_twin
+                && second().is_none_or(|(key, _)| !key.starts_with(&hash));
+            let key = weight_key(weight, name);
+            let pair = match is_abbreviated {
+                true => Pair { key: trimmed(&weight.to_be_bytes()), value: &hash }.encode(),
+                false => Pair { key: &key, value: &[] }.encode(),
+            };
+            edits.weights_after.insert(key, pair);
+        }
+        Ok(edits)
+    }
+
+    /// Gives full entries by weight to the members that have `hash`, except where those entries are
+    /// being removed.
+    fn spell_out_twins(
+        &self,
+        memory: &dyn TxnMemory,
+        hash: NameHash,
+        edits: &mut TreeEdits,
+    ) -> Result<(), TxnAbort> {
+        self.anchor.by_name.for_each_with_prefix(memory, &hash, |entry| {
+            let twin = self.member_by_name(entry);
+            if let Some(weight) = twin.weight(self.kind.value_kind()) {
+                let full_entry = |key: &Vec<u8>| Pair { key, value: &[] }.encode();
+                edits.entry(weight_key(weight, twin.name)).or_insert_with_key(full_entry);
+            }
+        })
+    }
+
+    /// Applies `edits`, and calls `on_step` before each leaf. The caller must store the anchor.
+    pub fn apply<E: From<TxnAbort>>(
+        &mut self,
+        heap: &mut Heap<'_>,
+        mut edits: CollectionEdits,
+        on_step: impl Fn(&Heap<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for hash in edits.new_twins {
+            self.spell_out_twins(heap.memory, hash, &mut edits.weights_before)?;
+        }
+        let anchor = &mut self.anchor;
+        let changes_weights = !edits.weights_before.is_empty() || !edits.weights_after.is_empty();
+        let mut edit_tree = |tree: &mut Tree, mut edits: TreeEdits, keys: &dyn LeafKeys| {
+            while !edits.is_empty() {
+                on_step(heap)?;
+                tree.edit_leaf(heap, &mut edits, keys)?;
+            }
+            Ok::<_, E>(())
+        };
+        edit_tree(&mut anchor.by_weight, edits.weights_before, &WeightKeys(anchor.by_name))?;
+        edit_tree(&mut anchor.by_name, edits.names, &FullKeys)?;
+        edit_tree(&mut anchor.by_weight, edits.weights_after, &WeightKeys(anchor.by_name))?;
+
+        for count in [&mut anchor.raw_bytes, &mut heap.header.raw_bytes] {
+            *count = *count - edits.removed_bytes + edits.added_bytes;
+        }
+        anchor.expired -= edits.reclaimed;
+        if anchor.expired == 0 {
+            anchor.expired_before_ms = 0;
+        }
+        if changes_weights && self.kind.value_kind() == ValueKind::Hash {
+            anchor.soonest_expiry_ms = anchor.first_live_expiry(heap.memory)?;
+        }
+        Ok(())
+    }
+}
+
+fn weight_key(weight: u64, name: &[u8]) -> Vec<u8> {
+    [&weight.to_be_bytes(), name].concat()
+}
+
+/// The keys of a tree by weight, given the tree by name.
+pub struct WeightKeys(pub Tree);
+
+impl WeightKeys {
+    pub fn name<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        entry: Pair<'m>,
+    ) -> Result<&'m [u8], TxnAbort> {
+        let Some(hash) = entry.value.first_chunk() else { return Ok(&entry.key[WEIGHT_BYTES..]) };
+        let mut name = None;
+        self.0.for_each_with_prefix(memory, hash, |entry| {
+            let earlier = name.replace(&entry.key[hash.len()..]);
+            assert!(earlier.is_none(), "a twin's entry is not abbreviated");
+        })?;
+        Ok(name.expect("a member is in the tree by name"))
+    }
+}
+
+impl LeafKeys for WeightKeys {
+    fn key<'a>(
+        &self,
+        memory: &'a dyn TxnMemory,
+        entry: Pair<'a>,
+    ) -> Result<Cow<'a, [u8]>, TxnAbort> {
+        Ok(weight_key(read_weight(entry.key), self.name(memory, entry)?).into())
+    }
+
+    fn compare(
+        &self,
+        memory: &dyn TxnMemory,
+        entry: Pair<'_>,
+        key: &[u8],
+    ) -> Result<Ordering, TxnAbort> {
+        match read_weight(entry.key).cmp(&read_weight(key)) {
+            Ordering::Equal => Ok(compare_keys(self.name(memory, entry)?, &key[WEIGHT_BYTES..])),
+            order => Ok(order),
+        }
+    }
+}

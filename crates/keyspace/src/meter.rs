@@ -1,0 +1,53 @@
+//! How an operation whose time depends on a value is interrupted, and how it fails.
+
+use crate::memory::{TransactionSize, TxnAbort};
+
+/// Why an operation on a collection, or on part of a string, failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueError {
+    /// The transaction cannot go on.
+    Aborted(TxnAbort),
+    /// The key holds another type. Nothing has changed.
+    WrongKind,
+    /// A name is over [`MAX_MEMBER_BYTES`](crate::MAX_MEMBER_BYTES). Nothing has changed.
+    NameTooLong,
+    /// A value is over [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). Nothing has changed.
+    ValueTooLong,
+}
+
+impl From<TxnAbort> for ValueError {
+    fn from(abort: TxnAbort) -> Self {
+        Self::Aborted(abort)
+    }
+}
+
+/// Lets the caller interrupt an operation whose time grows with the size of a collection. After an
+/// error from any method, the transaction must be rolled back.
+pub trait WorkMeter {
+    /// The caller's own error, which operations return in place of a [`ValueError`].
+    type Error: From<ValueError> + From<TxnAbort>;
+
+    /// Counts work that is about to be done.
+    fn charge(&self, work_ns: usize) -> Result<(), Self::Error>;
+
+    /// Counts memory that the operation is about to fill, and to keep until it ends.
+    fn charge_memory(&self, bytes: usize) -> Result<(), Self::Error> {
+        self.charge(bytes)
+    }
+
+    /// Reports that the transaction has grown to `size`, or is about to.
+    fn check_transaction(&self, _size: TransactionSize) -> Result<(), Self::Error> {
+        Ok(())
+    }
+}
+
+/// A meter for work that its caller has bounded in some other way.
+pub struct Unmetered;
+
+impl WorkMeter for Unmetered {
+    type Error = ValueError;
+
+    fn charge(&self, _: usize) -> Result<(), ValueError> {
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! The expiry of a hash's fields.
+//!
+//! Like a key's, it is a write: whatever looks a hash up first saves that its due fields are gone.
+//! So no command has to think of expired fields, and no later owner with a slower clock can bring
+//! one back.
+
+use super::HashTable;
+use crate::block::{HeapRecord, RecordKind, RecordMeta};
+use crate::entry::ValueKind;
+use crate::index::{KeyHash, KeyLocation};
+use crate::large::{LargeCollection, WeightKeys};
+use crate::member::{Member, pack, packed_members};
+use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
+
+impl HashTable<'_> {
+    /// Expires the due fields of a hash that has expiring fields. Returns where the hash then is, or
+    /// `None` if it had no other field. This never fails for lack of space.
+    #[cold]
+    pub fn expire_fields(
+        &mut self,
+        hash: KeyHash,
+        found: KeyLocation,
+    ) -> Result<Option<KeyLocation>, TxnAbort> {
+        if self.now_ms <= self.soonest_field_expiry(found.record)? {
+            return Ok(Some(found));
+        }
+        self.report_expiry(found.record, ExpiredItem::Field)?;
+        self.is_expiring_fields = true;
+        let remaining = match found.record.meta.kind.is_large() {
+            true => self.expire_large(hash, found),
+            false => self.expire_packed(hash, found),
+        };
+        self.is_expiring_fields = false;
+        remaining
+    }
+
+    /// The soonest expiry among the fields that still take memory. It is 0 if some of them are gone.
+    pub fn soonest_unreclaimed_expiry(&self, record: HeapRecord) -> Result<u64, TxnAbort> {
+        if record.meta.kind.is_large() && self.heap.large_collection(record)?.anchor.expired > 0 {
+            return Ok(0);
+        }
+        self.soonest_field_expiry(record)
+    }
+
+    /// The soonest expiry among the fields that are not gone yet, or `u64::MAX`.
+    pub fn soonest_field_expiry(&self, record: HeapRecord) -> Result<u64, TxnAbort> {
+        if record.meta.kind.is_large() {
+            return Ok(self.heap.large_collection(record)?.anchor.soonest_expiry_ms);
+        }
+        let expiries = self.packed_fields(record)?.filter_map(|field| field.expires_at_ms);
+        Ok(expiries.min().unwrap_or(u64::MAX))
+    }
+
+    /// Removes up to `most` of the fields of a large hash that are gone, and returns how many. No
+    /// client can tell.
+    pub fn reclaim_fields(
+        &mut self,
+        hash: KeyHash,
+        record: HeapRecord,
+        most: u32,
+    ) -> Result<u32, TxnAbort> {
+        let mut large = self.heap.large_collection(record)?;
+        let (memory, count) = (&*self.heap.memory, large.anchor.expired.min(most));
+        let mut removals = Vec::new();
+        for rank in 0..count as usize {
+            let entry = large.anchor.by_weight.entry_at(memory, rank)?;
+            let name = WeightKeys(large.anchor.by_name).name(memory, entry)?;
+            removals.push((large.find(memory, name)?, None));
+        }
+        let edits = large.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
+        large.apply(&mut self.heap, edits, |_| Ok::<_, TxnAbort>(()))?;
+        self.heap.store_anchor(&large.anchor)?;
+        if large.anchor.by_weight.is_empty() {
+            self.is_expiring_fields = true;
+            let changed = self.change_kind(hash, record, RecordKind::LargeHash);
+            self.is_expiring_fields = false;
+            changed?;
+        }
+        Ok(count)
+    }
+
+    fn packed_fields(
+        &self,
+        record: HeapRecord,
+    ) -> Result<impl Iterator<Item = Member<'_>> + Clone, TxnAbort> {
+        Ok(packed_members(record.meta.kind, self.heap.bytes(record.value())?))
+    }
+
+    fn expire_packed(
+        &mut self,
+        hash: KeyHash,
+        found: KeyLocation,
+    ) -> Result<Option<KeyLocation>, TxnAbort> {
+        let is_live = |field: &Member| field.expires_at_ms.is_none_or(|at_ms| self.now_ms <= at_ms);
+        let (kind, run) = pack(ValueKind::Hash, self.packed_fields(found.record)?.filter(is_live));
+        if run.is_empty() {
+            return self.delete(hash, found).map(|()| None);
+        }
+        let key = self.heap.bytes(found.record.key())?.to_vec();
+        let meta = RecordMeta::of(kind, &key, &run, found.record.meta.expires_at_ms);
+        self.replace(hash, found, &key, meta, &run)?;
+        self.heap.find_key(&key, hash)
+    }
+
+    fn expire_large(
+        &mut self,
+        hash: KeyHash,
+        found: KeyLocation,
+    ) -> Result<Option<KeyLocation>, TxnAbort> {
+        let large @ LargeCollection { mut anchor, .. } =
+            self.heap.large_collection(found.record)?;
+        anchor.expired = large.rank_of(self.heap.memory, self.now_ms, &[])? as u32;
+        if anchor.expired as usize == anchor.by_name.len() {
+            return self.delete(hash, found).map(|()| None);
+        }
+        anchor.expired_before_ms = self.now_ms;
+        anchor.soonest_expiry_ms = anchor.first_live_expiry(self.heap.memory)?;
+        self.heap.memory.record_access(KeyAccess::Expired(hash.0));
+        self.heap.store_anchor(&anchor).map(|()| Some(found))
+    }
+}

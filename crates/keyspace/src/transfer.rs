@@ -1,0 +1,63 @@
+//! Giving one key's value to another.
+
+use crate::block::RecordMeta;
+use crate::key::LookupKey;
+use crate::memory::TxnAbort;
+use crate::meter::WorkMeter;
+use crate::operations::Keyspace;
+
+impl Keyspace<'_> {
+    /// Gives the value and the expiry of `from` to `to`, which must be another key. Returns whether
+    /// `from` existed. The time does not depend on the size of a large collection.
+    pub fn rename<'k>(
+        &mut self,
+        from: impl Into<LookupKey<'k>>,
+        to: impl Into<LookupKey<'k>>,
+    ) -> Result<bool, TxnAbort> {
+        let (from, to) = (from.into(), to.into());
+        let Some(record) = self.find_record(from)? else { return Ok(false) };
+        let value = self.value_of(record)?.to_vec();
+        if !record.meta.kind.is_large() {
+            // The new record can then reuse the space of the old.
+            self.remove(from)?;
+            return self.put_like(to, record.meta, &value).map(|()| true);
+        }
+        // The lane must not be left without a key, or the collection would be freed with all else.
+        self.put_like(to, record.meta, &value)?;
+        self.with_table(|table| {
+            let (hash, found) = table.look_up(from)?;
+            table.delete_record(hash, found.expect("the key has just been read")).map(|()| true)
+        })
+    }
+
+    /// Gives `to`, which must be another key, a copy of the value and the expiry of `from`. Returns
+    /// whether `from` existed.
+    pub fn copy<'k, M: WorkMeter>(
+        &mut self,
+        from: impl Into<LookupKey<'k>>,
+        to: impl Into<LookupKey<'k>>,
+        meter: &M,
+    ) -> Result<bool, M::Error> {
+        let (from, to) = (from.into(), to.into());
+        let Some(record) = self.find_record(from)? else { return Ok(false) };
+        if record.meta.kind.is_large() {
+            self.copy_large(from, to, record.meta.kind.value_kind(), meter)?;
+        } else {
+            let value = self.value_of(record)?.to_vec();
+            meter.charge(value.len())?;
+            self.put_like(to, record.meta, &value)?;
+        }
+        Ok(true)
+    }
+
+    /// Makes `key` hold `value`, with the kind and the expiry of another record.
+    fn put_like(
+        &mut self,
+        key: LookupKey<'_>,
+        other: RecordMeta,
+        value: &[u8],
+    ) -> Result<(), TxnAbort> {
+        self.put_record(key, other.kind, value, other.expires_at_ms)?;
+        if other.kind.has_expiring_fields() { self.expect_expiry(self.now_ms) } else { Ok(()) }
+    }
+}

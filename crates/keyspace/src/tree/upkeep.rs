@@ -1,0 +1,113 @@
+//! What maintenance and the audit need of a tree: moving a node, and going over all the nodes.
+//!
+//! A walk takes one *bottom branch* at a time, which is a branch whose children are leaves. It
+//! reads no leaf.
+
+use super::edit::fits;
+use super::{FullKeys, LeafKeys, NodeRef, PathStep, Tree};
+use crate::block::{BlockContent, ByteRange, NodeMeta};
+use crate::heap::{Heap, HoleSide};
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::pairs::{Pair, pairs, read_pair};
+
+impl Tree {
+    /// Moves the node at `span` into `hole`. Its parent is found by searching for one of its keys.
+    pub fn move_node(
+        &mut self,
+        heap: &mut Heap<'_>,
+        span: ByteRange,
+        (hole, side): (ByteRange, HoleSide),
+        keys: &dyn LeafKeys,
+    ) -> Result<(), TxnAbort> {
+        let mut leftmost = span;
+        while let BlockContent::Node(NodeMeta { is_leaf: false, .. }) =
+            heap.block(leftmost.end)?.content
+        {
+            leftmost = NodeRef::decode(read_pair(&mut heap.bytes(leftmost)?)).span();
+        }
+        let key = keys.key(heap.memory, read_pair(&mut heap.bytes(leftmost)?))?;
+        let mut path = Vec::new();
+        let mut node = self.leaf_for(heap.memory, &key, |step| path.push(step))?.node;
+        while node.span() != span {
+            node = path.pop().expect("a node is on the path to its keys").branch;
+        }
+        let start = heap.relocate(span, hole, side)?.start;
+        self.update_references(heap, &path, node, NodeRef { start, ..node })
+    }
+
+    /// The blocks on the path to `key`, and all the leaves of the bottom branch on that path. Also
+    /// returns the least key that leads to a later bottom branch, if there is one.
+    pub fn blocks_around(
+        &self,
+        memory: &dyn TxnMemory,
+        key: &[u8],
+    ) -> Result<(Vec<ByteRange>, Option<Vec<u8>>), TxnAbort> {
+        let above_leaves = Self { height: self.height.saturating_sub(1), ..*self };
+        let mut nodes = Vec::new();
+        let bottom = above_leaves.leaf_for(memory, key, |step| nodes.push(step.branch))?;
+        nodes.extend((!self.is_empty()).then_some(bottom.node));
+        if self.height > 0 {
+            nodes.extend(bottom.entries(memory)?.map(NodeRef::decode));
+        }
+        Ok((nodes.into_iter().map(NodeRef::span).collect(), bottom.next_key.map(Vec::from)))
+    }
+
+    /// Frees the last bottom branch with its leaves, and returns the number of blocks that were
+    /// freed. What remains is a sound tree.
+    pub fn free_last_branch(&mut self, heap: &mut Heap<'_>) -> Result<u32, TxnAbort> {
+        let mut path = Vec::new();
+        let mut node = self.descend(heap.memory, |_, _| true, |step| path.push(step))?.node;
+        let mut leaves = Vec::new();
+        if let Some(PathStep { branch, .. }) = path.pop() {
+            leaves.extend(pairs(branch.run(heap.memory)?).map(NodeRef::decode));
+            node = branch;
+        }
+        leaves.iter().for_each(|&leaf| self.free_node(heap, leaf));
+        self.replace_node(heap, path, node, Vec::new(), &FullKeys)?;
+        Ok(leaves.len() as u32 + 1)
+    }
+
+    /// Asserts the tree's invariants, adds its blocks to `blocks`, and returns its entries.
+    pub fn check<'h>(
+        &self,
+        heap: &'h Heap<'_>,
+        keys: &dyn LeafKeys,
+        blocks: &mut Vec<ByteRange>,
+    ) -> Result<Vec<Pair<'h>>, TxnAbort> {
+        let (mut entries, mut block_bytes) = (Vec::new(), 0);
+        // The greatest key so far, and whether it was an entry's. A separator may equal the next key.
+        let (mut reached, mut is_entry) = (Vec::new(), false);
+        let mut stack =
+            Vec::from_iter((!self.is_empty()).then_some((&[][..], self.root, self.height)));
+        while let Some((least_key, node, height)) = stack.pop() {
+            let (run, is_leaf) = (node.run(heap.memory)?, height == 0);
+            let meta = NodeMeta { tree: self.id, size: node.span().size(), is_leaf };
+            assert_eq!(heap.block(node.span().end)?.content, BlockContent::Node(meta));
+            assert!(fits(run.len(), pairs(run).count(), is_leaf), "no node is too large");
+            blocks.push(node.span());
+            block_bytes += meta.size;
+            if !least_key.is_empty() {
+                assert!(&reached[..] < least_key, "a separator is above the keys before it");
+                (reached, is_entry) = (least_key.to_vec(), false);
+            }
+            if !is_leaf {
+                let children: Vec<_> = pairs(run)
+                    .map(|child| (child.key, NodeRef::decode(child), height - 1))
+                    .collect();
+                assert!(children[0].0.is_empty(), "a first child has no key");
+                assert_eq!(children.iter().map(|child| child.1.entries).sum::<u32>(), node.entries);
+                stack.extend(children.into_iter().rev());
+                continue;
+            }
+            assert_eq!(pairs(run).count(), node.entries as usize);
+            for entry in pairs(run) {
+                let key = keys.key(heap.memory, entry)?.into_owned();
+                assert!(reached < key || !is_entry && reached == key, "keys are in order");
+                (reached, is_entry) = (key, true);
+                entries.push(entry);
+            }
+        }
+        assert_eq!(block_bytes, self.block_bytes);
+        Ok(entries)
+    }
+}
