@@ -22,14 +22,29 @@ pub struct ChildProcess {
 
 impl ChildProcess {
     /// Runs `command`, and appends its output to the file `log`.
-    pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
+    pub fn spawn(command: Command, log: &Path) -> Result<Self> {
+        Self::start(command, log, spawn_tied)
+    }
+
+    /// Like [`Self::spawn`], for a command that soon ends by itself, and so need not be tied to this
+    /// process. A tied one takes a `fork`, which stalls every thread here, and a place in one queue.
+    /// With every test polling `status`, that queue kept a restart waiting for seconds.
+    pub fn spawn_brief(command: Command, log: &Path) -> Result<Self> {
+        Self::start(command, log, |mut command| command.spawn())
+    }
+
+    fn start(
+        mut command: Command,
+        log: &Path,
+        spawn: fn(Command) -> io::Result<Child>,
+    ) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
         // A process group of its own keeps Ctrl-C from the child, which this process may still
         // need.
         command.process_group(0);
         let program = command.get_program().to_owned();
-        let child = spawn_tied(command).with_context(|| format!("cannot run {program:?}"))?;
+        let child = spawn(command).with_context(|| format!("cannot run {program:?}"))?;
         Ok(Self { child, log: log.to_owned() })
     }
 
