@@ -91,6 +91,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'stripewell_compression_projected_fill', values: 0x5 1.2x1 0x12 1.2x20 }
+    alert_rule_test:
+      - { alertname: StripewellCompressionWorsened, eval_time: 13m }
+      - alertname: StripewellCompressionWorsened
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "Recent writes compress so much worse that rewriting the data would fill the cluster. Add nodes, or find the client that changed."
+
+  - interval: 1m
+    input_series:
       - { series: 'stripewell_node_refusals_total', values: 0 9000x10 9000+600x10 }
     alert_rule_test:
       - { alertname: StripewellRequestsRefused, eval_time: 10m }

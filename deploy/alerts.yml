@@ -81,6 +81,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under a fifth of its memory free. Add nodes before writes get OOM."
 
+      # The threshold is for a pod of 8 hosts, as above. One of 24 has room up to 0.85.
+      - alert: StripewellCompressionWorsened
+        expr: min by (cluster) (avg_over_time(stripewell_compression_projected_fill[5m])) > 0.7
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Recent writes compress so much worse that rewriting the data would fill the cluster. Add nodes, or find the client that changed."
+
       # A machine's death overflows the logs once, which is harmless. So this waits for it to recur.
       - alert: StripewellReplayLogsOverflow
         expr: sum by (cluster) (increase(stripewell_node_replay_log_overflows_total[1h])) > 0

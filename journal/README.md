@@ -64,3 +64,4 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [055 Lanes that outlive their process](055-lanes-in-files.md) | State directories: the undo log, mass restarts, and finding out an old copy. | |
 | [058 State directories, for operators](058-state-directories-for-operators.md) | Counting the files once, when a node is safe to stop, and SIGTERM. | |
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | |
+| [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md) | Where a dictionary lives, how it is trained, and how records follow it. | |

@@ -4,7 +4,8 @@
 #[path = "../../crates/compression/tests/codecs/properties.rs"]
 mod properties;
 
-use stripewell_compression::{Dictionary, MAX_DICTIONARY_BYTES};
+use compression as stripewell_compression;
+use compression::{Dictionary, MAX_DICTIONARY_BYTES};
 
 libfuzzer_sys::fuzz_target!(|input: (u16, &[u8], &[u8])| {
     let (length, content, bytes) = input;

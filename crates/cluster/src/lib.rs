@@ -2,6 +2,7 @@
 //! nodes and controllers. It knows nothing of keys or pages, and decides nothing.
 
 mod change;
+mod compression;
 mod control;
 mod history;
 mod ids;
@@ -12,6 +13,7 @@ mod time;
 pub mod timeouts;
 
 pub use change::{MapChange, UpdateError};
+pub use compression::{CompressionMode, CompressionStats};
 pub use control::{FromNode, Heartbeat, PeerFailure, ToNode};
 pub use history::VersionHistory;
 pub use ids::{

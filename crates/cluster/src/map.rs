@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::CompressionMode;
 use crate::{
     ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, ProtocolVersion, StripeId,
     VersionHistory, VersionRange,
@@ -42,6 +43,8 @@ pub struct ClusterSettings {
     /// nothing that a later one added, so any member or controller can relay it without loss. It
     /// only rises, and only at an operator's request.
     pub cluster_version: ProtocolVersion,
+    /// How values are compressed.
+    pub compression: CompressionMode,
 }
 
 /// Consecutive slots of one data lane.

@@ -5,7 +5,7 @@ use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
 
-use crate::LaneId;
+use crate::{CompressionStats, LaneId};
 
 /// A node's statistics. Counters run from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct NodeStats {
     pub expiring_keys: u64,
     /// Where the node's memory goes.
     pub memory: MemoryUsage,
+    /// What compression saves.
+    pub compression: CompressionStats,
     /// The length of each lane that the node holds.
     pub lane_bytes: Vec<(LaneId, u32)>,
     /// Requests on keys that changed nothing, by how long they stayed in the node.
@@ -61,11 +63,11 @@ pub struct NodeStats {
 /// Where a node's memory goes, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryUsage {
-    /// Live keys and values. These lie within the records.
+    /// Live keys and values, as clients wrote them. The records hold these, perhaps compressed.
     pub raw: u64,
     /// Records, including their headers.
     pub records: u64,
-    /// Indexes and page checksums.
+    /// Indexes, dictionaries and page checksums.
     pub index: u64,
     /// Free space within data lanes.
     pub holes: u64,

@@ -9,7 +9,7 @@ use crate::fast;
 pub const MIN_VALUE_BYTES: usize = 32;
 /// Compression must save one part in this many, and [`MIN_SAVED_BYTES`] besides, to be worth
 /// decompressing at every read.
-const MIN_SAVING_RATIO: usize = 16;
+pub(crate) const MIN_SAVING_RATIO: usize = 16;
 /// More than it takes to record that a value is compressed.
 const MIN_SAVED_BYTES: usize = 4;
 

@@ -48,7 +48,7 @@ pub struct ControllerArgs {
 
 #[derive(clap::Args)]
 #[command(
-    next_help_heading = "The cluster's shape (all but --pod-hosts are fixed once it has formed)"
+    next_help_heading = "The cluster's shape (all but --pod-hosts are read only when it forms)"
 )]
 struct BootstrapArgs {
     /// Data and parity lanes in a stripe. 6+2 stays under 1.7x for values from 100 B up
@@ -63,11 +63,14 @@ struct BootstrapArgs {
     /// About how many hosts share stripes, and so share a rebuild
     #[arg(long, value_name = "N", default_value_t = 24)]
     pod_hosts: usize,
+    /// How values are compressed: fast, tight or none. `stripewell set compress` changes it later
+    #[arg(long, value_name = "CODEC", default_value = "fast")]
+    compress: cluster::CompressionMode,
 }
 
 impl BootstrapArgs {
     fn check(&self) -> anyhow::Result<BootstrapConfig> {
-        let Self { code, stripes, pod_hosts, .. } = *self;
+        let Self { code, stripes, pod_hosts, compress: compression, .. } = *self;
         let (width, nodes) = (code.width(), self.nodes.unwrap_or(code.width()));
         for (flag, given) in [("--nodes", nodes), ("--pod-hosts", pod_hosts)] {
             ensure!(
@@ -80,7 +83,14 @@ impl BootstrapArgs {
             stripes.is_none_or(|stripes| (1..=most).contains(&stripes)),
             "every data lane needs a slot, so at {code} --stripes must be from 1 to {most}"
         );
-        Ok(BootstrapConfig { code, nodes, stripes, pod_hosts, hash_key: process::seed() })
+        Ok(BootstrapConfig {
+            code,
+            nodes,
+            stripes,
+            pod_hosts,
+            compression,
+            hash_key: process::seed(),
+        })
     }
 }
 

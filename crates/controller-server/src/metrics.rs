@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::{LatencyHistogram, MonoTime, SlotRange};
 use controller::StoreReply;
 use monitoring::metrics::MetricsWriter;
-use status::{ClusterStatus, Health, MemoryStatus};
+use status::{ClusterStatus, CompressionStatus, Health, MemoryStatus};
 
 /// The store counts as down after failing for this long, which is longer than an election in etcd.
 pub(crate) const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
@@ -45,6 +45,7 @@ pub fn of_controller(status: &ClusterStatus, store: &StoreStats, now: MonoTime) 
     add_safety(&mut metrics, status);
     add_work(&mut metrics, status);
     add_memory(&mut metrics, &status.memory);
+    add_compression(&mut metrics, status.compression);
     let is_up = store.answers(now) && store.is_writable;
     metrics.gauge("store_up", "Whether the map's store can be read and written", is_up.into());
     metrics.counter("store_swaps", "Changes that this controller made to the map", store.swaps);
@@ -103,6 +104,29 @@ fn add_work(metrics: &mut MetricsWriter, ClusterStatus { repair, traffic, .. }: 
         ("keys", "Keys on living nodes", traffic.keys),
     ] {
         metrics.gauge(name, help, value as f64);
+    }
+}
+
+fn add_compression(metrics: &mut MetricsWriter, it: CompressionStatus) {
+    for (name, help, value) in [
+        (
+            "compression_saved_bytes",
+            "Bytes that compression saves, before parity",
+            Some(it.saved_bytes as f64),
+        ),
+        (
+            "compression_stored_share",
+            "The stored size of all data over its raw size",
+            it.stored_share,
+        ),
+        ("compression_recent_share", "The same for recent writes", it.recent_share),
+        (
+            "compression_projected_fill",
+            "The part of memory that lanes would fill if all data compressed like recent writes, or 0 if those are no worse",
+            it.projected_fill.or(Some(0.0)),
+        ),
+    ] {
+        value.into_iter().for_each(|value| metrics.gauge(name, help, value));
     }
 }
 

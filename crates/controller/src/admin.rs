@@ -126,6 +126,10 @@ impl PendingAdminRequest {
                 builder.map.settings.repair_bytes_per_s = *bytes_per_s;
                 Ok(AdminReply::Done)
             }
+            AdminRequest::SetCompression(mode) => {
+                builder.map.settings.compression = *mode;
+                Ok(AdminReply::Done)
+            }
             AdminRequest::SetClusterVersion(version) => {
                 raise_cluster_version(&mut builder.map, *version, versions)
             }

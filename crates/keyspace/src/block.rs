@@ -6,19 +6,22 @@
 //! can be read from the top down, which is the order that compaction needs.
 //!
 //! ```text
-//! record      | value | key | expiry: 0, 6 or 8 | lengths: 2, 3 or 4 | tag |
+//! record      | value | key | compression: 0 or 3 | expiry: 0, 6 or 8 | lengths: 2, 3 or 4 | tag |
 //! index block | part of the index               | number: 4          | tag |
 //! node        | part of a tree | size: 3       | tree: 4            | tag |
+//! dictionary  | content                         | length: 2          | tag |
 //!
 //! tag's bits  7 6 5 4   3            2         1 0
 //! record      kind      compressed   expires   form of the lengths
 //! index block 0         0            0         level
 //! node        14        0            0         1 for a leaf
+//! dictionary  15        0            0         slot
 //! ```
 //!
-//! [`RecordKind`] lists the kinds of record. Format 1 never sets the bit for compression.
+//! [`RecordKind`] lists the kinds of record. [`ValueStorage`] explains the field for compression.
 
 use arrayvec::ArrayVec;
+use compression::Codec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::entry::{MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
@@ -27,7 +30,11 @@ use crate::index_layout::{INDEX_TRAILER_BYTES, IndexBlockId, IndexLevel};
 const KIND_SHIFT: u8 = 4;
 const INDEX_KIND: u8 = 0;
 const NODE_KIND: u8 = 14;
+const DICTIONARY_KIND: u8 = 15;
 const EXPIRES_FLAG: u8 = 1 << 2;
+const STORAGE_FLAG: u8 = 1 << 3;
+const STORAGE_FIELD_BYTES: u32 = 3;
+pub const DICTIONARY_TRAILER_BYTES: u32 = 3;
 
 /// What a record's value is. The numbers are those of the tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +108,12 @@ impl RecordKind {
         }
     }
 
+    /// The values of the other kinds are read in place.
+    #[inline]
+    pub fn is_compressible(self) -> bool {
+        matches!(self, Self::String | Self::Hash | Self::Set | Self::SortedSet)
+    }
+
     /// A prefetch decodes bytes that it has not verified, so an unknown number must not panic.
     #[inline]
     fn decode(tag: u8) -> Self {
@@ -115,6 +128,72 @@ impl RecordKind {
             9 => Self::LargeSortedSet,
             10 => Self::Anchor,
             _ => Self::String,
+        }
+    }
+}
+
+/// One of the places for a dictionary in a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DictionarySlot(u8);
+
+impl DictionarySlot {
+    pub const COUNT: usize = 4;
+
+    /// Takes the low bits of `number`.
+    pub fn new(number: u32) -> Self {
+        Self((number % Self::COUNT as u32) as u8)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// How a record's value is stored. Unless it is plain, the trailer has a field for this:
+///
+/// ```text
+/// | length as written, or 0 if pinned: 21 bits | slot: 2 | codec: 1 |
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueStorage {
+    Plain,
+    /// Plain, and to stay so until it is replaced, because it is long and is written in parts.
+    Pinned,
+    Compressed(CompressedValue),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CompressedValue {
+    pub raw_bytes: u32,
+    pub slot: DictionarySlot,
+    pub codec: Codec,
+}
+
+impl ValueStorage {
+    #[inline]
+    fn field_bytes(self) -> u32 {
+        if self == Self::Plain { 0 } else { STORAGE_FIELD_BYTES }
+    }
+
+    fn encode(self) -> u32 {
+        let Self::Compressed(CompressedValue { raw_bytes, slot, codec }) = self else { return 0 };
+        raw_bytes << 3 | u32::from(slot.0) << 1 | u32::from(codec == Codec::Tight)
+    }
+
+    #[inline]
+    fn decode(field: u32) -> Self {
+        let codec = if field & 1 == 0 { Codec::Fast } else { Codec::Tight };
+        match field >> 3 {
+            0 => Self::Pinned,
+            raw_bytes => Self::Compressed(CompressedValue {
+                raw_bytes,
+                slot: DictionarySlot::new(field >> 1),
+                codec,
+            }),
         }
     }
 }
@@ -178,6 +257,7 @@ pub enum BlockContent {
     Record(RecordMeta),
     Index(IndexBlockId),
     Node(NodeMeta),
+    Dictionary { slot: DictionarySlot, content_bytes: u32 },
 }
 
 impl BlockContent {
@@ -187,6 +267,7 @@ impl BlockContent {
             Self::Record(meta) => meta.size(),
             Self::Index(index_block) => index_block.level.size(),
             Self::Node(meta) => meta.size,
+            Self::Dictionary { content_bytes, .. } => content_bytes + DICTIONARY_TRAILER_BYTES,
         }
     }
 }
@@ -213,6 +294,10 @@ impl HeapBlock {
                 tree: TreeId(bits.take(32) as u32),
                 size: bits.take(24) as u32,
             }),
+            DICTIONARY_KIND => BlockContent::Dictionary {
+                slot: DictionarySlot::new(bits.take(8) as u32),
+                content_bytes: bits.take(16) as u32,
+            },
             _ => BlockContent::Record(RecordMeta::decode(tag, bits)),
         }
     }
@@ -243,14 +328,35 @@ impl TrailerReader {
 pub struct RecordMeta {
     pub kind: RecordKind,
     pub key_bytes: u32,
+    /// The length of the value as it is stored.
     pub value_bytes: u32,
     pub expires_at_ms: Option<u64>,
+    pub storage: ValueStorage,
 }
 
 impl RecordMeta {
     #[inline]
     pub fn of(kind: RecordKind, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) -> Self {
-        Self { kind, key_bytes: key.len() as u32, value_bytes: value.len() as u32, expires_at_ms }
+        let (key_bytes, value_bytes) = (key.len() as u32, value.len() as u32);
+        Self { kind, key_bytes, value_bytes, expires_at_ms, storage: ValueStorage::Plain }
+    }
+
+    /// The length of the value as the client wrote it.
+    #[inline]
+    pub fn written_value_bytes(self) -> u32 {
+        match self.storage {
+            ValueStorage::Compressed(value) => value.raw_bytes,
+            ValueStorage::Plain | ValueStorage::Pinned => self.value_bytes,
+        }
+    }
+
+    /// The slot of the dictionary that the value needs, if it is compressed.
+    #[inline]
+    pub fn dictionary(self) -> Option<DictionarySlot> {
+        match self.storage {
+            ValueStorage::Compressed(value) => Some(value.slot),
+            ValueStorage::Plain | ValueStorage::Pinned => None,
+        }
     }
 
     pub fn raw_bytes(self) -> u32 {
@@ -261,6 +367,7 @@ impl RecordMeta {
     pub fn size(self) -> u32 {
         let form = LENGTH_FORMS[self.form()];
         self.raw_bytes()
+            + self.storage.field_bytes()
             + self.expires_at_ms.map_or(0, |_| form.expiry_bytes)
             + form.lengths_bytes()
             + 1
@@ -290,17 +397,20 @@ impl RecordMeta {
     }
 
     /// The bytes that follow the value in the record: the key and the trailer.
-    pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + 13 }> {
+    pub fn encode(self, key: &[u8]) -> ArrayVec<u8, { MAX_KEY_BYTES + TRAILER_BYTES }> {
         let form = LENGTH_FORMS[self.form()];
         let kind = self.kind as u8;
-        let tag =
-            kind << KIND_SHIFT | self.expires_at_ms.map_or(0, |_| EXPIRES_FLAG) | self.form() as u8;
+        let storage = &self.storage.encode().to_le_bytes()[..self.storage.field_bytes() as usize];
+        let tag = kind << KIND_SHIFT
+            | if storage.is_empty() { 0 } else { STORAGE_FLAG }
+            | self.expires_at_ms.map_or(0, |_| EXPIRES_FLAG)
+            | self.form() as u8;
         let expiry = self.expires_at_ms.unwrap_or(0).to_le_bytes();
         let expiry = &expiry[..self.expires_at_ms.map_or(0, |_| form.expiry_bytes as usize)];
         let lengths = (self.key_bytes << form.value_bits | self.value_bytes).to_le_bytes();
 
         let mut tail = ArrayVec::new();
-        for part in [key, expiry, &lengths[..form.lengths_bytes() as usize], &[tag]] {
+        for part in [key, storage, expiry, &lengths[..form.lengths_bytes() as usize], &[tag]] {
             tail.try_extend_from_slice(part).expect("the key is within the limit");
         }
         tail
@@ -315,6 +425,10 @@ impl RecordMeta {
             key_bytes: bits.take(form.key_bits) as u32,
             value_bytes: bits.take(form.value_bits) as u32,
             expires_at_ms: (tag & EXPIRES_FLAG != 0).then(|| bits.take(8 * form.expiry_bytes)),
+            storage: match tag & STORAGE_FLAG {
+                0 => ValueStorage::Plain,
+                _ => ValueStorage::decode(bits.take(8 * STORAGE_FIELD_BYTES) as u32),
+            },
         }
     }
 }
@@ -334,6 +448,14 @@ impl HeapRecord {
     pub fn key(self) -> ByteRange {
         ByteRange::starting_at(self.value().end, self.meta.key_bytes)
     }
+}
+
+pub fn dictionary_trailer(
+    slot: DictionarySlot,
+    content_bytes: u32,
+) -> [u8; DICTIONARY_TRAILER_BYTES as usize] {
+    let [low, high] = u16::try_from(content_bytes).expect("a dictionary is short").to_le_bytes();
+    [low, high, DICTIONARY_KIND << KIND_SHIFT | slot.0]
 }
 
 /// Encodes the trailer of an index block.

@@ -1,6 +1,7 @@
 //! An audit of every invariant of the layout. It reads the whole lane, so it is for tests.
 
-use crate::block::{BlockContent, ByteRange, HeapRecord};
+use crate::block::{BlockContent, ByteRange, DictionarySlot, HeapRecord};
+use crate::dictionaries::DictionaryEntry;
 use crate::header::{HEAP_START, KeyspaceHeader};
 use crate::index::overflows_for;
 use crate::index_layout::{IndexBlockId, IndexLevel};
@@ -12,6 +13,7 @@ impl HashTable<'_> {
         let header = self.heap.header;
         assert_eq!(header.keys == 0, header.buckets == 0, "only keys have an index");
 
+        let compression = header.compression.without_records();
         let KeyspaceHeader {
             buckets, soonest_expiry_ms, last_collection, deleted_collection, ..
         } = header;
@@ -20,6 +22,7 @@ impl HashTable<'_> {
             soonest_expiry_ms,
             last_collection,
             deleted_collection,
+            compression,
             ..KeyspaceHeader::EMPTY
         };
         let (mut blocks, mut records) = (Vec::new(), Vec::new());
@@ -36,6 +39,14 @@ impl HashTable<'_> {
         }
         self.heap.check_collections(&records, &mut blocks, &mut counted)?;
         assert_eq!(counted, header);
+        for slot in DictionarySlot::all() {
+            let is_needed =
+                header.compression.records(slot) > 0 || compression.active_slot() == Some(slot);
+            assert!(
+                !is_needed || compression.occupied_slots().any(|it| it == slot),
+                "{slot:?} has a dictionary"
+            );
+        }
         self.check_free_map(blocks);
         Ok(())
     }
@@ -63,6 +74,7 @@ impl HashTable<'_> {
                 );
                 if meta.kind.is_key() {
                     counted.keys += 1;
+                    counted.compression.count(Some(meta), 1);
                     counted.expiring_keys += u32::from(meta.has_any_expiry());
                     counted.raw_bytes += meta.raw_bytes();
                     counted.record_bytes += span.size();
@@ -71,6 +83,9 @@ impl HashTable<'_> {
             }
             BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
                 assert_eq!(number, bucket)
+            }
+            BlockContent::Dictionary { slot, .. } => {
+                assert_eq!(DictionaryEntry::read(self.heap.memory, slot)?.block(), span)
             }
             BlockContent::Index(index_block) => {
                 assert_eq!(self.heap.start_of(index_block)?, span.start)

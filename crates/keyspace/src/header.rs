@@ -1,25 +1,30 @@
 //! The header of a lane. It fits in the first page, and everything else is found from it.
 //!
 //! ```text
-//! | Superblock | Header | roots of the directory | blocks and holes ... | slack |
-//! 0     HEADER_OFFSET   ROOTS_OFFSET             HEAP_START             top     length
+//! | Superblock | Header | roots of the directory | dictionary table | blocks and holes ... | slack |
+//! 0     HEADER_OFFSET   ROOTS_OFFSET                                HEAP_START             top     length
 //! ```
 //!
 //! A root pointer is valid only if the bucket count in the [`KeyspaceHeader`] says that its block
-//! exists. Resetting the header alone therefore empties the keyspace.
+//! exists, and likewise for the table. Resetting the header alone therefore empties the keyspace.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::block::{DictionarySlot, RecordMeta};
 use crate::index_layout::{MAX_BUCKETS, ROOT_COUNT};
 use crate::superblock::Superblock;
 
 pub const HEADER_OFFSET: u32 = size_of::<Superblock>() as u32;
 /// Where the root pointers are: those to the first blocks of each level of the index.
 pub const ROOTS_OFFSET: u32 = HEADER_OFFSET + size_of::<KeyspaceHeader>() as u32;
+/// Where the descriptions of the lane's dictionaries are.
+pub const DICTIONARY_TABLE_OFFSET: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
+pub const DICTIONARY_ENTRY_BYTES: u32 = 32;
 /// Where the heap begins.
-pub const HEAP_START: u32 = ROOTS_OFFSET + 4 * ROOT_COUNT;
+pub const HEAP_START: u32 =
+    DICTIONARY_TABLE_OFFSET + DictionarySlot::COUNT as u32 * DICTIONARY_ENTRY_BYTES;
 
-const _: () = assert!(ROOTS_OFFSET == 64 && HEAP_START <= 1024);
+const _: () = assert!(ROOTS_OFFSET == 96 && HEAP_START <= 1024);
 const _: () = assert!(cfg!(target_endian = "little"), "lanes move between machines as they are");
 
 /// The keyspace's counters. The ones that most writes change are adjacent, so that they make one
@@ -35,11 +40,75 @@ pub struct KeyspaceHeader {
     pub deleted_collection: u32,
     /// Zero exactly when there are no keys.
     pub buckets: u32,
+    /// The bytes of all blocks but the records.
     pub index_bytes: u32,
     pub keys: u32,
     pub expiring_keys: u32,
+    /// The bytes of all keys and values, as they are stored.
     pub raw_bytes: u32,
     pub record_bytes: u32,
+    pub compression: CompressionHeader,
+}
+
+/// Which dictionaries a lane has, and what uses them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct CompressionHeader {
+    /// How much longer the compressed values were when they were written.
+    pub saved_bytes: u64,
+    /// How many records use each slot's dictionary.
+    records: [u32; DictionarySlot::COUNT],
+    /// A bit for each slot that has a dictionary.
+    occupied: u32,
+    /// The bit of the slot whose dictionary new records get, if there is one.
+    active: u32,
+}
+
+impl CompressionHeader {
+    const EMPTY: Self = Self { saved_bytes: 0, records: [0; _], occupied: 0, active: 0 };
+
+    #[inline]
+    pub fn active_slot(&self) -> Option<DictionarySlot> {
+        (self.active != 0).then(|| DictionarySlot::new(self.active.trailing_zeros()))
+    }
+
+    pub fn set_active(&mut self, slot: Option<DictionarySlot>) {
+        self.active = slot.map_or(0, |slot| 1 << slot.index());
+    }
+
+    pub fn occupied_slots(self) -> impl Iterator<Item = DictionarySlot> {
+        DictionarySlot::all().filter(move |slot| self.occupied >> slot.index() & 1 == 1)
+    }
+
+    pub fn free_slot(&self) -> Option<DictionarySlot> {
+        DictionarySlot::all().find(|slot| self.occupied >> slot.index() & 1 == 0)
+    }
+
+    pub fn set_occupied(&mut self, slot: DictionarySlot, is_occupied: bool) {
+        self.occupied =
+            self.occupied & !(1 << slot.index()) | u32::from(is_occupied) << slot.index();
+    }
+
+    pub fn records(&self, slot: DictionarySlot) -> u32 {
+        self.records[slot.index()]
+    }
+
+    /// Counts a record that was added, with a `sign` of 1, or removed, with -1.
+    #[inline]
+    pub fn count(&mut self, record: Option<RecordMeta>, sign: i32) {
+        if let Some(meta) = record
+            && let Some(slot) = meta.dictionary()
+        {
+            let saved_bytes = i64::from(meta.written_value_bytes() - meta.value_bytes);
+            self.saved_bytes = self.saved_bytes.strict_add_signed(saved_bytes * i64::from(sign));
+            self.records[slot.index()] = self.records(slot).strict_add_signed(sign);
+        }
+    }
+
+    /// The same dictionaries, with no records counted.
+    pub fn without_records(self) -> Self {
+        Self { occupied: self.occupied, active: self.active, ..Self::EMPTY }
+    }
 }
 
 impl KeyspaceHeader {
@@ -53,7 +122,13 @@ impl KeyspaceHeader {
         expiring_keys: 0,
         raw_bytes: 0,
         record_bytes: 0,
+        compression: CompressionHeader::EMPTY,
     };
+
+    /// The bytes of all keys and values, as clients wrote them.
+    pub fn written_bytes(&self) -> u64 {
+        u64::from(self.raw_bytes) + self.compression.saved_bytes
+    }
 
     /// The bytes of all blocks.
     pub fn used_bytes(&self) -> u32 {

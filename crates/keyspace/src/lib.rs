@@ -7,10 +7,11 @@
 //!
 //! 1. `value`, `transfer`, `substring`, `collection` and `operations`: what a transaction may do with
 //!    keys, strings and members.
-//! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, and walks over all keys.
+//! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, repacking, and walks over all keys.
 //! 3. `table`: keeps the records, the index and the counts in step.
 //! 4. `large`: keeps the trees of a large collection in step.
-//! 5. `index` finds a record by linear hashing, and `tree` keeps members in order.
+//! 5. `index` finds a record by linear hashing, and `tree` keeps members in order. `compressor` and
+//!    `dictionaries` compress values.
 //! 6. `heap`: allocates blocks within the bytes.
 //! 7. `meter`, `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
 //! 8. `member`, `pairs`, `block`, `header`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
@@ -18,6 +19,8 @@
 mod block;
 mod check;
 mod collection;
+mod compressor;
+mod dictionaries;
 mod entry;
 mod free_map;
 mod header;
@@ -42,11 +45,12 @@ mod tree;
 mod value;
 
 pub use collection::{CollectionView, MAX_MEMBER_BYTES, MemberUpdate};
+pub use compressor::{TrainedDictionary, ValueCompressor, ValueSampler};
 pub use entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 pub use free_map::FreeMap;
 pub use index::{IndexWalk, PrefetchProbe};
 pub use key::{LookupKey, SeededHash};
-pub use maintenance::{MaintenanceBacklog, MaintenanceState};
+pub use maintenance::{MaintenanceBacklog, MaintenanceState, RepackState};
 pub use member::{Direction, Member};
 pub use memory::{ExpiredItem, KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 pub use meter::{Unmetered, ValueError, WorkMeter};

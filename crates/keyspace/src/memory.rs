@@ -11,6 +11,8 @@ pub enum TxnAbort {
     Full,
     /// The bytes are of another lane or another format, or their first page is damaged.
     WrongSuperblock,
+    /// A compressed value or its dictionary is damaged, although its pages pass their checksums.
+    DamagedValue,
 }
 
 /// A key that a transaction's answer depends on, or that the transaction changed. Keys are
@@ -74,6 +76,11 @@ pub trait TxnMemory {
 
     /// Grows by zeros, or shrinks. Shrinking costs as much as writing the bytes that go.
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort>;
+
+    /// Fails if a page that the transaction has accessed is corrupt, and has that page repaired.
+    fn verify(&mut self) -> Result<(), TxnAbort> {
+        Ok(())
+    }
 
     /// The memory's free map. It is rolled back with the transaction, and must be reset if the
     /// bytes change outside a transaction.

@@ -2,14 +2,22 @@
 
 use std::ops::Range;
 
-use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta};
+use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta, ValueStorage};
+use crate::compressor::{CompressorHandle, ValueCompressor, ValueWrite};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::index::IndexWalk;
 use crate::key::LookupKey;
-use crate::maintenance::{MaintenanceBacklog, MaintenanceState};
+use crate::maintenance::{MaintenanceBacklog, MaintenanceState, RepackState};
 use crate::memory::{KeyAccess, TransactionSize, TxnAbort, TxnMemory};
 use crate::superblock::Superblock;
 use crate::table::HashTable;
+
+/// A transaction compresses no more values once it has been given this many bytes of them, so that
+/// compression cannot take it over its limit of time. [`Keyspace::repack`] compresses the rest.
+const MAX_COMPRESSED_BYTES_PER_TXN: usize = 256 << 10;
+/// A compressed value of up to this length is compressed again after a write to part of it. A longer
+/// one is pinned, so that further such writes are cheap.
+const MAX_RECOMPRESSED_BYTES: usize = 8 << 10;
 
 /// How a keyspace uses its bytes. The last three fields add up to the lane's length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,8 +26,12 @@ pub struct KeyspaceUsage {
     pub keys: u64,
     /// The keys that have an expiry, or have fields that do.
     pub expiring_keys: u64,
-    /// The bytes of all keys and values.
+    /// The bytes of all keys and values, as they were written.
     pub raw_bytes: u64,
+    /// How many fewer they take once compressed.
+    pub saved_bytes: u64,
+    /// The bytes of dictionaries, which are part of `index_bytes`.
+    pub dictionary_bytes: u64,
     /// The bytes of all records, including their trailers.
     pub record_bytes: u64,
     /// The bytes of the index and other bookkeeping.
@@ -36,13 +48,29 @@ pub struct Keyspace<'m> {
     superblock: Superblock,
     pub(crate) now_ms: u64,
     misses: u64,
+    compressor: CompressorHandle<'m>,
+    /// The bytes of the values that the transaction has put.
+    put_bytes: usize,
 }
 
 impl<'m> Keyspace<'m> {
     /// Opens the keyspace in `memory`. An empty memory is an empty keyspace, and gets `superblock`
     /// with its first key. In any other, every operation fails unless it has that superblock.
     pub fn new(memory: &'m mut dyn TxnMemory, superblock: Superblock, now_ms: u64) -> Self {
-        Self { memory, superblock, now_ms, misses: 0 }
+        Self {
+            memory,
+            superblock,
+            now_ms,
+            misses: 0,
+            compressor: CompressorHandle::Own(None),
+            put_bytes: 0,
+        }
+    }
+
+    /// Uses a compressor that outlives the transaction, and so need not prepare dictionaries afresh.
+    #[inline]
+    pub fn with_compressor(self, compressor: &'m mut ValueCompressor) -> Self {
+        Self { compressor: CompressorHandle::Shared(compressor), ..self }
     }
 
     /// What `key` holds. An expired key is removed, and reads as missing.
@@ -67,7 +95,10 @@ impl<'m> Keyspace<'m> {
 
     #[inline]
     pub(crate) fn value_of(&mut self, record: HeapRecord) -> Result<&[u8], TxnAbort> {
-        self.memory.read(record.value().start, record.meta.value_bytes)
+        match record.meta.dictionary() {
+            None => self.memory.read(record.value().start, record.meta.value_bytes),
+            Some(_) => self.compressor.get().value_of(self.memory, record),
+        }
     }
 
     /// When `key` expires, if it exists. Unlike [`Self::get`], this does not touch its value.
@@ -95,7 +126,8 @@ impl<'m> Keyspace<'m> {
         Ok(Some(field_ms.into_iter().chain(record.meta.expires_at_ms).min()))
     }
 
-    /// Makes `key` hold `entry`. That cannot fail for lack of space if the record gets no larger.
+    /// Makes `key` hold `entry`. That cannot fail for lack of space if the record gets no larger,
+    /// as it is stored.
     ///
     /// # Panics
     /// If the key or the value is over its limit.
@@ -121,16 +153,25 @@ impl<'m> Keyspace<'m> {
         expires_at_ms: Option<u64>,
     ) -> Result<(), TxnAbort> {
         assert!(key.bytes().len() <= MAX_KEY_BYTES && value.len() <= MAX_VALUE_BYTES);
-        let meta = RecordMeta::of(kind, key.bytes(), value, expires_at_ms);
-        self.with_table(|table| match table.look_up(key)? {
-            (hash, Some(found)) => {
+        let may_compress = kind.is_compressible() && self.put_bytes < MAX_COMPRESSED_BYTES_PER_TXN;
+        self.put_bytes += value.len();
+        let mut table = HashTable::open(self.memory, &self.superblock, self.now_ms)?;
+        let (hash, found) = table.look_up(key)?;
+        let was_compressed = found.is_some_and(|found| found.record.meta.dictionary().is_some());
+        let write = ValueWrite { key_bytes: key.bytes().len(), hash, may_compress, was_compressed };
+        let (storage, value) = self.compressor.get().store(&table.heap, write, value);
+        let meta =
+            RecordMeta { storage, ..RecordMeta::of(kind, key.bytes(), value, expires_at_ms) };
+        match found {
+            Some(found) => {
                 if found.record.meta.kind.is_large() {
                     table.heap.discard_collection(found.record)?;
                 }
-                table.replace(hash, found, key.bytes(), meta, value)
+                table.replace(hash, found, key.bytes(), meta, value)?;
             }
-            (hash, None) => table.insert(hash, key.bytes(), meta, value),
-        })
+            None => table.insert(hash, key.bytes(), meta, value)?,
+        }
+        table.heap.store_header()
     }
 
     /// Replaces part of the value of `key`, which must exist, without copying the rest if possible.
@@ -140,16 +181,22 @@ impl<'m> Keyspace<'m> {
         range: ByteRange,
         replacement: &[u8],
     ) -> Result<(), TxnAbort> {
-        self.with_table(|table| {
-            let (hash, found) = table.look_up(key)?;
-            table.splice(
-                hash,
-                found.expect("the key has just been read"),
-                key.bytes(),
-                range,
-                replacement,
-            )
-        })
+        let (hash, found) = self.open()?.look_up(key)?;
+        let found = found.expect("the key has just been read");
+        let old = found.record.meta;
+        if old.dictionary().is_none() {
+            return self
+                .with_table(|table| table.splice(hash, found, key.bytes(), range, replacement));
+        }
+        let value = self.value_of(found.record)?;
+        let value =
+            [&value[..range.start as usize], replacement, &value[range.end as usize..]].concat();
+        if value.len() <= MAX_RECOMPRESSED_BYTES {
+            return self.put_record(key, old.kind, &value, old.expires_at_ms);
+        }
+        let meta =
+            RecordMeta { storage: ValueStorage::Pinned, value_bytes: value.len() as u32, ..old };
+        self.with_table(|table| table.replace(hash, found, key.bytes(), meta, &value))
     }
 
     /// Changes when `key` expires, and tells whether it exists. A first expiry enlarges the record,
@@ -234,14 +281,20 @@ impl<'m> Keyspace<'m> {
         })
     }
 
-    /// How the keyspace uses its bytes. Reads only the header.
+    /// How the keyspace uses its bytes. Reads only the first page.
     pub fn usage(&mut self) -> Result<KeyspaceUsage, TxnAbort> {
         let heap = self.open_for_full_read()?.heap;
         let (header, length, hole_bytes) = (heap.header, heap.memory.length(), heap.free_bytes());
         Ok(KeyspaceUsage {
             keys: header.keys.into(),
             expiring_keys: header.expiring_keys.into(),
-            raw_bytes: header.raw_bytes.into(),
+            raw_bytes: header.written_bytes(),
+            saved_bytes: header.compression.saved_bytes,
+            dictionary_bytes: heap
+                .dictionaries()?
+                .iter()
+                .map(|(_, it)| u64::from(it.block().size()))
+                .sum(),
             record_bytes: header.record_bytes.into(),
             index_bytes: (length - header.record_bytes - hole_bytes).into(),
             hole_bytes: hole_bytes.into(),
@@ -268,6 +321,14 @@ impl<'m> Keyspace<'m> {
         blocks: &mut Vec<Range<u32>>,
     ) -> Result<(), TxnAbort> {
         self.open()?.heap.walk_index(walk, most, blocks)
+    }
+
+    /// Does one short step of changing dictionaries and compressing records. Unlike [`Self::maintain`]
+    /// it can fail for lack of space, so it should have a transaction of its own.
+    pub fn repack(&mut self, state: &mut RepackState) -> Result<MaintenanceBacklog, TxnAbort> {
+        let mut table = HashTable::open(self.memory, &self.superblock, self.now_ms)?;
+        let backlog = table.repack(self.compressor.get(), state)?;
+        table.heap.store_header().map(|()| backlog)
     }
 
     /// Reads the whole lane to see that its structure is sound.

@@ -18,7 +18,8 @@ pub struct StringPart<'a> {
 }
 
 impl Keyspace<'_> {
-    /// Part of the string in `key`. The pages of its other bytes are not accessed.
+    /// Part of the string in `key`. The pages of its other bytes are not accessed, unless it is
+    /// compressed.
     pub fn read_part<'k>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
@@ -30,9 +31,15 @@ impl Keyspace<'_> {
         if record.meta.kind != RecordKind::String {
             return Err(ValueError::WrongKind);
         }
-        let whole_length = record.meta.value_bytes as usize;
+        let whole_length = record.meta.written_value_bytes() as usize;
         let range = clamp(range, whole_length);
-        let bytes = self.memory.read(record.value().start + range.start, range.size());
+        let bytes = match record.meta.dictionary() {
+            None => self.memory.read(record.value().start + range.start, range.size()),
+            Some(_) if range.size() == 0 => Ok(&[][..]),
+            Some(_) => {
+                self.value_of(record).map(|value| &value[range.start as usize..range.end as usize])
+            }
+        };
         Ok(Some(StringPart { bytes: bytes?, whole_length }))
     }
 

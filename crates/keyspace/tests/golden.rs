@@ -63,6 +63,28 @@ fn the_golden_lane_is_read_with_nothing_but_its_own_superblock() {
     keys.check().unwrap();
 }
 
+/// Every form of run, near and far distances, long lengths, and a match that overlaps itself.
+const COMPRESSED_VALUE: &str = concat!(
+    r#"{"player":"3f2b8c1e-9d4a-4e7b-a1c6-5b0d2f8e7a93","device":"00ff17c4e9a2b35d","#,
+    r#""serial":"9F3A27C1B8D4","joined":"2026-03-14T09:26:53Z","gold":7,"gems":12345,"#,
+    r#""token":"kQ7_x2Lm-9ZpR4tYv8WcB1nH","secret":"Jd8+Ys3/Nf6Tg0Vb5Xe2Mh7K","#,
+    r#""motto":"nothing, in the dictionary, is like this!","#,
+    r#""map":"..............................................................."}"#,
+);
+
+/// Only reading is pinned: a better encoder may write other bytes.
+#[test]
+fn values_that_either_codec_once_wrote_are_read() {
+    let lane = include_bytes!("golden/format-1-compressed.lane");
+    let mut memory = memory_with(lane);
+    let mut keys = Keyspace::new(&mut memory, superblock(), 0);
+    for key in ["fast", "tight"] {
+        assert_eq!(keys.get(key).unwrap().unwrap().value, COMPRESSED_VALUE.as_bytes());
+    }
+    assert!(keys.usage().unwrap().saved_bytes > 200);
+    keys.check().unwrap();
+}
+
 #[test]
 fn a_lane_of_another_format_is_refused() {
     let mut newer = GOLDEN_LANE.to_vec();

@@ -22,6 +22,7 @@ use crate::conn_errors::ConnErrorLog;
 use crate::metrics::NodeMetricsServer;
 use crate::resolver::DnsResolver;
 use crate::sockets::SocketTable;
+use crate::trainer::TrainingThread;
 
 const CLIENT_LISTENER_TOKEN: Token = Token(0);
 const PEER_LISTENER_TOKEN: Token = Token(1);
@@ -41,6 +42,7 @@ pub struct EventLoop {
     peers: Acceptor,
     sockets: SocketTable,
     access: Reloaded<NodeAccess>,
+    trainer: TrainingThread,
     metrics: Option<NodeMetricsServer>,
     housekeeping_at: MonoTime,
     /// When the last wait ended.
@@ -80,6 +82,7 @@ impl EventLoop {
                 ConnErrorLog::new(controllers),
             ),
             access,
+            trainer: TrainingThread::default(),
             metrics,
             housekeeping_at: MonoTime::default(),
             woke: clock::instant(),
@@ -102,6 +105,7 @@ impl EventLoop {
             let now = clock::now();
             self.node.handle_turn(now);
             self.sockets.run_actions(&mut self.node);
+            self.trainer.poll(&mut self.node);
 
             if let Some(reason) = self.node.rejection().or(self.sockets.errors.fatal()) {
                 bail!("this node cannot join: {reason}");

@@ -13,6 +13,7 @@ mod pending_conns;
 mod resolver;
 mod sockets;
 mod state_dir;
+mod trainer;
 mod unauthenticated;
 
 use std::net::SocketAddr;

@@ -73,6 +73,8 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
         ("replay_log_bytes", "Deltas kept for absent nodes", stats.memory.replay_logs),
         ("dormant_bytes", "Lanes kept in case the node gets them back", stats.memory.dormant),
         ("state_file_bytes", "The files of the node's state directory", stats.memory.state_files),
+        ("compression_saved_bytes", "Bytes that compression saves", stats.compression.saved_bytes),
+        ("dictionary_bytes", "Dictionaries in the data lanes", stats.compression.dictionary_bytes),
         ("repair_pending_bytes", "Bytes left to decode or fold", stats.repair_pending_bytes),
         ("scrub_pending_bytes", "Bytes left to scrub", stats.scrub_pending_bytes),
     ] {
@@ -80,6 +82,13 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
     }
     for (name, help, value) in [
         ("refusals", "Requests refused, or whose outcome is unknown", stats.refusals),
+        ("written_bytes", "Keys and values that clients wrote", stats.compression.written_bytes),
+        ("stored_bytes", "The bytes that those were stored in", stats.compression.stored_bytes),
+        (
+            "adopted_dictionaries",
+            "Dictionaries trained and adopted",
+            stats.compression.adopted_dictionaries,
+        ),
         ("repaired_bytes", "Bytes decoded or folded", stats.repair_done_bytes),
         (
             "replay_log_overflows",

@@ -147,6 +147,7 @@ impl ThreeNodes {
             seed: 0,
             settings: ClusterSettings {
                 repair_bytes_per_s: 1 << 20,
+                compression: cluster::CompressionMode::Fast,
                 scrub_round: 0,
                 cluster_version: ProtocolVersion::NEWEST,
             },

@@ -30,7 +30,7 @@
 //! 2. Pass on what happened, by `handle_accept`, `handle_controller_handshake`, `handle_bytes` and
 //!    `handle_close`.
 //! 3. Call [`Node::handle_turn`].
-//! 4. Carry out each [`Node::poll_action`].
+//! 4. Carry out each [`Node::poll_action`], and start any [`Node::poll_training`].
 //!
 //! An event on a connection that the node has already forgotten is ignored.
 
@@ -61,7 +61,7 @@ use self::clients::{ClientConns, NodeContext};
 use self::control::ControllerConns;
 use self::io::ActionQueue;
 pub use self::io::{CloseReason, ConnId, ConnKind, IoAction};
-pub use self::lanes::LaneView;
+pub use self::lanes::{LaneView, TrainingJob, TrainingOutcome};
 use self::lanes::{Lanes, TxnOptions};
 use self::limits::NodeLimits;
 use self::load::LoadMonitor;
@@ -274,6 +274,17 @@ impl Node {
         self.actions.pop()
     }
 
+    /// A dictionary to train, off the event loop. There is no other until [`Self::handle_training`].
+    #[inline]
+    pub fn poll_training(&mut self) -> Option<TrainingJob> {
+        self.lanes.poll_training()
+    }
+
+    /// The job from [`Self::poll_training`] has ended, however much later.
+    pub fn handle_training(&mut self, outcome: TrainingOutcome) {
+        self.lanes.handle_training(outcome);
+    }
+
     /// What to send next on a connection. More may follow once that is written.
     pub fn output(&self, conn: ConnId) -> &[u8] {
         match conn.kind() {
@@ -359,7 +370,7 @@ impl Node {
         self.ticks += 1;
         self.controllers.dial(self.now.instant, &mut self.actions);
         self.transport.tick(self.lanes.outbox_mut(), &mut self.actions);
-        self.lanes.tick(self.id, self.membership.map(), self.now.instant);
+        self.lanes.tick(self.id, self.membership.map(), self.now);
         self.clients.wake_all();
         if self.ticks.is_multiple_of(TICKS_PER_STATS_REPORT) {
             self.transport.shrink_buffers(self.lanes.outbox_mut());

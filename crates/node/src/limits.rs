@@ -6,6 +6,7 @@ use std::time::Duration;
 use cluster::{ClusterMap, MemberState, NodeId, Stripe};
 use stripe::Geometry;
 
+use crate::lanes::TrainingLimits;
 use crate::{NodeSettings, SizeProfile};
 
 /// How many lost hosts a pod keeps room to rebuild.
@@ -37,6 +38,7 @@ pub struct NodeLimits {
     pub replay_log_bytes: usize,
     /// How much of the deltas that parities have received may wait for a later turn.
     pub pending_delta_bytes: usize,
+    pub training: TrainingLimits,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// Whether all that the state directory holds counts towards `lane_bytes`. It does not for
@@ -84,6 +86,7 @@ impl NodeLimits {
                 replay_log_bytes: share(32 << 20),
                 pending_delta_bytes: share(256 << 20) / 2,
                 page_check_pass: Duration::from_secs(4 * 60),
+                training: TrainingLimits::REAL,
                 // An eighth of memory is for buffers: two shares for clients, one for deltas in
                 // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
                 // 1/256 for the checksums of pages.
@@ -102,6 +105,7 @@ impl NodeLimits {
                 replay_log_bytes: 24 << 10,
                 pending_delta_bytes: 1 << 20,
                 page_check_pass: Duration::from_secs(1),
+                training: TrainingLimits::MINIATURE,
                 lane_bytes: memory,
                 counts_state_files: false,
             },

@@ -36,6 +36,7 @@ impl Display for StatusReport<'_> {
         self.catch_up(out)?;
         if self.status.memory.resident > 0 {
             self.memory(out)?;
+            row(out, "Compress", self.status.compression.describe())?;
             self.traffic(out)?;
         }
         self.nodes(out)

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cluster::ProtocolVersion;
+use cluster::{CompressionMode, ProtocolVersion};
 use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
@@ -13,7 +13,7 @@ use crate::{TargetArgs, print_line};
 #[derive(clap::Args)]
 pub struct SetArgs {
     setting: SettingName,
-    /// Such as 200MiB for the rate, or 2 for the version
+    /// Such as 200MiB for the rate, tight for compression, or 2 for the version
     value: String,
     #[command(flatten)]
     target: TargetArgs,
@@ -23,6 +23,8 @@ pub struct SetArgs {
 enum SettingName {
     /// The most that one node sends in a second for rebuilds, moves and scrubs
     RepairRate,
+    /// How values are compressed: fast, tight or none. Stored values follow in the background
+    Compress,
     /// The protocol version of the whole cluster. Raising it ends an upgrade, and cannot be undone
     ClusterVersion,
 }
@@ -36,6 +38,18 @@ pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<
                 AdminRequest::SetRepairRate { bytes_per_s },
                 format!("Each node now sends up to {rate}/s for rebuilds, moves and scrubs."),
             )
+        }
+        SettingName::Compress => {
+            let mode = value.parse().map_err(anyhow::Error::msg)?;
+            let effect = match mode {
+                CompressionMode::None => {
+                    "Stored values are being expanded, as far as memory allows"
+                }
+                CompressionMode::Fast | CompressionMode::Tight => {
+                    "Stored values are rewritten where that saves memory"
+                }
+            };
+            (AdminRequest::SetCompression(mode), format!("Compression is now `{mode}`. {effect}."))
         }
         SettingName::ClusterVersion => {
             let version = value.parse().context("write the version as a number, such as 2")?;

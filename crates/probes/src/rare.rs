@@ -33,6 +33,10 @@ named! {
         StateDirDistrusted = "state-dir-distrusted",
         OldPagesRefused = "old-pages-refused",
 
+        // Compression.
+        RecordRepacked = "record-repacked",
+        DictionaryRetired = "dictionary-retired",
+
         // Leases.
         LeaseAwaited = "lease-awaited",
         LeaseRefused = "lease-refused",

@@ -47,6 +47,12 @@ named! {
         VerifyRestored = "verify-restored",
         /// A takeover does not cut while some holder's pages lack a saved write.
         RefuseOldPages = "refuse-old-pages",
+        /// A node finds a cached dictionary by the hash of its content.
+        DictionaryByContent = "dictionary-by-content",
+        /// A dictionary that does not have its hash is never used.
+        CheckDictionary = "check-dictionary",
+        /// A dictionary is freed only when no record uses it.
+        KeepDictionary = "keep-dictionary",
 
         /// An owner runs a request only under a lease.
         LeaseNeeded = "lease-needed",

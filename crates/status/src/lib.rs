@@ -4,6 +4,7 @@
 //! from its map alone, for when no controller answers. The protocol never depends on it.
 
 mod advice;
+mod compression;
 pub mod format;
 mod restart;
 mod stats;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 pub use advice::{memory_warning, pluralize};
+pub use compression::CompressionStatus;
 use serde::{Deserialize, Serialize};
 pub use stats::{
     LatencyPercentiles, MemoryStatus, RepairStatus, ScrubStatus, StatsSample, TrafficStatus,
@@ -87,6 +89,8 @@ pub struct ClusterStatus {
     pub scrub: ScrubStatus,
     /// Where the nodes' memory goes.
     pub memory: MemoryStatus,
+    /// What compression saves.
+    pub compression: CompressionStatus,
     /// What clients are doing.
     pub traffic: TrafficStatus,
 }
@@ -194,6 +198,7 @@ impl ClusterStatus {
             repair: RepairStatus::of(map, nodes.values(), &samples),
             scrub,
             memory: MemoryStatus::of(map, &samples),
+            compression: CompressionStatus::of(map, &samples),
             traffic: TrafficStatus::of(&samples),
             nodes: nodes.into_values().collect(),
             ..Self::default()
@@ -202,6 +207,7 @@ impl ClusterStatus {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
         status.warnings.extend(status.memory.warning.clone());
+        status.warnings.extend(status.compression.warning());
         status.warnings.extend(status.warn_of_unkept_lanes());
         status.warnings.extend(advice::unfinished_upgrade(map));
         status.summary = status.summarize();

@@ -24,6 +24,9 @@ pub struct StatsSample {
     repaired_bytes: u64,
     /// The node's `repair_done_bytes` when it last had nothing to repair.
     repair_base_bytes: u64,
+    /// The sizes of recent writes, as written and as stored. A tenth of each fades with every sample.
+    pub(crate) recent_written_bytes: u64,
+    pub(crate) recent_stored_bytes: u64,
 }
 
 impl StatsSample {
@@ -32,7 +35,22 @@ impl StatsSample {
         let before = last.map_or(&stats, |last| &last.stats);
         let is_idle = |it: &NodeStats| it.repair_pending_bytes == 0;
         let under_way = last.filter(|last| !is_idle(&last.stats) || !is_idle(&stats));
+        // Writes from before the node's newest dictionary say nothing of those to come.
+        let has_adopted =
+            stats.compression.adopted_dictionaries != before.compression.adopted_dictionaries;
+        let recent = |total: fn(&NodeStats) -> u64, earlier: fn(&Self) -> u64| {
+            let since = total(&stats).saturating_sub(total(before));
+            if has_adopted { 0 } else { since.saturating_add(last.map_or(0, earlier) / 10 * 9) }
+        };
         Self {
+            recent_written_bytes: recent(
+                |it| it.compression.written_bytes,
+                |it| it.recent_written_bytes,
+            ),
+            recent_stored_bytes: recent(
+                |it| it.compression.stored_bytes,
+                |it| it.recent_stored_bytes,
+            ),
             at,
             span: last.map_or(Duration::ZERO, |last| at - last.at),
             reads: stats.reads.since(&before.reads),
@@ -49,7 +67,7 @@ impl StatsSample {
     }
 }
 
-fn sum(samples: &[&StatsSample], figure: impl Fn(&StatsSample) -> u64) -> u64 {
+pub(crate) fn sum(samples: &[&StatsSample], figure: impl Fn(&StatsSample) -> u64) -> u64 {
     samples.iter().fold(0, |sum, sample| sum.saturating_add(figure(sample)))
 }
 
@@ -201,11 +219,11 @@ impl ScrubStatus {
 /// [`MemoryUsage`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemoryStatus {
-    /// Live keys and values. These lie within the records.
+    /// Live keys and values, as clients wrote them. The records hold these, perhaps compressed.
     pub raw: u64,
     /// Live records: keys and values, with their headers.
     pub records: u64,
-    /// Indexes and page checksums.
+    /// Indexes, dictionaries and page checksums.
     pub index: u64,
     /// Free space within data lanes.
     pub holes: u64,

@@ -38,7 +38,9 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::avoid_shortcuts(seed % 5 < 2);
     let mut rng = SimRng::new(seed);
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
-    let mut world = World::new(Scenario { releases, ..Scenario::new(&mut rng.fork()) }, rng);
+    let mut scenario_rng = rng.fork();
+    let scenario = Scenario::new(&mut scenario_rng).with_compression(&mut scenario_rng);
+    let mut world = World::new(Scenario { releases, ..scenario }, rng);
     if seed % 4 == 2 {
         world.add_caching_client();
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cluster::{ErasureCode, NodeProfile, VersionRange};
+use cluster::{CompressionMode, ErasureCode, NodeProfile, VersionRange};
 use controller::BootstrapConfig;
 use probes::RarePath;
 
@@ -34,6 +34,8 @@ pub struct Scenario {
     pub clients: usize,
     pub keys: usize,
     pub largest_value: usize,
+    /// The setting that the cluster starts with.
+    pub compression: CompressionMode,
     pub storms: Vec<FaultPhase>,
     pub fault_patterns: Vec<FaultPattern>,
     /// The longest gap between two random fault patterns.
@@ -96,6 +98,13 @@ impl Scenario {
         scenario
     }
 
+    /// Chooses a mode of compression, and whether it changes during the run.
+    pub fn with_compression(mut self, rng: &mut SimRng) -> Self {
+        self.compression = rng.pick(&CompressionMode::ALL);
+        self.fault_patterns.extend(rng.chance(0.3).then_some(FaultPattern::Recompress));
+        self
+    }
+
     /// Adapts the parameters to a scripted scenario, which needs parities and spares to lose, and
     /// predictable latency.
     fn stage(&mut self, scripted: ScriptedScenario, rng: &mut SimRng) {
@@ -142,13 +151,21 @@ impl Scenario {
             triggers: (0..rng.between(0, 3)).map(|_| rng.pick(RarePath::ALL)).collect(),
             merciless: rng.chance(0.15),
             releases: ReleaseMix::This,
+            compression: CompressionMode::None,
         }
     }
 
     pub fn bootstrap_config(&self, hash_key: u64) -> BootstrapConfig {
         let ClusterLayout { code, stripes, pod_hosts, .. } = self.layout;
         let nodes = self.layout.initial_nodes().count();
-        BootstrapConfig { code, nodes, stripes: Some(stripes), pod_hosts, hash_key }
+        BootstrapConfig {
+            code,
+            nodes,
+            stripes: Some(stripes),
+            pod_hosts,
+            compression: self.compression,
+            hash_key,
+        }
     }
 
     pub fn profile(&self, node_address: NodeAddress, versions: VersionRange) -> NodeProfile {

@@ -56,9 +56,10 @@ fn seeds_pass_and_reach_every_rare_path() {
 fn every_planted_bug_is_caught() {
     assert!(MASKED_BY_DATA.iter().all(|rule| Rule::OF_LEASES.contains(rule)));
     // Leases hide the lack of a majority from nearly every seed. The controller's scripts catch it.
-    let rules = Rule::ALL
-        .iter()
-        .filter(|rule| !MASKED_BY_DATA.contains(rule) && **rule != Rule::HearMajority);
+    // Bits flip here only where reads verify their pages. The keyspace's tests damage dictionaries.
+    let elsewhere = [Rule::HearMajority, Rule::CheckDictionary];
+    let rules =
+        Rule::ALL.iter().filter(|rule| !MASKED_BY_DATA.contains(rule) && !elsewhere.contains(rule));
     let missed: Vec<_> = rules.filter(|rule| !is_caught(**rule)).collect();
     assert!(missed.is_empty(), "{MAX_SEARCH_SEEDS} seeds never caught {missed:?}");
 }

@@ -46,6 +46,7 @@ pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
         seed: 1,
         settings: ClusterSettings {
             repair_bytes_per_s: 256 << 20,
+            compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
         },

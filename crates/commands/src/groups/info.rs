@@ -90,7 +90,7 @@ fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
 fn memory(
     report: &mut InfoWriter,
     context: &RequestContext,
-    NodeStats { memory, lane_bytes, .. }: &NodeStats,
+    NodeStats { memory, compression, lane_bytes, .. }: &NodeStats,
 ) {
     let used = memory.records + memory.index + memory.holes + memory.parity + memory.buffers;
     report.field("used_memory", used);
@@ -104,6 +104,8 @@ fn memory(
     report.field("maxmemory", max_memory(context));
     report.field("maxmemory_policy", "noeviction");
     report.field("mem_raw", memory.raw);
+    report.field("mem_compression_saved", compression.saved_bytes);
+    report.field("mem_dictionaries", compression.dictionary_bytes);
     report.field("mem_records", memory.records);
     report.field("mem_index", memory.index);
     report.field("mem_holes", memory.holes);

@@ -82,6 +82,7 @@ pub fn map() -> ClusterMap {
         seed: 0x5ec2e7,
         settings: cluster::ClusterSettings {
             repair_bytes_per_s: 1,
+            compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
         },

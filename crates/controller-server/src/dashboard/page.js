@@ -226,6 +226,7 @@ function draw(view) {
   drawNodes(view.nodes);
   drawStripes(view.stripes);
   drawMemory(view.memory);
+  setText("compression", `Compression: ${view.compression}`);
   drawTraffic(view);
 }
 

@@ -54,6 +54,7 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
         "stripes": status.stripes.iter().map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
         "repair": status.repair,
         "memory": status.memory,
+        "compression": status.compression.describe(),
         "traffic": status.traffic,
         "trend": trend,
     });

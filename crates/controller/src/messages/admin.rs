@@ -1,5 +1,6 @@
 //! What operators ask of a controller, and what it answers.
 
+use cluster::CompressionMode;
 use cluster::{NodeId, ProtocolVersion, SlotRange};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
@@ -35,6 +36,8 @@ pub enum AdminRequest {
     },
     /// Raises the cluster version, if every member supports the new one.
     SetClusterVersion(ProtocolVersion),
+    /// Sets how values are compressed.
+    SetCompression(CompressionMode),
 }
 
 /// What came of an [`AdminRequest`].

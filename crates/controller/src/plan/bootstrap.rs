@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use cluster::{
-    ClusterId, ClusterMap, ClusterSettings, ErasureCode, HashSlot, Holder, LaneId, MapVersion,
-    Member, MemberState, NodeId, NodeProfile, PodId, ProtocolVersion, SlotRange, Stripe, StripeId,
-    VersionHistory,
+    ClusterId, ClusterMap, ClusterSettings, CompressionMode, ErasureCode, HashSlot, Holder, LaneId,
+    MapVersion, Member, MemberState, NodeId, NodeProfile, PodId, ProtocolVersion, SlotRange,
+    Stripe, StripeId, VersionHistory,
 };
 
 use super::domains::lanes_per_rack;
@@ -30,6 +30,8 @@ pub struct BootstrapConfig {
     pub stripes: Option<u16>,
     /// About how many hosts make a pod.
     pub pod_hosts: usize,
+    /// How values are compressed at first.
+    pub compression: CompressionMode,
     /// Becomes [`ClusterMap::seed`]. It must be random, and independent of every other seed.
     pub hash_key: u64,
 }
@@ -94,6 +96,7 @@ impl BootstrapConfig {
                 repair_bytes_per_s: REPAIR_BYTES_PER_S,
                 scrub_round: 0,
                 cluster_version,
+                compression: self.compression,
             },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],

@@ -101,7 +101,7 @@ proptest! {
     ) {
         let code = ErasureCode { k, m };
         let nodes = code.width() + spare;
-        let mut rig = TestCluster::new(BootstrapConfig { code, nodes, stripes: Some(24), pod_hosts: 7, hash_key: 1 });
+        let mut rig = TestCluster::new(BootstrapConfig { stripes: Some(24), pod_hosts: 7, ..crate::rig::bootstrap_config(code, nodes) });
         (0..nodes).for_each(|_| rig.join());
         rig.add_controller();
         rig.settle();

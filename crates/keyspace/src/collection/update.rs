@@ -75,7 +75,8 @@ enum CollectionWrite {
 impl Keyspace<'_> {
     /// For each of `items` in turn, shows `update` the member with that name, as the earlier
     /// updates have left it. The key is created with its first member, and removed with its last.
-    /// Returns whether any member was set or removed. Removals never fail for lack of space.
+    /// Returns whether any member was set or removed. Removals never fail for lack of space, unless
+    /// the collection is compressed, and what is left of it compresses worse.
     pub fn update_members<'k, 'n, 'v, M: WorkMeter, T>(
         &mut self,
         key: impl Into<LookupKey<'k>>,

@@ -6,6 +6,7 @@
 
 use super::StepBudget;
 use crate::block::{BlockContent, ByteRange, HeapBlock, HeapRecord};
+use crate::dictionaries::DictionaryEntry;
 use crate::header::HEAP_START;
 use crate::heap::HoleSide;
 use crate::index_layout::{IndexBlockId, IndexLevel};
@@ -169,6 +170,7 @@ impl HashTable<'_> {
             BlockContent::Index(IndexBlockId { level: IndexLevel::Overflow, number }) => {
                 self.heap.pointer_to_overflow(number, span.start)?
             }
+            BlockContent::Dictionary { slot, .. } => DictionaryEntry::offset(slot),
             BlockContent::Index(index_block) => self.heap.pointer_to(index_block)?,
         };
         let moved = self.heap.relocate(span, hole, side)?;

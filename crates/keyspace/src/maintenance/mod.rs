@@ -3,7 +3,9 @@
 mod compact;
 mod expire;
 mod rebuild_free_map;
+mod repack;
 
+pub use self::repack::RepackState;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 

@@ -73,10 +73,13 @@ impl HashTable<'_> {
     }
 
     /// The records of `bucket`, and the blocks of those and of its part of the index. Every block but
-    /// a node belongs to exactly one bucket.
+    /// a node belongs to exactly one bucket, and the dictionaries to the first.
     pub fn blocks_of(&self, bucket: u32) -> Result<(Vec<HeapRecord>, Vec<ByteRange>), TxnAbort> {
         let contents = self.heap.bucket_contents(bucket)?;
         let mut blocks = self.heap.index_blocks_of(bucket, &contents.overflows)?;
+        if bucket == 0 {
+            blocks.extend(self.heap.dictionaries()?.iter().map(|(_, entry)| entry.block()));
+        }
         let records = self.heap.records(&contents.entries)?;
         blocks.extend(records.iter().map(|record| record.span));
         Ok((records, blocks))

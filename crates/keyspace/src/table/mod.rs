@@ -189,7 +189,7 @@ impl<'t> HashTable<'t> {
         self.heap.index_remove(hash, entry_offset)
     }
 
-    fn write_record(
+    pub fn write_record(
         &mut self,
         record: HeapRecord,
         key: &[u8],
@@ -209,7 +209,14 @@ impl<'t> HashTable<'t> {
         } else {
             KeyAccess::Changed
         }(hash.0));
+        self.recount(old, new);
+    }
+
+    #[inline]
+    pub fn recount(&mut self, old: Option<RecordMeta>, new: Option<RecordMeta>) {
         let header = &mut self.heap.header;
+        header.compression.count(old, -1);
+        header.compression.count(new, 1);
         let recount = |count: &mut u32, measure: fn(RecordMeta) -> u32| {
             *count = *count - old.map_or(0, measure) + new.map_or(0, measure);
         };

@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use arbitrary::Arbitrary;
+use compression::{Codec, Dictionary};
 use stripewell_keyspace::{
     FreeMap, KeyAccess, KeyEntry, Keyspace, MAX_KEY_BYTES, MaintenanceBacklog, MaintenanceState,
-    PlainMemory, Superblock, TxnAbort, TxnMemory, Unmetered, ValueKind,
+    PlainMemory, RepackState, Superblock, TrainedDictionary, TxnAbort, TxnMemory, Unmetered,
+    ValueCompressor, ValueKind,
 };
 
 use self::members::{MemberOperation, ModelMembers, only_aborts};
@@ -38,6 +40,10 @@ pub enum Operation {
     },
     RandomKey(u64),
     Maintain,
+    Repack,
+    /// The node adopts one of a few dictionaries, which the values are more or less like.
+    Adopt(u8),
+    SetCodec(u8),
     Wait {
         ms: u8,
     },
@@ -131,12 +137,16 @@ pub struct DifferentialPair {
     seed: u64,
     memory: FaultyMemory,
     maintenance: MaintenanceState,
+    repack: RepackState,
+    compressor: ValueCompressor,
     model: Model,
 }
 
 /// Panics unless the keyspace behaves as the map does, and is sound after every transaction.
 pub fn run(seed: u64, script: &[ScriptedTxn]) {
     let mut pair = DifferentialPair { seed, ..DifferentialPair::default() };
+    pair.compressor.max_dictionary_age = std::time::Duration::from_millis(600);
+    pair.compressor.min_data_per_dictionary = 0;
     for transaction in script {
         pair.transact(&transaction.operations, transaction.fault);
         pair.keyspace().check().unwrap();
@@ -147,6 +157,7 @@ pub fn run(seed: u64, script: &[ScriptedTxn]) {
 impl DifferentialPair {
     fn keyspace(&mut self) -> Keyspace<'_> {
         Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), self.model.now_ms)
+            .with_compressor(&mut self.compressor)
     }
 
     fn transact(&mut self, operations: &[Operation], fault: InjectedFault) {
@@ -161,15 +172,20 @@ impl DifferentialPair {
             InjectedFault::None | InjectedFault::Retracted => {}
         }
         let outcome = operations.iter().try_for_each(|&operation| {
+            // With fewer members, a compressed collection may not compress as well.
+            let may_recompress = matches!(operation, Operation::Members(..))
+                && self.keyspace().usage()?.saved_bytes > 0;
             let outcome = self.operate(operation);
-            let may_need_room = matches!(
-                operation,
-                Operation::Put(..)
-                    | Operation::SetExpiry(..)
-                    | Operation::Rename(..)
-                    | Operation::Copy(..)
-                    | Operation::Members(_, MemberOperation::Set { .. })
-            );
+            let may_need_room = may_recompress
+                || matches!(
+                    operation,
+                    Operation::Put(..)
+                        | Operation::SetExpiry(..)
+                        | Operation::Rename(..)
+                        | Operation::Copy(..)
+                        | Operation::Members(_, MemberOperation::Set { .. })
+                        | Operation::Repack
+                );
             assert!(may_need_room || outcome != Err(TxnAbort::Full), "{operation:?} wanted room");
             outcome
         });
@@ -214,6 +230,20 @@ impl DifferentialPair {
                 None => assert!(self.model.live.is_empty()),
             },
             Operation::Maintain => self.maintain().map(drop)?,
+            Operation::Repack => {
+                let mut state = self.repack.clone();
+                self.keyspace().repack(&mut state)?;
+                self.repack = state;
+            }
+            Operation::Adopt(number) => {
+                let dictionary = Dictionary::new(&pattern(usize::from(number % 8) * 32, 200));
+                self.compressor.newest =
+                    Some(TrainedDictionary { dictionary, trained_ms: self.model.now_ms });
+            }
+            Operation::SetCodec(number) => {
+                self.compressor.codec =
+                    [Some(Codec::Fast), Some(Codec::Tight), None][usize::from(number % 3)];
+            }
             Operation::Wait { ms } => self.model.now_ms += u64::from(ms),
         }
         let Model { live, now_ms, unscanned, hashes, .. } = &mut self.model;
@@ -262,12 +292,14 @@ impl DifferentialPair {
         let salt = self.model.writes as usize;
         let held = ModelEntry {
             expires_at_ms: expiry.at_ms(self.model.now_ms),
-            value: (0..length).map(|at| (at * 31 + salt * 7) as u8).collect(),
+            value: pattern(salt, length),
             ..ModelEntry::empty(ValueKind::String)
         };
         let needs_no_room = self
             .expected(&key)
             .is_some_and(|old| old.value.len() >= length && held.expires_at_ms.is_none());
+        // A compressed value may take less room than a shorter one that does not compress.
+        let needs_no_room = needs_no_room && self.keyspace().usage()?.saved_bytes == 0;
         let outcome = self.keyspace().put(&key, held.entry());
         assert!(!(needs_no_room && outcome == Err(TxnAbort::Full)), "a smaller value wanted room");
         self.model.live.insert(key, held);
@@ -331,6 +363,10 @@ impl DifferentialPair {
 
 fn few_keys(number: u8) -> Vec<u8> {
     KeyRun { first: u16::from(number % 6), count: 0, stride: 0 }.each().next().unwrap()
+}
+
+fn pattern(salt: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|at| (at * 31 + salt * 7) as u8).collect()
 }
 
 impl KeyRun {

@@ -39,6 +39,9 @@ fn operation() -> impl Strategy<Value = Operation> {
         30 => any::<u8>().prop_map(|count| Operation::Scan { count }),
         5 => any::<u64>().prop_map(Operation::RandomKey),
         70 => Just(Operation::Maintain),
+        70 => Just(Operation::Repack),
+        10 => any::<u8>().prop_map(Operation::Adopt),
+        3 => any::<u8>().prop_map(Operation::SetCodec),
         10 => any::<u8>().prop_map(|ms| Operation::Wait { ms }),
     ]
 }

@@ -250,6 +250,7 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
         seed: 0,
         settings: ClusterSettings {
             repair_bytes_per_s: 1,
+            compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
         },

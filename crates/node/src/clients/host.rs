@@ -83,7 +83,7 @@ impl RequestAttempt<'_, '_> {
         let can_never_decode = || map.stripe(lane.stripe).halted && !map.owner(lane).whole;
         match denial {
             TxnDenial::NotServing => self.redirect(lane, map),
-            TxnDenial::Aborted(TxnAbort::WrongSuperblock) => {
+            TxnDenial::Aborted(TxnAbort::WrongSuperblock | TxnAbort::DamagedValue) => {
                 HostError::Refused(UNREADABLE_LANE_ERROR)
             }
             TxnDenial::Aborted(TxnAbort::Full) => HostError::Refused(OUT_OF_MEMORY_ERROR),

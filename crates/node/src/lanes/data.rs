@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use commands::TxnBody;
-use keyspace::{FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, Superblock, TxnAbort};
+use keyspace::{
+    FreeMap, KeyAccess, KeyspaceUsage, MaintenanceState, RepackState, Superblock, TxnAbort,
+    ValueCompressor,
+};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
@@ -79,6 +82,7 @@ pub struct TxnOptions {
 pub struct TxnBuffers {
     pub delta: DeltaBuffers,
     pub accesses: Vec<KeyAccess>,
+    pub compressor: ValueCompressor,
     pub expiries: ExpiryLog,
 }
 
@@ -94,6 +98,7 @@ pub struct DataLane {
     pub generation: u64,
     pub index_first: IndexFirst,
     pub maintenance: MaintenanceState,
+    pub repack: RepackState,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.
@@ -118,6 +123,7 @@ impl DataLane {
             generation,
             index_first: IndexFirst::default(),
             maintenance: MaintenanceState::default(),
+            repack: RepackState::default(),
             maintenance_due: false,
             usage: KeyspaceUsage::default(),
             since: now,
@@ -283,7 +289,7 @@ impl DataLane {
             });
         }
 
-        let LaneMemory { transaction, free_map, accesses, expiries } = memory;
+        let LaneMemory { transaction, free_map, accesses, expiries, .. } = memory;
         let wrote =
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         match self.access {

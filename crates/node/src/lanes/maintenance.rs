@@ -1,14 +1,15 @@
-//! Schedules expiry and compaction for the data lanes, round robin, between clients' requests. A
+//! Schedules expiry, compaction and repacking for the data lanes, round robin, between clients' requests. A
 //! *step* is one small transaction of such work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use cluster::{LaneId, MonoTime};
-use keyspace::MaintenanceBacklog;
+use keyspace::{Keyspace, MaintenanceBacklog, TxnAbort};
 use stripe::VerifyPages;
 
 use super::TxnOptions;
+use super::data::DataLane;
 use super::duty_cycle::MaintenancePacer;
 use super::held::LaneRole;
 use super::table::{GateState, LaneTable, ReplyGate};
@@ -124,26 +125,52 @@ impl MaintenanceScheduler {
         took
     }
 
-    /// Runs one step in a lane. If the step fails, the lane waits for the next tick.
+    /// Runs one step of each kind in a lane. One that fails waits for the next tick, unless the other
+    /// is urgent.
     fn maintain(
         &mut self,
         table: &mut LaneTable,
         id: LaneId,
         options: TxnOptions,
     ) -> MaintenanceBacklog {
-        let Some((data, _)) = table.data_mut(id) else { return MaintenanceBacklog::Clear };
-        let (mut maintenance, before) = (data.maintenance.clone(), data.owner.position());
+        let is_urgent = self.step(
+            table,
+            id,
+            options,
+            |data| &mut data.maintenance,
+            |keys, state| keys.maintain(state),
+        ) | self.step(
+            table,
+            id,
+            options,
+            |data| &mut data.repack,
+            |keys, state| keys.repack(state),
+        );
+        table.data_mut(id).into_iter().for_each(|(data, _)| data.maintenance_due = is_urgent);
+        if is_urgent { MaintenanceBacklog::Urgent } else { MaintenanceBacklog::Clear }
+    }
+
+    /// Runs `work` as one transaction, and keeps the progress that it made only if that commits.
+    /// Returns whether more of it is urgent.
+    fn step<State: Clone>(
+        &mut self,
+        table: &mut LaneTable,
+        id: LaneId,
+        options: TxnOptions,
+        state_of: fn(&mut DataLane) -> &mut State,
+        work: fn(&mut Keyspace<'_>, &mut State) -> Result<MaintenanceBacklog, TxnAbort>,
+    ) -> bool {
+        let Some((data, _)) = table.data_mut(id) else { return false };
+        let (mut state, before) = (state_of(data).clone(), data.owner.position());
         let mut backlog = MaintenanceBacklog::Clear;
         let outcome = table.transact(id, options, &mut |keys| {
-            backlog = keys.maintain(&mut maintenance)?;
+            backlog = work(keys, &mut state)?;
             Ok(())
         });
-        let Some((data, _)) = table.data_mut(id) else { return MaintenanceBacklog::Clear };
-        data.maintenance_due = backlog == MaintenanceBacklog::Urgent && outcome.is_ok();
-        let Ok(gate) = outcome else { return MaintenanceBacklog::Clear };
-        data.maintenance = maintenance;
+        let (Ok(gate), Some((data, _))) = (outcome, table.data_mut(id)) else { return false };
+        *state_of(data) = state;
         let changed = data.owner.position() > before;
         self.unsaved.extend(gate.filter(|_| changed));
-        backlog
+        backlog == MaintenanceBacklog::Urgent
     }
 }

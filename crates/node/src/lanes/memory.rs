@@ -3,6 +3,7 @@
 use commands::TxnBody;
 use keyspace::{
     ExpiredItem, FreeMap, KeyAccess, Keyspace, Superblock, TransactionSize, TxnAbort, TxnMemory,
+    ValueCompressor,
 };
 use stripe::{LaneIo, LaneTxn, Owner, TxnError};
 
@@ -15,6 +16,8 @@ pub struct LaneMemory<'t> {
     pub free_map: &'t mut FreeMap,
     pub accesses: &'t mut Vec<KeyAccess>,
     pub expiries: &'t mut ExpiryLog,
+    /// Lent to the keyspace, which borrows all the rest, when the transaction runs.
+    pub compressor: Option<&'t mut ValueCompressor>,
 }
 
 impl<'t> LaneMemory<'t> {
@@ -36,6 +39,7 @@ impl<'t> LaneMemory<'t> {
             free_map,
             accesses: &mut buffers.accesses,
             expiries: &mut buffers.expiries,
+            compressor: Some(&mut buffers.compressor),
         }
     }
 
@@ -46,7 +50,8 @@ impl<'t> LaneMemory<'t> {
         options: TxnOptions,
         work: TxnBody<'_>,
     ) -> Result<(), TxnAbort> {
-        work(&mut Keyspace::new(self, superblock, options.unix_ms))
+        let compressor = self.compressor.take().expect("a transaction runs once");
+        work(&mut Keyspace::new(self, superblock, options.unix_ms).with_compressor(compressor))
     }
 }
 
@@ -69,6 +74,10 @@ impl TxnMemory for LaneMemory<'_> {
 
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         self.transaction.resize(length).map_err(to_abort)
+    }
+
+    fn verify(&mut self) -> Result<(), TxnAbort> {
+        self.transaction.verify().map_err(to_abort)
     }
 
     fn free_map(&mut self) -> &mut FreeMap {

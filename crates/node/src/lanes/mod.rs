@@ -1,8 +1,8 @@
 //! The lanes that a node holds, their leases, and the background work on them.
 //!
 //! [`Lanes`] is all that the rest of the node sees. Inside it, a [`LaneTable`] holds the lanes, and
-//! four schedulers each decide when to do one kind of background work on that table: repair, scrub,
-//! page check and maintenance. Lanes never touch a connection. They write to an [`Outbox`], which the
+//! five schedulers each decide when to do one kind of background work on that table: repair, scrub,
+//! page check, maintenance and training. Lanes never touch a connection. They write to an [`Outbox`], which the
 //! transport drains.
 
 mod cache_guard;
@@ -25,11 +25,12 @@ mod returning;
 mod scrub;
 mod stats;
 mod table;
+mod training;
 mod unsaved;
 
 use std::time::Duration;
 
-use cluster::{ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{ClockReading, ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use commands::TxnBody;
 use keyspace::SeededHash;
 use lease::{LeaseMessage, LeaseMode, LeaseTable};
@@ -49,6 +50,8 @@ pub use self::stats::LaneView;
 use self::stats::RepairCounters;
 use self::table::LaneTable;
 pub use self::table::{GateState, ReplyGate};
+use self::training::TrainingScheduler;
+pub use self::training::{TrainingJob, TrainingLimits, TrainingOutcome};
 use crate::limits::NodeLimits;
 use crate::load::NodeLoad;
 use crate::transport::{Envelope, Outbox, PeerMessage};
@@ -66,6 +69,7 @@ pub struct Lanes {
     scrub: ScrubScheduler,
     page_check: PageCheckScheduler,
     maintenance: MaintenanceScheduler,
+    training: TrainingScheduler,
     counters: RepairCounters,
     state_dir_free_bytes: fn(&StateDir) -> u64,
     /// The cluster whose lanes were found in the state directory, if any were.
@@ -86,8 +90,14 @@ impl Lanes {
         stopwatch_us: fn() -> u64,
         now: MonoTime,
     ) -> Self {
+        let mut table = LaneTable::new(node, limits, now);
         Self {
-            table: LaneTable::new(node, limits, now),
+            training: TrainingScheduler::new(
+                limits.training,
+                &mut table.txn_buffers.compressor,
+                now,
+            ),
+            table,
             leases: LeaseTable::new(node, lease_mode),
             cache_guard: CacheGuard::default(),
             prefetcher: KeyPrefetcher::default(),
@@ -135,6 +145,7 @@ impl Lanes {
     ) {
         reconcile::apply_map(&mut self.table, node, map, known, now);
         self.leases.handle_map(map, now);
+        self.training.set_mode(&mut self.table.txn_buffers.compressor, map.settings.compression);
         // Every lane is now dirty, so the next flush queues the repairs again by their new slack.
         self.repairs.clear();
         self.scrub.begin_round(map.settings.scrub_round, &mut self.table);
@@ -318,7 +329,8 @@ impl Lanes {
         }
     }
 
-    pub fn tick(&mut self, node: NodeId, map: Option<&ClusterMap>, now: MonoTime) {
+    pub fn tick(&mut self, node: NodeId, map: Option<&ClusterMap>, clocks: ClockReading) {
+        let now = clocks.instant;
         if let Some(map) = map {
             if self.is_map_unsaved {
                 self.save_map(map);
@@ -329,6 +341,17 @@ impl Lanes {
         self.maintenance.tick(&mut self.table);
         self.scrub.tick(&mut self.table);
         self.page_check.tick(&self.table, now);
+        let lane_bytes = self.typical_lane_bytes();
+        self.training.tick(&mut self.table.txn_buffers.compressor, lane_bytes, clocks);
+    }
+
+    #[inline]
+    pub fn poll_training(&mut self) -> Option<TrainingJob> {
+        self.training.poll_job()
+    }
+
+    pub fn handle_training(&mut self, outcome: TrainingOutcome) {
+        self.training.handle_outcome(&mut self.table.txn_buffers.compressor, outcome);
     }
 
     /// Does one turn's share of each kind of background work. The turn has been `busy` so far.

@@ -49,6 +49,8 @@ impl Lanes {
                     stats.keys += usage.keys;
                     stats.expiring_keys += usage.expiring_keys;
                     memory.raw += usage.raw_bytes;
+                    stats.compression.saved_bytes += usage.saved_bytes;
+                    stats.compression.dictionary_bytes += usage.dictionary_bytes;
                     memory.records += usage.record_bytes;
                     memory.holes += usage.hole_bytes;
                     memory.index +=
@@ -88,6 +90,10 @@ impl Lanes {
             };
             stats.unkept_lanes = self.table.held.values().filter(|it| is_unkept(it)).count() as u64;
         }
+        let written = self.table.txn_buffers.compressor.written;
+        stats.compression.written_bytes = written.raw_bytes;
+        stats.compression.stored_bytes = written.stored_bytes;
+        stats.compression.adopted_dictionaries = self.training.adopted;
         let unscrubbed = |id| match &self.table.held.get(&id)?.role {
             LaneRole::Parity(parity) => Some(parity.unscrubbed_bytes()),
             LaneRole::Data(_) => None,
@@ -104,6 +110,12 @@ impl Lanes {
             damaged_parity_pages: counts.damaged_parity_pages,
             ..stats
         }
+    }
+
+    /// The raw data of the lane that the average byte is in, as of the last statistics.
+    pub(super) fn typical_lane_bytes(&self) -> u64 {
+        let sizes = || self.table.data_lanes().map(|(_, data)| u128::from(data.usage.raw_bytes));
+        (sizes().map(|size| size * size).sum::<u128>() / sizes().sum::<u128>().max(1)) as u64
     }
 
     pub fn views(&self) -> Vec<LaneView<'_>> {

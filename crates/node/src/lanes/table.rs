@@ -218,6 +218,7 @@ impl LaneTable {
 
     pub fn shrink_buffers(&mut self) {
         self.txn_buffers.delta.shrink_buffers();
+        self.txn_buffers.compressor.shrink_buffers();
         self.txn_buffers.accesses.shrink_to(64);
         for lane in self.held.values_mut() {
             if let LaneRole::Data(data) = &mut lane.role {

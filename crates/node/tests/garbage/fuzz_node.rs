@@ -186,6 +186,7 @@ fn map(fuzzed: NodeId) -> ClusterMap {
         seed: 0,
         settings: cluster::ClusterSettings {
             repair_bytes_per_s: 1 << 20,
+            compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: ProtocolVersion::NEWEST,
         },

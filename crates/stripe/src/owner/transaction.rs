@@ -186,6 +186,12 @@ impl LaneTxn<'_> {
         is_present
     }
 
+    /// Verifies the pages that have been accessed, and from now on each new one.
+    pub fn verify(&mut self) -> Result<(), TxnError> {
+        self.verify = VerifyPages::Always;
+        self.touch(0, 0)
+    }
+
     /// Overwrites the bytes at `offset`, and adds the difference to the delta.
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
         self.verify = VerifyPages::Always;

@@ -63,7 +63,7 @@ impl<'a> LocalLayout<'a> {
 
     /// The command line of the controller.
     pub fn controller_args(&self, work_dir: &WorkDir) -> Vec<OsString> {
-        let UpArgs { code, nodes, stripes, pod_hosts, .. } = self.args;
+        let UpArgs { code, nodes, stripes, pod_hosts, compress, .. } = self.args;
         let flags = [
             ("--listen", Some(self.controller.to_string())),
             ("--http", Some(self.dashboard.to_string())),
@@ -71,6 +71,7 @@ impl<'a> LocalLayout<'a> {
             ("--nodes", Some(nodes.to_string())),
             ("--stripes", stripes.map(|stripes| stripes.to_string())),
             ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
+            ("--compress", compress.map(|mode| mode.to_string())),
         ];
         let mut words = self.words("controller", flags);
         words.extend(["--dir".into(), work_dir.map().into()]);

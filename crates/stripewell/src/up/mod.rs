@@ -60,6 +60,9 @@ pub struct UpArgs {
     /// About how many hosts make a pod [default: as for `controller`]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pod_hosts: Option<usize>,
+    /// How values are compressed: fast, tight or none [default: fast]
+    #[arg(long, value_name = "CODEC")]
+    compress: Option<cluster::CompressionMode>,
     /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,

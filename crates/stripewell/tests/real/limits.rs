@@ -47,7 +47,12 @@ impl Batch {
     }
 
     fn values(self) -> Vec<Vec<u8>> {
-        self.numbers().map(|it| (it + 1).to_le_bytes().repeat(VALUE_BYTES / 8)).collect()
+        let noise = |number| {
+            let mut value = vec![0; VALUE_BYTES];
+            fastrand::Rng::with_seed(number).fill(&mut value);
+            value
+        };
+        self.numbers().map(noise).collect()
     }
 
     /// Writes the batch, and returns whether there was room.
@@ -203,7 +208,9 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
 
 #[test]
 fn large_overwrites_keep_full_nodes_within_their_memory() {
-    overwrite(&bounded_cluster(12)).unwrap();
+    // The values repeat eight bytes, and would otherwise take no room.
+    let plan = ClusterPlan { controller_flags: vec!["--compress=none".into()], ..bounded_plan(12) };
+    overwrite(&TestCluster::start(plan).unwrap()).unwrap();
 }
 
 /// Every node gets large deltas from all its peers at once, and sends its own to all of them.

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod caching;
+mod compression;
 mod control_plane;
 mod credentials;
 mod failover;

@@ -279,6 +279,7 @@ fn the_repair_rate_bounds_the_rebuild_of_keys_under_one_tag() {
     const MIB: usize = 12;
     with_cluster(ClusterPlan::new(BINARY), |cluster, _| {
         cluster.run(&["set", "repair-rate", "2MiB"])?;
+        cluster.run(&["set", "compress", "none"])?;
         let mut owner = RawClient::connect(cluster.address(0))?;
         let (tag, value) = (owner.own_key()?, "v".repeat(64 << 10));
         for key in 0..MIB * 16 {

@@ -18,6 +18,9 @@ const MAX_OPEN_WRITES: usize = 9;
 /// A key with this many writes whose outcome will never be known is only read from then on.
 const MAX_UNKNOWN_WRITES: usize = 5;
 
+const UNIQUE_LETTERS: usize = 12;
+const PHRASE_LETTERS: usize = 14;
+
 const KINDS: &[KeyKind] = &[
     KeyKind::Plain,
     KeyKind::Plain,
@@ -55,6 +58,8 @@ pub struct Workload {
     largest_value: usize,
     /// While this is set, values are small and deletions common, so that lanes shrink.
     is_shrinking: bool,
+    /// What values have in common. It drifts.
+    phrases: [Vec<u8>; 6],
     rng: SimRng,
 }
 
@@ -77,6 +82,7 @@ impl Workload {
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             is_shrinking: false,
+            phrases: std::array::from_fn(|_| rng.letters(PHRASE_LETTERS)),
             rng,
         }
     }
@@ -159,6 +165,17 @@ impl Workload {
 
     fn value(&mut self) -> Value {
         let length = self.rng.magnitude(6, if self.is_shrinking { 12 } else { self.largest_value });
-        self.rng.letters(length).into()
+        // The first letters make the value unique. Phrases follow, for dictionaries to find.
+        let mut value = self.rng.letters(length.min(UNIQUE_LETTERS));
+        if self.rng.chance(0.02) {
+            let index = self.rng.between(0, self.phrases.len() - 1);
+            self.phrases[index] = self.rng.letters(PHRASE_LETTERS);
+        }
+        while value.len() < length {
+            value.extend(&self.phrases[self.rng.between(0, self.phrases.len() - 1)]);
+            value.extend(self.rng.letters(3));
+        }
+        value.truncate(length);
+        value.into()
     }
 }

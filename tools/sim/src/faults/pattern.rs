@@ -50,9 +50,12 @@ pub enum FaultPattern {
     /// The repair rate is lowered, so that other faults can hit a rebuild or a move.
     SlowRepair,
     Scrub,
+    /// Compression is set to another mode, or the same.
+    Recompress,
 }
 
 impl FaultPattern {
+    /// Every pattern but [`Self::Recompress`], which comes with the choice of a mode.
     pub const ALL: &[Self] = &[
         Self::Crash,
         Self::Restart,
@@ -151,6 +154,10 @@ impl PatternWriter<'_, '_> {
             FaultPattern::SlowRepair => {
                 let bytes_per_s = self.script.rng.magnitude(1 << 8, 1 << 16) as u64;
                 self.script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s }));
+            }
+            FaultPattern::Recompress => {
+                let mode = self.script.rng.pick(&cluster::CompressionMode::ALL);
+                self.script.now(Fault::AdminRequest(AdminRequest::SetCompression(mode)));
             }
             FaultPattern::Scrub => self.script.now(Fault::AdminRequest(AdminRequest::Scrub)),
         }

@@ -1,9 +1,13 @@
 //! A node, connected to the simulated network.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use cluster::{ClockReading, MonoTime};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RestoredState};
+use compression::Dictionary;
+use node::{
+    CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RestoredState, TrainingOutcome,
+};
 use rustc_hash::FxHashMap;
 
 use super::stopwatch::Stopwatch;
@@ -19,6 +23,8 @@ pub struct NodeProcess {
     stopwatch: Option<Stopwatch>,
     /// The kill that is waiting for its moment.
     pub kill: Option<Rc<MidTurnKill>>,
+    /// A dictionary that has been trained, and when the node is to hear of it.
+    training: Option<(MonoTime, TrainingOutcome)>,
     actor: ActorId,
     /// The time of the last turn, for the third of nodes that report themselves fully busy.
     busy_since: Option<MonoTime>,
@@ -51,6 +57,7 @@ impl NodeProcess {
                 None => Node::new(settings, clock.read(network.now)),
             },
             kill: None,
+            training: None,
             clock,
             actor,
             conns: FxHashMap::default(),
@@ -95,12 +102,28 @@ impl NodeProcess {
         while let Some(action) = self.node.poll_action() {
             self.act(action, network);
         }
+        self.train(now.instant);
         if let Some(since) = &mut self.busy_since {
             self.node.handle_busy(now.instant - std::mem::replace(since, now.instant), now.instant);
         }
         let idle = self.backlog.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
         network.wake(self.actor, next);
+    }
+
+    /// Training takes up to 0.3 s. Zstandard's trainer would take most of a run's real time, so the
+    /// dictionary is just the end of the samples.
+    fn train(&mut self, now: MonoTime) {
+        if let Some((_, outcome)) = self.training.take_if(|(done_at, _)| *done_at <= now) {
+            self.node.handle_training(outcome);
+        }
+        if let Some(job) = self.node.poll_training() {
+            let outcome = job.run_with(|samples, max_bytes| {
+                let bytes = samples.training_bytes();
+                Some(Dictionary::new(&bytes[bytes.len().saturating_sub(max_bytes)..]))
+            });
+            self.training = Some((now + Duration::from_micros(now.0 % 300_000), outcome));
+        }
     }
 
     fn adopt(&mut self, id: ConnId, socket: SocketId) {

@@ -68,6 +68,7 @@ pub const EPISODES: &[Episode] = &[
     episode("too-many-dead",      1, ANY,          |it| it.too_many_dead()),
     episode("replace-node",       2, ANY,          |it| it.replace_node()),
     episode("bit-flip",           2, ANY,          |it| it.bit_flip()),
+    episode("recompress",         2, ANY,          |it| it.recompress()),
     episode("pause-and-return",   3, STATE_DIRS,   |it| it.pause_and_return()),
     episode("restart-few",        6, STATE_DIRS,   |it| it.restart_few()),
     episode("restart-many",       5, STATE_DIRS,   |it| it.restart_many()),

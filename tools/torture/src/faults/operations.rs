@@ -77,6 +77,19 @@ impl FaultInjector<'_> {
         })
     }
 
+    /// A node crashes while every value is being expanded, or compressed again with new dictionaries.
+    pub fn recompress(&mut self) -> Result<()> {
+        let codec = if self.rng.bool() { "fast" } else { "tight" };
+        for mode in ["none", codec] {
+            self.mark(FaultCategory::Membership, format!("set compress {mode}"));
+            self.cluster.watch("compression to be set", self.stall_limit(), |cluster| {
+                cluster.run(&["set", "compress", mode]).map(drop)
+            })?;
+            self.let_run(0..if mode == "none" { 300 } else { 1500 });
+        }
+        self.crash()
+    }
+
     /// A bit flips, and a scrub repairs it: until then it counts as a failure.
     pub fn bit_flip(&mut self) -> Result<()> {
         // A node that does not verify its reads is allowed to return a flipped bit.

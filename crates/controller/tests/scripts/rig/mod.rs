@@ -39,7 +39,14 @@ pub fn profile(n: usize, per_host: usize, racks: Option<usize>) -> NodeProfile {
 }
 
 pub fn bootstrap_config(code: ErasureCode, nodes: usize) -> BootstrapConfig {
-    BootstrapConfig { code, nodes, stripes: None, pod_hosts: 24, hash_key: 1 }
+    BootstrapConfig {
+        code,
+        nodes,
+        stripes: None,
+        pod_hosts: 24,
+        compression: cluster::CompressionMode::Fast,
+        hash_key: 1,
+    }
 }
 
 pub struct TestController {

@@ -1,0 +1,67 @@
+//! The dictionaries that are in use, each once, however many lanes have a copy.
+//!
+//! They are found by the hash of their content, since a cut or a roll-back can give a slot of a
+//! lane to another dictionary [dictionary-by-content]. Sharing one copy also keeps it in the
+//! processor's cache, and spares a cold lane the decoding of its own.
+
+use compression::{Dictionary, MAX_DICTIONARY_BYTES};
+use probes::{Rule, follows_rule};
+
+use crate::block::DictionarySlot;
+use crate::dictionaries::DictionaryEntry;
+use crate::memory::{TxnAbort, TxnMemory};
+
+/// Enough for 64 lanes that share no dictionary. As a rule, a node uses two or three.
+const MAX_DICTIONARIES: usize = 64 * DictionarySlot::COUNT;
+
+#[derive(Default)]
+pub struct DictionaryCache(Vec<CachedDictionary>);
+
+struct CachedDictionary {
+    dictionary: Dictionary,
+    is_used: bool,
+}
+
+impl DictionaryCache {
+    /// The dictionary in a slot of the lane in `memory`.
+    #[inline]
+    pub fn get(
+        &mut self,
+        memory: &dyn TxnMemory,
+        slot: DictionarySlot,
+    ) -> Result<&Dictionary, TxnAbort> {
+        let entry = DictionaryEntry::read(memory, slot)?;
+        let is_wanted = |cached: &CachedDictionary| {
+            cached.dictionary.id() == entry.id() || !follows_rule(Rule::DictionaryByContent)
+        };
+        let index = match self.0.iter().rposition(is_wanted) {
+            Some(index) => index,
+            None => self.load(memory, entry)?,
+        };
+        self.0[index].is_used = true;
+        Ok(&self.0[index].dictionary)
+    }
+
+    pub fn evict_unused(&mut self) {
+        self.0.retain_mut(|cached| std::mem::take(&mut cached.is_used));
+    }
+
+    /// Neither the entry nor the content has been verified. One flipped bit in a dictionary would
+    /// spoil many values, so it is used only if it has the hash that names it. [check-dictionary]
+    #[cold]
+    fn load(&mut self, memory: &dyn TxnMemory, entry: DictionaryEntry) -> Result<usize, TxnAbort> {
+        let content = entry
+            .content_within(memory.length())
+            .filter(|it| it.size() as usize <= MAX_DICTIONARY_BYTES);
+        let content = content.ok_or(TxnAbort::DamagedValue)?;
+        let dictionary = Dictionary::new(memory.read(content.start, content.size())?);
+        if dictionary.id() != entry.id() && follows_rule(Rule::CheckDictionary) {
+            return Err(TxnAbort::DamagedValue);
+        }
+        if self.0.len() == MAX_DICTIONARIES {
+            self.0.remove(0);
+        }
+        self.0.push(CachedDictionary { dictionary, is_used: true });
+        Ok(self.0.len() - 1)
+    }
+}

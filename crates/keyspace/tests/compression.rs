@@ -1,0 +1,325 @@
+//! Compressed values, and the lives of their dictionaries.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+
+use compression::{Codec, Samples, train};
+use probes::{Rule, plant_bug};
+use records::RecordShape;
+use stripewell_keyspace::{
+    FreeMap, KeyAccess, KeyEntry, Keyspace, KeyspaceUsage, MaintenanceBacklog, MaintenanceState,
+    PlainMemory, RepackState, Superblock, TrainedDictionary, TxnAbort, TxnMemory, ValueCompressor,
+    ValueKind,
+};
+
+const KEYS: u64 = 600;
+const TICK_MS: u64 = 100;
+
+#[derive(Default)]
+struct TestLane {
+    memory: WatchedMemory,
+    compressor: ValueCompressor,
+    repack: RepackState,
+    now_ms: u64,
+}
+
+fn session(schema: u8, number: u64) -> Vec<u8> {
+    RecordShape::Session.generate(schema, number)
+}
+
+fn string(value: &[u8]) -> KeyEntry<'_> {
+    KeyEntry { kind: ValueKind::String, expires_at_ms: None, value }
+}
+
+impl TestLane {
+    /// A lane of sessions that were written before there was a dictionary, and repacked since.
+    fn compressed() -> Self {
+        let mut lane = Self::default();
+        lane.write(0, 0..KEYS);
+        lane.adopt(0);
+        lane.repack_for(10);
+        lane
+    }
+
+    fn keys(&mut self) -> Keyspace<'_> {
+        self.memory.plain.commit();
+        Keyspace::new(&mut self.memory, Superblock::new(0..=0, 7), self.now_ms)
+            .with_compressor(&mut self.compressor)
+    }
+
+    fn write(&mut self, schema: u8, numbers: Range<u64>) {
+        numbers
+            .for_each(|it| self.keys().put(&it.to_string(), string(&session(schema, it))).unwrap());
+    }
+
+    fn verify(&mut self, schema: u8, numbers: Range<u64>) {
+        for number in numbers {
+            assert_eq!(
+                self.keys().get(&number.to_string()),
+                Ok(Some(string(&session(schema, number))))
+            );
+        }
+        self.keys().check().unwrap();
+    }
+
+    /// Gives the compressor a dictionary for `schema`, and returns its content.
+    fn adopt(&mut self, schema: u8) -> Vec<u8> {
+        let mut samples = Samples::default();
+        (0..100).for_each(|number| samples.push(&session(schema, !number)));
+        let dictionary = train(&samples, 4096).unwrap();
+        let content = dictionary.bytes().to_vec();
+        self.compressor.newest = Some(TrainedDictionary { dictionary, trained_ms: self.now_ms });
+        content
+    }
+
+    /// Repacks as a node would in this many ticks.
+    fn repack_for(&mut self, ticks: usize) {
+        let mut state = std::mem::take(&mut self.repack);
+        for _ in 0..ticks {
+            self.now_ms += TICK_MS;
+            while self.keys().repack(&mut state).unwrap() == MaintenanceBacklog::Urgent {
+                assert!(self.memory.plain.accesses().is_empty(), "repacking changes no key");
+            }
+        }
+        self.repack = state;
+    }
+
+    fn usage(&mut self) -> KeyspaceUsage {
+        self.keys().usage().unwrap()
+    }
+
+    fn stored_share(&mut self) -> f64 {
+        let usage = self.usage();
+        usage.record_bytes as f64 / usage.raw_bytes as f64
+    }
+
+    fn position_of(&self, bytes: &[u8]) -> Option<usize> {
+        self.memory.plain.bytes().windows(bytes.len()).position(|window| window == bytes)
+    }
+
+    fn flip(&mut self, offset: usize) {
+        let byte = self.memory.plain.bytes()[offset];
+        self.memory.plain.write(offset as u32, &[byte ^ 1]).unwrap();
+    }
+}
+
+/// A memory that lists its reads, and can lack a range.
+#[derive(Default)]
+struct WatchedMemory {
+    plain: PlainMemory,
+    reads: RefCell<Vec<Range<usize>>>,
+    absent: Range<usize>,
+    verifications: usize,
+}
+
+impl TxnMemory for WatchedMemory {
+    fn length(&self) -> u32 {
+        self.plain.length()
+    }
+
+    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
+        let range = offset as usize..(offset + length) as usize;
+        let is_absent = range.start < self.absent.end && self.absent.start < range.end;
+        self.reads.borrow_mut().push(range);
+        if is_absent { Err(TxnAbort::Absent) } else { self.plain.read(offset, length) }
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
+        self.plain.write(offset, bytes)
+    }
+
+    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
+        self.plain.resize(length)
+    }
+
+    fn verify(&mut self) -> Result<(), TxnAbort> {
+        self.verifications += 1;
+        Ok(())
+    }
+
+    fn free_map(&mut self) -> &mut FreeMap {
+        self.plain.free_map()
+    }
+
+    fn record_access(&mut self, access: KeyAccess) {
+        self.plain.record_access(access);
+    }
+}
+
+#[test]
+fn earlier_records_are_packed_and_their_raw_size_stays() {
+    let mut lane = TestLane::default();
+    lane.write(0, 0..KEYS);
+    let raw_bytes = lane.usage().raw_bytes;
+    lane.adopt(0);
+    lane.repack_for(1);
+    assert!(lane.stored_share() < 0.34, "{}", lane.stored_share());
+    assert_eq!(lane.usage().raw_bytes, raw_bytes);
+    lane.verify(0, 0..KEYS);
+}
+
+#[test]
+fn a_lane_is_read_with_nothing_but_its_own_bytes() {
+    let mut lane = TestLane::compressed();
+    lane.compressor.codec = Some(Codec::Tight);
+    lane.write(0, 0..KEYS / 2);
+    let image = lane.memory.plain.bytes();
+    let mut copy = PlainMemory::default();
+    copy.resize(image.len() as u32).unwrap();
+    copy.write(0, image).unwrap();
+    let mut keys = Keyspace::new(&mut copy, Superblock::read(image).unwrap(), 0);
+    (0..KEYS)
+        .for_each(|it| assert_eq!(keys.get(&it.to_string()), Ok(Some(string(&session(0, it))))));
+}
+
+#[test]
+fn records_of_a_new_schema_move_to_its_dictionary_and_the_others_stay() {
+    let mut lane = TestLane::compressed();
+    let best = lane.stored_share();
+    lane.write(1, 0..KEYS / 2);
+    assert!(lane.stored_share() > 1.3 * best);
+    lane.adopt(1);
+    lane.repack_for(100);
+    assert!(lane.stored_share() < 1.05 * best);
+    lane.verify(1, 0..KEYS / 2);
+    lane.verify(0, KEYS / 2..KEYS);
+}
+
+#[test]
+fn any_number_of_dictionaries_pass_through_the_slots() {
+    let mut lane = TestLane::compressed();
+    for schema in 1..10 {
+        let content = lane.adopt(schema);
+        lane.repack_for(2);
+        assert!(lane.position_of(&content).is_some());
+        lane.write(schema, u64::from(schema) * 50..u64::from(schema + 1) * 50);
+    }
+    (0..10)
+        .for_each(|schema| lane.verify(schema, u64::from(schema) * 50..u64::from(schema + 1) * 50));
+}
+
+#[test]
+fn an_old_dictionary_is_erased_though_nothing_is_written() {
+    for has_successor in [true, false] {
+        let mut lane = TestLane::compressed();
+        let old = lane.adopt(0);
+        lane.compressor.max_dictionary_age = Duration::from_secs(60);
+        lane.repack_for(500);
+        if has_successor {
+            lane.adopt(1);
+        }
+        lane.repack_for(50);
+        assert!(lane.position_of(&old).is_some());
+        lane.repack_for(100);
+        assert!(lane.position_of(&old).is_none());
+        assert_eq!(lane.usage().saved_bytes > 0, has_successor);
+        lane.verify(0, 0..KEYS);
+    }
+}
+
+#[test]
+fn turning_compression_off_expands_what_there_is_room_for() {
+    let mut lane = TestLane::compressed();
+    let mut maintenance = MaintenanceState::default();
+    while lane.keys().maintain(&mut maintenance).unwrap() == MaintenanceBacklog::Urgent {}
+    lane.compressor.codec = None;
+    lane.memory.plain.limit = Some(lane.memory.length() + 20_000);
+    let mut state = RepackState::default();
+    assert!((0..100).any(|_| lane.keys().repack(&mut state) == Err(TxnAbort::Full)));
+    lane.memory.plain.roll_back();
+    lane.verify(0, 0..KEYS);
+
+    lane.memory.plain.limit = None;
+    lane.repack_for(2);
+    assert_eq!((lane.usage().saved_bytes, lane.usage().dictionary_bytes), (0, 0));
+    lane.verify(0, 0..KEYS);
+}
+
+#[test]
+fn repacking_comes_to_rest() {
+    let mut lane = TestLane::compressed();
+    let noise: Vec<u8> = (0..500_u64)
+        .flat_map(|it| (it.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40).to_le_bytes()[..1].to_vec())
+        .collect();
+    lane.keys().put("noise", string(&noise)).unwrap();
+    lane.repack_for(100);
+    lane.memory.reads.take();
+    lane.repack_for(1);
+    assert!(lane.memory.reads.take().iter().all(|read| read.end <= 1024));
+}
+
+#[test]
+fn a_damaged_dictionary_is_never_used() {
+    let read_with_damage = |bug| {
+        let mut lane = TestLane::compressed();
+        let content = lane.adopt(0);
+        let start = lane.position_of(&content).unwrap();
+        (0..content.len()).step_by(16).for_each(|at| lane.flip(start + at));
+        lane.compressor = ValueCompressor::default();
+        plant_bug(bug);
+        let read = lane.keys().get("1").map(|entry| entry.unwrap().value == session(0, 1));
+        plant_bug(None);
+        (read, lane.memory.verifications)
+    };
+    assert_eq!(read_with_damage(None), (Err(TxnAbort::DamagedValue), 1));
+    assert_eq!(read_with_damage(Some(Rule::CheckDictionary)), (Ok(false), 0));
+}
+
+#[test]
+fn no_flip_in_the_table_of_dictionaries_gives_a_wrong_answer() {
+    let mut lane = TestLane::compressed();
+    let id = lane.compressor.newest.as_ref().unwrap().dictionary.id();
+    let end = lane.position_of(&id.0).unwrap() + id.0.len();
+    for offset in end - 32..end {
+        lane.flip(offset);
+        lane.compressor = ValueCompressor::default();
+        let read = lane.keys().get("1").map(|entry| entry.unwrap().value == session(0, 1));
+        assert!(matches!(read, Ok(true) | Err(TxnAbort::DamagedValue)));
+        lane.flip(offset);
+    }
+}
+
+#[test]
+fn a_cold_lane_waits_for_a_dictionary_only_to_read_and_only_if_its_node_lacks_it() {
+    let mut lane = TestLane::compressed();
+    let content = lane.adopt(0);
+    let start = lane.position_of(&content).unwrap();
+    lane.memory.absent = start + 16..start + content.len();
+    assert_eq!(lane.keys().get("1"), Ok(Some(string(&session(0, 1)))));
+
+    lane.compressor = ValueCompressor::default();
+    lane.write(0, 2..3);
+    assert_eq!(lane.keys().get("1"), Err(TxnAbort::Absent));
+    let last_read = lane.memory.reads.take().pop();
+    assert_eq!(last_read, Some(start..start + content.len()), "one request fetches all of it");
+}
+
+#[test]
+fn a_long_value_that_is_written_in_parts_is_expanded_once_and_a_short_one_stays_compressed() {
+    let mut lane = TestLane::compressed();
+    let mut long: Vec<u8> = (0..100).flat_map(|number| session(0, number)).collect();
+    let saved_bytes = lane.usage().saved_bytes;
+    lane.keys().put("long", string(&long)).unwrap();
+    assert!(lane.usage().saved_bytes > saved_bytes + 50_000);
+    assert_eq!(
+        lane.keys().read_part("long", 5000..5010).unwrap().unwrap().bytes,
+        &long[5000..5010]
+    );
+
+    lane.keys().write_part("long", 7, b"first").unwrap();
+    lane.repack_for(1000);
+    lane.keys().write_part("long", 70_000, b"later").unwrap();
+    assert!(lane.memory.plain.cost().changed_bytes <= 5);
+    long[7..12].copy_from_slice(b"first");
+    long[70_000..70_005].copy_from_slice(b"later");
+    assert_eq!(lane.keys().get("long"), Ok(Some(string(&long))));
+
+    lane.keys().write_part("1", 20, b"x").unwrap();
+    assert!(lane.usage().saved_bytes > saved_bytes - 50);
+    assert_eq!(
+        lane.keys().get("1").unwrap().unwrap().value[19..22],
+        [session(0, 1)[19], b'x', session(0, 1)[21]]
+    );
+    lane.keys().check().unwrap();
+}

@@ -1,0 +1,273 @@
+//! Decides when the node trains a dictionary, and whether it adopts the result.
+//!
+//! A *round* collects samples and makes a [`TrainingJob`] of them, which the node's driver runs off
+//! the event loop. Rounds grow rarer while they change nothing, and come sooner when clients' writes
+//! begin to compress differently. The lanes then take up an adopted dictionary by repacking.
+
+use std::time::Duration;
+
+use cluster::{ClockReading, CompressionMode, MonoTime};
+use compression::{Codec, Dictionary, MAX_DICTIONARY_BYTES, SampleScore, Samples};
+use keyspace::{TrainedDictionary, ValueCompressor};
+
+/// How many times as large as a dictionary its samples should be, and must be.
+const SAMPLES_PER_DICTIONARY: usize = 24;
+const MIN_SAMPLES_PER_DICTIONARY: usize = 8;
+/// A new dictionary must take less than this share of the memory that the present one does.
+const ADOPTION_THRESHOLD: f64 = 0.97;
+/// A change by this factor in how writes compress brings the next round forward, by the next factor.
+const DRIFT_THRESHOLD: f64 = 1.05;
+const DRIFT_SPEEDUP: u32 = 16;
+
+/// The sizes and times of training.
+#[derive(Clone, Copy)]
+pub struct TrainingLimits {
+    /// A dictionary takes at most one part in this many of a typical lane's raw data, and four times
+    /// that share of any lane's.
+    pub data_per_dictionary: u32,
+    pub min_dictionary_bytes: usize,
+    /// The size of the samples while there is no dictionary. Data that does not compress pays for
+    /// these again and again, so they are few.
+    pub first_sample_bytes: usize,
+    /// Drift is judged by this much of writes.
+    pub drift_window_bytes: u64,
+    /// The least time between rounds, and the longest that a round waits for samples.
+    pub min_interval: Duration,
+    /// The most time between rounds, with a dictionary and without one.
+    pub max_interval: Duration,
+    pub max_first_interval: Duration,
+    /// A dictionary of this age is replaced, even by a worse one, and at twice this age it is retired.
+    pub renewal_age: Duration,
+}
+
+impl TrainingLimits {
+    pub const REAL: Self = Self {
+        data_per_dictionary: 64,
+        min_dictionary_bytes: 1 << 10,
+        first_sample_bytes: 128 << 10,
+        drift_window_bytes: 1 << 20,
+        min_interval: Duration::from_secs(1),
+        max_interval: Duration::from_secs(256),
+        max_first_interval: Duration::from_secs(8),
+        renewal_age: Duration::from_secs(24 * 3600),
+    };
+
+    pub const MINIATURE: Self = Self {
+        data_per_dictionary: 4,
+        min_dictionary_bytes: 1,
+        first_sample_bytes: 1 << 10,
+        drift_window_bytes: 1 << 10,
+        min_interval: Duration::from_millis(200),
+        max_interval: Duration::from_millis(1600),
+        max_first_interval: Duration::from_millis(400),
+        renewal_age: Duration::from_secs(2),
+    };
+}
+
+/// The work of one round, which takes up to about 0.2 s.
+pub struct TrainingJob {
+    samples: Samples,
+    codec: Codec,
+    max_bytes: usize,
+    /// The dictionary to beat.
+    rival: Option<Dictionary>,
+    /// The raw data that one copy of a dictionary serves.
+    lane_bytes: u64,
+    sampled_ms: u64,
+}
+
+/// What came of a [`TrainingJob`].
+pub struct TrainingOutcome {
+    winner: Option<TrainedDictionary>,
+    had_rival: bool,
+}
+
+impl TrainingJob {
+    /// Trains a dictionary, and compares it with the present one on samples that neither has seen.
+    pub fn run(self) -> TrainingOutcome {
+        self.run_with(compression::train)
+    }
+
+    /// The outcome to report if the job cannot be run.
+    pub fn failure(&self) -> TrainingOutcome {
+        TrainingOutcome { winner: None, had_rival: self.rival.is_some() }
+    }
+
+    /// The same as [`Self::run`], with a quicker trainer than [`compression::train`], for a simulation.
+    pub fn run_with(
+        self,
+        train: impl FnOnce(&Samples, usize) -> Option<Dictionary>,
+    ) -> TrainingOutcome {
+        let memory_share = |dictionary: &Dictionary| {
+            self.samples.score(self.codec, dictionary).stored_share()
+                + dictionary.bytes().len() as f64 / self.lane_bytes as f64
+        };
+        let to_beat = ADOPTION_THRESHOLD * self.rival.as_ref().map_or(1.0, memory_share).min(1.0);
+        let winner = train(&self.samples, self.max_bytes).filter(|it| memory_share(it) < to_beat);
+        let trained_ms = self.sampled_ms;
+        let winner = winner.map(|dictionary| TrainedDictionary { dictionary, trained_ms });
+        TrainingOutcome { winner, ..self.failure() }
+    }
+}
+
+enum RoundStage {
+    Waiting,
+    Sampling,
+    Ready(Box<TrainingJob>),
+    Training,
+    /// The job's samples are of data that is all gone, so its outcome is to be dropped.
+    Abandoned,
+}
+
+pub struct TrainingScheduler {
+    limits: TrainingLimits,
+    stage: RoundStage,
+    /// When the last round began to sample.
+    began: MonoTime,
+    interval: Duration,
+    /// The compressor's totals when the present window of writes began.
+    window_start: SampleScore,
+    /// How the first window since the last round compressed.
+    baseline: Option<f64>,
+    /// The size that a dictionary could have at the last round.
+    last_dictionary_bytes: usize,
+    has_drifted: bool,
+    pub adopted: u64,
+}
+
+impl TrainingScheduler {
+    pub fn new(limits: TrainingLimits, compressor: &mut ValueCompressor, now: MonoTime) -> Self {
+        compressor.min_data_per_dictionary = limits.data_per_dictionary / 4;
+        compressor.max_dictionary_age = 2 * limits.renewal_age;
+        Self {
+            limits,
+            stage: RoundStage::Waiting,
+            began: now,
+            interval: limits.min_interval,
+            window_start: SampleScore::default(),
+            baseline: None,
+            last_dictionary_bytes: 0,
+            has_drifted: false,
+            adopted: 0,
+        }
+    }
+
+    pub fn set_mode(&mut self, compressor: &mut ValueCompressor, mode: CompressionMode) {
+        let codec = match mode {
+            CompressionMode::None => None,
+            CompressionMode::Fast => Some(Codec::Fast),
+            CompressionMode::Tight => Some(Codec::Tight),
+        };
+        if std::mem::replace(&mut compressor.codec, codec) != codec {
+            self.interval = self.limits.min_interval;
+        }
+    }
+
+    /// `lane_bytes` is the raw data of a typical lane.
+    pub fn tick(
+        &mut self,
+        compressor: &mut ValueCompressor,
+        lane_bytes: u64,
+        clocks: ClockReading,
+    ) {
+        let (now, unix_ms) = (clocks.instant, clocks.unix_us / 1000);
+        let Some(codec) = compressor.codec.filter(|_| lane_bytes > 0) else {
+            return self.forget_data(compressor);
+        };
+        let dictionary_bytes = MAX_DICTIONARY_BYTES
+            .min((lane_bytes / u64::from(self.limits.data_per_dictionary)) as usize);
+        let limits = self.limits;
+        self.watch_for_drift(compressor.written);
+        match self.stage {
+            RoundStage::Waiting if dictionary_bytes >= limits.min_dictionary_bytes => {
+                let is_urgent =
+                    self.has_drifted || dictionary_bytes >= 2 * self.last_dictionary_bytes;
+                let interval = self.interval / if is_urgent { DRIFT_SPEEDUP } else { 1 };
+                if now - self.began >= interval.max(limits.min_interval) {
+                    let ample_bytes = if compressor.newest.is_some() {
+                        dictionary_bytes * SAMPLES_PER_DICTIONARY
+                    } else {
+                        0
+                    };
+                    compressor.sampler.begin(ample_bytes.max(limits.first_sample_bytes));
+                    (self.stage, self.began) = (RoundStage::Sampling, now);
+                    (self.baseline, self.has_drifted) = (None, false);
+                    self.last_dictionary_bytes = dictionary_bytes;
+                }
+            }
+            RoundStage::Sampling
+                if compressor.sampler.is_full() || now - self.began >= limits.min_interval =>
+            {
+                let samples = compressor.sampler.finish();
+                let is_young = |it: &&TrainedDictionary| {
+                    Duration::from_millis(unix_ms.abs_diff(it.trained_ms)) < limits.renewal_age
+                };
+                self.stage = RoundStage::Ready(Box::new(TrainingJob {
+                    max_bytes: dictionary_bytes.min(samples.bytes() / MIN_SAMPLES_PER_DICTIONARY),
+                    samples,
+                    codec,
+                    rival: compressor
+                        .newest
+                        .as_ref()
+                        .filter(is_young)
+                        .map(|it| Dictionary::new(it.dictionary.bytes())),
+                    lane_bytes,
+                    sampled_ms: unix_ms,
+                }));
+            }
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn poll_job(&mut self) -> Option<TrainingJob> {
+        if !matches!(self.stage, RoundStage::Ready(_)) {
+            return None;
+        }
+        let RoundStage::Ready(job) = std::mem::replace(&mut self.stage, RoundStage::Training)
+        else {
+            unreachable!()
+        };
+        Some(*job)
+    }
+
+    pub fn handle_outcome(&mut self, compressor: &mut ValueCompressor, outcome: TrainingOutcome) {
+        let RoundStage::Training = std::mem::replace(&mut self.stage, RoundStage::Waiting) else {
+            return;
+        };
+        if outcome.winner.is_some() {
+            self.adopted += 1;
+            self.interval = self.limits.min_interval;
+            compressor.newest = outcome.winner;
+        } else if outcome.had_rival {
+            self.interval = self.limits.max_interval.min(2 * self.interval);
+        } else {
+            self.interval = self.limits.max_first_interval.min(2 * self.interval);
+            compressor.newest = None;
+        }
+    }
+
+    /// Drops every piece of a value that is held outside the lanes.
+    fn forget_data(&mut self, compressor: &mut ValueCompressor) {
+        compressor.sampler.finish();
+        compressor.newest = None;
+        self.interval = self.limits.min_interval;
+        self.stage = match self.stage {
+            RoundStage::Training | RoundStage::Abandoned => RoundStage::Abandoned,
+            _ => RoundStage::Waiting,
+        };
+    }
+
+    fn watch_for_drift(&mut self, written: SampleScore) {
+        let window = SampleScore {
+            raw_bytes: written.raw_bytes - self.window_start.raw_bytes,
+            stored_bytes: written.stored_bytes - self.window_start.stored_bytes,
+        };
+        if window.raw_bytes >= self.limits.drift_window_bytes {
+            self.window_start = written;
+            let share = window.stored_share();
+            let change = share / *self.baseline.get_or_insert(share);
+            self.has_drifted |= change.max(1.0 / change) > DRIFT_THRESHOLD;
+        }
+    }
+}
