@@ -20,13 +20,13 @@ use crate::requests::{
 
 const ROUNDS: usize = 30_000;
 
-struct RedisServer {
+pub struct RedisServer {
     connections: [RawClient<UnixStream>; 2],
     /// What the pushes that have come between replies have invalidated.
     invalidated: Vec<String>,
     _process: ChildProcess,
     _ports: [ReservedPort; 2],
-    _dir: tempfile::TempDir,
+    dir: tempfile::TempDir,
 }
 
 impl RedisServer {
@@ -34,7 +34,7 @@ impl RedisServer {
         Self::of(Command::new("redis-server"))
     }
 
-    fn of(program: Command) -> Self {
+    pub fn of(program: Command) -> Self {
         let (dir, ports) =
             (tempfile::tempdir().unwrap(), [(); 2].map(|()| ReservedPort::reserve().unwrap()));
         let flags = "--unixsocket socket --hash-max-listpack-entries 10000 \
@@ -52,7 +52,7 @@ impl RedisServer {
             invalidated: Vec::new(),
             _process: process,
             _ports: ports,
-            _dir: dir,
+            dir,
         };
         redis.exchange(0, b"cluster addslotsrange 0 16383\r\n");
         wait_for("Redis to serve", TEST_TIMEOUT, || {
@@ -64,7 +64,12 @@ impl RedisServer {
         redis
     }
 
-    fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
+    /// Another connection.
+    pub fn connect(&self) -> UnixStream {
+        UnixStream::connect(self.dir.path().join("socket")).unwrap()
+    }
+
+    pub fn exchange(&mut self, client: usize, request: &[u8]) -> Vec<u8> {
         let reply = self.connections[client].exchange(request);
         let reply =
             reply.unwrap_or_else(|error| panic!("{error:#}, on {}", request.escape_ascii()));
@@ -73,7 +78,7 @@ impl RedisServer {
         self.exchange(client, b"")
     }
 
-    fn unix_us(&mut self) -> u64 {
+    pub fn unix_us(&mut self) -> u64 {
         let time = String::from_utf8(self.exchange(1, b"time\r\n")).unwrap();
         time.lines().nth(2).unwrap().parse::<u64>().unwrap() * 1_000_000
     }
@@ -301,7 +306,7 @@ impl DifferentialPair {
     }
 }
 
-fn parse(bytes: &[u8]) -> RespReply<'_> {
+pub fn parse(bytes: &[u8]) -> RespReply<'_> {
     RespReply::parse(bytes).unwrap().unwrap().0
 }
 
@@ -391,6 +396,7 @@ fn the_expiry_of_fields_matches_valkey() {
                 0..5 if names > 6 => pair.compare_shape("hset $k $H $H"),
                 5..10 => pair.compare_unordered("hgetall $k"),
                 10..14 => pair.compare_field_lifetimes(),
+                14..18 => pair.compare_dump(),
                 _ => {
                     let words = pair.requests.one_of(VALKEY_TEMPLATES);
                     pair.compare(0, &words);

@@ -13,6 +13,7 @@ mod host;
 mod limits;
 mod lookahead;
 mod meter;
+mod replication;
 mod requests;
 mod scripts;
 mod sessions;
