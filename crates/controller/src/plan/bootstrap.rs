@@ -1,6 +1,6 @@
 //! The first map of a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{
     ClusterId, ClusterMap, ClusterSettings, CompressionMode, ErasureCode, HashSlot, Holder, LaneId,
@@ -9,14 +9,17 @@ use cluster::{
 };
 
 use super::domains::lanes_per_rack;
-use super::{MapBuilder, MemberReport, Placement, PlanInput, migration, moves, pods, stable_hash};
+use super::{
+    MapBuilder, MemberReport, Placement, PlanInput, migration, moves, pods, ring, stable_hash,
+};
 
 /// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, a single lane
 /// would exceed the 10% by which a node may differ from the mean (`journal/010`).
 const DATA_LANES_PER_NODE: usize = 80;
 const REPAIR_BYTES_PER_S: u64 = 300 << 20;
-/// Greedy placement leaves a few nodes a lane or two from even. This many rounds of moves fix that.
-const REBALANCE_ROUNDS: usize = 16;
+/// The first layout leaves a few nodes a lane or two from even, and those outside any ring empty.
+/// This many rounds of moves fix that.
+const REBALANCE_ROUNDS: usize = 64;
 const SLOTS: usize = HashSlot::COUNT as usize;
 
 /// How to form the cluster, if there is none yet.
@@ -107,8 +110,18 @@ impl BootstrapConfig {
         let input = PlanInput { reports, ..PlanInput::default() };
         let mut builder = MapBuilder::new(map, version);
         migration::assign_stripes_to_pods(&mut builder.map);
-        place_lanes(&mut builder, &input);
-        rebalance(&mut builder, &input);
+        let place_with_rings_in = |pods: &BTreeSet<PodId>| {
+            let mut builder = builder.clone();
+            place_lanes(&mut builder, &input, pods);
+            rebalance(&mut builder, &input);
+            builder
+        };
+        // Where uneven racks leave little choice, moves may be unable to even out a ring.
+        let all_pods = pods.values().copied().collect();
+        let with_rings = place_with_rings_in(&all_pods);
+        let even_pods = Placement::of(&with_rings.map, &input).even_pods();
+        let mut builder =
+            if even_pods == all_pods { with_rings } else { place_with_rings_in(&even_pods) };
         gather_slots(&mut builder.map);
         Ok(builder.map)
     }
@@ -147,15 +160,39 @@ fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
     shares.into_iter().map(range).collect()
 }
 
-fn place_lanes(builder: &mut MapBuilder, input: &PlanInput) {
+/// Gives each lane to the node that the rings suggest, or else to the best one by the usual rule.
+fn place_lanes(builder: &mut MapBuilder, input: &PlanInput, with_rings: &BTreeSet<PodId>) {
     let mut placement = Placement::of(&builder.map, input);
+    let mut suggestions = Vec::new();
+    for &pod in with_rings
+        .iter()
+        .filter(|&&pod| placement.is_wide(pod) || std::env::var("RING_OFFSETS").is_ok())
+    {
+        let stripes = builder.map.stripes_with_ids().filter(|(_, stripe)| stripe.pod == pod);
+        let ids: Vec<_> = stripes.map(|(id, _)| id).collect();
+        for (&stripe, holders) in
+            ids.iter().zip(ring::suggest_holders(&builder.map, pod, ids.len()))
+        {
+            suggestions.extend((0..).map(|place| LaneId { stripe, place }).zip(holders));
+        }
+    }
+    let assign = |builder: &mut MapBuilder, placement: &mut Placement, lane: LaneId, node| {
+        placement.record_lane(node, lane, builder.map.stripe(lane.stripe));
+        builder.assign(lane, Some(Holder { whole: true, ..builder.new_holder(node) }));
+    };
+    for (lane, node) in suggestions {
+        if placement.is_well_placed(node, lane, builder.map.stripe(lane.stripe)) {
+            assign(builder, &mut placement, lane, node);
+        }
+    }
     for id in builder.stripe_ids() {
         // Parities are placed first: they are fewer, so each misplaced one skews its node more.
         for place in (0..builder.map.code.width() as u8).rev() {
             let (lane, stripe) = (LaneId { stripe: id, place }, builder.map.stripe(id));
-            let node = placement.replacement(lane, stripe).expect("the domains have been checked");
-            placement.record_lane(node, lane, stripe);
-            builder.assign(lane, Some(Holder { whole: true, ..builder.new_holder(node) }));
+            if builder.map.holder(lane).is_none() {
+                let node = placement.replacement(lane, stripe);
+                assign(builder, &mut placement, lane, node.expect("the domains have been checked"));
+            }
         }
     }
 }

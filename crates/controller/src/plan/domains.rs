@@ -10,7 +10,7 @@ use super::BootstrapError;
 const MAX_RACK_SKEW: f64 = 0.07;
 
 /// A rack. A host that names none is a rack of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum RackId<'a> {
     Named(&'a str),
     OfHost(&'a str),

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 
 use cluster::{ClusterMap, MemberState, PodId, Stripe, StripeId};
 
-use super::placement::stripe_weights;
+use super::placement::{MAX_NODE_IMBALANCE, stripe_weights};
 use super::pods::{holds_stripes, staying_members};
 use super::{MapBuilder, PlanInput, moves};
 
 /// Stripes migrate when a pod's load per node is this far from the cluster's mean. That is just
-/// more than losing one host in 24 causes, which a replacement host will soon undo.
+/// more than losing one host in 24 causes, which a replacement host will soon undo. Where a single
+/// lane takes up much of [`MAX_NODE_IMBALANCE`], the tolerance shrinks to fit.
 const POD_IMBALANCE_TOLERANCE: f64 = 0.05;
-/// How far from even a node may be in total. Where a single lane takes up much of this allowance,
-/// the tolerance between pods shrinks to fit.
-const MAX_NODE_IMBALANCE: f64 = 0.1;
 
 /// The total weight of one pod's stripes, and the number of nodes that share it.
 #[derive(Clone, Copy, Default)]

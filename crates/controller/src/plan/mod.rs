@@ -6,6 +6,7 @@
 mod bootstrap;
 mod builder;
 mod domains;
+mod links;
 mod loss;
 mod members;
 mod merge;
@@ -15,6 +16,7 @@ mod placement;
 mod pods;
 mod repair;
 mod returns;
+mod ring;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};

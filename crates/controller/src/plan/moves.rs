@@ -1,7 +1,6 @@
 //! Chooses planned moves: off stand-ins and draining nodes, into the right pod and rack, and then
 //! to even out the load.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cluster::{Holder, LaneId, NodeId, PodId, Stripe};
@@ -13,6 +12,9 @@ use super::{MapBuilder, Placement, PlanInput};
 const MAX_MOVES_PER_NODE: usize = 4;
 /// The most moves that one change starts, so that planning them delays no failover.
 const MAX_MOVES_PER_CHANGE: usize = 512;
+/// A lane is offered to this many of the lightest nodes that it fits, which bounds the work in a
+/// wide pod.
+const MAX_TAKERS_CONSIDERED: usize = 8;
 /// A node this near to its pod's mean is left alone.
 const NODE_IMBALANCE_TOLERANCE: f64 = 0.03;
 
@@ -50,9 +52,11 @@ pub(crate) fn start_moves(builder: &mut MapBuilder, input: &PlanInput) {
     // Rebalancing waits until a pod is protected again and its network is calm.
     let pods = planner.placement.pods.keys().filter(|pod| !troubled.contains(pod));
     for pod in pods.copied().collect::<Vec<_>>() {
-        planner.rebalance(pod, RebalanceScope::AcrossMean, &movable);
-        if planner.placement.pod_nodes(pod).all(|member_load| member_load.moves == 0) {
-            planner.rebalance(pod, RebalanceScope::Anywhere, &movable);
+        planner.rebalance(pod, RebalanceScope::TowardMean, &movable);
+        for scope in [RebalanceScope::AcrossMean, RebalanceScope::Anywhere] {
+            if planner.placement.pod_nodes(pod).all(|member_load| member_load.moves == 0) {
+                planner.rebalance(pod, scope, &movable);
+            }
         }
     }
 }
@@ -76,18 +80,70 @@ pub(crate) fn check_drains(builder: &MapBuilder, input: &PlanInput) -> Result<()
     Ok(())
 }
 
-/// Each node's lanes that have yet to be considered. One that has nowhere to go is not considered
-/// again before the next change, or a wide pod would be searched once for every move.
-type MoveCandidates = BTreeMap<NodeId, std::vec::IntoIter<LaneId>>;
-
-/// Between which nodes lanes are moved for evenness.
+/// Between which nodes lanes are moved for evenness. Each scope is used only where the one before
+/// has no move left. Otherwise a node would give a lane while a heavier one is busy, and later need
+/// one back.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RebalanceScope {
-    /// From above their pod's mean to below it.
+    /// Between nodes that both come nearer to their pod's mean.
+    TowardMean,
+    /// From above the mean to below it.
     AcrossMean,
-    /// From any node to a lighter one. This is used only when no other move is left. Otherwise a
-    /// light node would give a lane while a heavy one is busy, and later need one back.
+    /// From any node to a lighter one.
     Anywhere,
+}
+
+/// One pod's loads of one kind, and which moves they call for.
+struct PodLoads {
+    pod: PodId,
+    kind: LaneKind,
+    scope: RebalanceScope,
+    lightest_first: Vec<MemberLoad>,
+    mean: f64,
+    /// Whether some node is far from the mean, and some node may take a lane.
+    may_move: bool,
+}
+
+impl PodLoads {
+    fn of(placement: &Placement, pod: PodId, kind: LaneKind, scope: RebalanceScope) -> Self {
+        let mut lightest_first: Vec<_> = placement.pod_nodes(pod).cloned().collect();
+        lightest_first.sort_by_key(|member_load| member_load.relative_load(kind));
+        let total: u32 = lightest_first.iter().map(|member_load| member_load.load(kind)).sum();
+        let mean = f64::from(total) / lightest_first.len() as f64;
+        let mut loads = Self { pod, kind, scope, lightest_first, mean, may_move: false };
+        let ends = [loads.lightest_first.first(), loads.lightest_first.last()];
+        let is_uneven = ends.into_iter().flatten().any(|end| loads.is_far_from_mean(end));
+        loads.may_move = is_uneven && loads.lightest_first.iter().any(|to| loads.may_take(to));
+        loads
+    }
+
+    fn of_kind(&self, member_load: &MemberLoad) -> f64 {
+        f64::from(member_load.load(self.kind))
+    }
+
+    fn is_far_from_mean(&self, member_load: &MemberLoad) -> bool {
+        (self.of_kind(member_load) - self.mean).abs() > self.mean * NODE_IMBALANCE_TOLERANCE
+    }
+
+    fn may_give(&self, from: &MemberLoad) -> bool {
+        let is_heavy = self.scope == RebalanceScope::Anywhere || self.of_kind(from) > self.mean;
+        self.may_move && may_join_move(from) && is_heavy
+    }
+
+    fn may_take(&self, to: &MemberLoad) -> bool {
+        may_join_move(to)
+            && (self.scope == RebalanceScope::Anywhere || self.of_kind(to) < self.mean)
+    }
+
+    /// Each move that is worth making lowers the sum of the squares of the loads of this kind, or
+    /// keeps it and lowers the sum of the squares of the total loads. So rebalancing terminates.
+    fn is_worth(&self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {
+        let (surplus, deficit) = (self.of_kind(from) - self.mean, self.mean - self.of_kind(to));
+        (from.load(self.kind), from.total()) > (to.load(self.kind) + weight, to.total() + weight)
+            && surplus.max(deficit) > self.mean * NODE_IMBALANCE_TOLERANCE
+            && (self.scope != RebalanceScope::TowardMean
+                || surplus.min(deficit) >= f64::from(weight) / 2.0)
+    }
 }
 
 struct LaneMove {
@@ -123,80 +179,64 @@ impl MovePlanner<'_> {
         }
     }
 
+    /// Parities go first. Each needs k peers, so a new node's parities settle who its peers are, and
+    /// it can then take the data lanes that need no others.
     fn rebalance(
         &mut self,
         pod: PodId,
         scope: RebalanceScope,
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) {
-        for kind in [LaneKind::Data, LaneKind::Parity] {
-            let mut untried = self.lanes_of(pod, kind, movable);
-            while self.may_start()
-                && let Some(next) = self.rebalancing_move(pod, kind, scope, &mut untried)
+        for kind in [LaneKind::Parity, LaneKind::Data] {
+            self.rebalance_kind(pod, kind, scope, movable);
+        }
+    }
+
+    /// Moves lanes of one kind from heavy nodes to light ones. The nodes that must give go first,
+    /// or the light ones would be filled by others. Then come the moves that leave the fewest peers.
+    fn rebalance_kind(
+        &mut self,
+        pod: PodId,
+        kind: LaneKind,
+        scope: RebalanceScope,
+        movable: &BTreeMap<NodeId, Vec<LaneId>>,
+    ) {
+        let mut loads = PodLoads::of(&self.placement, pod, kind, scope);
+        let mut moves = Vec::new();
+        for from in loads.lightest_first.iter().rev().filter(|from| loads.may_give(from)) {
+            let lanes = movable.get(&from.node).into_iter().flatten();
+            let lanes = lanes.filter(|lane| self.placement.kind(lane.place) == kind);
+            let is_optional = !loads.is_far_from_mean(from);
+            let best = lanes.filter_map(|&lane| self.best_move(&loads, from.node, lane));
+            moves.extend(best.map(|(link_cost, it)| ((is_optional, link_cost), it)));
+        }
+        moves.sort_by_key(|&(priority, _)| priority);
+        // Each move changes the loads, so the later ones are worked out again.
+        for (_, LaneMove { lane, from, .. }) in moves {
+            if let Some((_, next)) = self.best_move(&loads, from, lane).filter(|_| self.may_start())
             {
                 self.start(next);
+                loads = PodLoads::of(&self.placement, pod, kind, scope);
             }
         }
     }
 
-    fn lanes_of(
-        &self,
-        pod: PodId,
-        kind: LaneKind,
-        movable: &BTreeMap<NodeId, Vec<LaneId>>,
-    ) -> MoveCandidates {
-        let lanes = |member_load: &MemberLoad| {
-            let mut lanes = movable.get(&member_load.node)?.clone();
-            lanes.retain(|lane| self.placement.kind(lane.place) == kind);
-            Some((member_load.node, lanes.into_iter()))
-        };
-        self.placement.pod_nodes(pod).filter_map(lanes).collect()
-    }
-
-    /// Finds a move from a heavy node to a light one.
-    ///
-    /// Each such move lowers the sum of the squares of the loads of this kind, or keeps it and
-    /// lowers the sum of the squares of the total loads. So rebalancing terminates.
-    fn rebalancing_move(
-        &self,
-        pod: PodId,
-        kind: LaneKind,
-        scope: RebalanceScope,
-        untried: &mut MoveCandidates,
-    ) -> Option<LaneMove> {
-        let mut member_loads: Vec<_> = self.placement.pod_nodes(pod).collect();
-        member_loads.sort_by_key(|member_load| member_load.relative_load(kind));
-        let load = |member_load: &MemberLoad| f64::from(member_load.load(kind));
-        let mean = member_loads.iter().map(|member_load| load(member_load)).sum::<f64>()
-            / member_loads.len() as f64;
-        let is_worth = |from: &MemberLoad, to: &MemberLoad, lane: LaneId| {
-            let weight = self.placement.weight(lane.stripe);
-            (from.load(kind), from.total()) > (to.load(kind) + weight, to.total() + weight)
-                && (load(from) - mean).max(mean - load(to)) > mean * NODE_IMBALANCE_TOLERANCE
-        };
-        let is_anywhere = scope == RebalanceScope::Anywhere;
-        let may_take = |member_load: &MemberLoad| {
-            may_join_move(member_load) && (is_anywhere || load(member_load) < mean)
-        };
-        let may_give = |member_load: &&MemberLoad| {
-            may_join_move(member_load) && (is_anywhere || load(member_load) > mean)
-        };
-        member_loads.iter().find(|member_load| may_take(member_load))?;
-        let mut givers: Vec<_> = member_loads.iter().copied().filter(may_give).collect();
-        givers.sort_by_key(|member_load| Reverse((member_load.load(kind), member_load.total())));
-
-        givers.into_iter().find_map(|from| {
-            untried.get_mut(&from.node)?.find_map(|lane| {
-                let stripe = self.builder.map.stripe(lane.stripe);
-                let is_open = stripe.incoming.is_none() && stripe.pod == pod;
-                let lighter = member_loads.iter().copied().take_while(|to| load(to) < load(from));
-                // The first fit has the same load as the best destination, and is cheaper to find.
-                let best = is_open.then(|| self.placement.first_fit(lighter, lane, stripe))??;
-                let is_due = may_take(best) && is_worth(from, best, lane);
-                let to = is_due.then(|| self.placement.destination(lane, stripe))??;
-                Some(LaneMove { lane, from: from.node, to: to.node })
-            })
-        })
+    /// The best move of this lane that is worth making, and what it adds to the cost of the links.
+    fn best_move(&self, loads: &PodLoads, from: NodeId, lane: LaneId) -> Option<(i64, LaneMove)> {
+        let (stripe, links) = (self.builder.map.stripe(lane.stripe), &self.placement.links);
+        let (giver, weight) =
+            (self.placement.member_load(from), self.placement.weight(lane.stripe));
+        if stripe.incoming.is_some() || stripe.pod != loads.pod || !loads.may_give(giver) {
+            return None;
+        }
+        let lighter =
+            loads.lightest_first.iter().take_while(|to| loads.of_kind(to) < loads.of_kind(giver));
+        let takers = self.placement.fitting(lighter, lane, stripe);
+        let takers =
+            takers.take_while(|to| loads.may_take(to) && loads.is_worth(giver, to, weight));
+        let costs = takers.map(|to| (links.cost_of_adding(to.node, lane.place, stripe), to.node));
+        let (cost, to) = costs.take(MAX_TAKERS_CONSIDERED).min_by_key(|&(cost, _)| cost)?;
+        Some((cost - links.cost_of_keeping(from, lane.place, stripe), LaneMove { lane, from, to }))
     }
 
     fn may_start(&self) -> bool {

@@ -1,6 +1,6 @@
 //! How much each node holds, and so where a lane should go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
 
 use cluster::{ClusterMap, ErasureCode, LaneId, NodeId, PodId, Stripe, StripeId};
@@ -8,6 +8,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::PlanInput;
 use super::domains::{RackId, lanes_per_rack};
+use super::links::DeltaLinks;
+
+/// How far from even a node may be.
+pub(super) const MAX_NODE_IMBALANCE: f64 = 0.1;
 
 /// Data and parity are balanced separately: data lanes cost requests, and parities cost deltas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +53,7 @@ pub(crate) struct Placement {
     seed: u64,
     nodes: FxHashMap<NodeId, MemberLoad>,
     pub(super) pods: BTreeMap<PodId, PodMembers>,
+    pub(super) links: DeltaLinks,
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
     lane_bytes: Vec<u64>,
@@ -95,6 +100,7 @@ impl Placement {
             seed: map.cluster.0,
             pods: pod_members(map),
             nodes: member_loads(map, input),
+            links: DeltaLinks::of(map),
             weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
             kept: (input.reports.iter())
@@ -135,19 +141,15 @@ impl Placement {
 
     /// Notes that `node` is to hold `lane`.
     pub(super) fn record_lane(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
-        let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
-        *self.load_mut(node, lane.place, stripe.pod) += weight;
-        let member_load = self.node_load_mut(node);
-        member_load.room_bytes = member_load.room_bytes.saturating_sub(bytes);
+        self.count_lane(node, lane, stripe);
+        self.links.add(node, lane.place, stripe);
     }
 
     /// Notes that `lane` is to be moved.
     pub(super) fn record_move(&mut self, from: NodeId, to: NodeId, lane: LaneId, stripe: &Stripe) {
-        let weight = self.weight(lane.stripe);
-        *self.load_mut(from, lane.place, stripe.pod) -= weight;
-        self.record_lane(to, lane, stripe);
-        self.node_load_mut(from).moves += 1;
-        self.node_load_mut(to).moves += 1;
+        self.count_move(from, to, lane, stripe);
+        self.links.remove(from, lane.place, stripe);
+        self.links.add(to, lane.place, stripe);
     }
 
     /// The best node to hold `lane` with full protection. Protection matters more than pods and
@@ -186,27 +188,20 @@ impl Placement {
 
     /// The best node for `lane` among those where it would be well placed.
     pub(super) fn destination(&self, lane: LaneId, stripe: &Stripe) -> Option<&MemberLoad> {
-        let domains = self.used_domains(lane, stripe, true);
-        let wanted = self.lanes_per_rack(stripe);
-        self.pod_nodes(stripe.pod)
-            .filter(|member_load| {
-                self.can_take(member_load, lane, stripe) && domains.allow(member_load, wanted)
-            })
-            .min_by_key(|member_load| {
-                (member_load.relative_load(self.kind(lane.place)), self.tiebreak(member_load, lane))
-            })
+        self.fitting(self.pod_nodes(stripe.pod), lane, stripe)
+            .min_by_key(|member_load| self.rank(member_load, lane, stripe))
     }
 
-    /// The first of `member_loads`, all in the stripe's pod, where `lane` would be well placed.
-    pub(super) fn first_fit<'a>(
+    /// Those of `member_loads`, all in the stripe's pod, where `lane` would be well placed.
+    pub(super) fn fitting<'a>(
         &self,
-        mut member_loads: impl Iterator<Item = &'a MemberLoad>,
+        member_loads: impl Iterator<Item = &'a MemberLoad>,
         lane: LaneId,
         stripe: &Stripe,
-    ) -> Option<&'a MemberLoad> {
+    ) -> impl Iterator<Item = &'a MemberLoad> {
         let (domains, wanted) =
             (self.used_domains(lane, stripe, true), self.lanes_per_rack(stripe));
-        member_loads.find(|member_load| {
+        member_loads.filter(move |member_load| {
             domains.allow(member_load, wanted) && self.can_take(member_load, lane, stripe)
         })
     }
@@ -232,6 +227,24 @@ impl Placement {
                     .used_domains(lane, stripe, true)
                     .allow(member_load, usize::from(self.code.m))
         })
+    }
+
+    /// Whether a pod is wide enough to choose its nodes' peers. In a narrower one that would save
+    /// few, and would leave the lanes of two lost hosts too little choice to spread evenly.
+    pub(super) fn is_wide(&self, pod: PodId) -> bool {
+        self.pods.get(&pod).is_some_and(|pod| pod.nodes.len() >= 2 * self.code.width())
+    }
+
+    /// The pods whose nodes are all within [`MAX_NODE_IMBALANCE`] of the mean, or within one lane.
+    pub(super) fn even_pods(&self) -> BTreeSet<PodId> {
+        let one_lane = f64::from(self.weights.iter().copied().max().unwrap_or(0));
+        let is_even = |pod: PodId, kind| {
+            let loads = || self.pod_nodes(pod).map(|it| f64::from(it.load(kind)));
+            let mean = loads().sum::<f64>() / loads().count() as f64;
+            loads().all(|load| (load - mean).abs() <= one_lane.max(mean * MAX_NODE_IMBALANCE))
+        };
+        let pods = self.pods.keys().copied();
+        pods.filter(|&pod| is_even(pod, LaneKind::Data) && is_even(pod, LaneKind::Parity)).collect()
     }
 
     pub(super) fn pod_nodes(&self, pod: PodId) -> impl Iterator<Item = &MemberLoad> {
@@ -270,16 +283,18 @@ impl Placement {
         self.lane_bytes[usize::from(lane.stripe.0)]
     }
 
-    /// A sort key that puts the lightest node first. Ties are broken by hash, which spreads a
-    /// node's stripe peers over its pod. Loads are rounded to whole lanes, or else a difference of
-    /// one slot would settle every tie the same way.
+    /// A sort key that puts the lightest node first. In a wide pod, ties go to the one that needs the fewest new
+    /// peers, and then by hash. Loads are rounded to whole lanes, or else a difference of one slot
+    /// would settle every tie the same way.
     fn rank(&self, member_load: &MemberLoad, lane: LaneId, stripe: &Stripe) -> impl Ord + use<> {
         let is_foreign = member_load.pod != stripe.pod;
         let load =
             if is_foreign { member_load.total() } else { member_load.load(self.kind(lane.place)) };
         let weight = self.weight(lane.stripe);
         let [load, total] = [load, member_load.total()].map(|slots| (slots + weight / 2) / weight);
-        (is_foreign, load, member_load.moves, total, self.tiebreak(member_load, lane))
+        let link_cost = (self.is_wide(stripe.pod))
+            .then(|| self.links.cost_of_adding(member_load.node, lane.place, stripe));
+        (is_foreign, load, link_cost, member_load.moves, total, self.tiebreak(member_load, lane))
     }
 
     fn tiebreak(&self, member_load: &MemberLoad, lane: LaneId) -> (u64, NodeId) {
@@ -300,12 +315,27 @@ impl Placement {
         }
     }
 
+    fn count_lane(&mut self, node: NodeId, lane: LaneId, stripe: &Stripe) {
+        let (weight, bytes) = (self.weight(lane.stripe), self.bytes(lane));
+        *self.load_mut(node, lane.place, stripe.pod) += weight;
+        let member_load = self.node_load_mut(node);
+        member_load.room_bytes = member_load.room_bytes.saturating_sub(bytes);
+    }
+
+    fn count_move(&mut self, from: NodeId, to: NodeId, lane: LaneId, stripe: &Stripe) {
+        let weight = self.weight(lane.stripe);
+        *self.load_mut(from, lane.place, stripe.pod) -= weight;
+        self.count_lane(to, lane, stripe);
+        self.node_load_mut(from).moves += 1;
+        self.node_load_mut(to).moves += 1;
+    }
+
     fn count_stripe(&mut self, id: StripeId, stripe: &Stripe) {
         for (place, holder) in stripe.placed() {
             let lane = LaneId { stripe: id, place };
-            self.record_lane(holder.node, lane, stripe);
+            self.count_lane(holder.node, lane, stripe);
             if let Some(incoming) = stripe.incoming.filter(|incoming| incoming.place == place) {
-                self.record_move(holder.node, incoming.holder.node, lane, stripe);
+                self.count_move(holder.node, incoming.holder.node, lane, stripe);
             }
         }
     }

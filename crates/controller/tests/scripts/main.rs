@@ -6,6 +6,7 @@ mod detection;
 mod growth;
 mod log;
 mod loss;
+mod peers;
 mod placement;
 mod returns;
 mod rig;

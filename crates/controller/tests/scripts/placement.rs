@@ -101,22 +101,6 @@ fn the_lanes_of_all_but_one_stripe_have_equal_slots() {
 }
 
 #[test]
-fn a_node_shares_stripes_with_its_whole_pod_and_with_none_unduly() {
-    let map = form(240, 1, None);
-    let mut shared: BTreeMap<(NodeId, NodeId), usize> = BTreeMap::new();
-    for stripe in &map.stripes {
-        for (_, a) in stripe.placed() {
-            for (_, b) in stripe.placed().filter(|(_, b)| a.node < b.node) {
-                *shared.entry((a.node, b.node)).or_default() += 1;
-            }
-        }
-    }
-    let mean = shared.values().sum::<usize>() / shared.len();
-    assert_eq!(shared.len(), 240 * 23 / 2);
-    assert!(shared.values().all(|&stripes| stripes <= 2 * mean));
-}
-
-#[test]
 fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
     let refusal =
         |per_host, racks| form_with(bootstrap_config(FOUR_TWO, 8), per_host, racks).unwrap_err();

@@ -1,12 +1,9 @@
 //! How long the controller's turns take, and how even it keeps the nodes, for `journal/031`:
 //! `cargo test --release -p stripewell-controller timings -- --ignored --nocapture --test-threads 1`.
 
-use cluster::*;
-
 use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
-const SIX_TWO: ErasureCode = ErasureCode { k: 6, m: 2 };
 const RACKS: usize = 12;
 
 #[test]

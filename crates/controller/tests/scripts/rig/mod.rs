@@ -20,6 +20,7 @@ pub use node::{FakeNode, ProcessState};
 
 const STEP: Duration = Duration::from_millis(5);
 pub const FOUR_TWO: ErasureCode = ErasureCode { k: 4, m: 2 };
+pub const SIX_TWO: ErasureCode = ErasureCode { k: 6, m: 2 };
 
 pub fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
