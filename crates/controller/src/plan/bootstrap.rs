@@ -164,10 +164,7 @@ fn assign_slots(shares: Vec<(LaneId, usize)>) -> Vec<SlotRange> {
 fn place_lanes(builder: &mut MapBuilder, input: &PlanInput, with_rings: &BTreeSet<PodId>) {
     let mut placement = Placement::of(&builder.map, input);
     let mut suggestions = Vec::new();
-    for &pod in with_rings
-        .iter()
-        .filter(|&&pod| placement.is_wide(pod) || std::env::var("RING_OFFSETS").is_ok())
-    {
+    for &pod in with_rings.iter().filter(|&&pod| placement.is_wide(pod)) {
         let stripes = builder.map.stripes_with_ids().filter(|(_, stripe)| stripe.pod == pod);
         let ids: Vec<_> = stripes.map(|(id, _)| id).collect();
         for (&stripe, holders) in

@@ -78,9 +78,6 @@ fn ring_order(mut plane: Vec<PlaneMember<'_>>, seed: u64) -> Vec<PlaneMember<'_>
 /// with the fewest peers, among those that need no node for over two thirds of another's rebuild.
 fn best_offsets(ring: &[PlaneMember], code: ErasureCode, per_rack: usize) -> Vec<usize> {
     let (size, k, m) = (ring.len(), usize::from(code.k), usize::from(code.m));
-    if let Ok(given) = std::env::var("RING_OFFSETS") {
-        return given.split(',').map(|it| it.parse().unwrap()).collect();
-    }
     let with_gaps = |gaps: Vec<usize>| -> Vec<usize> {
         let data = gaps.into_iter().flat_map(|gap| [m + gap, size - 1 - gap]);
         data.take(k).chain(0..m).collect()
