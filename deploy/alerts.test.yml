@@ -211,3 +211,31 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations:
               summary: "For 3 hours, nodes have kept staying away too long to be caught up, and have been rebuilt."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_backup_lag_seconds{instance="a"}', values: 1 1 61 121 1 1 0+60x9 stale }
+      - { series: 'stripewell_slack{instance="a"}', values: 2x25 }
+      - { series: 'stripewell_node_backup_failing{instance="n"}', values: 0 1 0 0 0 0 1x9 }
+    alert_rule_test:
+      - { alertname: StripewellBackupBehind, eval_time: 7m }
+      - alertname: StripewellBackupBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "A power cut would now lose 8m 0s of writes. `stripewell status` says why."
+      - { alertname: StripewellBackupFailing, eval_time: 4m }
+      - alertname: StripewellBackupFailing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: "The backup's store fails for n. `stripewell status` gives the error."
+      - { alertname: StripewellBackupSwitchedOff, eval_time: 15m }
+      - alertname: StripewellBackupSwitchedOff
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: "The cluster had a backup within the last day, and now has none."

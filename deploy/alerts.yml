@@ -55,6 +55,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has restarted three times in 30 minutes. Read its log."
 
+      # A backup waits for a rebuild, since a lane's new owner must first have all its pages.
+      - alert: StripewellBackupBehind
+        expr: min by (cluster) (stripewell_backup_lag_seconds) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "A power cut would now lose {{ $value | humanizeDuration }} of writes. `stripewell status` says why."
+
+      - alert: StripewellBackupFailing
+        expr: stripewell_node_backup_failing == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The backup's store fails for {{ $labels.instance }}. `stripewell status` gives the error."
+
+      - alert: StripewellBackupSwitchedOff
+        expr: >
+          count by (cluster) (last_over_time(stripewell_backup_lag_seconds[1d]))
+          and count by (cluster) (stripewell_slack)
+          unless count by (cluster) (stripewell_backup_lag_seconds)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster had a backup within the last day, and now has none."
+
       - alert: StripewellDamagedPages
         expr: >
           increase(stripewell_node_damaged_data_pages_total[1h]) > 0

@@ -19,7 +19,7 @@ pub struct MapChange {
     /// The version that results.
     pub to: MapVersion,
     /// The new settings, if they changed.
-    pub settings: Option<ClusterSettings>,
+    pub settings: Option<Box<ClusterSettings>>,
     /// Members that are added, changed or dropped (`None`), sorted by id.
     pub members: Vec<(NodeId, Option<Member>)>,
     /// Stripes that changed, sorted by id.
@@ -59,7 +59,7 @@ impl MapChange {
             from: old.version(),
             between: new.history.between(old.version()),
             to: new.version(),
-            settings: (old.settings != new.settings).then_some(new.settings),
+            settings: (old.settings != new.settings).then(|| new.settings.clone().into()),
             members,
             stripes: stripes.map(|(id, stripe)| (id, stripe.clone())).collect(),
         }
@@ -79,7 +79,9 @@ impl ClusterMap {
         self.validate_change(change)?;
 
         self.history = history;
-        self.settings = change.settings.unwrap_or(self.settings);
+        if let Some(settings) = &change.settings {
+            self.settings.clone_from(settings);
+        }
         for (id, member) in &change.members {
             match member {
                 Some(member) => self.members.insert(*id, member.clone()),
@@ -119,13 +121,13 @@ impl ClusterMap {
     fn validate_change(&self, change: &MapChange) -> Result<(), UpdateError> {
         require(change.members.is_sorted_by(|a, b| a.0 < b.0))?;
         require(change.stripes.is_sorted_by(|a, b| a.0 < b.0))?;
-        let settings = change.settings.unwrap_or(self.settings);
+        let settings = change.settings.as_deref().unwrap_or(&self.settings);
         let mut listed = change.members.iter().filter_map(|(_, member)| member.as_ref());
-        require(listed.all(|it| it.profile.validate().is_ok() && it.supports(&settings)))?;
+        require(listed.all(|it| it.profile.validate().is_ok() && it.supports(settings)))?;
         if settings.cluster_version != self.settings.cluster_version {
             let is_listed = |node| change.members.binary_search_by_key(node, |&(id, _)| id).is_ok();
             require(
-                self.members.iter().all(|(node, it)| is_listed(node) || it.supports(&settings)),
+                self.members.iter().all(|(node, it)| is_listed(node) || it.supports(settings)),
             )?;
         }
 

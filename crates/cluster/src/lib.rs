@@ -1,6 +1,7 @@
 //! What every process of a cluster shares: the map and how it changes, and the messages between
 //! nodes and controllers. It knows nothing of keys or pages, and decides nothing.
 
+mod backup;
 mod change;
 mod compression;
 mod control;
@@ -12,6 +13,10 @@ mod stats;
 mod time;
 pub mod timeouts;
 
+pub use backup::{
+    BackupSettings, BackupStats, LaneBackupStats, LaneRestoreState, LaneSet, RestoreJob,
+    RestorePhase, RestoreSource, RestoreStats,
+};
 pub use change::{MapChange, UpdateError};
 pub use compression::{CompressionMode, CompressionStats};
 pub use control::{FromNode, Heartbeat, PeerFailure, ToNode};

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::CompressionMode;
 use crate::{
-    ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, ProtocolVersion, StripeId,
-    VersionHistory, VersionRange,
+    BackupSettings, ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId,
+    ProtocolVersion, RestoreJob, StripeId, VersionHistory, VersionRange,
 };
 
 /// All that a cluster agrees on. It changes only by compare-and-swap in the store.
@@ -33,7 +33,7 @@ pub struct ClusterMap {
 }
 
 /// What operators may change while the cluster runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     /// The most that one node sends for rebuilds, moves and scrubs.
     pub repair_bytes_per_s: u64,
@@ -45,6 +45,10 @@ pub struct ClusterSettings {
     pub cluster_version: ProtocolVersion,
     /// How values are compressed.
     pub compression: CompressionMode,
+    /// Where the cluster is backed up to, if anywhere.
+    pub backup: Option<BackupSettings>,
+    /// The restore that is under way, or has just ended.
+    pub restore: Option<RestoreJob>,
 }
 
 /// Consecutive slots of one data lane.

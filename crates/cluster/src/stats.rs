@@ -5,7 +5,7 @@ use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CompressionStats, LaneId};
+use crate::{BackupStats, CompressionStats, LaneId, RestoreStats};
 
 /// A node's statistics. Counters run from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,6 +58,10 @@ pub struct NodeStats {
     pub replay_log_overflows: u64,
     /// The data lanes with a page that no choice of parities can decode.
     pub undecodable_lanes: Vec<LaneId>,
+    /// The node's part of the backup, if there is one.
+    pub backup: Option<BackupStats>,
+    /// The node's part of the restore, if there is one.
+    pub restore: Option<RestoreStats>,
 }
 
 /// Where a node's memory goes, in bytes.

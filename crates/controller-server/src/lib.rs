@@ -1,5 +1,6 @@
 //! A controller's process: sockets, a store and a page around the sans-IO [`Controller`].
 
+mod backup_args;
 mod dashboard;
 mod event_loop;
 pub mod metrics;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::ensure;
+pub use backup_args::BackupArgs;
 use cluster::ErasureCode;
 use controller::{BootstrapConfig, Controller};
 use dashboard::DashboardServer;
@@ -38,6 +40,8 @@ pub struct ControllerArgs {
     /// Keep the map in this directory, as the only controller [default: stripewell-map]
     #[arg(long, conflicts_with = "etcd")]
     dir: Option<PathBuf>,
+    #[command(flatten)]
+    backup: BackupArgs,
     #[command(flatten)]
     bootstrap: BootstrapArgs,
     #[command(flatten)]
@@ -109,7 +113,8 @@ fn runtime() -> std::io::Result<Runtime> {
 pub fn run(args: ControllerArgs) -> anyhow::Result<()> {
     runtime()?.block_on(async {
         let controller = Controller::new(args.bootstrap.check()?, process::seed(), clock::now())
-            .with_versions(process::protocol_versions());
+            .with_versions(process::protocol_versions())
+            .with_backup(args.backup.config());
         let listener = auth::AuthListener::bind(args.listen, &args.auth)?;
         let store = if args.etcd.etcd.is_empty() {
             StoreHandle::open(FileStore::open(&args.dir.unwrap_or("stripewell-map".into()))?)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::{LatencyHistogram, MonoTime, SlotRange};
 use controller::StoreReply;
 use monitoring::metrics::MetricsWriter;
-use status::{ClusterStatus, CompressionStatus, Health, MemoryStatus};
+use status::{ClusterStatus, CompressionStatus, Health, MemoryStatus, RestoreStatus};
 
 /// The store counts as down after failing for this long, which is longer than an election in etcd.
 pub(crate) const STORE_DOWN_AFTER: Duration = Duration::from_secs(3);
@@ -44,6 +44,7 @@ pub fn of_controller(status: &ClusterStatus, store: &StoreStats, now: MonoTime) 
     let mut metrics = MetricsWriter::new("stripewell");
     add_safety(&mut metrics, status);
     add_work(&mut metrics, status);
+    add_backup(&mut metrics, status);
     add_memory(&mut metrics, &status.memory);
     add_compression(&mut metrics, status.compression);
     let is_up = store.answers(now) && store.is_writable;
@@ -128,6 +129,19 @@ fn add_compression(metrics: &mut MetricsWriter, it: CompressionStatus) {
     ] {
         value.into_iter().for_each(|value| metrics.gauge(name, help, value));
     }
+}
+
+fn add_backup(metrics: &mut MetricsWriter, ClusterStatus { backup, restore, .. }: &ClusterStatus) {
+    if let Some(lag_ms) = backup.as_ref().and_then(|backup| backup.lag_ms) {
+        let help = "Every write that was saved this long ago is in the backup";
+        metrics.gauge("backup_lag_seconds", help, lag_ms as f64 / 1000.0);
+    }
+    let closed = restore.as_ref().map_or(0, RestoreStatus::closed_slot_count);
+    metrics.gauge(
+        "restoring_slots",
+        "Slots whose keys are refused until they are restored",
+        closed as f64,
+    );
 }
 
 fn add_memory(metrics: &mut MetricsWriter, memory: &MemoryStatus) {

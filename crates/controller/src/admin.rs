@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use cluster::{ClusterMap, MemberState, MonoTime, NodeId, ProtocolVersion, VersionRange};
+use cluster::{
+    ClusterMap, MemberState, MonoTime, NodeId, ProtocolVersion, RestoreJob, RestorePhase,
+    RestoreSource, SlotRange, VersionRange,
+};
 
 use crate::plan::{self, MapBuilder, PlanInput};
 use crate::store_sync::StoreRound;
-use crate::{AdminReply, AdminRequest, AdminRequestId};
+use crate::{AdminReply, AdminRequest, AdminRequestId, RestoreScope};
 
 /// A request whose change is not in the store within this time is refused.
 const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,9 +59,7 @@ impl AdminQueue {
     }
 
     pub fn any_accepts_loss(&self) -> bool {
-        self.pending
-            .iter()
-            .any(|it| it.round <= self.confirmed_round && it.request == AdminRequest::AcceptLoss)
+        self.pending.iter().any(|it| it.round <= self.confirmed_round && it.accepts_loss())
     }
 
     /// Applies every ready request to the next map. A refused request leaves the map untouched.
@@ -80,8 +81,8 @@ impl AdminQueue {
     pub fn accept_loss_alone(&mut self, builder: &mut MapBuilder, input: &PlanInput) -> bool {
         let lost = plan::accept_loss(builder, input).ok().filter(|slots| !slots.is_empty());
         for pending in &mut self.pending {
-            let slots = lost.as_ref().filter(|_| pending.request == AdminRequest::AcceptLoss);
-            pending.reply = slots.cloned().map(AdminReply::LossAccepted);
+            let slots = lost.clone().filter(|_| pending.accepts_loss());
+            pending.reply = slots.map(|slots| pending.after_loss(builder, slots));
         }
         lost.is_some()
     }
@@ -102,6 +103,22 @@ impl AdminQueue {
 }
 
 impl PendingAdminRequest {
+    fn accepts_loss(&self) -> bool {
+        matches!(
+            self.request,
+            AdminRequest::AcceptLoss | AdminRequest::Restore { scope: RestoreScope::Lost, .. }
+        )
+    }
+
+    /// Closes the lanes that have just been given up, if they are to be restored.
+    fn after_loss(&self, builder: &mut MapBuilder, slots: Vec<SlotRange>) -> AdminReply {
+        if let AdminRequest::Restore { id, source, .. } = &self.request {
+            let lanes = slots.iter().map(|range| range.lane);
+            plan::begin_loading(builder, (*id, Some(source.clone())), lanes);
+        }
+        AdminReply::LossAccepted(slots)
+    }
+
     /// Applies the request idempotently, since an earlier attempt may have been stored without the
     /// store confirming it.
     fn apply(
@@ -133,6 +150,34 @@ impl PendingAdminRequest {
             AdminRequest::SetClusterVersion(version) => {
                 raise_cluster_version(&mut builder.map, *version, versions)
             }
+            AdminRequest::Backup => {
+                let backup = builder.map.settings.backup.as_mut();
+                let round = &mut backup
+                    .ok_or("this cluster has no backup: start a controller with --backup")?
+                    .round;
+                let is_begun =
+                    matches!(self.reply, Some(AdminReply::BackingUp { round: it }) if it <= *round);
+                *round = round.saturating_add(u64::from(!is_begun));
+                Ok(AdminReply::BackingUp { round: *round })
+            }
+            AdminRequest::Restore { id, .. } | AdminRequest::CancelRestore { id }
+                if builder.map.settings.restore.as_ref().is_some_and(|job| job.id == *id) =>
+            {
+                Ok(AdminReply::Done)
+            }
+            AdminRequest::Restore { scope: RestoreScope::Lost, .. } => {
+                let slots = plan::accept_loss(builder, input)?;
+                Ok(self.after_loss(builder, slots))
+            }
+            AdminRequest::Restore { id, source, scope } => restore(builder, *id, source, *scope),
+            AdminRequest::CancelRestore { id } => {
+                plan::begin_loading(builder, (*id, None), []);
+                Ok(AdminReply::Done)
+            }
+            AdminRequest::EndRestore { id } => {
+                builder.map.settings.restore.take_if(|job| job.id == *id && job.closed.is_empty());
+                Ok(AdminReply::Done)
+            }
             AdminRequest::Drain { address } => drain(address, builder, input),
             AdminRequest::CancelDrain { address } => {
                 set_draining(&mut builder.map, address, false).map(|_| AdminReply::Done)
@@ -145,6 +190,27 @@ impl PendingAdminRequest {
             },
         }
     }
+}
+
+fn restore(
+    builder: &mut MapBuilder,
+    id: u64,
+    source: &RestoreSource,
+    scope: RestoreScope,
+) -> Result<AdminReply, String> {
+    let lanes = builder.map.slots.iter().map(|range| range.lane);
+    let lanes: Vec<_> = lanes.filter(|_| scope != RestoreScope::Unfinished).collect();
+    let (source, began) = (Some(source.clone()), builder.version());
+    let former = &mut builder.map.settings.restore;
+    if scope != RestoreScope::EverythingIfEmpty {
+        plan::begin_loading(builder, (id, source), lanes);
+    } else if former.as_ref().is_some_and(RestoreJob::is_loading) {
+        return Err("another restore is under way: see `stripewell status`".to_owned());
+    } else {
+        let (phase, closed) = (RestorePhase::Checking, lanes.into_iter().collect());
+        *former = Some(RestoreJob { id, began, source, phase, closed });
+    }
+    Ok(AdminReply::Done)
 }
 
 fn raise_cluster_version(

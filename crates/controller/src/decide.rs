@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::timeouts::BOOTSTRAP_DELAY;
-use cluster::{ClockReading, ClusterMap, MonoTime, NodeId};
+use cluster::{ClockReading, ClusterMap, ClusterSettings, MapVersion, MonoTime, NodeId};
 use probes::RarePath;
 use tracing::error;
 
@@ -103,6 +103,7 @@ impl Controller {
             );
             let mut map = map.expect("the nodes have been checked");
             map.settings.cluster_version = map.settings.cluster_version.min(self.versions.newest);
+            self.apply_backup_config(&mut map.settings, map.history.latest());
             map.restrict_to_cluster_version();
             self.outputs.push_back(ControllerOutput::Store(self.store.swap(map, None, self.now)));
         }
@@ -144,6 +145,8 @@ impl Controller {
         let mut input = plan_input(&evidence, &self.detector, &self.nodes);
         let mut builder = MapBuilder::new(map.clone(), version);
 
+        self.apply_backup_config(&mut builder.map.settings, version);
+        plan::advance_restore(&mut builder, &input);
         plan::update_member_states(&mut builder, &input);
         // No loss is accepted until every node that has kept lanes is a member.
         let max_joins =
@@ -170,6 +173,12 @@ impl Controller {
         plan::migrate(&mut builder, &input);
         plan::start_moves(&mut builder, &input);
         builder
+    }
+
+    fn apply_backup_config(&self, settings: &mut ClusterSettings, version: MapVersion) {
+        if let Some(config) = &self.backup_config {
+            settings.backup = config.settings(settings.backup.as_ref(), version);
+        }
     }
 
     pub(crate) fn answer_admin_requests(&mut self) {

@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod announce;
+mod backup;
 mod blame;
 mod change_logger;
 mod congestion;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admin::AdminQueue;
+use backup::BackupLedger;
 use change_logger::ChangeLogger;
 use cluster::timeouts::{
     CONTROLLER_PAUSE_THRESHOLD, CONTROLLER_REVIEW_INTERVAL, HEARTBEAT_TIMEOUT,
@@ -48,7 +50,10 @@ use tracing::warn;
 
 use crate::plan::EvictionTimers;
 
-pub use messages::{AdminReply, AdminRequest, AdminRequestId, StoreReply, StoreRequest};
+pub use backup::BackupConfig;
+pub use messages::{
+    AdminReply, AdminRequest, AdminRequestId, RestoreScope, StoreReply, StoreRequest,
+};
 pub use plan::{BootstrapConfig, BootstrapError};
 
 /// News other than a crash waits this long for each node before a review. Under overload every
@@ -106,6 +111,10 @@ pub struct Controller {
     timers: EvictionTimers,
     plan_timer: PlanTimer,
     admin_requests: AdminQueue,
+    /// The backup that this controller was started with, until the map has had it once. Controllers
+    /// that were started with different ones would otherwise change the map back and forth.
+    backup_config: Option<BackupConfig>,
+    backup_ledger: BackupLedger,
     change_logger: ChangeLogger,
     is_store_writable: bool,
     outputs: VecDeque<ControllerOutput>,
@@ -135,6 +144,8 @@ impl Controller {
             timers: EvictionTimers::default(),
             plan_timer: PlanTimer::default(),
             admin_requests: AdminQueue::default(),
+            backup_config: None,
+            backup_ledger: BackupLedger::default(),
             change_logger: ChangeLogger::default(),
             is_store_writable: true,
             outputs: VecDeque::new(),
@@ -144,6 +155,11 @@ impl Controller {
     /// Gives the controller other protocol versions than this release's.
     pub fn with_versions(self, versions: VersionRange) -> Self {
         Self { versions, ..self }
+    }
+
+    /// Has the controller set the cluster's backup. With none, the map keeps the backup that it has.
+    pub fn with_backup(self, backup_config: Option<BackupConfig>) -> Self {
+        Self { backup_config, ..self }
     }
 
     /// Why the process must end, if it must. From then on the controller has no output: it would
@@ -166,8 +182,16 @@ impl Controller {
             (FromNode::Heartbeat(heartbeat), Some(_)) => self.handle_heartbeat(session, heartbeat),
             (FromNode::Map(map), Some((node, _))) => self.handle_node_map(node, map),
             (FromNode::Stats(stats), Some((node, record))) => {
+                if let (Some(backup), Some(map)) = (&stats.backup, self.store.map()) {
+                    let held = stats.lane_bytes.iter().map(|&(lane, _)| lane);
+                    self.backup_ledger.record(node, backup, held, map, self.now);
+                }
+                let awaits_plan = stats.restore.as_ref().is_some_and(|it| !it.lanes.is_empty());
                 record.record_stats(*stats, self.now);
                 record.forget_past_incarnations(node, self.store.map().map(Arc::as_ref));
+                if awaits_plan {
+                    self.plan_timer.plan_soon(self.batch_delay());
+                }
             }
         }
     }
@@ -372,6 +396,9 @@ impl Controller {
             None => self.begin_timeline(&map, is_own),
         }
         self.detector.handle_new_map(before, &map, is_own, self.now);
+        let current = map.settings.backup.as_ref();
+        self.backup_config.take_if(|it| it.settings(current, map.version()).as_ref() == current);
+        self.backup_ledger.follow_map(&map, self.now);
         self.is_map_unannounced = true;
         self.plan_timer.note_new_map(self.now, self.batch_delay());
         self.review_at = self.now;

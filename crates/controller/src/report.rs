@@ -48,6 +48,7 @@ impl Controller {
             kept_lanes: self.nodes.records.get(&node).map_or(0, |record| record.kept.len()),
             stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
+        status.add_backup(map, |lane| Some(self.backup_ledger.progress(lane, self.now)));
 
         let has_no_map = |node| relations.get(node) == Some(&MapRelation::NoMap);
         let is_early = self.now - self.awake_since < STARTUP_GRACE_PERIOD

@@ -22,12 +22,14 @@ use crate::conn_errors::ConnErrorLog;
 use crate::metrics::NodeMetricsServer;
 use crate::resolver::DnsResolver;
 use crate::sockets::SocketTable;
+use crate::store_tasks::StoreTasks;
 use crate::trainer::TrainingThread;
 
 const CLIENT_LISTENER_TOKEN: Token = Token(0);
 const PEER_LISTENER_TOKEN: Token = Token(1);
 const SIGNAL_TOKEN: Token = Token(2);
 const RESOLVER_TOKEN: Token = Token(3);
+const STORE_TOKEN: Token = Token(4);
 
 /// How often stats are published and the socket tables are shrunk.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -90,11 +92,12 @@ impl EventLoop {
     }
 
     /// Runs until a signal arrives, or the cluster rejects the node.
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run(mut self, mut store_tasks: StoreTasks) -> anyhow::Result<()> {
+        store_tasks.register(self.poll.registry(), STORE_TOKEN)?;
         loop {
             self.wait()?;
             self.woke = clock::instant();
-            if self.dispatch_events() {
+            if self.dispatch_events(&mut store_tasks) {
                 tracing::info!("node stopped by a signal");
                 self.close();
                 return Ok(());
@@ -106,6 +109,7 @@ impl EventLoop {
             self.node.handle_turn(now);
             self.sockets.run_actions(&mut self.node);
             self.trainer.poll(&mut self.node);
+            store_tasks.start(&mut self.node);
 
             if let Some(reason) = self.node.rejection().or(self.sockets.errors.fatal()) {
                 bail!("this node cannot join: {reason}");
@@ -140,12 +144,13 @@ impl EventLoop {
     }
 
     /// Returns whether the node has been told to stop.
-    fn dispatch_events(&mut self) -> bool {
+    fn dispatch_events(&mut self, store_tasks: &mut StoreTasks) -> bool {
         for event in &self.events {
             match event.token() {
                 CLIENT_LISTENER_TOKEN => self.clients.handle_event(),
                 PEER_LISTENER_TOKEN => self.peers.handle_event(),
                 SIGNAL_TOKEN if self.signals.pending().next().is_some() => return true,
+                STORE_TOKEN => store_tasks.deliver(&mut self.node),
                 SIGNAL_TOKEN | RESOLVER_TOKEN => {}
                 _ => self.sockets.handle_event(event),
             }

@@ -21,7 +21,7 @@ pub fn spawn() {
     for _ in 0..THREAD_COUNT {
         let builder = thread::Builder::new().name("exit-helper".into()).stack_size(STACK_BYTES);
         let _ = builder.spawn(|| {
-            if detach_from_files().is_ok() {
+            if unshare_files(0).is_ok() {
                 loop {
                     thread::park();
                 }
@@ -30,16 +30,18 @@ pub fn spawn() {
     }
 }
 
-/// Leaves the calling thread with no files, and blocks the signals whose handlers would use one.
+/// Gives the calling thread a table of files of its own, which has the present descriptors below
+/// `kept`. It also blocks the signals, whose handlers would use a later one. The thread must use no
+/// other descriptor of the process from then on.
 #[allow(unsafe_code)]
-fn detach_from_files() -> io::Result<()> {
+pub fn unshare_files(kept: u32) -> io::Result<()> {
     let mut signals = MaybeUninit::uninit();
     // SAFETY: the set is filled before it is read. The files are closed only in a table of this
-    // thread's own, and it never uses a descriptor again.
+    // thread's own, and it never uses those descriptors again.
     let outcome = unsafe {
         libc::sigfillset(signals.as_mut_ptr());
         libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), ptr::null_mut());
-        libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+        libc::syscall(libc::SYS_close_range, kept, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
     };
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
@@ -61,7 +63,7 @@ mod tests {
         let (mut reader, mut writer) = io::pipe().unwrap();
         let (detached, has_detached) = mpsc::channel();
         thread::spawn(move || {
-            detached.send(detach_from_files()).unwrap();
+            detached.send(unshare_files(0)).unwrap();
             loop {
                 thread::park();
             }
@@ -85,7 +87,7 @@ mod tests {
         if thread::available_parallelism().unwrap().get() < 2 {
             return eprintln!("skipped, since one core cannot both free memory and watch");
         }
-        if let Err(error) = thread::spawn(detach_from_files).join().unwrap() {
+        if let Err(error) = thread::spawn(|| unshare_files(0)).join().unwrap() {
             return eprintln!("skipped, since this system allows no exit helpers: {error}");
         }
         let wins = (0..MAX_KILLS).filter(|_| files_close_first()).take(WINS).count();

@@ -13,6 +13,7 @@ mod pending_conns;
 mod resolver;
 mod sockets;
 mod state_dir;
+mod store_tasks;
 mod trainer;
 mod unauthenticated;
 
@@ -28,6 +29,7 @@ use runtime::{clock, process};
 
 use self::access::NodeAccess;
 use self::event_loop::EventLoop;
+use self::store_tasks::StoreTasks;
 use crate::metrics::NodeMetricsServer;
 
 /// How to run a node.
@@ -86,6 +88,7 @@ pub struct NodeArgs {
 
 /// Runs a node until it is told to stop.
 pub fn run(args: NodeArgs) -> anyhow::Result<()> {
+    let store_tasks = StoreTasks::spawn()?;
     let peer_listen = args.peer_listen.unwrap_or(SocketAddr::new(args.listen.ip(), 0));
     let listen = args.listen;
     let access = args.auth.load_and_watch(move |it| NodeAccess::new(it, listen, peer_listen))?;
@@ -113,7 +116,8 @@ pub fn run(args: NodeArgs) -> anyhow::Result<()> {
         Some(state) => Node::restored(settings, state, now),
         None => Node::new(settings, now),
     };
-    EventLoop::new(node, clients, peers, access, &profile, &args.controller, metrics)?.run()
+    EventLoop::new(node, clients, peers, access, &profile, &args.controller, metrics)?
+        .run(store_tasks)
 }
 
 impl NodeArgs {

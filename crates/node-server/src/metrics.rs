@@ -104,6 +104,18 @@ pub fn of_node(stats: &NodeStats, ready: bool) -> String {
     ] {
         metrics.counter(name, help, value);
     }
+    if let Some(backup) = &stats.backup {
+        let help = "Whether the backup's store fails for this node";
+        metrics.gauge("backup_failing", help, backup.error.is_some().into());
+        metrics.counter("backup_stored_bytes", "Bytes written to the backup", backup.stored_bytes);
+        metrics.counter(
+            "backup_stored_objects",
+            "Objects written to the backup",
+            backup.stored_objects,
+        );
+        let help = "Lanes whose backup was started afresh, because the store fell too far behind";
+        metrics.counter("backup_log_overflows", help, backup.log_overflows);
+    }
     metrics.histogram("read_seconds", "How long reads stayed in the node", stats.reads);
     metrics.histogram("write_seconds", "How long writes stayed in the node", stats.writes);
     add_memory(&mut metrics, stats.memory);

@@ -150,6 +150,8 @@ impl ThreeNodes {
                 compression: cluster::CompressionMode::Fast,
                 scrub_round: 0,
                 cluster_version: ProtocolVersion::NEWEST,
+                backup: None,
+                restore: None,
             },
             members: [0, 1, 2].map(member).into(),
             stripes: vec![Stripe {

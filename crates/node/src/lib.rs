@@ -27,10 +27,11 @@
 //! *turn*.
 //!
 //! 1. Wait for the sockets, or until [`Node::deadline`].
-//! 2. Pass on what happened, by `handle_accept`, `handle_controller_handshake`, `handle_bytes` and
-//!    `handle_close`.
+//! 2. Pass on what happened, by `handle_accept`, `handle_controller_handshake`, `handle_bytes`,
+//!    `handle_close` and `handle_store_outcome`.
 //! 3. Call [`Node::handle_turn`].
-//! 4. Carry out each [`Node::poll_action`], and start any [`Node::poll_training`].
+//! 4. Carry out each [`Node::poll_action`], and start any [`Node::poll_training`] and
+//!    [`Node::poll_store_request`].
 //!
 //! An event on a connection that the node has already forgotten is ignored.
 
@@ -51,6 +52,7 @@ mod transport;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backup::{StoreOutcome, StoreRequest};
 use cluster::timeouts::{HEARTBEAT_INTERVAL, NODE_PAUSE_THRESHOLD};
 use cluster::{ClockReading, ClusterMap, MapUpdate, MonoTime, NodeId, NodeStats};
 use lease::LeaseMode;
@@ -243,7 +245,8 @@ impl Node {
         clients.deliver_pushes(&mut context);
         // A slow request and a large delta do not share a turn. The next turn runs no request.
         let has_time = !self.clients.has_overrun();
-        self.lanes.flush(self.now.instant, has_time, |lane| self.clients.wake(lane));
+        self.lanes.run_backup(now);
+        self.lanes.flush(self.now, has_time, |lane| self.clients.wake(lane));
 
         if self.lanes.has_failed() {
             self.give_up_lanes();
@@ -283,6 +286,17 @@ impl Node {
     /// The job from [`Self::poll_training`] has ended, however much later.
     pub fn handle_training(&mut self, outcome: TrainingOutcome) {
         self.lanes.handle_training(outcome);
+    }
+
+    /// The next task for the driver to run on a backup's store, away from the node's thread.
+    pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
+        self.lanes.poll_store_request()
+    }
+
+    /// The task of the request with this id has ended.
+    pub fn handle_store_outcome(&mut self, id: u64, outcome: StoreOutcome, now: ClockReading) {
+        self.set_time(now);
+        self.lanes.handle_store_outcome(id, outcome, now);
     }
 
     /// What to send next on a connection. More may follow once that is written.
@@ -377,12 +391,14 @@ impl Node {
             self.lanes.shrink_buffers();
             self.clients.shrink_buffers(&mut self.actions);
             self.report_stats();
+        } else if self.lanes.take_restore_news() {
+            self.report_stats();
         }
     }
 
     /// Flushes the lanes, but leaves large deltas for the end of the turn.
     fn flush_lanes(&mut self) {
-        self.lanes.flush(self.now.instant, false, |lane| self.clients.wake(lane));
+        self.lanes.flush(self.now, false, |lane| self.clients.wake(lane));
     }
 
     /// Borrows the client connections separately from the parts that their requests use.

@@ -39,6 +39,13 @@ pub struct NodeLimits {
     /// How much of the deltas that parities have received may wait for a later turn.
     pub pending_delta_bytes: usize,
     pub training: TrainingLimits,
+    /// How often the backup stores a segment of its log. A backup is about this far behind.
+    pub backup_interval: Duration,
+    /// The least size at which a segment or a part of a checkpoint counts as full.
+    pub backup_object_bytes: usize,
+    /// The deltas that wait for the backup's store may take this much, or a 32nd of the data lanes
+    /// if that is more.
+    pub backup_log_bytes: usize,
     /// What all lanes together may take, if memory is bounded.
     pub lane_bytes: Option<u64>,
     /// Whether all that the state directory holds counts towards `lane_bytes`. It does not for
@@ -87,6 +94,9 @@ impl NodeLimits {
                 pending_delta_bytes: share(256 << 20) / 2,
                 page_check_pass: Duration::from_secs(4 * 60),
                 training: TrainingLimits::REAL,
+                backup_interval: Duration::from_secs(1),
+                backup_object_bytes: share(4 << 20) / 4,
+                backup_log_bytes: share(64 << 20),
                 // An eighth of memory is for buffers: two shares for clients, one for deltas in
                 // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
                 // 1/256 for the checksums of pages.
@@ -106,6 +116,9 @@ impl NodeLimits {
                 pending_delta_bytes: 1 << 20,
                 page_check_pass: Duration::from_secs(1),
                 training: TrainingLimits::MINIATURE,
+                backup_interval: Duration::from_millis(200),
+                backup_object_bytes: 512,
+                backup_log_bytes: 8 << 10,
                 lane_bytes: memory,
                 counts_state_files: false,
             },

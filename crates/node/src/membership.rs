@@ -91,6 +91,8 @@ impl Node {
 
     pub(crate) fn handle_update(&mut self, update: MapUpdate) {
         let known = self.membership.map().map(ClusterMap::version);
+        let backup_round = |map: &ClusterMap| Some(map.settings.backup.as_ref()?.round);
+        let round_before = self.membership.map().and_then(backup_round);
         let before = self.membership.latest_map().map(ClusterMap::version);
         if let Err(rejection) = self.membership.maps.apply(update) {
             tracing::debug!(%rejection, "ignored an update");
@@ -123,7 +125,13 @@ impl Node {
         }
         self.clients.wake_all();
         match (std::mem::replace(&mut self.membership.is_member, is_member), is_member) {
-            (true, true) => self.read_deferred(),
+            (true, true) => {
+                // This counts the keys afresh, for the segments that end the round.
+                if self.membership.map().and_then(backup_round) != round_before {
+                    self.report_stats();
+                }
+                self.read_deferred();
+            }
             (true, false) => {
                 reach(RarePath::DroppedAndRejoined);
                 tracing::warn!(node = %self.id, "dropped from the map; joining again as a new node");

@@ -1,11 +1,14 @@
 //! The operator's commands. Each finds a controller through any node, and sends it admin requests.
 
+mod backup;
+mod backup_source;
 mod controller_client;
 mod drain;
 mod loss;
 mod node_client;
 mod progress;
 mod report;
+mod restore;
 mod safe_to_stop;
 mod scrub;
 mod set;
@@ -32,6 +35,10 @@ pub enum OperatorCommand {
     SafeToStop(safe_to_stop::SafeToStopArgs),
     /// Give up the keys of lanes that cannot be rebuilt, and serve their slots again, empty
     AcceptLoss(loss::AcceptLossArgs),
+    /// Wait until every saved write is in the backup, or else list or verify backups
+    Backup(Box<backup::BackupArgs>),
+    /// Load a backup into an empty cluster, or bring back the slots that are lost
+    Restore(restore::RestoreArgs),
     /// Change a setting of the running cluster
     Set(set::SetArgs),
 }
@@ -59,6 +66,8 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::Drain(args) => drain::run(args).await,
             OperatorCommand::SafeToStop(args) => safe_to_stop::run(args).await,
             OperatorCommand::AcceptLoss(args) => loss::run(args).await,
+            OperatorCommand::Backup(args) => backup::run(*args).await,
+            OperatorCommand::Restore(args) => restore::run(args).await,
             OperatorCommand::Set(args) => set::run(args).await,
         }
     });

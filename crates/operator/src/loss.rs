@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use cluster::{MemberState, SlotRange};
 use controller::{AdminReply, AdminRequest};
 use status::{ClusterStatus, StripeStatus, format};
@@ -50,18 +50,14 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
                 format::addresses(&restartable)
             ));
         }
+        if status.backup.is_some() {
+            print_line(
+                "`stripewell restore --lost` would bring the keys back from the backup instead.\n",
+            );
+        }
         bail!("nothing was changed: to accept the loss, run it again with --yes");
     }
-    let silent = nodes_that_may_still_serve(&status);
-    if !silent.is_empty() && !args.silent_nodes_are_stopped {
-        bail!(
-            "nothing was changed: {} are silent, but not known to be dead. If they are only paused \
-             or cut off, they are enough to go on answering with the old keys. Stop them, and run \
-             this again. If they cannot be reached because they are switched off, add \
-             --silent-nodes-are-stopped",
-            Vec::from_iter(silent).join(", ")
-        );
-    }
+    check_silent_nodes(&status, args.silent_nodes_are_stopped)?;
     match client.request(AdminRequest::AcceptLoss).await? {
         AdminReply::LossAccepted(slots) => {
             print_line(format!("Reopened, empty, {}", describe(&slots)))
@@ -69,6 +65,20 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
         other => return Err(unexpected(&other)),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if lost lanes might still be served by silent nodes, unless the operator says they are stopped.
+pub fn check_silent_nodes(status: &ClusterStatus, are_stopped: bool) -> anyhow::Result<()> {
+    let silent = nodes_that_may_still_serve(status);
+    ensure!(
+        silent.is_empty() || are_stopped,
+        "nothing was changed: {} are silent, but not known to be dead. If they are only paused \
+         or cut off, they are enough to go on answering with the old keys. Stop them, and run \
+         this again. If they cannot be reached because they are switched off, add \
+         --silent-nodes-are-stopped",
+        Vec::from_iter(silent).join(", ")
+    );
+    Ok(())
 }
 
 /// The silent nodes, if there are enough of them to grant each other leases in a lost stripe. Nodes

@@ -26,18 +26,22 @@ pub enum WorkProgress {
     Left(u64),
 }
 
+/// A bar of no length yet. `units` is the part of its template that shows the count.
+pub fn bar(work: &str, units: &str) -> anyhow::Result<ProgressBar> {
+    let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
+    let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
+    Ok(ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear))
+}
+
 /// Passes each new status to `measure_progress` until the work is finished, and returns a status
-/// whose stats are all newer than that. `units` is the part of the bar's template that shows the
-/// count.
+/// whose stats are all newer than that.
 pub async fn wait(
     client: &mut ControllerClient,
     WaitArgs { stall_timeout }: WaitArgs,
     (work, units): (&str, &str),
     mut measure_progress: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
 ) -> anyhow::Result<ClusterStatus> {
-    let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
-    let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
-    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar = bar(work, units)?;
     let (mut last_left, mut moved_at) = (None, Instant::now());
     loop {
         let obstacle = match client.status().await {
@@ -72,7 +76,8 @@ fn describe(status: &ClusterStatus) -> String {
     remarks.fold(start, |text, remark| format!("{text} {remark}"))
 }
 
-async fn refreshed(client: &mut ControllerClient, mut status: ClusterStatus) -> ClusterStatus {
+/// A status whose nodes' stats are all newer than those of `status`.
+pub async fn refreshed(client: &mut ControllerClient, mut status: ClusterStatus) -> ClusterStatus {
     let stamp = |node: &NodeStatus| Some((node.id.clone(), node.stats.as_ref()?.uptime_s));
     let stale: std::collections::HashSet<_> = status.nodes.iter().filter_map(stamp).collect();
     let is_stale =

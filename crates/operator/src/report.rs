@@ -34,6 +34,7 @@ impl Display for StatusReport<'_> {
         self.shape(out)?;
         self.repair(out)?;
         self.catch_up(out)?;
+        self.backup(out)?;
         if self.status.memory.resident > 0 {
             self.memory(out)?;
             row(out, "Compress", self.status.compression.describe())?;
@@ -143,6 +144,17 @@ impl StatusReport<'_> {
         ];
         let labels = ["Catch-up"].into_iter().chain(std::iter::repeat(""));
         labels.zip(lines.iter().flatten()).try_for_each(|(label, line)| row(out, label, line))
+    }
+
+    fn backup(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Some(backup) = &self.status.backup else { return Ok(()) };
+        let colour = if backup.is_in_trouble() { Style::new().red() } else { Style::new().green() };
+        let place = format!("{}, kept for {}", backup.url, format::seconds(backup.retention_s));
+        row(
+            out,
+            "Backup",
+            format!("{}  {}", colour.apply_to(backup.describe_lag()), style(place).dim()),
+        )
     }
 
     fn memory(&self, out: &mut Formatter<'_>) -> fmt::Result {

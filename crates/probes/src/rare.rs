@@ -70,6 +70,13 @@ named! {
         /// An invalidation was stuck behind a held reply, so a null one was sent ahead of both.
         InvalidationOvertook = "invalidation-overtook",
 
+        // Backups.
+        UnsavedLeftOutOfBackup = "unsaved-left-out-of-backup",
+        BackupLogOverflowed = "backup-log-overflowed",
+        BackupFoundEmptied = "backup-found-emptied",
+        CheckpointRemoved = "checkpoint-removed",
+        LaneRestored = "lane-restored",
+
         // The controller.
         /// A compare-and-swap of the map failed, because the store had another version.
         SwapLost = "swap-lost",

@@ -54,6 +54,19 @@ named! {
         /// A dictionary is freed only when no record uses it.
         KeepDictionary = "keep-dictionary",
 
+        /// A backup copies pages as of the stable mark.
+        BackupOnlySaved = "backup-only-saved",
+        /// A restore adds a delta only to the pages that were copied before it.
+        BackupReplayOnce = "backup-replay-once",
+        /// An owner says that its backup is complete up to some moment only under a lease.
+        BackupUnderLease = "backup-under-lease",
+        /// Checkpoints are ranked by their owners' maps, and not by their times.
+        BackupRanksByMap = "backup-ranks-by-map",
+        /// The segments that an unfinished checkpoint needs are not removed.
+        BackupKeepsPending = "backup-keeps-pending",
+        /// No request runs on a lane that a restore has closed.
+        RestoreClosesLanes = "restore-closes-lanes",
+
         /// An owner runs a request only under a lease.
         LeaseNeeded = "lease-needed",
         /// A lease takes the grants of m+1 places.

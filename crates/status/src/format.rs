@@ -120,6 +120,14 @@ pub fn micros(number: u64) -> String {
     scaled(number, 1000.0, &[" µs", " ms", " s"])
 }
 
+/// `0.4 s`, `40 s`, `12 min`.
+pub fn millis(number: u64) -> String {
+    match number {
+        ..10_000 => format!("{:.1} s", number.div_ceil(100) as f64 / 10.0),
+        _ => seconds(number.div_ceil(1000)),
+    }
+}
+
 /// `40 s`, `12 min`, `3.5 h`.
 pub fn seconds(number: u64) -> String {
     match number {

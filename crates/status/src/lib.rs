@@ -4,6 +4,7 @@
 //! from its map alone, for when no controller answers. The protocol never depends on it.
 
 mod advice;
+mod backup;
 mod compression;
 pub mod format;
 mod restart;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 pub use advice::{memory_warning, pluralize};
+pub use backup::{BackupStatus, LaneBackupProgress, RestoreStatus};
 pub use compression::CompressionStatus;
 use serde::{Deserialize, Serialize};
 pub use stats::{
@@ -22,7 +24,7 @@ pub use stats::{
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
 use cluster::{
-    ClusterMap, ErasureCode, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange,
+    ClusterMap, ErasureCode, LaneId, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange,
 };
 
 /// The answer to "is my data safe?", from best to worst.
@@ -87,6 +89,10 @@ pub struct ClusterStatus {
     pub repair: RepairStatus,
     /// The scrub, and what it has found.
     pub scrub: ScrubStatus,
+    /// The backup, if there is one.
+    pub backup: Option<BackupStatus>,
+    /// The restore that is under way, or has just ended.
+    pub restore: Option<RestoreStatus>,
     /// Where the nodes' memory goes.
     pub memory: MemoryStatus,
     /// What compression saves.
@@ -134,7 +140,7 @@ pub struct NodeStatus {
     pub memory_bytes: Option<u64>,
     /// What the node's clients are doing.
     pub traffic: TrafficStatus,
-    /// The node's latest stats, without the length of each lane.
+    /// The node's latest stats, without the figures for each lane.
     pub stats: Option<NodeStats>,
 }
 
@@ -169,7 +175,28 @@ pub struct MemberObservation<'a> {
 impl ClusterStatus {
     /// The status from the map alone, which has no stats and trusts the map on who is up.
     pub fn of_map(map: &ClusterMap) -> Self {
-        Self::compose(map, |_| MemberObservation { heard: true, kept_lanes: 0, stats: None })
+        let mut status =
+            Self::compose(map, |_| MemberObservation { heard: true, kept_lanes: 0, stats: None });
+        status.add_backup(map, |_| None);
+        status
+    }
+
+    /// Completes a status from [`Self::compose`] with the backup and the restore, given what is known
+    /// of each data lane's `progress`.
+    pub fn add_backup(
+        &mut self,
+        map: &ClusterMap,
+        progress: impl Fn(LaneId) -> Option<LaneBackupProgress>,
+    ) {
+        (self.backup, self.restore) =
+            (BackupStatus::of(map, self, progress), RestoreStatus::of(map, self));
+        self.warnings.extend(self.restore.as_ref().and_then(RestoreStatus::warning));
+        if let Some(backup) = &self.backup {
+            self.warnings.extend(backup.warning());
+            if self.health == Health::Unavailable && !self.lost_slots.is_empty() {
+                self.summary = format!("{} {}", self.summary, backup.advice_on_loss());
+            }
+        }
     }
 
     /// The status from the map, and from what `observe` says about each member.
@@ -215,6 +242,13 @@ impl ClusterStatus {
     }
 }
 
+fn without_lanes(mut stats: NodeStats) -> NodeStats {
+    stats.lane_bytes = Vec::new();
+    stats.backup.iter_mut().for_each(|backup| backup.lanes = Vec::new());
+    stats.restore.iter_mut().for_each(|restore| restore.lanes = Vec::new());
+    stats
+}
+
 fn describe_members<'a>(
     map: &ClusterMap,
     observe: impl Fn(NodeId) -> MemberObservation<'a>,
@@ -241,7 +275,7 @@ fn describe_members<'a>(
             slots: 0,
             memory_bytes: member.profile.memory_bytes,
             traffic: TrafficStatus::of(stats.filter(|_| heard).as_slice()),
-            stats: stats.map(|it| NodeStats { lane_bytes: Vec::new(), ..it.stats.clone() }),
+            stats: stats.map(|it| without_lanes(it.stats.clone())),
         }
     };
     let mut nodes: BTreeMap<_, _> = map.members.keys().map(|&id| (id, describe(id))).collect();

@@ -8,8 +8,10 @@
 //!
 //! Writes go on while a lane is copied, so each span is of its own position. Applying a delta twice
 //! would undo it. So a replay adds each part of a delta only to the spans that were copied before
-//! that delta. From the last span's position on, the image is the whole lane as
+//! that delta [backup-replay-once]. From the last span's position on, the image is the whole lane as
 //! of one position.
+
+use probes::{Rule, follows_rule};
 
 use crate::delta::{self, Extent};
 use crate::geometry::PageSpan;
@@ -124,7 +126,7 @@ impl LaneImage {
             )?;
             while !batch.is_empty() {
                 let (length, delta) = (take_u32(&mut batch)?, take_sized(&mut batch)?);
-                if position <= last_span {
+                if position <= last_span && follows_rule(Rule::BackupReplayOnce) {
                     delta::extents(delta).for_each(|it| self.add_to_earlier_spans(position, it));
                 } else if label <= last_label {
                     self.pages.xor_delta(delta);

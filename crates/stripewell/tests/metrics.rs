@@ -2,10 +2,10 @@
 
 use std::process::Command;
 
-use cluster::{MemoryUsage, MonoTime, NodeStats};
+use cluster::{BackupStats, MemoryUsage, MonoTime, NodeStats};
 use controller_server::metrics::{StoreStats, of_controller};
 use node_server::metrics::of_node;
-use status::{ClusterStatus, MemoryStatus};
+use status::{BackupStatus, ClusterStatus, MemoryStatus};
 use testkit::samples;
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
@@ -19,6 +19,7 @@ fn troubled_cluster() -> String {
         MemoryStatus { ratio: Some(1.5), ratio_is_meaningful: true, ..MemoryStatus::default() };
     let status = ClusterStatus {
         memory,
+        backup: Some(BackupStatus { lag_ms: Some(1500), ..BackupStatus::default() }),
         ..ClusterStatus::of_map(&samples::troubled(samples::map(8, 8), 1))
     };
     of_controller(&status, &StoreStats::default(), MonoTime(0))
@@ -41,8 +42,11 @@ fn the_alerts_pass_promtool_and_each_has_a_test() {
 #[test]
 fn every_series_that_an_alert_names_exists() {
     let memory = MemoryUsage { room: Some(1), ..MemoryUsage::default() };
-    let scraped =
-        troubled_cluster() + &of_node(&NodeStats { memory, ..NodeStats::default() }, true);
+    let scraped = troubled_cluster()
+        + &of_node(
+            &NodeStats { memory, backup: Some(BackupStats::default()), ..NodeStats::default() },
+            true,
+        );
     let rules = deployed("alerts.yml");
     let named = rules.split([' ', '\n', '(', ')', '[']).filter(|it| it.starts_with("stripewell_"));
     assert!(named.clone().count() > 10);
@@ -59,6 +63,7 @@ fn a_controller_reports_the_cluster_as_it_is() {
         r#"stripewell_health{health="protected"} 0.0"#,
         r#"stripewell_nodes{state="away"} 1.0"#,
         "stripewell_slack 0.0",
+        "stripewell_backup_lag_seconds 1.5",
         "stripewell_store_up 0.0",
     ] {
         assert!(scraped.lines().any(|it| it == line), "no {line} in {scraped}");

@@ -15,6 +15,7 @@ pub enum ActorId {
     Controller(usize),
     Client(usize),
     Store,
+    BackupStore,
     Nemesis,
 }
 
@@ -77,6 +78,7 @@ impl fmt::Debug for ActorId {
             Self::Controller(index) => write!(out, "controller{index}"),
             Self::Client(index) => write!(out, "client{index}"),
             Self::Store => out.write_str("store"),
+            Self::BackupStore => out.write_str("backup-store"),
             Self::Nemesis => out.write_str("nemesis"),
         }
     }

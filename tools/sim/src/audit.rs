@@ -20,11 +20,7 @@ impl World {
     /// Stops the clients, reads every key, writes to some, and compares parity with data.
     pub fn audit(&mut self) -> Result<(), Violation> {
         info!("the audit begins");
-        self.set_load_level(LoadLevel::Idle);
-        self.run_to(ANSWER_TIMEOUT, |world| {
-            let idle = world.clients.iter().all(SimClient::is_idle);
-            idle.then_some(()).ok_or("a request is never answered".into())
-        })?;
+        self.stop_clients()?;
         let mut requests: Vec<_> =
             (0..self.workload.keys.len()).map(|i| (KeyId(i), Op::Get)).collect();
         for key in self.rng.some(self.workload.current().to_vec(), 0.3) {
@@ -39,6 +35,15 @@ impl World {
             check_status(&map, &world.processes)?;
             Ok(check_parity(&map, &quiescent_lanes(&map, &world.processes)?))
         })?
+    }
+
+    /// Has the clients make no more requests, and waits for the answers to those that they have made.
+    pub fn stop_clients(&mut self) -> Result<(), Violation> {
+        self.set_load_level(LoadLevel::Idle);
+        self.run_to(ANSWER_TIMEOUT, |world| {
+            let idle = world.clients.iter().all(SimClient::is_idle);
+            idle.then_some(()).ok_or("a request is never answered".into())
+        })
     }
 
     /// Has the auditing client make each request, and repeat it until it is answered or its refusal
@@ -100,7 +105,9 @@ impl World {
             holder.whole && !has_moved && self.processes.address_of(holder.node).is_some()
         });
         let lacks_lease_quorum = living.count() < map.code.lease_quorum(stripe.placed().count());
+        let is_closed = map.settings.restore.iter().any(|job| job.closed.contains(lane));
         match op {
+            _ if is_closed => true,
             // A halted stripe cannot save the deletion of an expired key, so it may refuse to read
             // a session.
             Op::Get => {

@@ -69,8 +69,7 @@ impl ProcessTable {
                 self.nodes.insert(node_address, process);
             }
             ActorId::Controller(index) => {
-                let bootstrap = self.scenario.bootstrap_config(seed);
-                let process = ControllerProcess::new(actor, bootstrap, seed, clock, network);
+                let process = ControllerProcess::new(actor, &self.scenario, seed, clock, network);
                 self.controllers.insert(index, process);
             }
             _ => unreachable!("{actor:?} is always there"),

@@ -8,6 +8,7 @@
 
 mod actor;
 mod audit;
+mod backups;
 mod checks;
 mod clients;
 #[cfg(test)]

@@ -31,6 +31,9 @@ impl World {
     pub fn run_phases(&mut self) -> Result<(), Violation> {
         info!("{:#?}", self.scenario);
         self.bootstrap()?;
+        if self.backup_rng.chance(0.7) {
+            self.audit_backup()?;
+        }
         for storm in self.scenario.storms.clone() {
             self.run_storm(storm)?;
             self.run_calm(storm)?;
@@ -64,10 +67,12 @@ impl World {
             // In a degraded stripe, a flipped bit could be more failures than the code tolerates.
             return Ok(());
         }
+        self.maybe_begin_restore()?;
         info!("a storm begins: {storm:?}");
         let now = self.network.now;
         let (map, key) = (self.map(), self.workload.pick_key());
         self.nemesis.begin(storm, map.lane_of(self.workload.keys[key.0].slot), &map, now);
+        self.backup_store.flaky_until = self.nemesis.storm_ends();
         let is_long = self.nemesis.all_clear() > now + TOLERATED_SILENCE;
         self.loss_oracle.slack_kept_until =
             if is_long { now + TOLERATED_SILENCE } else { TrueTime::MAX };
@@ -90,13 +95,15 @@ impl World {
             self.audit()?;
             self.start_nodes(1.0);
             self.await_recovery()?;
-            self.repeat_admin_request(&AdminRequest::AcceptLoss)?;
+            let request = self.answer_to_loss();
+            self.repeat_admin_request(&request)?;
             self.await_recovery()?;
         }
         if storm == FaultPhase::Decay || self.rng.chance(0.1) {
             self.scrub()?;
         }
         self.audit()?;
+        self.audit_backup()?;
         self.loss_oracle.forget_finished_moves(&self.map());
         Ok(())
     }
@@ -157,6 +164,7 @@ impl World {
             if map.version() != world.map().version() {
                 return Err("the store keeps an old map".into());
             }
+            world.restore_is_over()?;
             recovered(&map, &world.processes, &world.loss_oracle)
         })
     }
@@ -186,7 +194,10 @@ impl World {
     }
 
     /// Repeats an admin request until a controller carries it out.
-    fn repeat_admin_request(&mut self, request: &AdminRequest) -> Result<AdminReply, Violation> {
+    pub fn repeat_admin_request(
+        &mut self,
+        request: &AdminRequest,
+    ) -> Result<AdminReply, Violation> {
         info!("{request:?}");
         let mut given = None;
         self.run_to(RECOVERY_TIMEOUT, |world| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 /// A seeded random number generator.
+#[derive(Clone)]
 pub struct SimRng(fastrand::Rng);
 
 impl SimRng {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use probes::{RarePath, Rule};
 
 use crate::checks::{CallOutcome, Violation};
+use crate::process::BackupProfile;
 use crate::rng::SimRng;
 use crate::scenario::{ReleaseMix, Scenario};
 use crate::world::World;
@@ -40,7 +41,8 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
     let mut scenario_rng = rng.fork();
     let scenario = Scenario::new(&mut scenario_rng).with_compression(&mut scenario_rng);
-    let mut world = World::new(Scenario { releases, ..scenario }, rng);
+    let backup = (seed % 4 == 2).then(|| BackupProfile::new(&mut SimRng::new(!seed)));
+    let mut world = World::new(Scenario { releases, backup, ..scenario }, rng);
     if seed % 4 == 2 {
         world.add_caching_client();
     }

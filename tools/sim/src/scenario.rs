@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use cluster::{CompressionMode, ErasureCode, NodeProfile, VersionRange};
-use controller::BootstrapConfig;
+use controller::{BackupConfig, BootstrapConfig};
 use probes::RarePath;
 
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::faults::{FaultPattern, ScriptedScenario};
 use crate::network::NetworkProfile;
+use crate::process::BackupProfile;
 use crate::rng::SimRng;
 use crate::time::millis;
 
@@ -47,6 +48,7 @@ pub struct Scenario {
     /// Whether nodes may crash even when that makes a stripe unrecoverable.
     pub merciless: bool,
     pub releases: ReleaseMix,
+    pub backup: Option<BackupProfile>,
 }
 
 /// Which release a process runs when it starts. The next release is pretended: it has one more
@@ -152,6 +154,7 @@ impl Scenario {
             merciless: rng.chance(0.15),
             releases: ReleaseMix::This,
             compression: CompressionMode::None,
+            backup: None,
         }
     }
 
@@ -166,6 +169,11 @@ impl Scenario {
             compression: self.compression,
             hash_key,
         }
+    }
+
+    pub fn backup_config(&self) -> Option<BackupConfig> {
+        let retention_s = self.backup?.retention.as_secs();
+        Some(BackupConfig::To { url: "simulated".to_owned(), retention_s })
     }
 
     pub fn profile(&self, node_address: NodeAddress, versions: VersionRange) -> NodeProfile {

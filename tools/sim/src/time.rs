@@ -21,6 +21,11 @@ pub fn unix_ms(time: TrueTime) -> u128 {
     (START + time).as_millis()
 }
 
+/// When a perfect wall clock shows `unix_us`, or the start of the run if that is later.
+pub fn true_time(unix_us: u64) -> TrueTime {
+    Duration::from_micros(unix_us).saturating_sub(START)
+}
+
 /// A priority queue of future events. Events that are due at the same time keep their order of
 /// insertion.
 pub struct EventQueue<T> {

@@ -9,12 +9,13 @@ use controller::{AdminRequest, AdminRequestId};
 use probes::RarePath;
 
 use crate::actor::{ActorId, NodeAddress};
-use crate::checks::{LossOracle, Violation, check_spread};
-use crate::clients::{CachingClient, ClientBehaviour, LoadLevel, SimClient, Workload};
+use crate::backups::BackupOracle;
+use crate::checks::{LossOracle, Op, Violation, check_spread};
+use crate::clients::{CachingClient, ClientBehaviour, KeyId, LoadLevel, SimClient, Workload};
 use crate::faults::Nemesis;
 use crate::fleet::ProcessTable;
 use crate::network::{MachineState, SimNetwork};
-use crate::process::{CommittedSwap, SimStore};
+use crate::process::{CommittedSwap, SimBackupStore, SimStore};
 use crate::rng::SimRng;
 use crate::scenario::Scenario;
 use crate::state_dirs::Tampering;
@@ -23,6 +24,9 @@ use crate::trace;
 
 /// A run with this many turns is in a livelock. No correct run comes near it.
 const MAX_TURNS: u64 = 5_000_000;
+
+/// The backup is read at most this often, just after its store has changed.
+const BACKUP_CHECK_INTERVAL: Duration = millis(150);
 
 /// Checksums would silently repair a page that a protocol bug had corrupted. So these paths may be
 /// reached only after a bit flip.
@@ -35,6 +39,12 @@ pub struct World {
     pub network: SimNetwork,
     pub processes: ProcessTable,
     pub store: SimStore,
+    pub backup_store: SimBackupStore,
+    pub backup_oracle: BackupOracle,
+    /// When the backup was last read.
+    pub backup_checked_at: TrueTime,
+    /// Apart from `rng`, so that the checks on a backup change nothing else in a run.
+    pub backup_rng: SimRng,
     /// The last client is the auditor.
     pub clients: Vec<SimClient>,
     /// Only some runs have one, since it keeps idle nodes renewing their leases.
@@ -53,6 +63,7 @@ pub struct World {
 impl World {
     pub fn new(scenario: Scenario, mut rng: SimRng) -> Self {
         let scenario = Rc::new(scenario);
+        let mut backup_rng = SimRng::new(!rng.clone().seed());
         let behaviours = (0..scenario.clients).map(|index| ClientBehaviour::new(index, &mut rng));
         let behaviours: Vec<ClientBehaviour> =
             behaviours.chain([ClientBehaviour::AUDITOR]).collect();
@@ -65,6 +76,10 @@ impl World {
             store: SimStore::new(scenario.store_latency, rng.fork()),
             workload: Workload::new(&scenario, rng.fork()),
             nemesis: Nemesis::new(scenario.clone(), rng.fork()),
+            backup_store: SimBackupStore::new(backup_rng.fork()),
+            backup_oracle: BackupOracle::default(),
+            backup_checked_at: TrueTime::ZERO,
+            backup_rng,
             loss_oracle: LossOracle::default(),
             flipped: false,
             rolled_back: false,
@@ -157,6 +172,7 @@ impl World {
                     self.handle_commit(&commit)?;
                 }
             }
+            ActorId::BackupStore => self.backup_store_turn()?,
             ActorId::Nemesis => {
                 while let Some(fault) = self.nemesis.poll_fault(&self.map(), self.network.now) {
                     self.inject(fault);
@@ -185,6 +201,15 @@ impl World {
             self.loss_oracle.count_deaths(&self.processes);
             return Ok(());
         }
+        while let Some(request) = process.node.poll_store_request() {
+            let profile = self.scenario.backup.expect("only a backup has a store");
+            self.backup_store.ask(
+                (node_address, process.node.id()),
+                request,
+                profile,
+                &mut self.network,
+            );
+        }
         self.loss_oracle.follow(node_address, &process.node)?;
         let Some(reason) = process.node.rejection() else { return Ok(()) };
         if !self.store.has_forgotten {
@@ -198,6 +223,21 @@ impl World {
         Ok(())
     }
 
+    fn backup_store_turn(&mut self) -> Result<(), Violation> {
+        for (requester, outcome) in self.backup_store.turn(&mut self.network) {
+            let process = self.processes.nodes.get_mut(&requester.address);
+            if let Some(process) = process.filter(|it| it.node.id() == requester.node) {
+                process.store_outcomes.push((requester.id, outcome));
+                self.network.wake(ActorId::Node(requester.address), self.network.now);
+            }
+        }
+        if self.network.now.saturating_sub(self.backup_checked_at) < BACKUP_CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.backup_checked_at = self.network.now;
+        self.check_backup()
+    }
+
     fn handle_commit(&mut self, commit: &CommittedSwap) -> Result<(), Violation> {
         trace::commit(commit);
         let now = self.network.now;
@@ -207,9 +247,13 @@ impl World {
         // causes one.
         assert!(follows || self.store.has_forgotten, "the map has forked by itself");
         let forfeits = self.loss_oracle.record(commit, &self.processes, now)?;
-        for key in &mut self.workload.keys {
-            if forfeits.contains(&commit.after.lane_of(key.slot)) {
-                key.forfeit(now);
+        for id in (0..self.workload.keys.len()).map(KeyId) {
+            let lane = commit.after.lane_of(self.workload.keys[id.0].slot);
+            if forfeits.contains(&lane) {
+                let mut restore = commit.after.settings.restore.iter();
+                let is_restored = restore.any(|job| job.closed.contains(lane));
+                let write = if is_restored { self.restored_write(id)? } else { Op::Delete };
+                self.workload.keys[id.0].forfeit(write, now);
             }
         }
         if let Some(before) = &commit.before {

@@ -13,8 +13,8 @@ use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResul
 use crate::{Slot, SlotSet};
 
 /// The errors that guarantee that a request was not applied.
-const NOT_APPLIED: [&str; 6] =
-    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
+const NOT_APPLIED: [&str; 7] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]

@@ -49,6 +49,8 @@ pub fn map(nodes: usize, stripes: usize) -> ClusterMap {
             compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
+            backup: None,
+            restore: None,
         },
         members: (0..nodes).map(|index| (node_id(index), member(index))).collect(),
         stripes: (0..stripes).map(stripe).collect(),
@@ -80,7 +82,7 @@ pub fn step(map: &ClusterMap, mark: u64) -> (Arc<ClusterMap>, MapChange) {
     stripe.places[5] = stripe.places[5].map(|it| Holder { incarnation: to, whole: false, ..it });
     let change = MapChange {
         to,
-        settings: Some(ClusterSettings { scrub_round: mark, ..map.settings }),
+        settings: Some(ClusterSettings { scrub_round: mark, ..map.settings.clone() }.into()),
         stripes: vec![(id, stripe)],
         between: Vec::new(),
         ..MapChange::diff(map, map)

@@ -87,7 +87,7 @@ fn test() -> anyhow::Result<()> {
 }
 
 fn golden() -> anyhow::Result<()> {
-    let packages = ["auth", "controller-server", "golden", "lease", "node", "stripe"];
+    let packages = ["auth", "backup", "controller-server", "golden", "lease", "node", "stripe"];
     let mut command = Command::new("cargo");
     command.arg("test").args(packages.map(|name| format!("--package=stripewell-{name}")));
     shell::run(command.args(["--tests", "golden_"]).env("STRIPEWELL_UPDATE_GOLDEN", "1"))

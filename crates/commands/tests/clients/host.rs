@@ -85,6 +85,8 @@ pub fn map() -> ClusterMap {
             compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
+            backup: None,
+            restore: None,
         },
         members: (1..=3).map(|node| (NodeId(node), member(node))).collect(),
         stripes: vec![stripe; 2],

@@ -99,6 +99,12 @@ function drawCatchUp({ repair, memory }) {
   $("catch-up").replaceChildren(legendKey("catching-up", `Catch-up: ${facts.join(" · ")}`));
 }
 
+function drawBackup({ backup, code }) {
+  $("backup").hidden = !code;
+  const tone = backup?.is_in_trouble === false ? "protected" : "degraded";
+  $("backup").replaceChildren(legendKey(tone, backup ? `Backup: ${backup.lag}, in ${backup.url}` : "No backup"));
+}
+
 const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
 const load = (node) => (node.resident === null ? "–" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
 const lanesConcerned = (node) => ({ rebuilding: node.unfinished_lanes, "catching-up": node.catching_up_lanes })[node.condition] ?? node.lanes;
@@ -222,6 +228,7 @@ function draw(view) {
   drawAnswer(view);
   drawRepair(view.repair);
   drawCatchUp(view);
+  drawBackup(view);
   if (view.health === "forming") return;
   drawNodes(view.nodes);
   drawStripes(view.stripes);

@@ -53,6 +53,11 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
         "nodes": status.nodes.iter().map(tile).collect::<Vec<_>>(),
         "stripes": status.stripes.iter().map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
         "repair": status.repair,
+        "backup": status.backup.as_ref().map(|backup| json!({
+            "url": backup.url,
+            "lag": backup.describe_lag(),
+            "is_in_trouble": backup.is_in_trouble(),
+        })),
         "memory": status.memory,
         "compression": status.compression.describe(),
         "traffic": status.traffic,

@@ -1,7 +1,6 @@
 //! What operators ask of a controller, and what it answers.
 
-use cluster::CompressionMode;
-use cluster::{NodeId, ProtocolVersion, SlotRange};
+use cluster::{CompressionMode, NodeId, ProtocolVersion, RestoreSource, SlotRange};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
 
@@ -38,6 +37,41 @@ pub enum AdminRequest {
     SetClusterVersion(ProtocolVersion),
     /// Sets how values are compressed.
     SetCompression(CompressionMode),
+    /// Has every node store what it has saved, and report when it has.
+    Backup,
+    /// Starts a restore, in place of any that is under way.
+    Restore {
+        /// A random number that names the job.
+        id: u64,
+        /// Where the keys come from.
+        source: RestoreSource,
+        /// Which lanes to restore.
+        scope: RestoreScope,
+    },
+    /// Replaces a restore by a job that empties the lanes that it may have left half written.
+    CancelRestore {
+        /// A random number that names the new job.
+        id: u64,
+    },
+    /// Takes a restore that has opened all its lanes out of the map.
+    EndRestore {
+        /// The job.
+        id: u64,
+    },
+}
+
+/// Which lanes a restore fills, besides those that an unfinished one has left closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreScope {
+    /// All, unless one turns out to have a key.
+    EverythingIfEmpty,
+    /// All, whatever they hold.
+    Everything,
+    /// Those that cannot be rebuilt. They are given up as by [`AdminRequest::AcceptLoss`], in the same
+    /// version of the map, so that they are never served empty.
+    Lost,
+    /// No others.
+    Unfinished,
 }
 
 /// What came of an [`AdminRequest`].
@@ -64,4 +98,9 @@ pub enum AdminReply {
     Done,
     /// The request was refused or timed out, for this reason.
     Refused(String),
+    /// The round has begun. It is over when no lane is [pending](status::BackupStatus).
+    BackingUp {
+        /// The number of this round.
+        round: u64,
+    },
 }

@@ -100,6 +100,8 @@ impl BootstrapConfig {
                 scrub_round: 0,
                 cluster_version,
                 compression: self.compression,
+                backup: None,
+                restore: None,
             },
             members: nodes.iter().map(|(&node, profile)| (node, member(profile))).collect(),
             stripes: vec![vacant; stripes],

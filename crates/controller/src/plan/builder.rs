@@ -18,6 +18,11 @@ impl MapBuilder {
         Self { map, version }
     }
 
+    /// The version that the map will have.
+    pub fn version(&self) -> MapVersion {
+        self.version
+    }
+
     pub fn stripe_ids(&self) -> impl Iterator<Item = StripeId> + use<> {
         (0..self.map.stripes.len() as u16).map(StripeId)
     }
@@ -76,7 +81,8 @@ impl MapBuilder {
     pub fn finish(self, old: &ClusterMap) -> Option<(ClusterMap, MapChange)> {
         let mut map = self.map;
         map.restrict_to_cluster_version();
-        if (map.settings, &map.members, &map.stripes) == (old.settings, &old.members, &old.stripes)
+        if (&map.settings, &map.members, &map.stripes)
+            == (&old.settings, &old.members, &old.stripes)
         {
             return None;
         }

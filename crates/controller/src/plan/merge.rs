@@ -33,8 +33,10 @@
 //! dropped its lane. Had the sides differed on a third place, the merge would fail, and `timeline`
 //! would choose one side.
 
-use cluster::{ClusterMap, ClusterSettings, Holder, MapVersion, Stripe};
+use cluster::{BackupSettings, ClusterMap, ClusterSettings, Holder, MapVersion, Stripe};
 use probes::Rule;
+
+use super::restore::merge_restores;
 
 /// Two timelines, and the version that is to follow both.
 pub(crate) struct TimelineMerge<'a> {
@@ -59,7 +61,9 @@ impl TimelineMerge<'_> {
             settings: ClusterSettings {
                 scrub_round: ours.settings.scrub_round.max(theirs.settings.scrub_round),
                 cluster_version: ours.settings.cluster_version.max(theirs.settings.cluster_version),
-                ..ours.settings
+                backup: self.backup(),
+                restore: merge_restores(ours, theirs),
+                ..ours.settings.clone()
             },
             ..ours.clone()
         };
@@ -67,6 +71,15 @@ impl TimelineMerge<'_> {
             merged.members.entry(node).or_insert_with(|| theirs.members[&node].clone());
         }
         merged.validate().is_ok().then_some(merged)
+    }
+
+    /// Our backup, in a round that no node has passed.
+    fn backup(&self) -> Option<BackupSettings> {
+        let [ours, theirs] = [self.ours, self.theirs].map(|map| map.settings.backup.clone());
+        ours.map(|ours| BackupSettings {
+            round: ours.round.max(theirs.map_or(0, |it| it.round)),
+            ..ours
+        })
     }
 
     fn stripe(&self, our: &Stripe, their: &Stripe) -> Option<Stripe> {

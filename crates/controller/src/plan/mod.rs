@@ -15,6 +15,7 @@ mod moves;
 mod placement;
 mod pods;
 mod repair;
+mod restore;
 mod returns;
 mod ring;
 mod timers;
@@ -31,6 +32,7 @@ pub(crate) use moves::{check_drains, start_moves};
 pub(crate) use placement::{Placement, stable_hash};
 pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
+pub(crate) use restore::{advance_restore, begin_loading};
 pub(crate) use returns::{reopen_stripes, start_returns};
 pub(crate) use timers::EvictionTimers;
 

@@ -253,6 +253,8 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
             compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: cluster::ProtocolVersion::NEWEST,
+            backup: None,
+            restore: None,
         },
         members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
         stripes: vec![Stripe {

@@ -20,6 +20,7 @@ const UNPROTECTED_ERROR: &str = "NOREPLICAS this key's stripe is short of nodes,
 const UNREADABLE_LANE_ERROR: &str =
     "TRYAGAIN the memory that holds this key is damaged, and is being checked";
 const OUT_OF_MEMORY_ERROR: &str = "OOM command not allowed when used memory > 'maxmemory'.";
+const RESTORING_ERROR: &str = "LOADING this key's slot is being restored: see `stripewell status`";
 const HOLD_TIMEOUT_ERROR: &str =
     "TRYAGAIN this key's stripe is recovering from a failure; nothing was changed";
 
@@ -87,6 +88,7 @@ impl RequestAttempt<'_, '_> {
                 HostError::Refused(UNREADABLE_LANE_ERROR)
             }
             TxnDenial::Aborted(TxnAbort::Full) => HostError::Refused(OUT_OF_MEMORY_ERROR),
+            TxnDenial::Closed => HostError::Refused(RESTORING_ERROR),
             TxnDenial::Unprotected => HostError::Refused(UNPROTECTED_ERROR),
             TxnDenial::Aborted(TxnAbort::Absent) if can_never_decode() => {
                 HostError::Refused(SLOT_LOST_ERROR)

@@ -11,10 +11,12 @@ use keyspace::{
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
 
+use super::backup::LaneBackup;
 use super::expiries::ExpiryLog;
 use super::index_first::IndexFirst;
 use super::io::NodeLaneIo;
 use super::memory::LaneMemory;
+use super::restore::RestoreStep;
 use super::unsaved::UnsavedKeys;
 
 /// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
@@ -55,6 +57,8 @@ pub enum TxnDenial {
     LinksBacklogged,
     /// A write is refused, because the stripe is short of lanes.
     Unprotected,
+    /// A restore has closed the lane.
+    Closed,
 }
 
 /// What came of a transaction.
@@ -109,6 +113,9 @@ pub struct DataLane {
     look_back_paid_at: MonoTime,
     /// Since when every lane of its stripe has been whole, on a host of its own.
     pub protected_since: Option<MonoTime>,
+    pub backup: LaneBackup,
+    /// Set while a restore keeps the lane closed.
+    pub restore: Option<RestoreStep>,
     access: LaneAccess,
     free_map: FreeMap,
     unsaved: UnsavedKeys,
@@ -129,6 +136,8 @@ impl DataLane {
             since: now,
             look_back_paid_at: now,
             protected_since: None,
+            backup: LaneBackup::default(),
+            restore: None,
             access: LaneAccess::Open,
             free_map: FreeMap::default(),
             unsaved: UnsavedKeys::default(),
@@ -141,6 +150,27 @@ impl DataLane {
 
     pub fn is_halted(&self) -> bool {
         matches!(self.access, LaneAccess::Halting | LaneAccess::Halted)
+    }
+
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.restore.is_some()
+    }
+
+    /// Whether a write would be saved with full protection.
+    pub fn is_writable(&self) -> bool {
+        self.access == LaneAccess::Open
+    }
+
+    /// Whether every write so far could be acknowledged.
+    pub fn has_saved_everything(&self) -> bool {
+        self.owner.stable() == self.owner.position() && self.is_epoch_confirmed
+    }
+
+    /// Drops all that is known of the lane's keys, because a restore is about to replace its bytes.
+    pub fn forget_keys(&mut self, generation: u64) {
+        self.generation = generation;
+        (self.free_map, self.maintenance, self.repack, self.usage) = Default::default();
     }
 
     /// Sets what the map now allows. Returns whether the waiting replies must fail, because their
@@ -193,6 +223,9 @@ impl DataLane {
     ) -> Result<TxnOutcome, TxnDenial> {
         if !self.owner.is_serving() {
             return Err(TxnDenial::NotServing);
+        }
+        if self.is_closed() && follows_rule(Rule::RestoreClosesLanes) {
+            return Err(TxnDenial::Closed);
         }
         let position = self.owner.position();
         let outcome = self.run(options, buffers, io, work)?;

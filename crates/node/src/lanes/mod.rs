@@ -1,10 +1,11 @@
 //! The lanes that a node holds, their leases, and the background work on them.
 //!
 //! [`Lanes`] is all that the rest of the node sees. Inside it, a [`LaneTable`] holds the lanes, and
-//! five schedulers each decide when to do one kind of background work on that table: repair, scrub,
-//! page check, maintenance and training. Lanes never touch a connection. They write to an [`Outbox`], which the
-//! transport drains.
+//! schedulers each decide when to do one kind of background work on that table: repair, scrub, page
+//! check, maintenance, training, backup and restore. Lanes never touch a connection. They write to an
+//! [`Outbox`], which the transport drains.
 
+mod backup;
 mod cache_guard;
 mod data;
 mod dormant;
@@ -21,21 +22,25 @@ mod rate_limiter;
 mod reconcile;
 mod repair;
 mod reservations;
+mod restore;
 mod returning;
 mod scrub;
 mod stats;
+mod store_queue;
 mod table;
 mod training;
 mod unsaved;
 
 use std::time::Duration;
 
+use ::backup::{StoreOutcome, StoreRequest};
 use cluster::{ClockReading, ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use commands::TxnBody;
 use keyspace::SeededHash;
 use lease::{LeaseMessage, LeaseMode, LeaseTable};
 use stripe::{LaneMessage, StateDir};
 
+use self::backup::BackupWriter;
 use self::cache_guard::CacheGuard;
 use self::data::DataLane;
 pub use self::data::{TxnDenial, TxnOptions};
@@ -45,6 +50,7 @@ use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
 use self::prefetch::KeyPrefetcher;
 use self::repair::RepairScheduler;
+use self::restore::RestoreScheduler;
 use self::scrub::ScrubScheduler;
 pub use self::stats::LaneView;
 use self::stats::RepairCounters;
@@ -70,6 +76,8 @@ pub struct Lanes {
     page_check: PageCheckScheduler,
     maintenance: MaintenanceScheduler,
     training: TrainingScheduler,
+    backup: Option<BackupWriter>,
+    restore: Option<RestoreScheduler>,
     counters: RepairCounters,
     state_dir_free_bytes: fn(&StateDir) -> u64,
     /// The cluster whose lanes were found in the state directory, if any were.
@@ -105,6 +113,8 @@ impl Lanes {
             scrub: ScrubScheduler::default(),
             page_check: PageCheckScheduler::default(),
             maintenance: MaintenanceScheduler::new(stopwatch_us),
+            backup: None,
+            restore: None,
             counters: RepairCounters::default(),
             state_dir_free_bytes: StateDir::free_bytes,
             restored_cluster: None,
@@ -133,6 +143,7 @@ impl Lanes {
             self.table.dormant.clear(&mut self.table.deferred_free);
         }
         self.leases.reset(node);
+        (self.backup, self.restore) = (None, None);
     }
 
     /// Makes the lanes those that `map` gives to `node`. The lanes already match version `known`.
@@ -149,6 +160,27 @@ impl Lanes {
         // Every lane is now dirty, so the next flush queues the repairs again by their new slack.
         self.repairs.clear();
         self.scrub.begin_round(map.settings.scrub_round, &mut self.table);
+        RestoreScheduler::follow_map(&mut self.restore, map, &mut self.table);
+        BackupWriter::follow_map(&mut self.backup, node, map, &mut self.table, now);
+    }
+
+    #[inline]
+    pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
+        self.table.store_queue.pop()
+    }
+
+    pub fn handle_store_outcome(&mut self, id: u64, outcome: StoreOutcome, now: ClockReading) {
+        if let Some(backup) = &mut self.backup {
+            backup.handle_outcome(id, &outcome, &mut self.table, now);
+        }
+        if let Some(restore) = &mut self.restore {
+            restore.handle_outcome(id, outcome, &mut self.table, now.instant);
+        }
+    }
+
+    /// Whether a restore has news for the controllers that has not been taken yet.
+    pub fn take_restore_news(&mut self) -> bool {
+        self.restore.as_mut().is_some_and(|restore| std::mem::take(&mut restore.has_news))
     }
 
     #[inline]
@@ -265,7 +297,8 @@ impl Lanes {
     /// Many owners can each send a large delta at once, so the parities share [`APPLY_BUDGET_BYTES`].
     /// One that does not fit stays dirty, and goes first next time. If `has_time`, the last to run
     /// may pass the budget, so that a delta of any size is applied in the end.
-    pub fn flush(&mut self, now: MonoTime, has_time: bool, mut changed: impl FnMut(LaneId)) {
+    pub fn flush(&mut self, now: ClockReading, has_time: bool, mut changed: impl FnMut(LaneId)) {
+        let ClockReading { instant: now, unix_us } = now;
         self.table.resources.buffers.prefetch_queue.issue();
         self.flush_leases(now);
         let LaneTable { held, resources, dirty, limits, .. } = &mut self.table;
@@ -295,6 +328,9 @@ impl Lanes {
                 (LaneRole::Data(data), mut io) => {
                     data.owner.flush(&mut io);
                     data.forget_saved();
+                    if let Some(backup) = &mut self.backup {
+                        backup.record_logged(data.owner.label_backup_log(unix_us));
+                    }
                     data.is_epoch_confirmed =
                         data.is_epoch_confirmed || self.leases.is_epoch_confirmed(id);
                     data.owner.hand_over(&mut io);
@@ -332,6 +368,9 @@ impl Lanes {
     pub fn tick(&mut self, node: NodeId, map: Option<&ClusterMap>, clocks: ClockReading) {
         let now = clocks.instant;
         if let Some(map) = map {
+            if let Some(backup) = &mut self.backup {
+                backup.tick(map, &mut self.table, clocks);
+            }
             if self.is_map_unsaved {
                 self.save_map(map);
             }
@@ -360,7 +399,18 @@ impl Lanes {
         self.scrub.run(&mut self.table);
         self.page_check.run(&mut self.table, options.now);
         self.maintenance.run(&mut self.table, options, load.has_clients, busy);
+        if let Some(restore) = &mut self.restore {
+            restore.run(&mut self.table, options);
+        }
         self.table.free_deferred(busy);
+    }
+
+    /// Does one turn's share of the backup's work.
+    #[inline]
+    pub fn run_backup(&mut self, now: ClockReading) {
+        if let Some(backup) = &mut self.backup {
+            backup.run(&mut self.table, &mut self.leases, now);
+        }
     }
 
     /// When there is more to do, if no message comes first.
@@ -373,6 +423,8 @@ impl Lanes {
             self.maintenance.deadline(load.has_clients, now),
             self.page_check.deadline(),
             self.leases.deadline(now),
+            self.backup.as_ref().map(BackupWriter::deadline),
+            self.restore.as_ref().and_then(|restore| restore.deadline(now)),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -40,7 +40,9 @@ impl KeyPrefetcher {
                 return;
             }
             self.keys.retain_mut(|PrefetchKey { lane, probe, is_write }| {
-                let Some(data) = table.data(*lane) else { return false };
+                let Some(data) = table.data(*lane).filter(|it| !it.is_closed()) else {
+                    return false;
+                };
                 probe.step(data.owner.bytes(), |bytes| match is_write {
                     true => data.owner.prefetch_pages(bytes, &mut self.queue),
                     false => data.owner.prefetch_bytes(bytes, &mut self.queue),

@@ -1,7 +1,6 @@
 //! The lanes' statistics, and views of their bytes for tests.
 
 use cluster::{LaneId, MapVersion, NodeStats};
-use stripe::VerifyPages;
 
 use super::held::{HeldLane, LaneRole, LaneState};
 use super::{Lanes, TxnOptions};
@@ -35,7 +34,7 @@ pub struct RepairCounters {
 impl Lanes {
     /// The lanes' part of the node's statistics.
     pub fn stats(&mut self, options: TxnOptions) -> NodeStats {
-        self.read_usage(options);
+        self.table.read_usage(options);
         let mut stats =
             NodeStats { scrub_round: self.scrub.finished_round(), ..NodeStats::default() };
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
@@ -71,6 +70,7 @@ impl Lanes {
                 }
             }
         }
+        memory.buffers += self.backup.as_ref().map_or(0, |it| it.buffer_bytes() as u64);
         memory.dormant = self.table.dormant.iter().map(|(_, it)| it.lane.size_bytes()).sum();
         memory.buffers += memory.dormant + self.table.deferred_free.size_bytes();
         // Parity pages cannot be checked locally. Damage to a restored data page is the only sign
@@ -100,6 +100,8 @@ impl Lanes {
         };
         NodeStats {
             scrub_pending_bytes: self.scrub.pending().filter_map(unscrubbed).sum(),
+            backup: self.backup.as_ref().map(|it| it.stats(&self.table, options.now)),
+            restore: self.restore.as_ref().map(|it| it.stats(&self.table)),
             replay_log_overflows: self.table.replay_log_overflows,
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
@@ -151,18 +153,5 @@ impl Lanes {
             LaneRole::Data(data) => data.owner.flip_bit(bit),
             LaneRole::Parity(parity) => parity.flip_bit(bit),
         })
-    }
-
-    fn read_usage(&mut self, options: TxnOptions) {
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
-        for id in self.table.held.keys().copied().collect::<Vec<_>>() {
-            let mut usage = None;
-            let _ = self
-                .table
-                .transact(id, options, &mut |keys| keys.usage().map(|read| usage = Some(read)));
-            if let (Some((data, _)), Some(usage)) = (self.table.data_mut(id), usage) {
-                data.usage = usage;
-            }
-        }
     }
 }

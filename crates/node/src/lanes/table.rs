@@ -8,7 +8,7 @@ use cluster::{LaneId, MonoTime, NodeId};
 use commands::TxnBody;
 use keyspace::TxnAbort;
 use rustc_hash::FxHashMap;
-use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers, StateDir};
+use stripe::{DeferredFree, LaneMessage, Parity, Position, SharedBuffers, StateDir, VerifyPages};
 
 use super::data::{DataLane, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 use super::dormant::DormantLanes;
@@ -16,6 +16,7 @@ use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::{BulkTraffic, LaneResources, NodeLaneIo};
 use super::rate_limiter::RepairRateLimiter;
 use super::reservations::MemoryReservations;
+use super::store_queue::StoreQueue;
 use crate::limits::NodeLimits;
 use crate::settings::ActiveLane;
 use crate::transport::{Envelope, Outbox};
@@ -42,6 +43,7 @@ pub struct LaneTable {
     /// The source of [`DataLane::generation`]. No value is used twice on a node.
     pub last_generation: u64,
     pub txn_buffers: TxnBuffers,
+    pub store_queue: StoreQueue,
 }
 
 /// What a reply waits for before it may be sent.
@@ -84,6 +86,7 @@ impl LaneTable {
             dirty: Vec::new(),
             deferred_free: DeferredFree::default(),
             last_generation: 0,
+            store_queue: StoreQueue::default(),
             txn_buffers: TxnBuffers::default(),
         }
     }
@@ -95,6 +98,24 @@ impl LaneTable {
 
     pub fn data_lanes(&self) -> impl Iterator<Item = (LaneId, &DataLane)> {
         self.held.iter().filter_map(|(&id, lane)| Some((id, lane.data()?)))
+    }
+
+    pub fn data_lanes_mut(&mut self) -> impl Iterator<Item = (LaneId, &mut DataLane)> {
+        self.held.iter_mut().filter_map(|(&id, lane)| match &mut lane.role {
+            LaneRole::Data(data) => Some((id, data)),
+            LaneRole::Parity(_) => None,
+        })
+    }
+
+    /// A data lane, with all that a transaction on it takes.
+    pub fn data_and_buffers(
+        &mut self,
+        id: LaneId,
+    ) -> Option<(&mut DataLane, NodeLaneIo<'_>, &mut TxnBuffers)> {
+        match self.held.get_mut(&id)?.role_and_io(&mut self.resources) {
+            (LaneRole::Data(data), io) => Some((data, io, &mut self.txn_buffers)),
+            (LaneRole::Parity(_), _) => None,
+        }
     }
 
     #[inline]
@@ -157,9 +178,9 @@ impl LaneTable {
 
     /// Runs `work` only to start decoding the next page that it lacks. Returns whether there is one.
     pub fn request_pages(&mut self, id: LaneId, options: TxnOptions, work: TxnBody<'_>) -> bool {
-        match self.held.get_mut(&id).map(|lane| lane.role_and_io(&mut self.resources)) {
-            Some((LaneRole::Data(data), mut io)) if data.lacks_pages() => {
-                data.dry_run(options, &mut self.txn_buffers, &mut io, work) == Err(TxnAbort::Absent)
+        match self.data_and_buffers(id) {
+            Some((data, mut io, buffers)) if data.lacks_pages() && !data.is_closed() => {
+                data.dry_run(options, buffers, &mut io, work) == Err(TxnAbort::Absent)
             }
             _ => false,
         }
@@ -174,6 +195,18 @@ impl LaneTable {
             }
             Some(_) => GateState::Pending,
             None => GateState::Failed,
+        }
+    }
+
+    /// Brings each data lane's [`DataLane::usage`] up to date, if it can be read.
+    pub fn read_usage(&mut self, options: TxnOptions) {
+        let options = TxnOptions { verify: VerifyPages::Always, ..options };
+        for id in self.data_lanes().map(|(id, _)| id).collect::<Vec<_>>() {
+            let mut usage = None;
+            let _ = self.transact(id, options, &mut |keys| keys.usage().map(|it| usage = Some(it)));
+            if let (Some((data, _)), Some(usage)) = (self.data_mut(id), usage) {
+                data.usage = usage;
+            }
         }
     }
 

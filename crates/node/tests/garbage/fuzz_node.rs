@@ -189,6 +189,8 @@ fn map(fuzzed: NodeId) -> ClusterMap {
             compression: cluster::CompressionMode::Fast,
             scrub_round: 0,
             cluster_version: ProtocolVersion::NEWEST,
+            backup: None,
+            restore: None,
         },
         members: [NodeId(1), NodeId(2), NodeId(3), fuzzed].map(member).into(),
         stripes: vec![Stripe {

@@ -1,9 +1,11 @@
 //! What an owner gives to a backup: copies of its pages, and a log of its deltas.
 //!
 //! Both hold only saved writes, which no cut can undo. So whatever an owner has copied is a true
-//! state of its lane, even if it was replaced long ago.
+//! state of its lane, even if it was replaced long ago. [backup-only-saved]
 //!
 //! `image` describes the two formats, and puts a lane together from them.
+
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
 use crate::geometry::PageSpan;
@@ -66,9 +68,10 @@ impl Owner {
             return CopyProgress::Absent;
         }
         self.pages.allocate(span);
-        if stable == self.position() {
+        if stable == self.position() || !follows_rule(Rule::BackupOnlySaved) {
             image::write_span(out, stable, length, self.pages.slice(span));
         } else {
+            reach(RarePath::UnsavedLeftOutOfBackup);
             let mut copy = PageBuf::new(geometry, span, self.pages.slice(span));
             let unsaved = self.unstable().above(stable).flat_map(delta::extents);
             unsaved.for_each(|extent| copy.add(1, extent));

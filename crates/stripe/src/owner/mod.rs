@@ -388,12 +388,13 @@ impl Owner {
         self.pages.size_bytes()
     }
 
-    /// The memory that the log, the residuals and the replay log take.
+    /// The memory that the log, the residuals, the replay log and the backup log take.
     pub fn buffer_bytes(&self) -> usize {
         self.log.size_bytes()
             + self.decodes.size_bytes()
             + self.snapshots.size_bytes()
             + self.replay_log_bytes()
+            + self.backup_log_bytes()
     }
 
     /// The size of the pages that remain to be decoded or folded.

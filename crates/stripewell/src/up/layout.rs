@@ -73,7 +73,7 @@ impl<'a> LocalLayout<'a> {
             ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
             ("--compress", compress.map(|mode| mode.to_string())),
         ];
-        let mut words = self.words("controller", flags);
+        let mut words = self.words("controller", flags.into_iter().chain(self.args.backup.flags()));
         words.extend(["--dir".into(), work_dir.map().into()]);
         words
     }
@@ -99,10 +99,10 @@ impl<'a> LocalLayout<'a> {
         words
     }
 
-    fn words<const N: usize>(
+    fn words(
         &self,
         verb: &str,
-        flags: [(&str, Option<String>); N],
+        flags: impl IntoIterator<Item = (&'static str, Option<String>)>,
     ) -> Vec<OsString> {
         let given =
             flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?.into()]));
@@ -152,7 +152,7 @@ mod tests {
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
              --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
-             --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f",
+             --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f --backup i",
             ports[0].number()
         );
         let CliCommand::Up(args) = Cli::try_parse_from(words.split(' '))?.command else {

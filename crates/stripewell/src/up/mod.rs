@@ -73,6 +73,8 @@ pub struct UpArgs {
     #[arg(long)]
     no_scripts: bool,
     #[command(flatten)]
+    backup: controller_server::BackupArgs,
+    #[command(flatten)]
     auth: auth::AuthArgs,
 }
 

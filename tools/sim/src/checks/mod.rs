@@ -42,6 +42,9 @@ pub enum Violation {
     /// A node accepted a map that does not descend from its previous one.
     #[error("map went backwards: at {0:?}")]
     WentBackwards(NodeAddress),
+    /// A backup could not be read, or held what it should not, or lacked what it claimed to have.
+    #[error("bad backup: {0}")]
+    Backup(String),
     /// A liveness failure: something still did not happen after every fault had ended.
     #[error("stuck: {0}")]
     Stuck(String),

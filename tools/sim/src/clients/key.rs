@@ -88,9 +88,9 @@ impl KeyUnderTest {
         history
     }
 
-    /// Allows the key to vanish once, because an operator has accepted the loss of its lane.
-    pub fn forfeit(&mut self, now: TrueTime) {
-        let call = self.begin(Op::Delete, usize::MAX, now);
+    /// Allows the key to vanish once, or to go back to its backup, because its lane has been given up.
+    pub fn forfeit(&mut self, write: Op, now: TrueTime) {
+        let call = self.begin(write, usize::MAX, now);
         self.end(call, CallOutcome::Unknown);
     }
 }

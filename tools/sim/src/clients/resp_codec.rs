@@ -7,7 +7,8 @@ use crate::checks::{CallOutcome, ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, 
 use crate::time::{TrueTime, unix_ms};
 
 /// The errors that guarantee that a request was not applied.
-const REFUSALS: [&str; 6] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "EXECABORT"];
+const REFUSALS: [&str; 7] =
+    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
 
 const TRADE: &str = "\
     local from, size = tonumber(ARGV[1]), tonumber(ARGV[2])
@@ -171,6 +172,27 @@ fn failure(error: &str) -> Option<CallOutcome> {
         }
         code => REFUSALS.contains(&code).then(|| CallOutcome::Refused(error.into())),
     }
+}
+
+/// A key's value among the pieces of stored keys, or `None` if it is impossible.
+pub fn stored_value(key: &KeyUnderTest, pieces: &[(Vec<u8>, rdb::Value)]) -> Option<Option<Value>> {
+    let read = |name: &[u8]| {
+        let of_name = pieces.iter().filter(|(stored, _)| stored == name);
+        let mut found = of_name.filter_map(|(_, piece)| match piece {
+            rdb::Value::String(bytes) => Some(&**bytes),
+            rdb::Value::Hash(fields) => {
+                fields.iter().find(|it| it.name == key.name.as_bytes()).map(|it| &*it.value)
+            }
+            rdb::Value::Set(_) | rdb::Value::SortedSet(_) => None,
+        });
+        found.next().map_or(RespReply::Null, RespReply::Bulk)
+    };
+    let reply = match key.kind {
+        KeyKind::Plain | KeyKind::Session | KeyKind::Counter => read(key.name.as_bytes()),
+        KeyKind::Field => read(key.tag.as_bytes()),
+        KeyKind::Twins | KeyKind::Vault => RespReply::Array(halves(key).map(|it| read(&it)).into()),
+    };
+    value(key.kind, &reply)
 }
 
 /// The value in a reply, or `None` if it is impossible: twins must be equal, and a vault must have

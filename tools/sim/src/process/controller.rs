@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use cluster::{ClockReading, FromNode, wire};
-use controller::{
-    AdminReply, AdminRequest, BootstrapConfig, Controller, ControllerOutput, SessionId,
-};
+use controller::{AdminReply, AdminRequest, Controller, ControllerOutput, SessionId};
 
 use super::store::{SimStore, StoreRequestId};
 use crate::actor::ActorId;
 use crate::network::{Readiness, SimNetwork, SocketId};
+use crate::scenario::Scenario;
 use crate::stream::BufferedSocket;
 use crate::time::MachineClock;
 
@@ -28,14 +27,19 @@ pub struct ControllerProcess {
 impl ControllerProcess {
     pub fn new(
         actor: ActorId,
-        bootstrap: BootstrapConfig,
+        scenario: &Scenario,
         seed: u64,
         clock: MachineClock,
         network: &SimNetwork,
     ) -> Self {
         Self {
-            controller: Controller::new(bootstrap, seed, clock.read(network.now))
-                .with_versions(network.release_at(actor)),
+            controller: Controller::new(
+                scenario.bootstrap_config(seed),
+                seed,
+                clock.read(network.now),
+            )
+            .with_versions(network.release_at(actor))
+            .with_backup(scenario.backup_config()),
             clock,
             actor,
             streams: BTreeMap::new(),

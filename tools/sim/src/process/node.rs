@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use backup::StoreOutcome;
 use cluster::{ClockReading, MonoTime};
 use compression::Dictionary;
 use node::{
@@ -33,6 +34,8 @@ pub struct NodeProcess {
     /// Sockets to serve in the next turn, even if they have no new event.
     backlog: Vec<SocketId>,
     input: Vec<u8>,
+    /// What the backup's store has answered, by request, for the next turn.
+    pub store_outcomes: Vec<(u64, StoreOutcome)>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ impl NodeProcess {
             sockets: FxHashMap::default(),
             backlog: Vec::new(),
             input: Vec::new(),
+            store_outcomes: Vec::new(),
         }
     }
 
@@ -97,6 +101,9 @@ impl NodeProcess {
                 }
                 Readiness::Ready(socket) => self.serve(socket, network, now),
             }
+        }
+        for (id, outcome) in self.store_outcomes.drain(..) {
+            self.node.handle_store_outcome(id, outcome, now);
         }
         self.node.handle_turn(now);
         while let Some(action) = self.node.poll_action() {

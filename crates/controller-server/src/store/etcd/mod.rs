@@ -149,7 +149,7 @@ impl EtcdStore {
         // A change of the cluster version rewrites the snapshot, so that a later release, which may
         // have dropped the old version, finds no record in it.
         let version = seen.settings.cluster_version;
-        if change.settings.is_some_and(|settings| settings.cluster_version != version) {
+        if change.settings.as_ref().is_some_and(|settings| settings.cluster_version != version) {
             return None;
         }
         let record = record::pack(change, version);

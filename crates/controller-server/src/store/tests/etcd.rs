@@ -171,7 +171,7 @@ async fn a_map_of_a_newer_release_is_refused_and_not_overwritten() {
     read(&mut new).await;
     let (mut raised, mut change) = samples::step(&first, 1);
     Arc::make_mut(&mut raised).settings.cluster_version = NEWER;
-    change.settings = Some(raised.settings);
+    change.settings = Some(raised.settings.clone().into());
     let ask = StoreRequest::Read { known: Some(first.version()) };
     for attempt in 0.. {
         _ = new.swap(Some(first.version()), raised.clone(), Some(change.clone())).await;

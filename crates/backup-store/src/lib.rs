@@ -1,0 +1,139 @@
+//! A backup's directory or S3-compatible bucket, behind `backup`'s blocking interface.
+
+mod url;
+
+use std::error::Error;
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use backup::{ObjectInfo, ObjectRead, ObjectStore, StoreError};
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, GetOptions, ObjectStoreExt, RetryConfig};
+use tokio::runtime::{Builder, Runtime};
+
+pub use self::url::StoreUrl;
+
+/// A request to a bucket is retried for this long. The caller then shows the error, and tries again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most threads that work on a directory's files at once.
+const MAX_FILE_THREADS: usize = 8;
+/// An error is cut to this many characters, since some servers answer with a whole page.
+const MAX_ERROR_CHARS: usize = 400;
+
+/// An open directory or bucket. Its calls block, and must not be made from async code.
+pub struct BackupStore {
+    objects: Arc<dyn object_store::ObjectStore>,
+    runtime: Runtime,
+}
+
+impl BackupStore {
+    /// Opens a store. A directory must exist. A bucket's credentials, region and endpoint come from
+    /// the `AWS_*` environment variables, or else from the machine's role.
+    pub fn open(url: &StoreUrl) -> Result<Self, StoreError> {
+        let objects: Arc<dyn object_store::ObjectStore> = match url {
+            StoreUrl::Directory(path) => {
+                let files = LocalFileSystem::new_with_prefix(path).map_err(describe)?;
+                Arc::new(files.with_fsync(true).with_automatic_cleanup(true))
+            }
+            StoreUrl::Bucket { name, prefix } => {
+                Arc::new(PrefixStore::new(open_bucket(name).map_err(describe)?, prefix.as_str()))
+            }
+        };
+        let mut runtime = Builder::new_multi_thread();
+        runtime.worker_threads(1).max_blocking_threads(MAX_FILE_THREADS).thread_name("store-io");
+        Ok(Self { objects, runtime: runtime.enable_all().build().map_err(describe)? })
+    }
+
+    fn run<T>(&self, work: impl Future<Output = object_store::Result<T>>) -> Result<T, StoreError> {
+        self.runtime.block_on(work).map_err(describe)
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
+fn open_bucket(name: &str) -> object_store::Result<object_store::aws::AmazonS3> {
+    // It is no error if another store has done this already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = AmazonS3Builder::from_env().with_bucket_name(name);
+    let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
+    let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
+    builder
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), is_plain.to_string())
+        .with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() })
+        .build()
+}
+
+impl ObjectStore for BackupStore {
+    fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
+        self.run(self.objects.put(&name.into(), pieces.into_iter().collect())).map(drop)
+    }
+
+    fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let get = async |ObjectRead { name, range }: &ObjectRead| {
+            let options = GetOptions::new().with_range(range.clone());
+            match unless_missing(self.objects.get_opts(&name.as_str().into(), options).await)? {
+                Some(found) => found.bytes().await.map(Some),
+                None => Ok(None),
+            }
+        };
+        self.run(try_join_all(reads.iter().map(get)))
+    }
+
+    fn contains(&self, name: &str) -> Result<bool, StoreError> {
+        self.run(async { Ok(unless_missing(self.objects.head(&name.into()).await)?.is_some()) })
+    }
+
+    fn list(&self, folders: &[(String, String)]) -> Result<Vec<Vec<ObjectInfo>>, StoreError> {
+        let list = |(folder, first): &(String, String)| {
+            let folder = Path::from(folder.as_str());
+            let objects = match first.as_str() {
+                "" => self.objects.list(Some(&folder)),
+                first => self.objects.list_with_offset(Some(&folder), &first.into()),
+            };
+            let describe = |it: object_store::ObjectMeta| ObjectInfo {
+                name: it.location.into(),
+                size_bytes: it.size,
+            };
+            objects.map_ok(describe).try_collect()
+        };
+        self.run(async { try_join_all(folders.iter().map(list)).await })
+    }
+
+    fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let listing = self.run(self.objects.list_with_delimiter(Some(&folder.into())))?;
+        Ok(listing.common_prefixes.iter().filter_map(Path::filename).map(Into::into).collect())
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), StoreError> {
+        let paths = stream::iter(names).map(|name| Ok(name.into())).boxed();
+        self.run(async {
+            let outcomes = self.objects.delete_stream(paths).map(unless_missing);
+            outcomes.try_for_each(async |_| Ok(())).await
+        })
+    }
+}
+
+fn unless_missing<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// An error and its root cause, on one line of bounded length.
+fn describe(error: impl Error) -> StoreError {
+    let mut text = error.to_string();
+    let root = std::iter::successors(error.source(), |&it| it.source()).last();
+    if let Some(root) = root.map(ToString::to_string).filter(|root| !text.contains(root)) {
+        text = format!("{root} ({text})");
+    }
+    let words = text.split_whitespace().collect::<Vec<_>>().join(" ");
+    StoreError(words.chars().take(MAX_ERROR_CHARS).collect())
+}

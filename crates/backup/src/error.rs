@@ -1,0 +1,90 @@
+//! Why a backup cannot be read.
+
+use std::fmt;
+
+use crate::{SlotSpan, StoreError};
+
+/// Why some of a backup cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackupError {
+    /// The store did not answer, which says nothing of the backup.
+    #[error("the store failed: {0}")]
+    Store(#[from] StoreError),
+    /// An object, with this name, is not as it was written.
+    #[error("{0} {1}")]
+    Object(String, ObjectFlaw),
+    /// No checkpoint is old enough, or there is none at all.
+    #[error("the backup has no checkpoint from before that moment")]
+    NoCheckpoint,
+    /// The keys are more than one lane can hold.
+    #[error("their keys do not fit into one lane: restore into a cluster with more stripes")]
+    LaneFull,
+}
+
+/// What is wrong with an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message explains its variant")]
+pub enum ObjectFlaw {
+    #[error("is missing")]
+    Missing,
+    #[error("is truncated")]
+    Truncated,
+    #[error("is damaged")]
+    Damaged,
+    #[error("is foreign: this backup did not write it under that name")]
+    Foreign,
+    #[error("has a format that this release cannot read")]
+    UnknownFormat,
+    #[error("and its log do not make up a valid lane")]
+    InvalidLane,
+}
+
+/// An error, with the slots that it affects.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct SlotsError {
+    /// The slots, in order.
+    pub slots: Vec<SlotSpan>,
+    /// What is wrong with their backup.
+    pub error: BackupError,
+}
+
+impl BackupError {
+    /// Whether the fault is in the backup itself, so that trying again will not help.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Object(..) | Self::NoCheckpoint)
+    }
+
+    /// Names the slots that this error affects.
+    pub fn in_slots(self, slots: SlotSpan) -> SlotsError {
+        SlotsError { slots: vec![slots], error: self }
+    }
+}
+
+impl SlotsError {
+    /// Joins the errors that have one cause, since a segment holds many lanes.
+    pub fn merge(errors: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut merged: Vec<Self> = Vec::new();
+        for next in errors {
+            match merged.iter_mut().find(|it| it.error == next.error) {
+                Some(same) => same.slots.extend(next.slots),
+                None => merged.push(next),
+            }
+        }
+        for Self { slots, .. } in &mut merged {
+            slots.sort_unstable();
+            slots.dedup_by(|next, span| {
+                let joins = next.first <= span.last + 1;
+                span.last = if joins { span.last.max(next.last) } else { span.last };
+                joins
+            });
+        }
+        merged
+    }
+}
+
+impl fmt::Display for SlotsError {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let slots: Vec<_> = self.slots.iter().map(ToString::to_string).collect();
+        write!(out, "slots {}: {}", slots.join(", "), self.error)
+    }
+}

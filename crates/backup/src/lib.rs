@@ -1,0 +1,40 @@
+//! The objects of a backup: how they are named, checked, read back and removed. `docs/backup.md` is
+//! the operator's view, and `node` decides when to write.
+//!
+//! A *checkpoint* is a copy of one data lane. A *log* is a series of *segments*, each with the deltas
+//! that all the lanes of one node saved in about a second. A *chain* is an unbroken run of one lane's
+//! deltas in one log, with the checkpoints that were taken during it. Every new owner starts a new
+//! chain, so no position is ever compared across owners, and no two nodes write the same name.
+//!
+//! This crate is sans-IO. It reaches the store through [`ObjectStore`], whose calls may block, so a
+//! node hands each [`StoreTask`] to its driver to run on another thread.
+//!
+//! The modules form layers. Each uses only those that come later in this list:
+//!
+//! 1. `task`: what a node asks of the store.
+//! 2. `load`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
+//! 3. `reader` and `catalog`: one lane's bytes, and which checkpoint to take for each slot.
+//! 4. `object`, `names` and `error`: the format.
+//! 5. `store`: the interface to a directory or a bucket.
+
+mod catalog;
+mod error;
+mod load;
+mod names;
+mod object;
+mod plan;
+mod reader;
+mod retention;
+mod store;
+mod task;
+mod verify;
+
+pub use catalog::{Catalog, ChosenCheckpoint, clusters};
+pub use error::{BackupError, ObjectFlaw, SlotsError};
+pub use load::{BackupKeys, KeySource, KeyVisitor, LaneLoader, LoadedLane};
+pub use names::{CheckpointName, CheckpointRank, LogName, SegmentName, SlotSpan};
+pub use object::{ChainEntry, Manifest, NewObject};
+pub use plan::{BackupSurvey, RestorePlan};
+pub use store::{MemoryStore, ObjectInfo, ObjectRead, ObjectStore, StoreError};
+pub use task::{StoreOutcome, StoreRequest, StoreTask};
+pub use verify::{VerifyStep, verify_steps};

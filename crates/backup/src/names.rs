@@ -1,0 +1,219 @@
+//! The names of a backup's objects. A listing alone tells which checkpoint to take for any slot.
+//!
+//! ```text
+//! CLUSTER/checkpoints/CHECKPOINT       a manifest, which is written last
+//! CLUSTER/pages/CHECKPOINT/NUMBER      a part of that checkpoint's pages
+//! CLUSTER/logs/LOG/NUMBER-TIME         a segment
+//!
+//! CHECKPOINT = FIRST_SLOT-LAST_SLOT-MAP_VERSION-NUMBER-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
+//! LOG        = NODE-MAP_VERSION
+//! ```
+//!
+//! A lane is named by its slots and never by its place in the map. So a backup can be read with no
+//! map, and its slots may be divided differently from one checkpoint to the next.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use cluster::{ClusterId, HashSlot, MapVersion, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::ObjectInfo;
+
+/// Consecutive hash slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotSpan {
+    /// The first slot.
+    pub first: u16,
+    /// The last slot, inclusive.
+    pub last: u16,
+}
+
+/// The log that one node writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogName {
+    /// The node.
+    pub node: NodeId,
+    /// The version of the node's map when it began the log.
+    pub began: MapVersion,
+}
+
+/// Orders the checkpoints of a slot, whatever the clocks say.
+///
+/// An owner's map is always older than its successor's. So a replaced owner's checkpoints rank below
+/// its successor's, however late it writes them. [backup-ranks-by-map]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointRank {
+    /// The version of the owner's map when it began the checkpoint.
+    pub version: MapVersion,
+    /// How many checkpoints had been begun in the log before.
+    pub number: u64,
+}
+
+/// A checkpoint, complete or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointName {
+    /// The slots of the lane.
+    pub slots: SlotSpan,
+    /// The checkpoint's rank.
+    pub rank: CheckpointRank,
+    /// The log that has the lane's deltas.
+    pub log: LogName,
+    /// The segment that was open when the checkpoint began. No earlier one is needed.
+    pub first_segment: u64,
+}
+
+/// One segment of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentName {
+    /// The log.
+    pub log: LogName,
+    /// The segments of a log are numbered from 0, and each is stored before the next is sent.
+    pub number: u64,
+    /// The Unix time at which the segment was closed.
+    pub closed_at_us: u64,
+}
+
+impl SlotSpan {
+    /// Every slot.
+    pub const ALL: Self = Self { first: 0, last: HashSlot::COUNT - 1 };
+
+    /// The slots, as indexes into a table of all slots.
+    pub fn indexes(self) -> RangeInclusive<usize> {
+        self.first.into()..=self.last.into()
+    }
+
+    /// The slots that both spans have, if any.
+    pub fn intersection(self, other: Self) -> Option<Self> {
+        let (first, last) = (self.first.max(other.first), self.last.min(other.last));
+        (first <= last).then_some(Self { first, last })
+    }
+}
+
+impl From<RangeInclusive<u16>> for SlotSpan {
+    fn from(slots: RangeInclusive<u16>) -> Self {
+        Self { first: *slots.start(), last: *slots.end() }
+    }
+}
+
+impl fmt::Display for SlotSpan {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.first == self.last {
+            true => write!(out, "{}", self.first),
+            false => write!(out, "{}-{}", self.first, self.last),
+        }
+    }
+}
+
+impl LogName {
+    pub(crate) fn folder(self, cluster: ClusterId) -> String {
+        format!("{}/{self}", logs_folder(cluster))
+    }
+
+    /// The start of the name of a segment, whose time is not known.
+    pub(crate) fn segment_prefix(self, cluster: ClusterId, number: u64) -> String {
+        format!("{}/{number:012}", self.folder(cluster))
+    }
+
+    /// The segments among some objects of this log's folder, in order, with their sizes.
+    pub(crate) fn segments_among(self, objects: &[ObjectInfo]) -> Vec<(SegmentName, u64)> {
+        let parse = |object: &ObjectInfo| {
+            let (number, time) = last_part(&object.name).split_once('-')?;
+            let (number, closed_at_us) = (number.parse().ok()?, time.parse().ok()?);
+            Some((SegmentName { log: self, number, closed_at_us }, object.size_bytes))
+        };
+        let mut segments: Vec<_> = objects.iter().filter_map(parse).collect();
+        segments.sort_unstable();
+        segments
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (node, began) = text.split_once('-')?;
+        let node = NodeId(u64::from_str_radix(node, 16).ok()?);
+        Some(Self { node, began: MapVersion(began.parse().ok()?) })
+    }
+}
+
+impl fmt::Display for LogName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}-{}", self.node, self.began)
+    }
+}
+
+impl CheckpointName {
+    /// The name of the manifest, if the last page was copied at the Unix time `taken_at_us`.
+    pub fn manifest(self, cluster: ClusterId, taken_at_us: u64) -> String {
+        format!("{}/{self}-{taken_at_us}", manifests_folder(cluster))
+    }
+
+    /// The checkpoint's manifest, and the first of its parts and of its segments. If a store has lost
+    /// all that was written before some moment, one of these is gone or the checkpoint is intact.
+    pub fn oldest_objects(
+        self,
+        cluster: ClusterId,
+        taken_at_us: u64,
+        first_closed_at_us: u64,
+    ) -> Vec<String> {
+        let segment = SegmentName {
+            log: self.log,
+            number: self.first_segment,
+            closed_at_us: first_closed_at_us,
+        };
+        vec![self.manifest(cluster, taken_at_us), self.part(cluster, 0), segment.object(cluster)]
+    }
+
+    pub(crate) fn parts_folder(self, cluster: ClusterId) -> String {
+        format!("{}/{self}", pages_folder(cluster))
+    }
+
+    pub(crate) fn part(self, cluster: ClusterId, number: u32) -> String {
+        format!("{}/{number:06}", self.parts_folder(cluster))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (text, first_segment) = text.rsplit_once('-')?;
+        let mut fields = text.splitn(5, '-');
+        let slots =
+            SlotSpan { first: fields.next()?.parse().ok()?, last: fields.next()?.parse().ok()? };
+        let version = MapVersion(fields.next()?.parse().ok()?);
+        let rank = CheckpointRank { version, number: fields.next()?.parse().ok()? };
+        let (log, first_segment) = (LogName::parse(fields.next()?)?, first_segment.parse().ok()?);
+        let is_valid = slots.intersection(SlotSpan::ALL) == Some(slots);
+        is_valid.then_some(Self { slots, rank, log, first_segment })
+    }
+
+    /// The checkpoint and the time that a manifest's name gives.
+    pub(crate) fn parse_manifest(name: &str) -> Option<(Self, u64)> {
+        let (checkpoint, time) = last_part(name).rsplit_once('-')?;
+        Some((Self::parse(checkpoint)?, time.parse().ok()?))
+    }
+}
+
+impl fmt::Display for CheckpointName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { slots: SlotSpan { first, last }, rank, log, first_segment } = self;
+        write!(out, "{first:05}-{last:05}-{}-{}-{log}-{first_segment}", rank.version, rank.number)
+    }
+}
+
+impl SegmentName {
+    pub(crate) fn object(self, cluster: ClusterId) -> String {
+        format!("{}-{}", self.log.segment_prefix(cluster, self.number), self.closed_at_us)
+    }
+}
+
+pub(crate) fn manifests_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/checkpoints")
+}
+
+pub(crate) fn pages_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/pages")
+}
+
+pub(crate) fn logs_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/logs")
+}
+
+fn last_part(name: &str) -> &str {
+    name.rsplit('/').next().unwrap_or(name)
+}

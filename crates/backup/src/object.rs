@@ -1,0 +1,225 @@
+//! The bytes of an object: a header, and sections that can each be read and checked alone.
+//!
+//! ```text
+//! | "swbackup" | format: u32 | header size: u32 | hash of the name: u64 | hash of the header: u64 |
+//! | header: the contents' description, and each section's size and hash | section | section | ...
+//! ```
+//!
+//! | object | its description | its sections |
+//! |---|---|---|
+//! | a segment | a [`ChainEntry`] for each lane | each lane's deltas |
+//! | a part | nothing | spans of pages |
+//! | a manifest | a [`Manifest`] | none |
+//!
+//! The name includes the cluster's id, so an object that has been copied from elsewhere is found out.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cluster::ClusterId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{CheckpointName, ObjectFlaw, SegmentName, SlotSpan};
+
+const MAGIC: [u8; 8] = *b"swbackup";
+/// Raise this with any change to an object that an older release would misread, including a change
+/// to `stripe`'s spans and deltas.
+const FORMAT: u32 = 1;
+const PREFIX_BYTES: usize = 32;
+
+/// What a segment says of one lane. A chain has an entry in every segment from its first to its last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainEntry {
+    /// The chain, as the [`number`](crate::CheckpointRank) of its first checkpoint.
+    pub chain: u64,
+    /// The slots of the lane.
+    pub slots: SlotSpan,
+    /// With this segment, the chain has every write that was acknowledged before this Unix time.
+    pub complete_at_us: u64,
+    /// About how many keys the lane has.
+    pub keys: u64,
+    /// Whether the lane has ever been written.
+    pub has_writes: bool,
+    /// The chain's latest complete checkpoint and its time, so that a lost manifest is noticed.
+    pub stored: Option<(CheckpointName, u64)>,
+    /// The checkpoint that is being written, so that the segments that it needs are kept.
+    pub pending: Option<CheckpointName>,
+}
+
+/// What completes a checkpoint. It is written once all else that the checkpoint needs is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The [`ChainEntry::chain`] of the lane's deltas.
+    pub chain: u64,
+    /// The lane's place in its stripe, with which its pages' checksums are salted.
+    pub place: u8,
+    /// How many parts the pages are in.
+    pub parts: u32,
+    /// The segment that was open when the last page was copied.
+    pub last_segment: u64,
+}
+
+/// An object that is yet to be stored. It is cheap to make and to clone, since its bytes are hashed
+/// only when it is encoded.
+#[derive(Clone, Debug)]
+pub struct NewObject {
+    name: String,
+    description: Bytes,
+    sections: Vec<Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Section {
+    size_bytes: u32,
+    hash: u64,
+}
+
+/// The checked header of an object.
+pub(crate) struct ObjectHeader<T> {
+    pub description: T,
+    sections: Vec<Section>,
+    size_bytes: usize,
+}
+
+impl NewObject {
+    /// A segment, with each lane's part of the backup log.
+    pub fn segment(
+        cluster: ClusterId,
+        name: SegmentName,
+        lanes: impl IntoIterator<Item = (ChainEntry, Vec<u8>)>,
+    ) -> Self {
+        let (entries, logs): (Vec<_>, _) = lanes.into_iter().unzip();
+        Self::new(name.object(cluster), &entries, logs)
+    }
+
+    /// One part of a checkpoint's pages.
+    pub fn part(cluster: ClusterId, name: CheckpointName, number: u32, spans: Vec<u8>) -> Self {
+        Self::new(name.part(cluster, number), &(), vec![spans])
+    }
+
+    /// A manifest, under a name from [`CheckpointName::manifest`].
+    pub fn manifest(name: String, manifest: Manifest) -> Self {
+        Self::new(name, &manifest, Vec::new())
+    }
+
+    fn new(name: String, description: &impl Serialize, sections: Vec<Vec<u8>>) -> Self {
+        let description = postcard::to_stdvec(description).expect("it is plain data").into();
+        Self { name, description, sections: sections.into_iter().map(Bytes::from).collect() }
+    }
+
+    /// The object's whole name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The object's size, apart from a few bytes for each section.
+    pub fn size_bytes(&self) -> usize {
+        PREFIX_BYTES + self.description.len() + self.sections.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    /// The object's bytes, in pieces.
+    pub fn encode(&self) -> Vec<Bytes> {
+        let describe = |it: &Bytes| Section { size_bytes: it.len() as u32, hash: hash(it) };
+        let sections: Vec<_> = self.sections.iter().map(describe).collect();
+        let header = postcard::to_extend(&sections, self.description.to_vec());
+        let header = header.expect("it is plain data");
+        let start = [
+            &MAGIC[..],
+            &FORMAT.to_le_bytes(),
+            &(header.len() as u32).to_le_bytes(),
+            &hash(self.name.as_bytes()).to_le_bytes(),
+            &hash(&header).to_le_bytes(),
+            &header,
+        ];
+        let sections = self.sections.iter().filter(|it| !it.is_empty()).cloned();
+        [start.concat().into()].into_iter().chain(sections).collect()
+    }
+}
+
+/// How many of an object's first bytes [`ObjectHeader::decode`] needs, given at least the prefix.
+pub(crate) fn header_bytes(start: &[u8]) -> usize {
+    let size = start.get(12..16).and_then(|it| it.try_into().ok()).map_or(0, u32::from_le_bytes);
+    PREFIX_BYTES + size as usize
+}
+
+impl<T: DeserializeOwned> ObjectHeader<T> {
+    /// Reads the header from the first bytes of the object that has this name.
+    pub fn decode(name: &str, start: &[u8]) -> Result<Self, ObjectFlaw> {
+        let require = |is_sound: bool, flaw| is_sound.then_some(()).ok_or(flaw);
+        require(start.iter().zip(MAGIC).all(|(&a, b)| a == b), ObjectFlaw::Foreign)?;
+        require(start.len() >= PREFIX_BYTES, ObjectFlaw::Truncated)?;
+        require(start[8..12] == FORMAT.to_le_bytes(), ObjectFlaw::UnknownFormat)?;
+        require(start[16..24] == hash(name.as_bytes()).to_le_bytes(), ObjectFlaw::Foreign)?;
+        let size_bytes = header_bytes(start);
+        let header = start.get(PREFIX_BYTES..size_bytes).ok_or(ObjectFlaw::Truncated)?;
+        require(start[24..32] == hash(header).to_le_bytes(), ObjectFlaw::Damaged)?;
+        let (description, sections) =
+            postcard::from_bytes(header).map_err(|_| ObjectFlaw::Damaged)?;
+        Ok(Self { description, sections, size_bytes })
+    }
+}
+
+impl<T> ObjectHeader<T> {
+    /// Where a section lies in the object.
+    pub fn section_range(&self, index: usize) -> Range<u64> {
+        let end_of = |count| {
+            let sizes = self.sections.iter().take(count).map(|it| u64::from(it.size_bytes));
+            self.size_bytes as u64 + sizes.sum::<u64>()
+        };
+        end_of(index)..end_of(index + 1)
+    }
+
+    /// Checks the bytes that were read for a section.
+    pub fn check_section(&self, index: usize, bytes: &[u8]) -> Result<(), ObjectFlaw> {
+        match self.sections.get(index) {
+            Some(section) if bytes.len() < section.size_bytes as usize => {
+                Err(ObjectFlaw::Truncated)
+            }
+            Some(section) if hash(bytes) == section.hash => Ok(()),
+            _ => Err(ObjectFlaw::Damaged),
+        }
+    }
+}
+
+fn hash(bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{MapVersion, NodeId};
+
+    use super::*;
+    use crate::{CheckpointRank, LogName};
+
+    /// A backup outlives the release that wrote it.
+    #[test]
+    fn golden_backup_objects() {
+        let (cluster, slots) = (ClusterId(0xc1), SlotSpan { first: 20, last: 39 });
+        let log = LogName { node: NodeId(0xa7), began: MapVersion(5) };
+        let rank = CheckpointRank { version: MapVersion(9), number: 2 };
+        let name = CheckpointName { slots, rank, log, first_segment: 3 };
+        assert_eq!(CheckpointName::parse_manifest(&name.manifest(cluster, 77)), Some((name, 77)));
+        let entry = ChainEntry {
+            chain: 1,
+            slots,
+            complete_at_us: 80,
+            keys: 6,
+            has_writes: true,
+            stored: Some((name, 77)),
+            pending: Some(name),
+        };
+        let segment = SegmentName { log, number: 4, closed_at_us: 81 };
+        let manifest = Manifest { chain: 1, place: 2, parts: 3, last_segment: 4 };
+        let objects = [
+            NewObject::segment(cluster, segment, [(entry, b"deltas".to_vec())]),
+            NewObject::part(cluster, name, 2, b"spans".to_vec()),
+            NewObject::manifest(name.manifest(cluster, 77), manifest),
+        ];
+        let line =
+            |it: &NewObject| format!("{}\n{}\n", it.name, golden::hex(&it.encode().concat()));
+        golden::check_text("backup-objects", |_| objects.iter().map(line).collect());
+    }
+}

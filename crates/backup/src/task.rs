@@ -1,0 +1,92 @@
+//! What a node asks of the store. Its driver runs each task where it may block, and reports back.
+
+use std::sync::Arc;
+
+use cluster::{ClusterId, NodeId};
+use keyspace::Superblock;
+
+use crate::{BackupError, LaneLoader, LoadedLane, LogName, NewObject, ObjectStore, retention};
+
+/// A task, and where to run it.
+#[derive(Clone)]
+pub struct StoreRequest {
+    /// Pairs the request with its outcome. Every request must get one, however late.
+    pub id: u64,
+    /// The directory or the bucket.
+    pub url: Arc<str>,
+    /// What to do there.
+    pub task: StoreTask,
+}
+
+/// Work on a store. Any task may be run again after it has failed.
+#[derive(Clone)]
+pub enum StoreTask {
+    /// Stores an object.
+    Put(NewObject),
+    /// Asks whether the objects with these names still exist.
+    Check(Vec<String>),
+    /// Removes what has passed the retention.
+    Prune {
+        /// The cluster.
+        cluster: ClusterId,
+        /// The node's own log.
+        log: LogName,
+        /// Given by the one node that also prunes checkpoints, and the logs of former members: the
+        /// earliest Unix time that must stay restorable, and the present members.
+        whole_cluster: Option<(u64, Vec<NodeId>)>,
+    },
+    /// Builds a lane from a restore's source.
+    Load {
+        /// The source.
+        loader: LaneLoader,
+        /// The lane's slots and hash seed.
+        superblock: Superblock,
+        /// The Unix time, for expiry.
+        now_ms: u64,
+    },
+}
+
+/// What came of a [`StoreTask`].
+#[derive(Debug)]
+pub enum StoreOutcome {
+    /// The task was done, and any objects that were checked exist.
+    Done,
+    /// An object that was checked does not exist.
+    Missing,
+    /// The lane has been built.
+    Loaded(LoadedLane),
+    /// The task failed for this reason. It may have been done all the same, or in part.
+    Failed(String),
+}
+
+impl StoreTask {
+    /// Runs the task to its end.
+    pub fn run(&self, store: &dyn ObjectStore) -> StoreOutcome {
+        self.try_run(store).unwrap_or_else(|error| StoreOutcome::Failed(error.to_string()))
+    }
+
+    fn try_run(&self, store: &dyn ObjectStore) -> Result<StoreOutcome, Box<dyn std::error::Error>> {
+        match self {
+            Self::Put(object) => store.put(object.name(), object.encode())?,
+            Self::Check(names) => {
+                for name in names {
+                    if !store.contains(name)? {
+                        return Ok(StoreOutcome::Missing);
+                    }
+                }
+            }
+            Self::Prune { cluster, log, whole_cluster } => {
+                let prune_cluster = |(horizon_us, members): &(u64, Vec<_>)| {
+                    retention::prune_cluster(store, *cluster, *horizon_us, members)
+                };
+                let pruned: Result<(), BackupError> =
+                    whole_cluster.as_ref().map_or(Ok(()), prune_cluster);
+                retention::prune_log(store, *cluster, *log).and(pruned)?;
+            }
+            Self::Load { loader, superblock, now_ms } => {
+                return Ok(StoreOutcome::Loaded(loader.load(store, *superblock, *now_ms)?));
+            }
+        }
+        Ok(StoreOutcome::Done)
+    }
+}

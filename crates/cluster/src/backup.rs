@@ -1,0 +1,165 @@
+//! What the map says of backups and restores, and what nodes report of them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, LaneId, MapVersion};
+
+/// Where a cluster is backed up to. Credentials are never in the map: each node has its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupSettings {
+    /// A directory or a bucket.
+    pub url: String,
+    /// The version at which the backup to this URL began.
+    pub began: MapVersion,
+    /// How far back a restore must be able to go.
+    pub retention_s: u64,
+    /// Raising this makes every node store what it has at once, and report when it has.
+    pub round: u64,
+}
+
+/// Where a restore gets its keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSource {
+    /// A directory or a bucket.
+    pub url: String,
+    /// The cluster whose backup is read.
+    pub cluster: ClusterId,
+    /// Writes that were saved after this Unix time are left out.
+    pub until_us: Option<u64>,
+    /// Whether slots with a damaged backup are left empty. Otherwise their lanes stay closed.
+    pub skips_damage: bool,
+}
+
+/// A restore. It stays in the map until the operator has seen its end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreJob {
+    /// Chosen at random by the operator's command.
+    pub id: u64,
+    /// The version at which the job began.
+    pub began: MapVersion,
+    /// Where the keys come from. With none, the job empties the lanes of one that was cancelled.
+    pub source: Option<RestoreSource>,
+    /// How far the job has got.
+    pub phase: RestorePhase,
+    /// The data lanes that are yet to be restored. Their owners serve no client.
+    pub closed: LaneSet,
+}
+
+impl RestoreJob {
+    /// Whether some lanes may be half written.
+    pub fn is_loading(&self) -> bool {
+        self.phase == RestorePhase::Loading && !self.closed.is_empty()
+    }
+}
+
+/// How far a [`RestoreJob`] has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RestorePhase {
+    /// The owners report whether their closed lanes have keys, and change nothing.
+    Checking,
+    /// The owners overwrite their closed lanes. Each is opened once that is saved.
+    Loading,
+    /// A lane had keys, so every lane was opened again unchanged.
+    Refused,
+}
+
+/// A set of lanes, as a mask of places for each stripe.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneSet(Vec<u16>);
+
+impl LaneSet {
+    /// Whether `lane` is in the set.
+    pub fn contains(&self, lane: LaneId) -> bool {
+        self.0.get(usize::from(lane.stripe.0)).is_some_and(|mask| mask >> lane.place & 1 == 1)
+    }
+
+    /// Whether the set has no lane.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&mask| mask == 0)
+    }
+
+    /// The lanes, in order.
+    pub fn iter(&self) -> impl Iterator<Item = LaneId> + '_ {
+        let stripes = (0..=u16::MAX).take(self.0.len()).map(crate::StripeId);
+        let lanes = stripes.flat_map(|stripe| (0..16).map(move |place| LaneId { stripe, place }));
+        lanes.filter(|&lane| self.contains(lane))
+    }
+}
+
+impl FromIterator<LaneId> for LaneSet {
+    fn from_iter<I: IntoIterator<Item = LaneId>>(lanes: I) -> Self {
+        let mut masks = Vec::new();
+        for LaneId { stripe, place } in lanes {
+            masks.resize(masks.len().max(usize::from(stripe.0) + 1), 0);
+            masks[usize::from(stripe.0)] |= 1 << place;
+        }
+        Self(masks)
+    }
+}
+
+impl fmt::Debug for LaneSet {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_set().entries(self.iter()).finish()
+    }
+}
+
+/// A node's report on its part of the backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BackupStats {
+    /// The [`BackupSettings::began`] that the report is about.
+    pub began: Option<MapVersion>,
+    /// The lanes of which this node has stored a checkpoint.
+    pub lanes: Vec<LaneBackupStats>,
+    /// The size of the lanes that have yet to get their first checkpoint from this node.
+    pub pending_bytes: u64,
+    /// The size of the objects that the node has stored.
+    pub stored_bytes: u64,
+    /// How many objects the node has stored.
+    pub stored_objects: u64,
+    /// How often a lane's log was dropped for want of room. Each cost a checkpoint.
+    pub log_overflows: u64,
+    /// Why the store has failed, if it has not worked since.
+    pub error: Option<String>,
+}
+
+/// How far one lane's backup has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneBackupStats {
+    /// The lane.
+    pub lane: LaneId,
+    /// Every write that was saved this long before the report is stored.
+    pub lag_ms: u64,
+    /// Every write that was saved before this [`BackupSettings::round`] began is stored.
+    pub round: u64,
+}
+
+/// A node's report on its part of a restore.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RestoreStats {
+    /// The [`RestoreJob::id`] that the report is about.
+    pub job: u64,
+    /// The closed lanes that wait for the controllers, each with its owner's incarnation.
+    pub lanes: Vec<(LaneId, MapVersion, LaneRestoreState)>,
+    /// How much the node has written into lanes.
+    pub loaded_bytes: u64,
+    /// The keys of the lanes that the node has finished.
+    pub loaded_keys: u64,
+    /// Why some lanes cannot be loaded. The node goes on trying.
+    pub errors: Vec<String>,
+    /// Why some slots have been left empty.
+    pub skipped: Vec<String>,
+}
+
+/// What an owner has found or done in a closed lane. Each is reported only once it is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LaneRestoreState {
+    /// The lane has no keys.
+    Empty,
+    /// The lane has keys.
+    Occupied,
+    /// The lane has been overwritten with all its keys from the source.
+    Loaded,
+}

@@ -1,0 +1,67 @@
+//! The flags that set a cluster's backup, which `up` takes too.
+
+use std::time::Duration;
+
+use backup_store::StoreUrl;
+use controller::BackupConfig;
+
+/// Where to back up to.
+#[derive(clap::Args, Debug)]
+pub struct BackupArgs {
+    /// Back up continuously to a directory that every node has, or to s3://BUCKET/PREFIX. The cluster
+    /// remembers it until this is `off`
+    #[arg(long, value_name = "URL", value_parser = parse_target)]
+    backup: Option<BackupTarget>,
+    /// How far back `restore --until` must be able to go, such as 6h or 7d
+    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_retention)]
+    backup_retention: Duration,
+}
+
+#[derive(Clone, Debug)]
+enum BackupTarget {
+    Off,
+    Url(StoreUrl),
+}
+
+impl BackupArgs {
+    /// What to put in the map, if anything. A directory is created here, and never by a node, where
+    /// its absence may mean that a shared file system is not mounted.
+    pub(crate) fn config(&self) -> Option<BackupConfig> {
+        if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = &self.backup
+            && let Err(error) = std::fs::create_dir_all(path)
+        {
+            // Failovers must not wait for the backup's store.
+            tracing::warn!("cannot create {} for the backup: {error}", path.display());
+        }
+        self.backup.as_ref().map(|target| match target {
+            BackupTarget::Off => BackupConfig::Off,
+            BackupTarget::Url(url) => BackupConfig::To {
+                url: url.to_string(),
+                retention_s: self.backup_retention.as_secs(),
+            },
+        })
+    }
+
+    /// The same flags, for a controller's command line.
+    pub fn flags(&self) -> [(&'static str, Option<String>); 2] {
+        let target = self.backup.as_ref().map(|target| match target {
+            BackupTarget::Off => "off".to_owned(),
+            BackupTarget::Url(url) => url.to_string(),
+        });
+        [
+            ("--backup", target),
+            ("--backup-retention", Some(format!("{}s", self.backup_retention.as_secs()))),
+        ]
+    }
+}
+
+fn parse_target(text: &str) -> Result<BackupTarget, String> {
+    if text == "off" { Ok(BackupTarget::Off) } else { text.parse().map(BackupTarget::Url) }
+}
+
+fn parse_retention(text: &str) -> Result<Duration, String> {
+    const MOST: Duration = Duration::from_secs(10 * 366 * 86_400);
+    let retention = humantime::parse_duration(text).ok();
+    let retention = retention.filter(|it| (Duration::from_secs(1)..=MOST).contains(it));
+    retention.ok_or_else(|| "write a time from 1s to 10y, such as 6h or 7d".to_owned())
+}

@@ -1,0 +1,108 @@
+//! The controller's part in backups: it puts the operator's setting into the map, and keeps track of
+//! how far each lane's backup has got. It never touches the store.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cluster::{BackupSettings, BackupStats, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
+use status::LaneBackupProgress;
+
+/// Nodes report about this often. A backup is taken to keep up for that long after a report.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a controller was told about backups when it was started.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BackupConfig {
+    /// Stop backing up.
+    Off,
+    /// Back up to a directory or a bucket.
+    To {
+        /// The directory or the bucket.
+        url: String,
+        /// How far back a restore must be able to go.
+        retention_s: u64,
+    },
+}
+
+impl BackupConfig {
+    /// The settings that a map should have, if it has `current` and is to get this `version`.
+    pub(crate) fn settings(
+        &self,
+        current: Option<&BackupSettings>,
+        version: MapVersion,
+    ) -> Option<BackupSettings> {
+        let Self::To { url, retention_s } = self.clone() else { return None };
+        let began = current.filter(|it| it.url == url).map_or(version, |it| it.began);
+        Some(BackupSettings { url, began, retention_s, round: current.map_or(0, |it| it.round) })
+    }
+}
+
+/// The latest report on each lane. It outlives the lane's owner, so that a backup which is behind is
+/// still seen to be so after a failover, and so that the cost of restoring a lost lane is known.
+#[derive(Debug, Default)]
+pub(crate) struct BackupLedger {
+    /// The [`BackupSettings::began`] of the backup, and when this controller first saw it.
+    backup: Option<(MapVersion, MonoTime)>,
+    lanes: BTreeMap<LaneId, LaneRecord>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct LaneRecord {
+    lag: Duration,
+    reported_at: MonoTime,
+    round: u64,
+    /// When an owner that could take writes was last heard from.
+    written_until: MonoTime,
+}
+
+impl BackupLedger {
+    pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
+        let began = map.settings.backup.as_ref().map(|it| it.began);
+        if began != self.backup.map(|(began, _)| began) {
+            *self = Self { backup: began.map(|began| (began, now)), lanes: BTreeMap::new() };
+        }
+    }
+
+    /// Records what a node says of the lanes that it owns.
+    pub fn record(
+        &mut self,
+        node: NodeId,
+        stats: &BackupStats,
+        held: impl Iterator<Item = LaneId>,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
+        if self.backup.map(|(began, _)| began) != stats.began {
+            return;
+        }
+        let is_owned = |lane: LaneId| map.holder(lane).is_some_and(|it| it.node == node);
+        for report in stats.lanes.iter().filter(|it| is_owned(it.lane)) {
+            let former = self.lanes.get(&report.lane);
+            let record = LaneRecord {
+                lag: Duration::from_millis(report.lag_ms),
+                reported_at: now,
+                round: former.map_or(report.round, |it| it.round.max(report.round)),
+                written_until: former.map_or(now, |it| it.written_until),
+            };
+            self.lanes.insert(report.lane, record);
+        }
+        for lane in held.filter(|&lane| is_owned(lane) && !map.stripe(lane.stripe).halted) {
+            self.lanes.entry(lane).and_modify(|record| record.written_until = now);
+        }
+    }
+
+    pub fn progress(&self, lane: LaneId, now: MonoTime) -> LaneBackupProgress {
+        let Some(record) = self.lanes.get(&lane) else {
+            let lag = self.backup.map_or(Duration::ZERO, |(_, since)| now - since);
+            return LaneBackupProgress { lag, round: 0, unstored_writes: None };
+        };
+        let since_report = |until: MonoTime| until - record.reported_at;
+        LaneBackupProgress {
+            lag: record.lag.saturating_add(since_report(now).saturating_sub(REPORT_INTERVAL)),
+            round: record.round,
+            unstored_writes: Some(
+                record.lag.saturating_add(since_report(record.written_until + REPORT_INTERVAL)),
+            ),
+        }
+    }
+}

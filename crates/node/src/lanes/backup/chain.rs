@@ -1,0 +1,145 @@
+//! One data lane's part of the backup. It ends with the lane's owner.
+
+use backup::{ChainEntry, CheckpointName};
+use cluster::{LaneBackupStats, LaneId, MonoTime};
+
+use crate::lanes::data::DataLane;
+
+/// A moment at which the lane's lease held. No later owner had served by then, so every write that was
+/// acknowledged earlier is among those that this owner has saved. [backup-under-lease]
+#[derive(Clone, Copy)]
+pub struct LeasedMoment {
+    pub instant: MonoTime,
+    pub unix_us: u64,
+    /// The latest of the operator's rounds that had begun.
+    pub round: u64,
+}
+
+#[derive(Default)]
+pub struct LaneBackup {
+    /// A moment that the lease has yet to be shown to cover.
+    pub unleased: Option<LeasedMoment>,
+    pub leased: Option<LeasedMoment>,
+    pub chain: Option<Chain>,
+    /// The latest moment that the lane could be restored to.
+    restorable: Option<LeasedMoment>,
+    /// The latest round whose segment is stored, and is followed by another. Were that segment the
+    /// last, its loss could not be told from an earlier power cut.
+    finished_round: u64,
+}
+
+/// An unbroken run of the lane's deltas in the node's log.
+pub struct Chain {
+    pub id: u64,
+    pub checkpoint: Option<StoredCheckpoint>,
+    /// The size of the deltas that have been logged since the latest checkpoint began.
+    pub log_bytes: u64,
+    /// The moment that the chain's stored segments reach.
+    logged: Option<LeasedMoment>,
+}
+
+#[derive(Clone, Copy)]
+pub struct StoredCheckpoint {
+    pub name: CheckpointName,
+    pub taken_at_us: u64,
+    /// When the checkpoint's first segment was closed.
+    pub first_closed_at_us: u64,
+    pub stored_at: MonoTime,
+}
+
+/// What a segment that is on its way to the store says of one chain.
+pub struct SentEntry {
+    pub lane: LaneId,
+    pub chain: u64,
+    moment: LeasedMoment,
+    had_checkpoint: bool,
+}
+
+impl DataLane {
+    /// The lane's chain, which is started with this id if there is none.
+    pub fn chain_or_start(&mut self, id: u64) -> &mut Chain {
+        self.backup.chain.get_or_insert_with(|| {
+            self.owner.start_backup_log();
+            Chain { id, checkpoint: None, log_bytes: 0, logged: None }
+        })
+    }
+
+    /// Stops logging. What the chain has stored can still be restored.
+    pub fn end_chain(&mut self) {
+        self.owner.stop_backup_log();
+        self.backup.chain = None;
+    }
+
+    /// Stops logging, and no longer counts on anything that has been stored.
+    pub fn forget_backup(&mut self) {
+        self.end_chain();
+        self.backup = LaneBackup::default();
+    }
+
+    /// Takes the lane's part of a segment that is closed at `unix_us`.
+    pub fn take_segment_entry(
+        &mut self,
+        lane: LaneId,
+        pending: Option<CheckpointName>,
+        unix_us: u64,
+    ) -> Option<(SentEntry, (ChainEntry, Vec<u8>))> {
+        let (chain, moment) = (self.backup.chain.as_mut()?, self.backup.leased?);
+        let log = self.owner.take_backup_log(unix_us);
+        chain.log_bytes += log.len() as u64;
+        let entry = ChainEntry {
+            chain: chain.id,
+            slots: self.superblock.slots().into(),
+            complete_at_us: moment.unix_us,
+            keys: self.usage.keys,
+            has_writes: self.owner.stable().0 > 0,
+            stored: chain.checkpoint.map(|it| (it.name, it.taken_at_us)),
+            pending,
+        };
+        let had_checkpoint = chain.checkpoint.is_some();
+        Some((SentEntry { lane, chain: chain.id, moment, had_checkpoint }, (entry, log)))
+    }
+}
+
+impl LaneBackup {
+    pub fn has_chain(&self, id: u64) -> bool {
+        self.chain.as_ref().is_some_and(|chain| chain.id == id)
+    }
+
+    pub fn checkpoint(&self) -> Option<StoredCheckpoint> {
+        self.chain.as_ref()?.checkpoint
+    }
+
+    /// Whether only more segments are needed to finish a round that an operator waits for.
+    pub fn is_finishing_round(&self) -> bool {
+        self.checkpoint().is_some() && self.leased.is_some_and(|it| it.round > self.finished_round)
+    }
+
+    pub fn handle_segment_stored(&mut self, sent: &SentEntry) {
+        let Some(chain) = self.chain.as_mut().filter(|chain| chain.id == sent.chain) else {
+            return;
+        };
+        let earlier = chain.logged.replace(sent.moment).filter(|_| sent.had_checkpoint);
+        self.finished_round = earlier.map_or(self.finished_round, |moment| moment.round);
+        if chain.checkpoint.is_some() {
+            self.restorable = chain.logged;
+        }
+    }
+
+    pub fn handle_checkpoint_stored(&mut self, checkpoint: StoredCheckpoint) {
+        if let Some(chain) = &mut self.chain {
+            (chain.checkpoint, self.restorable) = (Some(checkpoint), chain.logged);
+        }
+    }
+
+    /// The lane has saved nothing since its last stored segment, so that segment is still up to date.
+    pub fn handle_nothing_to_store(&mut self) {
+        if self.checkpoint().is_some() {
+            self.restorable = self.leased;
+        }
+    }
+
+    pub fn stats(&self, lane: LaneId, now: MonoTime) -> Option<LaneBackupStats> {
+        let lag_ms = (now - self.restorable?.instant).as_millis() as u64;
+        Some(LaneBackupStats { lane, lag_ms, round: self.finished_round })
+    }
+}

@@ -1,0 +1,263 @@
+//! Writes the node's data lanes to the backup that the map names. The crate `backup` has the format.
+//!
+//! - `log` gathers the lanes' saved deltas into segments.
+//! - `checkpoints` copies their pages.
+//! - `chain` is what each lane knows of its own backup.
+//! - `requests` sends objects until they are stored.
+//!
+//! Nothing here waits for the store, and no write waits for anything here.
+
+mod chain;
+mod checkpoints;
+mod log;
+mod requests;
+
+use std::time::Duration;
+
+use backup::{CheckpointName, LogName, StoreOutcome, StoreTask};
+use cluster::{
+    BackupSettings, BackupStats, ClockReading, ClusterId, ClusterMap, HashSlot, MapVersion,
+    MonoTime, NodeId,
+};
+use lease::LeaseTable;
+use probes::{RarePath, reach};
+
+pub use self::chain::LaneBackup;
+use self::chain::StoredCheckpoint;
+use self::checkpoints::CheckpointWriter;
+use self::log::LogWriter;
+use self::requests::{BackupRequests, RequestPurpose};
+use super::table::LaneTable;
+
+/// An object is about this part of the node's data, within [`MAX_OBJECT_BYTES`] and the node's least
+/// size. So the few that are in memory at once cost a large node and a small one the same share.
+const DATA_BYTES_PER_OBJECT_BYTE: u64 = 1024;
+const MAX_OBJECT_BYTES: usize = 8 << 20;
+/// One checkpoint is looked for in this many intervals between segments.
+const INTERVALS_PER_CHECK: u32 = 5;
+/// Old objects are removed this many times within the retention.
+const PRUNINGS_PER_RETENTION: u32 = 24;
+
+/// The backup to one URL, by one node id.
+pub struct BackupWriter {
+    target: BackupTarget,
+    requests: BackupRequests,
+    log: LogWriter,
+    checkpoints: CheckpointWriter,
+    /// The latest round since which the store has been seen to have kept this node's objects.
+    checked_round: u64,
+    checks: usize,
+    checked_at: MonoTime,
+    pruned_at: MonoTime,
+    /// Until this time, and until the open segment has this size, [`Self::run`] has nothing to do.
+    wake_at: MonoTime,
+    wake_bytes: usize,
+}
+
+/// Where the node writes, and what the map and the size of its lanes imply for that.
+struct BackupTarget {
+    settings: BackupSettings,
+    cluster: ClusterId,
+    log: LogName,
+    map_version: MapVersion,
+    data_bytes: u64,
+    /// A segment or a part is sent once it is this large.
+    object_bytes: usize,
+}
+
+/// What the parts of the writer share during one event.
+struct BackupContext<'a> {
+    target: &'a BackupTarget,
+    requests: &'a mut BackupRequests,
+    table: &'a mut LaneTable,
+    now: ClockReading,
+}
+
+impl BackupContext<'_> {
+    fn send(&mut self, purpose: RequestPurpose, task: StoreTask) {
+        self.requests.send(purpose, task, &mut self.table.store_queue);
+    }
+}
+
+impl BackupWriter {
+    /// Starts, replaces or ends the node's writer, as the map says.
+    pub fn follow_map(
+        writer: &mut Option<Self>,
+        node: NodeId,
+        map: &ClusterMap,
+        table: &mut LaneTable,
+        now: MonoTime,
+    ) {
+        let wanted = map.settings.backup.as_ref();
+        let is_obsolete =
+            |it: &mut Self| wanted.is_none_or(|new| new.began != it.target.settings.began);
+        if writer.take_if(is_obsolete).is_some() {
+            table.data_lanes_mut().for_each(|(_, data)| data.forget_backup());
+        }
+        let Some(settings) = wanted else { return };
+        let writer = writer.get_or_insert_with(|| Self {
+            target: BackupTarget {
+                settings: settings.clone(),
+                cluster: map.cluster,
+                log: LogName { node, began: map.version() },
+                map_version: map.version(),
+                data_bytes: 0,
+                object_bytes: table.limits.backup_object_bytes,
+            },
+            requests: BackupRequests::new(&settings.url, table.limits.backup_interval / 2),
+            log: LogWriter::default(),
+            checkpoints: CheckpointWriter::default(),
+            checked_round: settings.round,
+            checks: 0,
+            checked_at: now,
+            pruned_at: now,
+            wake_at: now,
+            wake_bytes: 0,
+        });
+        writer.target.settings.clone_from(settings);
+        (writer.target.map_version, writer.wake_at) = (map.version(), now);
+    }
+
+    /// Counts deltas that a lane has logged.
+    #[inline]
+    pub fn record_logged(&mut self, bytes: usize) {
+        self.log.open_bytes += bytes;
+    }
+
+    pub fn deadline(&self) -> MonoTime {
+        self.wake_at
+    }
+
+    /// Sizes the objects, sends again what has failed, and removes old objects if that is due.
+    pub fn tick(&mut self, map: &ClusterMap, table: &mut LaneTable, now: ClockReading) {
+        let target = &mut self.target;
+        target.data_bytes = table.data_lanes().map(|(_, it)| u64::from(it.owner.length())).sum();
+        target.object_bytes = ((target.data_bytes / DATA_BYTES_PER_OBJECT_BYTE) as usize)
+            .clamp(table.limits.backup_object_bytes, MAX_OBJECT_BYTES);
+        self.requests.retry_due(&mut table.store_queue, now.instant);
+        self.wake_at = now.instant;
+
+        let retention = Duration::from_secs(target.settings.retention_s);
+        let interval = table.limits.backup_interval.max(retention / PRUNINGS_PER_RETENTION);
+        // A restore may be reading the oldest checkpoints.
+        let is_restoring = map.settings.restore.as_ref().is_some_and(|job| !job.closed.is_empty());
+        let is_pruning = self.requests.count(|it| it == RequestPurpose::Prune) > 0;
+        if now.instant - self.pruned_at >= interval && !is_restoring && !is_pruning {
+            self.pruned_at = now.instant;
+            let horizon_us = now.unix_us.saturating_sub(retention.as_micros() as u64);
+            let whole_cluster = (map.owner(map.lane_of(HashSlot(0))).node == target.log.node)
+                .then(|| (horizon_us, map.members.keys().copied().collect()));
+            let task = StoreTask::Prune { cluster: target.cluster, log: target.log, whole_cluster };
+            self.requests.send(RequestPurpose::Prune, task, &mut table.store_queue);
+        }
+    }
+
+    #[inline]
+    pub fn run(&mut self, table: &mut LaneTable, leases: &mut LeaseTable, now: ClockReading) {
+        if self.wake_at <= now.instant || self.wake_bytes <= self.log.open_bytes {
+            self.run_due_work(table, leases, now);
+        }
+    }
+
+    fn run_due_work(&mut self, table: &mut LaneTable, leases: &mut LeaseTable, now: ClockReading) {
+        self.check_a_checkpoint(table, now.instant);
+        let Self { target, requests, log, checkpoints, .. } = self;
+        let context = &mut BackupContext { target, requests, table, now };
+        let renew_at = log.renew_moments(self.checked_round, leases, context);
+        checkpoints.run(log.progress(context), context);
+        log.run(checkpoints, context);
+        self.wake_at = checkpoints.deadline().map_or(renew_at, |at| at.min(renew_at));
+        self.wake_bytes = log.next_threshold_bytes(context);
+    }
+
+    /// Handles an outcome, unless its request is not this writer's.
+    pub fn handle_outcome(
+        &mut self,
+        id: u64,
+        outcome: &StoreOutcome,
+        table: &mut LaneTable,
+        now: ClockReading,
+    ) {
+        let Some(purpose) = self.requests.handle_outcome(id, outcome, now.instant) else { return };
+        self.wake_at = now.instant;
+        let Self { target, requests, log, checkpoints, .. } = self;
+        let context = &mut BackupContext { target, requests, table, now };
+        match purpose {
+            RequestPurpose::Segment => log.handle_segment_stored(context),
+            RequestPurpose::Manifest(name) => {
+                checkpoints.handle_manifest_stored(name, context);
+                log.has_news = true;
+            }
+            RequestPurpose::Check(name, round) => {
+                if matches!(outcome, StoreOutcome::Missing) {
+                    start_afresh_if_needed(name, table);
+                }
+                self.adopt_round(round);
+            }
+            RequestPurpose::Part(_) | RequestPurpose::Prune => {}
+        }
+    }
+
+    /// A store that has been emptied takes new segments as readily as ever, though they are of no use
+    /// without their checkpoints. So the checkpoints are looked for in turn, and the oldest is before
+    /// each round.
+    fn check_a_checkpoint(&mut self, table: &mut LaneTable, now: MonoTime) {
+        let round = self.target.settings.round;
+        let is_due = now - self.checked_at >= table.limits.backup_interval * INTERVALS_PER_CHECK;
+        let is_checking = || self.requests.count(|it| matches!(it, RequestPurpose::Check(..))) > 0;
+        if !is_due && round <= self.checked_round || is_checking() {
+            return;
+        }
+        (self.checked_at, self.checks) = (now, self.checks + 1);
+        let serving = table.data_lanes().filter(|(_, data)| data.owner.is_serving());
+        let mut stored: Vec<_> = serving.filter_map(|(_, data)| data.backup.checkpoint()).collect();
+        stored.sort_unstable_by_key(|it| it.name.rank);
+        let index = if round > self.checked_round { 0 } else { self.checks % stored.len().max(1) };
+        let Some(&StoredCheckpoint { name, taken_at_us, first_closed_at_us, .. }) =
+            stored.get(index)
+        else {
+            return self.adopt_round(round);
+        };
+        let objects = name.oldest_objects(self.target.cluster, taken_at_us, first_closed_at_us);
+        self.requests.send(
+            RequestPurpose::Check(name, round),
+            StoreTask::Check(objects),
+            &mut table.store_queue,
+        );
+    }
+
+    fn adopt_round(&mut self, round: u64) {
+        if round > self.checked_round {
+            self.checked_round = round;
+            self.log.hurry();
+        }
+    }
+
+    /// The memory that the writer holds, apart from the lanes' own logs.
+    pub fn buffer_bytes(&self) -> usize {
+        self.requests.size_bytes(|_| true) + self.checkpoints.buffer_bytes()
+    }
+
+    pub fn stats(&self, table: &LaneTable, now: MonoTime) -> BackupStats {
+        let unstored = table.data_lanes().filter(|(_, data)| data.backup.checkpoint().is_none());
+        BackupStats {
+            began: Some(self.target.settings.began),
+            lanes: table.data_lanes().filter_map(|(id, data)| data.backup.stats(id, now)).collect(),
+            pending_bytes: unstored.map(|(_, data)| u64::from(data.owner.length())).sum(),
+            stored_bytes: self.requests.stored_bytes,
+            stored_objects: self.requests.stored_objects,
+            log_overflows: self.log.overflows,
+            error: self.requests.error(),
+        }
+    }
+}
+
+/// Starts every lane's backup again, if one of them still counts on a checkpoint that is gone.
+fn start_afresh_if_needed(missing: CheckpointName, table: &mut LaneTable) {
+    if table.data_lanes().any(|(_, it)| it.backup.checkpoint().is_some_and(|it| it.name == missing))
+    {
+        reach(RarePath::BackupFoundEmptied);
+        tracing::warn!("objects have vanished from the backup's store: copying every lane again");
+        table.data_lanes_mut().for_each(|(_, data)| data.forget_backup());
+    }
+}

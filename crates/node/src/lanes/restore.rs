@@ -1,0 +1,296 @@
+//! Fills the data lanes that a restore has closed.
+//!
+//! The driver builds a lane's bytes on another thread. They are then written over the lane a step at a
+//! time, as ordinary deltas, so parities, moves and state directories need to know nothing of restores.
+//! In between, the lane is neither the old nor the new, and nothing may read it [restore-closes-lanes].
+//! The controllers open it once its present owner reports that all of it is saved. Any later owner
+//! of a lane that is still closed simply starts again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backup::{LaneLoader, LoadedLane, StoreOutcome, StoreTask};
+use cluster::{
+    ClusterMap, LaneId, LaneRestoreState, MonoTime, RestoreJob, RestorePhase, RestoreStats,
+};
+use probes::{RarePath, reach};
+use stripe::{TxnError, VerifyPages};
+
+use super::data::{DataLane, TxnBuffers, TxnOptions};
+use super::held::LaneRole;
+use super::io::NodeLaneIo;
+use super::table::LaneTable;
+
+/// How many lanes are being built or written at once. Each takes up to twice its size in memory.
+const MAX_LANES_AT_ONCE: usize = 4;
+/// The lane grows this many steps ahead of its writes, so that few steps wait for a claim.
+const STEPS_OF_GROWTH: usize = 8;
+/// A lane that could not be loaded is tried again after this many of the backup's intervals.
+const INTERVALS_PER_RETRY: u32 = 5;
+/// The most errors of each kind that a node reports.
+const MAX_REPORTED_ERRORS: usize = 256;
+
+/// How far a closed lane has got.
+pub enum RestoreStep {
+    Checking,
+    /// The lane waits for its turn, or for this time after this error.
+    Queued(Option<(MonoTime, String)>),
+    /// The driver is building the lane's bytes, for the request with this id.
+    Building(u64),
+    Writing(LaneWrite),
+    Reported(LaneRestoreState),
+}
+
+pub struct LaneWrite {
+    lane: LoadedLane,
+    written_bytes: usize,
+    /// The lane's generation at the first step. A change means that steps may have been retracted.
+    generation: u64,
+}
+
+/// The node's part of one restore.
+pub struct RestoreScheduler {
+    job: u64,
+    phase: RestorePhase,
+    source: Option<(Arc<str>, LaneLoader)>,
+    loaded_bytes: u64,
+    loaded_keys: u64,
+    skipped: Vec<String>,
+    /// Whether the last turn wrote a step, so that the next may write one too.
+    is_writing: bool,
+    /// Whether the controllers should get the node's statistics soon.
+    pub has_news: bool,
+}
+
+impl RestoreScheduler {
+    /// Closes and opens lanes, and starts, replaces or ends the scheduler, as the map says.
+    pub fn follow_map(scheduler: &mut Option<Self>, map: &ClusterMap, table: &mut LaneTable) {
+        let job = map.settings.restore.as_ref();
+        let former = scheduler.take();
+        if former.is_none() && job.is_none() {
+            return;
+        }
+        let former =
+            former.filter(|it| job.is_some_and(|job| (job.id, job.phase) == (it.job, it.phase)));
+        for (&id, lane) in &mut table.held {
+            let LaneRole::Data(data) = &mut lane.role else { continue };
+            match job.filter(|job| job.closed.contains(id)) {
+                Some(_) if former.is_some() && data.is_closed() => {}
+                Some(job) if job.phase == RestorePhase::Checking => {
+                    data.restore = Some(RestoreStep::Checking);
+                }
+                Some(_) => {
+                    table.last_generation += 1;
+                    data.forget_keys(table.last_generation);
+                    data.forget_backup();
+                    data.restore = Some(RestoreStep::Queued(None));
+                }
+                None => data.restore = None,
+            }
+        }
+        *scheduler = former.or_else(|| Some(Self::new(job?, table)));
+    }
+
+    fn new(job: &RestoreJob, table: &LaneTable) -> Self {
+        let source = job.source.as_ref().map(|source| {
+            (source.url.as_str().into(), LaneLoader::new(source.clone(), table.limits.geometry))
+        });
+        Self {
+            job: job.id,
+            phase: job.phase,
+            source,
+            loaded_bytes: 0,
+            loaded_keys: 0,
+            skipped: Vec::new(),
+            is_writing: true,
+            has_news: true,
+        }
+    }
+
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
+        self.is_writing.then_some(now)
+    }
+
+    /// Checks the lanes that are to be checked, writes one step, and asks for more lanes' bytes.
+    pub fn run(&mut self, table: &mut LaneTable, options: TxnOptions) {
+        let closed = table.data_lanes().filter(|(_, it)| it.is_closed() && it.owner.is_serving());
+        let mut closed: Vec<_> = closed.map(|(id, _)| id).collect();
+        closed.sort_unstable();
+        let (step_bytes, retry_delay) =
+            (table.limits.geometry.unsaved_bytes / 2, retry_delay(table));
+        let (mut under_way, mut queued) = (0, Vec::new());
+        self.is_writing = false;
+        for id in closed {
+            let (data, mut io, buffers) = table.data_and_buffers(id).expect("it is closed");
+            let step = data.restore.take().expect("it is closed");
+            let next = match step {
+                RestoreStep::Checking => check(data, options, buffers, &mut io),
+                RestoreStep::Writing(write) => {
+                    let retry_at = options.now + retry_delay;
+                    self.advance(write, step_bytes, data, buffers, &mut io).unwrap_or_else(
+                        |error| {
+                            self.has_news = true;
+                            RestoreStep::Queued(Some((retry_at, error)))
+                        },
+                    )
+                }
+                step => {
+                    let is_ready = matches!(&step, RestoreStep::Queued(it) if it.as_ref().is_none_or(|it| it.0 <= options.now));
+                    queued.extend(is_ready.then_some(id));
+                    under_way += usize::from(matches!(step, RestoreStep::Building(_)));
+                    data.restore = Some(step);
+                    continue;
+                }
+            };
+            self.has_news |= matches!(next, RestoreStep::Reported(_));
+            under_way += usize::from(matches!(next, RestoreStep::Writing(_)));
+            data.restore = Some(next);
+        }
+        for id in queued.into_iter().take(MAX_LANES_AT_ONCE.saturating_sub(under_way)) {
+            self.begin(id, table, options);
+        }
+    }
+
+    fn begin(&mut self, id: LaneId, table: &mut LaneTable, options: TxnOptions) {
+        let superblock = table.data(id).expect("it is closed").superblock;
+        let request = self.source.clone().map(|(url, loader)| {
+            table
+                .store_queue
+                .push(&url, StoreTask::Load { loader, superblock, now_ms: options.unix_ms })
+        });
+        let (data, _) = table.data_mut(id).expect("it is closed");
+        self.is_writing |= request.is_none();
+        data.restore = Some(
+            request.map_or_else(|| writing(LoadedLane::default(), data), RestoreStep::Building),
+        );
+    }
+
+    /// Handles an outcome, unless no lane waits for it any more.
+    pub fn handle_outcome(
+        &mut self,
+        id: u64,
+        outcome: StoreOutcome,
+        table: &mut LaneTable,
+        now: MonoTime,
+    ) {
+        let retry_at = now + retry_delay(table);
+        let is_waiting =
+            |data: &DataLane| matches!(data.restore, Some(RestoreStep::Building(it)) if it == id);
+        let Some((_, data)) = table.data_lanes_mut().find(|(_, data)| is_waiting(data)) else {
+            return;
+        };
+        data.restore = Some(match outcome {
+            StoreOutcome::Loaded(lane) => writing(lane, data),
+            StoreOutcome::Failed(error) => {
+                tracing::warn!("cannot restore {error}");
+                self.has_news = true;
+                RestoreStep::Queued(Some((retry_at, error)))
+            }
+            StoreOutcome::Done | StoreOutcome::Missing => unreachable!("a load gives a lane"),
+        });
+    }
+
+    /// Takes the next step of a lane's write, unless another lane has had this turn's.
+    fn advance(
+        &mut self,
+        mut write: LaneWrite,
+        step_bytes: usize,
+        data: &mut DataLane,
+        buffers: &mut TxnBuffers,
+        io: &mut NodeLaneIo<'_>,
+    ) -> Result<RestoreStep, String> {
+        if write.generation != data.generation {
+            (write.written_bytes, write.generation) = (0, data.generation);
+        }
+        let (bytes, length) = (&write.lane.bytes, data.owner.length() as usize);
+        if write.written_bytes == bytes.len() && length == bytes.len() {
+            if !data.is_writable() || !data.has_saved_everything() {
+                return Ok(RestoreStep::Writing(write));
+            }
+            reach(RarePath::LaneRestored);
+            self.loaded_keys += write.lane.keys;
+            self.skipped.extend(write.lane.skipped.iter().map(ToString::to_string));
+            self.skipped.truncate(MAX_REPORTED_ERRORS);
+            return Ok(RestoreStep::Reported(LaneRestoreState::Loaded));
+        }
+        if self.is_writing || !data.is_writable() || data.backpressure(io).is_some() {
+            return Ok(RestoreStep::Writing(write));
+        }
+
+        let (start, end) = (write.written_bytes, bytes.len().min(write.written_bytes + step_bytes));
+        let new_length = match length > bytes.len() {
+            true => bytes.len().max(length.saturating_sub(step_bytes)),
+            false if end <= length => length,
+            false => bytes.len().min(length + STEPS_OF_GROWTH * step_bytes),
+        };
+        let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+        let written = (transaction.resize(new_length as u32))
+            .and_then(|()| transaction.write(start as u32, &bytes[start..end]));
+        match written {
+            Ok(()) => {
+                if transaction.has_changes() {
+                    transaction.commit();
+                }
+                self.loaded_bytes += (end - start) as u64;
+                (write.written_bytes, self.is_writing) = (end, true);
+            }
+            Err(TxnError::Pending) => {}
+            Err(TxnError::Full) => {
+                let slots = backup::SlotSpan::from(data.superblock.slots());
+                return Err(format!("slots {slots}: their nodes have no memory left: add nodes"));
+            }
+        }
+        Ok(RestoreStep::Writing(write))
+    }
+
+    pub fn stats(&self, table: &LaneTable) -> RestoreStats {
+        let (mut lanes, mut errors) = (Vec::new(), Vec::new());
+        for (&id, lane) in &table.held {
+            match lane.data().and_then(|data| data.restore.as_ref()) {
+                Some(RestoreStep::Reported(state)) => lanes.push((id, lane.incarnation(), *state)),
+                Some(RestoreStep::Queued(Some((_, error)))) => errors.push(error.clone()),
+                _ => {}
+            }
+        }
+        errors.truncate(MAX_REPORTED_ERRORS);
+        let Self { job, loaded_bytes, loaded_keys, .. } = *self;
+        RestoreStats {
+            job,
+            lanes,
+            loaded_bytes,
+            loaded_keys,
+            errors,
+            skipped: self.skipped.clone(),
+        }
+    }
+}
+
+fn retry_delay(table: &LaneTable) -> Duration {
+    table.limits.backup_interval * INTERVALS_PER_RETRY
+}
+
+fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
+    RestoreStep::Writing(LaneWrite { lane, written_bytes: 0, generation: data.generation })
+}
+
+/// Finds out whether a lane has keys, once no write can change the answer.
+fn check(
+    data: &mut DataLane,
+    options: TxnOptions,
+    buffers: &mut TxnBuffers,
+    io: &mut NodeLaneIo<'_>,
+) -> RestoreStep {
+    let mut keys = None;
+    if data.has_saved_everything() {
+        let options = TxnOptions { verify: VerifyPages::Always, ..options };
+        let count =
+            &mut |it: &mut keyspace::Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
+        // A page that is absent has been requested, and a later turn will find it.
+        let _ = data.dry_run(options, buffers, io, count);
+    }
+    match keys {
+        None => RestoreStep::Checking,
+        Some(0) => RestoreStep::Reported(LaneRestoreState::Empty),
+        Some(_) => RestoreStep::Reported(LaneRestoreState::Occupied),
+    }
+}

@@ -1,0 +1,216 @@
+//! `stripewell backup`, `backup list` and `backup verify`.
+
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use backup::{BackupSurvey, SlotSpan, SlotsError};
+use backup_store::StoreUrl;
+use cluster::ClusterId;
+use controller::{AdminReply, AdminRequest};
+use serde::Serialize;
+use status::{ClusterStatus, format};
+use stripe::Geometry;
+
+use crate::backup_source::{self, BackupSource, describe_errors, describe_moments, format_time};
+use crate::controller_client::unexpected;
+use crate::progress::{self, WaitArgs, WorkProgress};
+use crate::{TargetArgs, print_line};
+
+/// How many lanes `verify` reads at once, each of which it holds in memory.
+const MAX_VERIFY_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(subcommand)]
+    command: Option<BackupCommand>,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum BackupCommand {
+    /// Show what can be restored
+    List(ReadArgs),
+    /// Read a backup through, and check every object, page and key
+    Verify(ReadArgs),
+}
+
+#[derive(clap::Args)]
+struct ReadArgs {
+    /// The directory, or s3://BUCKET/PREFIX [default: that of the running cluster]
+    #[arg(long, value_name = "URL")]
+    from: Option<StoreUrl>,
+    /// Only the backup of the cluster with this id
+    #[arg(long, value_name = "ID", value_parser = backup_source::parse_cluster)]
+    cluster: Option<ClusterId>,
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+/// What `list` and `verify` find of one cluster's backup.
+#[derive(Serialize)]
+struct BackupFindings {
+    cluster: String,
+    /// The earliest moment that every slot can be restored to.
+    earliest: Option<String>,
+    /// The moment that every restorable slot reaches by default.
+    latest: Option<String>,
+    keys: u64,
+    checkpoints: usize,
+    segments: usize,
+    log_bytes: u64,
+    /// The size of the lanes that `verify` has rebuilt and checked.
+    verified_bytes: Option<u64>,
+    errors: Vec<String>,
+    #[serde(skip)]
+    text: String,
+}
+
+pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
+    match args.command {
+        None => store_everything(args.wait, &args.target).await,
+        Some(BackupCommand::List(args)) => read(args, false).await,
+        Some(BackupCommand::Verify(args)) => read(args, true).await,
+    }
+}
+
+/// Returns once every write that was saved before the call is in the store.
+async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result<ExitCode> {
+    let start = Instant::now();
+    let mut client = target.controller_client().await?;
+    let round = match client.request(AdminRequest::Backup).await? {
+        AdminReply::BackingUp { round } => round,
+        other => return Err(unexpected(&other)),
+    };
+    let measure_progress = |status: &ClusterStatus| {
+        let backup = status.backup.as_ref().context("backups have been switched off")?;
+        if backup.round >= round && backup.pending_lanes == 0 {
+            return Ok(WorkProgress::Finished);
+        }
+        // Each lane has at least a segment to go.
+        Ok(WorkProgress::Left(backup.pending_bytes + backup.pending_lanes as u64))
+    };
+    let title_and_units = ("Backing up", "{binary_bytes}/{binary_total_bytes}");
+    let status = progress::wait(&mut client, wait, title_and_units, measure_progress).await;
+    let url = status.context("the backup did not finish")?.backup.unwrap_or_default().url;
+    let seconds = start.elapsed().as_secs_f64();
+    print_line(format!(
+        "Every write that was saved before this call is in {url} ({seconds:.1} s)."
+    ));
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn read(args: ReadArgs, reads_through: bool) -> anyhow::Result<ExitCode> {
+    let url = match args.from {
+        Some(url) => url,
+        None => {
+            let status = async { args.target.controller_client().await?.status().await };
+            backup_source::url_of(
+                &status.await.context("with no --from, a cluster must be asked")?,
+            )?
+        }
+    };
+    let findings = BackupSource::with(url, move |source| {
+        let clusters = source.clusters(args.cluster)?;
+        let examine = |cluster| examine(source, cluster, reads_through);
+        clusters.into_iter().map(examine).collect::<anyhow::Result<Vec<_>>>()
+    });
+    let findings = findings.await?;
+    match args.json {
+        true => print_line(serde_json::to_string(&findings)?),
+        false => findings.iter().for_each(|it| print_line(&it.text)),
+    }
+    let damaged = findings.iter().filter(|it| !it.errors.is_empty()).count();
+    ensure!(damaged == 0 || !reads_through, "some slots cannot be restored");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn examine(
+    source: &BackupSource,
+    cluster: ClusterId,
+    reads_through: bool,
+) -> anyhow::Result<BackupFindings> {
+    let survey = BackupSurvey::read(&source.store, cluster)?;
+    let mut plan = survey.plan(&[SlotSpan::ALL], None)?;
+    let mut verified_bytes = None;
+    if reads_through {
+        let (size_bytes, keys, errors) = verify(source, &survey)?;
+        (verified_bytes, plan.keys) = (Some(size_bytes), keys);
+        plan.errors = SlotsError::merge(plan.errors.into_iter().chain(errors));
+    }
+    let (checkpoints, (segments, log_bytes)) =
+        (survey.catalog.checkpoints.len(), survey.log_size());
+    let earliest = survey.earliest_us().map(format_time);
+
+    let mut lines = vec![format!("Cluster {cluster}")];
+    lines.extend(describe_moments(&plan).map(|moments| format!("  Latest    {moments}")));
+    lines.extend(earliest.iter().map(|time| format!("  Earliest  {time}, with --until")));
+    let keys = format::count(plan.keys as usize, "key");
+    lines.push(format!(
+        "  Holds     {}{keys}, in {} and {} of log",
+        if reads_through { "" } else { "about " },
+        format::count(checkpoints, "checkpoint"),
+        format::bytes(log_bytes)
+    ));
+    match (verified_bytes, plan.errors.is_empty()) {
+        (_, false) => lines.push(format!("  Cannot be restored:{}", describe_errors(&plan.errors))),
+        (Some(size), true) => {
+            lines.push(format!("  Verified  {}: all is sound", format::bytes(size)))
+        }
+        (None, true) => {}
+    }
+    Ok(BackupFindings {
+        cluster: cluster.to_string(),
+        earliest,
+        latest: plan.moment_range_us().map(|(earliest_us, _)| format_time(earliest_us)),
+        keys: plan.keys,
+        checkpoints,
+        segments,
+        log_bytes,
+        verified_bytes,
+        errors: plan.errors.iter().map(ToString::to_string).collect(),
+        text: lines.join("\n"),
+    })
+}
+
+/// Reads every checkpoint with its log. Returns the bytes and the keys that it read, and the damage.
+fn verify(
+    source: &BackupSource,
+    survey: &BackupSurvey<'_>,
+) -> anyhow::Result<(u64, u64, Vec<SlotsError>)> {
+    let steps = backup::verify_steps(&survey.catalog);
+    let bar = progress::bar("Verifying", "{pos}/{len} checkpoints")?;
+    bar.set_length(steps.len() as u64);
+    let (steps, outcomes) = (Mutex::new(steps), Mutex::new(Vec::new()));
+    let next_step = || steps.lock().expect("nothing panics under this lock").pop();
+    let threads = std::thread::available_parallelism()?.get().min(MAX_VERIFY_THREADS);
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(step) = next_step() {
+                    let outcome = step.run(&source.store, Geometry::REAL);
+                    outcomes.lock().expect("nothing panics under this lock").push(outcome);
+                    bar.inc(1);
+                }
+            });
+        }
+    });
+    let (mut size_bytes, mut keys, mut errors) = (0, 0, Vec::new());
+    for outcome in outcomes.into_inner()? {
+        match outcome {
+            Ok((more_bytes, more_keys)) => {
+                (size_bytes, keys) = (size_bytes + more_bytes, keys + more_keys)
+            }
+            Err(error) if error.error.is_damage() => errors.push(error),
+            Err(error) => bail!(error),
+        }
+    }
+    Ok((size_bytes, keys, errors))
+}

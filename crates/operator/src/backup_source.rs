@@ -1,0 +1,146 @@
+//! What the commands that read a backup share: finding it, and describing it.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use backup::{BackupSurvey, RestorePlan};
+use backup_store::{BackupStore, StoreUrl};
+use cluster::ClusterId;
+use status::{ClusterStatus, format};
+
+/// The most errors that are spelled out.
+const MAX_ERRORS: usize = 40;
+
+/// An open store, which may hold the backups of several clusters.
+pub struct BackupSource {
+    url: StoreUrl,
+    pub store: BackupStore,
+}
+
+impl BackupSource {
+    /// Opens a store and runs `work` on it, on a thread that may block.
+    pub async fn with<T: Send + 'static>(
+        url: StoreUrl,
+        work: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || {
+            let store = BackupStore::open(&url).with_context(|| format!("cannot open {url}"));
+            let _ = sender.send(store.and_then(|store| work(&Self { url, store })));
+        });
+        receiver.await?
+    }
+
+    /// The clusters that have a backup here, or only `wanted`. There is at least one.
+    pub fn clusters(&self, wanted: Option<ClusterId>) -> anyhow::Result<Vec<ClusterId>> {
+        let url = &self.url;
+        let mut clusters =
+            backup::clusters(&self.store).with_context(|| format!("cannot read {url}"))?;
+        ensure!(!clusters.is_empty(), "there is no backup in {url}");
+        clusters.retain(|&cluster| wanted.is_none_or(|it| it == cluster));
+        ensure!(
+            !clusters.is_empty(),
+            "{url} has no backup of that cluster: see `stripewell backup list`"
+        );
+        Ok(clusters)
+    }
+
+    /// The backup of `wanted`, or else the only one whose cluster was ever written to. A new cluster
+    /// is often started with the same `--backup`, and its own empty backup must not be taken for the
+    /// old one's.
+    pub fn survey(&self, wanted: Option<ClusterId>) -> anyhow::Result<BackupSurvey<'_>> {
+        let surveys =
+            self.clusters(wanted)?.into_iter().map(|it| BackupSurvey::read(&self.store, it));
+        let mut surveys = surveys.collect::<Result<Vec<_>, _>>()?;
+        if surveys.iter().any(BackupSurvey::has_writes) {
+            surveys.retain(BackupSurvey::has_writes);
+        }
+        if let [_, _, ..] = &surveys[..] {
+            let ids: Vec<_> = surveys.iter().map(|it| it.catalog.cluster.to_string()).collect();
+            bail!(
+                "{} has the backups of several clusters ({}): see `stripewell backup list`, and \
+                 choose one with --cluster",
+                self.url,
+                ids.join(", ")
+            );
+        }
+        Ok(surveys.remove(0))
+    }
+}
+
+/// Where a running cluster is backed up to.
+pub fn url_of(status: &ClusterStatus) -> anyhow::Result<StoreUrl> {
+    let backup =
+        status.backup.as_ref().context("this cluster has no backup: name one with --from")?;
+    backup.url.parse().map_err(anyhow::Error::msg)
+}
+
+pub fn parse_cluster(text: &str) -> Result<ClusterId, String> {
+    let advice = |_| "write a cluster's id as `stripewell backup list` shows it".to_owned();
+    u64::from_str_radix(text, 16).map(ClusterId).map_err(advice)
+}
+
+/// A Unix time in microseconds, from a date with its offset, Unix seconds, or `10m ago`.
+pub fn parse_time(text: &str) -> Result<u64, String> {
+    let ago = || {
+        SystemTime::now().checked_sub(humantime::parse_duration(text.strip_suffix(" ago")?).ok()?)
+    };
+    let date = || Some(chrono::DateTime::parse_from_rfc3339(text).ok()?.into());
+    let unix = || UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse().ok()?).ok()?);
+    let since_epoch =
+        date().or_else(unix).or_else(ago).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    since_epoch.and_then(|it| it.as_micros().try_into().ok()).ok_or_else(|| {
+        "write a time such as 2027-03-01T14:30:00Z, 2027-03-01T15:30:00+01:00 or \"10m ago\", or \
+         Unix seconds"
+            .to_owned()
+    })
+}
+
+/// A Unix time in microseconds, as [`parse_time`] reads it.
+pub fn format_time(unix_us: u64) -> String {
+    let time = chrono::DateTime::from_timestamp_micros(unix_us as i64).unwrap_or_default();
+    time.to_rfc3339_opts(chrono::SecondsFormat::Millis, true)
+}
+
+/// The moment that every slot reaches, and how much further some get.
+pub fn describe_moments(plan: &RestorePlan) -> Option<String> {
+    let (earliest_us, latest_us) = plan.moment_range_us()?;
+    Some(match (latest_us - earliest_us) / 1000 {
+        ..50 => format_time(earliest_us),
+        spread => format!(
+            "{} (some slots up to {} later)",
+            format_time(earliest_us),
+            format::millis(spread)
+        ),
+    })
+}
+
+/// The errors, each on an indented line of its own.
+pub fn describe_errors(errors: &[impl ToString]) -> String {
+    let listed: String =
+        errors.iter().take(MAX_ERRORS).map(|it| format!("\n    {}", it.to_string())).collect();
+    match errors.len().saturating_sub(MAX_ERRORS) {
+        0 => listed,
+        rest => {
+            format!("{listed}\n    and {rest} more, which `stripewell backup verify --json` lists")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_needs_its_zone_and_reads_back_as_it_is_shown() {
+        let time_us = 1_803_911_400_250_000;
+        assert_eq!(format_time(time_us), "2027-03-01T14:30:00.250Z");
+        for text in ["2027-03-01T14:30:00.250Z", "2027-03-01 15:30:00.25+01:00", "1803911400.25"] {
+            assert_eq!(parse_time(text), Ok(time_us), "{text}");
+        }
+        assert!(parse_time("1h ago").unwrap() < parse_time("10m ago").unwrap());
+        for bad in ["", "2027-03-01T14:30:00", "10m", "-5", "1e30"] {
+            assert!(parse_time(bad).is_err(), "{bad}");
+        }
+    }
+}

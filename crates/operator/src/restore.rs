@@ -1,0 +1,231 @@
+//! `stripewell restore`. The nodes do the loading. This command works out what it will reach, puts the
+//! job into the map, and follows it. So it can be interrupted at any point, and run again.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use backup::SlotSpan;
+use backup_store::StoreUrl;
+use cluster::{ClusterId, RestorePhase, RestoreSource, SlotRange};
+use controller::{AdminRequest, RestoreScope};
+use status::{ClusterStatus, RestoreStatus, format};
+
+use crate::backup_source::{self, BackupSource, describe_errors, describe_moments, format_time};
+use crate::controller_client::ControllerClient;
+use crate::progress::{self, WaitArgs, WorkProgress};
+use crate::{TargetArgs, loss, print_line};
+
+const NOT_EMPTY_ADVICE: &str =
+    "nothing was changed, because the cluster has keys. To replace them all, add --replace";
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The directory, or s3://BUCKET/PREFIX. Every node must reach it [default: the cluster's own backup]
+    #[arg(long, value_name = "URL")]
+    from: Option<StoreUrl>,
+    /// Whose backup to restore, if several clusters have written to that URL
+    #[arg(long, value_name = "ID", value_parser = backup_source::parse_cluster)]
+    cluster: Option<ClusterId>,
+    /// Leave out the writes after this time, such as 2027-03-01T14:30:00Z or "10m ago"
+    #[arg(long, value_name = "TIME", value_parser = backup_source::parse_time)]
+    until: Option<u64>,
+    /// Replace all the keys that the cluster has now
+    #[arg(long, conflicts_with = "lost")]
+    replace: bool,
+    /// Restore only the slots that are lost, and give up their missing nodes for good
+    #[arg(long)]
+    lost: bool,
+    /// With --lost, confirm that the silent nodes are switched off, and will not wake up
+    #[arg(long, requires = "lost")]
+    silent_nodes_are_stopped: bool,
+    /// Leave the slots whose backup is damaged empty, and restore the others
+    #[arg(long)]
+    skip_damaged: bool,
+    /// Only say what would be restored
+    #[arg(long)]
+    dry_run: bool,
+    /// End an unfinished restore, and open the slots that it has not reached, empty
+    #[arg(long, conflicts_with_all = ["cluster", "until", "replace", "lost", "skip_damaged", "dry_run"])]
+    cancel: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+pub async fn run(args: RestoreArgs) -> anyhow::Result<ExitCode> {
+    let mut client = args.target.controller_client().await?;
+    let status = client.status().await?;
+    ensure!(
+        status.version.is_some(),
+        "there is no cluster to restore into yet. {}",
+        status.summary
+    );
+    if args.cancel {
+        return cancel(&mut client, &status, args.wait).await;
+    }
+    let url = args.from.clone().map_or_else(|| backup_source::url_of(&status), Ok)?;
+    let status = progress::refreshed(&mut client, status).await;
+    // An earlier run that was interrupted has left its job in the map.
+    let earlier = status.restore.as_ref().filter(|it| it.phase == RestorePhase::Loading);
+    let earlier_source = earlier.and_then(|it| it.source.as_ref()).filter(|source| {
+        source.url == url.to_string() && args.cluster.is_none_or(|it| it == source.cluster)
+    });
+    let is_same_moment = earlier_source.is_some_and(|it| it.until_us == args.until);
+
+    let (scope, slots) = match earlier {
+        _ if args.lost && !status.lost_slots.is_empty() => {
+            loss::check_silent_nodes(&status, args.silent_nodes_are_stopped || args.dry_run)?;
+            let unfinished = earlier.iter().flat_map(|it| &it.closed_slots);
+            (RestoreScope::Lost, spans(status.lost_slots.iter().chain(unfinished)))
+        }
+        Some(job) if job.closed_slots.is_empty() && is_same_moment && !args.dry_run => {
+            print_line("This restore was started earlier, and has finished meanwhile.");
+            return finish(&mut client, job, None).await;
+        }
+        Some(job) if !job.closed_slots.is_empty() && (is_same_moment || !args.replace) => {
+            ensure!(
+                earlier_source.is_some(),
+                "a restore from another source is unfinished: run it again, end it with \
+                 `stripewell restore --cancel`, or add --replace to start over"
+            );
+            (RestoreScope::Unfinished, spans(&job.closed_slots))
+        }
+        _ if args.lost => bail!("nothing was changed, because no slot is lost. {}", status.summary),
+        _ if !status.lost_slots.is_empty() => {
+            bail!(
+                "some slots of this cluster are lost: restore them with --lost first. {}",
+                status.summary
+            )
+        }
+        _ if args.replace => (RestoreScope::Everything, vec![SlotSpan::ALL]),
+        _ if status.traffic.keys > 0 && !args.dry_run => bail!(NOT_EMPTY_ADVICE),
+        _ => (RestoreScope::EverythingIfEmpty, vec![SlotSpan::ALL]),
+    };
+    let own_cluster =
+        status.cluster.as_deref().and_then(|it| backup_source::parse_cluster(it).ok());
+    let cluster = (args.cluster)
+        .or(earlier_source.filter(|_| scope == RestoreScope::Unfinished).map(|it| it.cluster))
+        .or(own_cluster.filter(|_| args.lost || args.from.is_none()));
+    let source = announce(url, cluster, slots, &args).await?;
+    let unfinished =
+        earlier.filter(|job| scope == RestoreScope::Lost && !job.closed_slots.is_empty());
+    ensure!(
+        unfinished
+            .is_none_or(|job| job.source.as_ref().is_some_and(|it| it.cluster == source.cluster)),
+        "nothing was changed, because a restore from another source is unfinished: run \
+         `stripewell accept-loss`, and then that restore again with --replace"
+    );
+    if args.dry_run {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (id, start) = (runtime::process::seed(), Instant::now());
+    client.request(AdminRequest::Restore { id, source, scope }).await?;
+    let job = follow(&mut client, id, args.wait).await?;
+    finish(&mut client, &job, Some(start)).await
+}
+
+fn spans<'a>(ranges: impl IntoIterator<Item = &'a SlotRange>) -> Vec<SlotSpan> {
+    let span = |range: &SlotRange| SlotSpan { first: range.first.0, last: range.last.0 };
+    let mut spans: Vec<_> = ranges.into_iter().map(span).collect();
+    spans.sort_unstable();
+    spans.dedup();
+    spans
+}
+
+/// Says what moment the slots will reach, or fails if the backup is known to be damaged.
+async fn announce(
+    url: StoreUrl,
+    cluster: Option<ClusterId>,
+    slots: Vec<SlotSpan>,
+    args: &RestoreArgs,
+) -> anyhow::Result<RestoreSource> {
+    let (until_us, skips_damage) = (args.until, args.skip_damaged);
+    let slot_count = format::count(slots.iter().map(|it| it.indexes().count()).sum(), "slot");
+    let planned = BackupSource::with(url.clone(), move |source| {
+        let survey = source.survey(cluster)?;
+        Ok((survey.catalog.cluster, survey.earliest_us(), survey.plan(&slots, until_us)?))
+    });
+    let (cluster, earliest_us, plan) = planned.await?;
+    let errors = describe_errors(&plan.errors);
+    let moments = describe_moments(&plan).filter(|_| plan.errors.is_empty() || skips_damage);
+    let Some(moments) = moments else {
+        let advice = match earliest_us.filter(|&at| until_us.is_some_and(|until| until < at)) {
+            Some(at) => format!("The earliest moment for --until is {}.", format_time(at + 999)),
+            None => {
+                "An earlier --until may avoid them, or --skip-damaged restores the others.".into()
+            }
+        };
+        bail!("nothing was changed, because some slots cannot be restored:{errors}\n{advice}");
+    };
+    let verb = if args.dry_run { "This would restore" } else { "Restoring" };
+    print_line(format!("{verb} {slot_count} of cluster {cluster} from {url}, as of {moments}."));
+    if !plan.errors.is_empty() {
+        print_line(format!("These are damaged:{errors}"));
+    }
+    Ok(RestoreSource { url: url.to_string(), cluster, until_us, skips_damage })
+}
+
+/// Waits until the job has opened every lane, or each that is left has failed.
+async fn follow(
+    client: &mut ControllerClient,
+    id: u64,
+    wait: WaitArgs,
+) -> anyhow::Result<RestoreStatus> {
+    let job_in = |status: &ClusterStatus| status.restore.clone().filter(|job| job.id == id);
+    let measure_progress = |status: &ClusterStatus| {
+        let job = job_in(status).context("another command has replaced or ended the restore")?;
+        Ok(match job.closed_slots.len() <= job.errors.len() {
+            true => WorkProgress::Finished,
+            false => WorkProgress::Left(job.closed_slot_count() as u64),
+        })
+    };
+    let title_and_units = ("Restoring", "{pos}/{len} slots");
+    let status = progress::wait(client, wait, title_and_units, measure_progress).await;
+    let status = status.context("the restore has not finished: run the same command to go on")?;
+    job_in(&status).context("another command has replaced or ended the restore")
+}
+
+/// Reports how the job has ended, and takes it out of the map unless lanes are still closed.
+async fn finish(
+    client: &mut ControllerClient,
+    job: &RestoreStatus,
+    start: Option<Instant>,
+) -> anyhow::Result<ExitCode> {
+    ensure!(
+        job.closed_slots.is_empty(),
+        "these slots could not be restored:{}\nKeys in {} are refused meanwhile. Mend the backup and \
+         run this again, try an earlier --until, or add --skip-damaged",
+        describe_errors(&job.errors),
+        format::slots(&job.closed_slots, 24)
+    );
+    client.request(AdminRequest::EndRestore { id: job.id }).await?;
+    ensure!(job.phase != RestorePhase::Refused, NOT_EMPTY_ADVICE);
+    let (keys, size) =
+        (format::count(job.loaded_keys as usize, "key"), format::bytes(job.loaded_bytes));
+    let took = start.map(|start| format!(" in {:.1} s", start.elapsed().as_secs_f64()));
+    print_line(format!("Restored {keys}, {size}{}.", took.unwrap_or_default()));
+    if !job.skipped.is_empty() {
+        print_line(format!("These slots were left empty:{}", describe_errors(&job.skipped)));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn cancel(
+    client: &mut ControllerClient,
+    status: &ClusterStatus,
+    wait: WaitArgs,
+) -> anyhow::Result<ExitCode> {
+    let Some(job) = status.restore.as_ref().filter(|job| !job.closed_slots.is_empty()) else {
+        print_line("No restore is under way, so nothing was changed.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    let id = runtime::process::seed();
+    client.request(AdminRequest::CancelRestore { id }).await?;
+    follow(client, id, wait).await?;
+    client.request(AdminRequest::EndRestore { id }).await?;
+    let slots = format::slots(&job.closed_slots, 24);
+    print_line(format!("The restore has ended. These slots are open again without it: {slots}"));
+    Ok(ExitCode::SUCCESS)
+}

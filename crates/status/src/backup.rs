@@ -1,0 +1,198 @@
+//! How far the backup is behind, and how far a restore has got.
+
+use std::time::Duration;
+
+use cluster::{
+    BackupStats, ClusterMap, LaneId, RestorePhase, RestoreSource, RestoreStats, SlotRange,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterStatus, NodeStatus, format};
+
+/// A backup that is further behind than this gets a warning. It is under 2 s in calm, and a new owner
+/// takes some seconds to copy its lanes.
+const WARNING_LAG: Duration = Duration::from_secs(10);
+
+/// What a controller knows of one lane's backup.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneBackupProgress {
+    /// Every write that was saved this long ago is stored.
+    pub lag: Duration,
+    /// The latest of the operator's rounds that the lane has finished.
+    pub round: u64,
+    /// If the lane is lost, its backup lacks the writes of at most this last stretch of its life.
+    /// Unknown unless an owner has reported on the lane to this controller.
+    pub unstored_writes: Option<Duration>,
+}
+
+/// The state of the backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The directory or the bucket.
+    pub url: String,
+    /// How far back a restore can go.
+    pub retention_s: u64,
+    /// Every write that was saved this long ago is stored. Only a controller knows this.
+    pub lag_ms: Option<u64>,
+    /// The latest round that an operator requested.
+    pub round: u64,
+    /// How many data lanes have yet to finish `round`.
+    pub pending_lanes: usize,
+    /// The size of the lanes that have yet to get a first checkpoint from their owners.
+    pub pending_bytes: u64,
+    /// How much the living nodes have stored, since each started.
+    pub stored_bytes: u64,
+    /// How many living nodes the store fails for.
+    pub failing_nodes: usize,
+    /// The address of one of those, and its error.
+    pub error: Option<String>,
+    /// At most how long a stretch of writes a restore of the lost slots would lose, if that is known.
+    pub lost_writes_ms: Option<u64>,
+}
+
+/// The state of a restore.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    /// The job's id.
+    pub id: u64,
+    /// Where the keys come from, unless the restore has been cancelled.
+    pub source: Option<RestoreSource>,
+    /// How far the restore has got.
+    pub phase: RestorePhase,
+    /// The slots that are refused until they are restored, in order.
+    pub closed_slots: Vec<SlotRange>,
+    /// How much the living nodes have written into lanes.
+    pub loaded_bytes: u64,
+    /// The keys of the lanes that the living nodes have finished.
+    pub loaded_keys: u64,
+    /// Why some lanes cannot be loaded, one line for each.
+    pub errors: Vec<String>,
+    /// Why some slots have been left empty.
+    pub skipped: Vec<String>,
+}
+
+impl BackupStatus {
+    pub(crate) fn of(
+        map: &ClusterMap,
+        status: &ClusterStatus,
+        progress: impl Fn(LaneId) -> Option<LaneBackupProgress>,
+    ) -> Option<Self> {
+        let settings = map.settings.backup.as_ref()?;
+        let reports =
+            living(status).filter_map(|node| Some((node, node.stats.as_ref()?.backup.as_ref()?)));
+        let reports: Vec<_> = reports.filter(|(_, it)| it.began == Some(settings.began)).collect();
+        let sum = |figure: fn(&BackupStats) -> u64| {
+            reports.iter().map(|(_, it)| figure(it)).fold(0, u64::saturating_add)
+        };
+        let errors = || reports.iter().filter_map(|(node, it)| Some((node, it.error.as_ref()?)));
+        let lanes = || map.slots.iter().map(|range| progress(range.lane));
+        let lost = status.lost_slots.iter().map(|range| progress(range.lane)?.unstored_writes);
+        let millis = |span: Duration| span.as_millis() as u64;
+        Some(Self {
+            url: settings.url.clone(),
+            retention_s: settings.retention_s,
+            lag_ms: lanes().flatten().map(|it| it.lag).max().map(millis),
+            round: settings.round,
+            pending_lanes: lanes()
+                .filter(|it| it.is_none_or(|it| it.round < settings.round))
+                .count(),
+            pending_bytes: sum(|it| it.pending_bytes),
+            stored_bytes: sum(|it| it.stored_bytes),
+            failing_nodes: errors().count(),
+            error: errors().next().map(|(node, error)| format!("{}: {error}", node.address)),
+            lost_writes_ms: lost
+                .collect::<Option<Vec<_>>>()
+                .and_then(|all| all.into_iter().max())
+                .map(millis),
+        })
+    }
+
+    /// `0.6 s behind`.
+    pub fn describe_lag(&self) -> String {
+        self.lag_ms.map_or("unknown how far behind".to_owned(), |it| {
+            format!("{} behind", format::millis(it))
+        })
+    }
+
+    /// Whether the backup is far behind, or its store fails.
+    pub fn is_in_trouble(&self) -> bool {
+        self.error.is_some() || self.lag_ms.is_some_and(|it| it > WARNING_LAG.as_millis() as u64)
+    }
+
+    pub(crate) fn warning(&self) -> Option<String> {
+        let cause = match &self.error {
+            Some(error) => {
+                format!(
+                    "Its store fails for {}, such as {error}",
+                    format::count(self.failing_nodes, "node")
+                )
+            }
+            None if self.pending_bytes > 0 => {
+                format!("{} of lanes have yet to be copied.", format::bytes(self.pending_bytes))
+            }
+            None => "Its store is slow, or some lanes have no working owner.".to_owned(),
+        };
+        self.is_in_trouble().then(|| format!("The backup is {}. {cause}", self.describe_lag()))
+    }
+
+    /// Says that the lost slots can be restored, and at what cost.
+    pub(crate) fn advice_on_loss(&self) -> String {
+        let cost = match self.lost_writes_ms {
+            Some(span) => {
+                format!("which loses at most their last {} of writes", format::millis(span))
+            }
+            None => "which first says what moment it will reach".to_owned(),
+        };
+        format!("The backup can bring them back instead: `stripewell restore --lost`, {cost}.")
+    }
+}
+
+impl RestoreStatus {
+    pub(crate) fn of(map: &ClusterMap, status: &ClusterStatus) -> Option<Self> {
+        let job = map.settings.restore.as_ref()?;
+        let reports = || {
+            let all = living(status).filter_map(|node| node.stats.as_ref()?.restore.as_ref());
+            all.filter(|it| it.job == job.id)
+        };
+        let sum =
+            |figure: fn(&RestoreStats) -> u64| reports().map(figure).fold(0, u64::saturating_add);
+        Some(Self {
+            id: job.id,
+            source: job.source.clone(),
+            phase: job.phase,
+            closed_slots: map
+                .slots
+                .iter()
+                .filter(|it| job.closed.contains(it.lane))
+                .copied()
+                .collect(),
+            loaded_bytes: sum(|it| it.loaded_bytes),
+            loaded_keys: sum(|it| it.loaded_keys),
+            errors: reports().flat_map(|it| it.errors.clone()).collect(),
+            skipped: reports().flat_map(|it| it.skipped.clone()).collect(),
+        })
+    }
+
+    /// How many slots are refused until they are restored.
+    pub fn closed_slot_count(&self) -> usize {
+        self.closed_slots.iter().map(SlotRange::count).sum()
+    }
+
+    pub(crate) fn warning(&self) -> Option<String> {
+        let slots = format::count(self.closed_slot_count(), "slot");
+        let state = match self.errors.first() {
+            Some(error) => format!(
+                " It is held up by {error}. Run `stripewell restore` again, or with --cancel."
+            ),
+            None => String::new(),
+        };
+        let warning = format!(
+            "A restore is under way, and the keys of {slots} are refused until it reaches them.{state}"
+        );
+        (!self.closed_slots.is_empty()).then_some(warning)
+    }
+}
+
+fn living(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
+    status.nodes.iter().filter(|node| node.living)
+}

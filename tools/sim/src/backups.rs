@@ -1,0 +1,260 @@
+//! The checks on a seed's backup, and the restores that it is put through.
+//!
+//! Now and then, in storm and calm alike, the backup is read as it would be after a power cut at that
+//! instant. What it holds for a key is then added to the key's history as one more read, which began at
+//! the moment that the backup claims to reach. So the checker of linearizability finds out a write
+//! that is missing, a value that was never written, and a torn transaction.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use backup::{BackupError, BackupKeys, BackupSurvey, KeySource, SlotSpan, SlotsError};
+use cluster::{HashSlot, RestoreSource};
+use controller::{AdminReply, AdminRequest, RestoreScope};
+use stripe::Geometry;
+use tracing::info;
+
+use crate::checks::{
+    CallOutcome, ModelAnswer, Op, RecordedCall, Value, Violation, is_short, linearize,
+};
+use crate::clients::{KeyId, stored_value};
+use crate::phases::RECOVERY_TIMEOUT;
+use crate::time::{TrueTime, millis, true_time, unix_ms};
+use crate::world::World;
+
+/// How many keys each reading of the backup checks.
+const KEYS_PER_READING: usize = 3;
+/// Twice the interval between a miniature node's segments, as a real backup is within 2 s.
+const MAX_CALM_LAG: Duration = millis(400);
+
+/// What has been seen of a seed's backup.
+#[derive(Default)]
+pub struct BackupOracle {
+    /// For some slots, a time before which every acknowledged write has been seen or said to be in the
+    /// backup. It must never go back.
+    reached: BTreeMap<HashSlot, TrueTime>,
+    /// The same for all slots, by the last round that was finished.
+    all_reached: Option<TrueTime>,
+    /// Since when every slot has been restorable.
+    complete_since: Option<TrueTime>,
+}
+
+/// What a restore would make of a key.
+struct StoredKey {
+    /// The moment that its slot is said to reach.
+    moment: TrueTime,
+    /// Its value, unless that is an impossible one.
+    value: Option<Option<Value>>,
+    expires: Option<TrueTime>,
+}
+
+impl World {
+    /// Reads the backup as after a power cut now, at its latest and at some earlier moment.
+    pub fn check_backup(&mut self) -> Result<(), Violation> {
+        let Some(profile) = self.scenario.backup else { return Ok(()) };
+        let (now, skew) = (self.network.now, self.scenario.skew);
+        for _ in 0..KEYS_PER_READING {
+            let key = KeyId(self.backup_rng.between(0, self.workload.keys.len() - 1));
+            self.check_key_in_backup(key, None)?;
+        }
+        // Clocks decide what is old, so their error comes off both ends of the retention.
+        let kept_from = (now + 2 * skew).saturating_sub(profile.retention);
+        if let Some(since) = self.backup_oracle.complete_since
+            && let Some(span) = now.checked_sub(kept_from.max(since + skew + millis(1)))
+        {
+            let key = KeyId(self.backup_rng.between(0, self.workload.keys.len() - 1));
+            let until = now - self.backup_rng.within(span);
+            self.check_key_in_backup(key, Some(until))?;
+        }
+        Ok(())
+    }
+
+    fn check_key_in_backup(&mut self, id: KeyId, until: Option<TrueTime>) -> Result<(), Violation> {
+        let (key, skew) = (&self.workload.keys[id.0], self.scenario.skew + millis(2));
+        let oracle = &self.backup_oracle;
+        let reached = oracle.reached.get(&key.slot).copied().max(oracle.all_reached);
+        let StoredKey { moment, value, expires } = match self.read_backup(id, until) {
+            Err(SlotsError { error: BackupError::NoCheckpoint, .. }) if reached.is_none() => {
+                return Ok(());
+            }
+            read => read.map_err(|error| Violation::Backup(format!("{error}, until {until:?}")))?,
+        };
+        let value = value.ok_or_else(|| Violation::Backup(format!("{} is torn", key.name)))?;
+        let made = moment
+            .saturating_sub(skew)
+            .max(reached.filter(|_| until.is_none()).unwrap_or_default());
+        let cut = until.map_or(TrueTime::MAX, |until| until + skew).min(self.network.now);
+        let value = value.filter(|_| expires.is_none_or(|at| at + skew >= made));
+
+        let mut calls = Vec::from_iter(key.calls.iter().take_while(|it| it.made <= cut).cloned());
+        for call in &mut calls {
+            if matches!(call.outcome, CallOutcome::Answered(_, returned) if returned > cut) {
+                call.outcome = CallOutcome::Unknown;
+            }
+        }
+        let outcome = CallOutcome::Answered(ModelAnswer::Value(value), cut);
+        let read = RecordedCall { op: Op::Get, connection: usize::MAX - 1, made, outcome };
+        calls.insert(calls.partition_point(|call| call.made < made), read.clone());
+        if linearize(&calls, skew).is_err() {
+            // The fault may be the cluster's rather than the backup's.
+            self.check_history(key)?;
+            calls.iter().for_each(|call| info!("{call:?}"));
+            return Err(Violation::Backup(format!("{} until {until:?}: {read:?}", key.name)));
+        }
+        if until.is_none() {
+            self.backup_oracle.reached.insert(key.slot, made);
+        }
+        Ok(())
+    }
+
+    fn read_backup(&self, id: KeyId, until: Option<TrueTime>) -> Result<StoredKey, SlotsError> {
+        let (key, store) = (&self.workload.keys[id.0], &self.backup_store.objects);
+        let (slots, source) = (SlotSpan::from(key.slot.0..=key.slot.0), self.restore_source(until));
+        let survey = BackupSurvey::read(store, source.cluster);
+        let plan = survey.and_then(|it| it.plan(&[slots], source.until_us));
+        let mut plan = plan.map_err(|error| error.in_slots(slots))?;
+        plan.errors.pop().map_or(Ok(()), Err)?;
+
+        let (mut pieces, mut expires) = (Vec::new(), None);
+        BackupKeys::new(source, Geometry::MINIATURE).read(
+            store,
+            slots,
+            &mut |name, _, piece, at| {
+                pieces.push((name.to_vec(), piece.clone()));
+                expires = if name == key.name.as_bytes() { at } else { expires };
+                Ok(())
+            },
+        )?;
+        let expires = expires.map(|at_ms| true_time(at_ms * 1000));
+        Ok(StoredKey {
+            moment: true_time(plan.moments[0].1),
+            value: stored_value(key, &pieces),
+            expires,
+        })
+    }
+
+    fn restore_source(&self, until: Option<TrueTime>) -> RestoreSource {
+        let until_us = until.map(|until| unix_ms(until) as u64 * 1000 + 999);
+        RestoreSource {
+            url: String::new(),
+            cluster: self.map().cluster,
+            until_us,
+            skips_damage: false,
+        }
+    }
+
+    /// In a calm with no requests, has everything stored, and checks that it is. Sometimes the store is
+    /// then emptied, which the next round must make up for.
+    pub fn audit_backup(&mut self) -> Result<(), Violation> {
+        if !self.is_backup_auditable() {
+            return Ok(());
+        }
+        self.finish_backup_round()?;
+        let Some(profile) = self.scenario.backup else { return Ok(()) };
+        let most_lag = MAX_CALM_LAG + 2 * profile.latency + 4 * self.scenario.network.latency;
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            let backup = world.processes.controllers[&0].controller.status().backup;
+            let lag_ms = backup.as_ref().and_then(|it| it.lag_ms).unwrap_or(u64::MAX);
+            (millis(lag_ms) <= most_lag).then_some(()).ok_or(format!("the backup lags: {backup:?}"))
+        })?;
+        if self.backup_rng.chance(0.1) && !self.backup_store.has_puts_in_flight() {
+            info!("the backup's store is emptied");
+            self.backup_store.objects.objects.take();
+            self.backup_oracle = BackupOracle::default();
+            self.backup_checked_at = TrueTime::MAX;
+            self.finish_backup_round()?;
+            self.backup_checked_at = self.network.now;
+        }
+        let source = self.restore_source(None);
+        let catalog = backup::Catalog::read(&self.backup_store.objects, source.cluster);
+        // A late write of a replaced owner may be listed until it is next pruned, and is never chosen.
+        let mut catalog = catalog.expect("the store in memory never fails");
+        let chosen = catalog.choose(None);
+        catalog.checkpoints.retain(|it| chosen.iter().any(|chosen| chosen.checkpoint == Some(*it)));
+        for step in backup::verify_steps(&catalog) {
+            let verified = step.run(&self.backup_store.objects, Geometry::MINIATURE);
+            verified.map_err(|error| Violation::Backup(error.to_string()))?;
+        }
+        self.check_backup()
+    }
+
+    /// A halted stripe may have no lease, and a restore waits while a stripe is short of nodes.
+    fn is_backup_auditable(&self) -> bool {
+        let map = self.map();
+        self.scenario.backup.is_some()
+            && map.stripes.iter().all(|stripe| !stripe.halted)
+            && map.settings.restore.as_ref().is_none_or(|job| job.closed.is_empty())
+    }
+
+    fn finish_backup_round(&mut self) -> Result<(), Violation> {
+        let began = self.network.now;
+        let AdminReply::BackingUp { round } = self.repeat_admin_request(&AdminRequest::Backup)?
+        else {
+            return Err(Violation::Stuck("the backup does not begin".into()));
+        };
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            let backup = world.processes.controllers[&0].controller.status().backup;
+            let is_over =
+                backup.as_ref().is_some_and(|it| it.round >= round && it.pending_lanes == 0);
+            is_over.then_some(()).ok_or_else(|| format!("the backup does not end: {backup:?}"))
+        })?;
+        self.backup_oracle.all_reached = Some(began);
+        self.backup_oracle.complete_since.get_or_insert(self.network.now);
+        Ok(())
+    }
+
+    /// Whether restores are tried. A node with bounded memory may lawfully refuse one.
+    fn tries_restores(&self) -> bool {
+        self.backup_oracle.complete_since.is_some() && self.scenario.memory_bytes.is_none()
+    }
+
+    /// Before some storms, begins to restore the cluster from its own latest backup. No key changes by
+    /// that, so whatever a client then sees of a half-restored lane is a violation.
+    pub fn maybe_begin_restore(&mut self) -> Result<(), Violation> {
+        if !self.tries_restores() || !self.is_backup_auditable() || self.backup_rng.chance(0.4) {
+            return Ok(());
+        }
+        self.stop_clients()?;
+        self.finish_backup_round()?;
+        let (id, source) = (self.backup_rng.seed(), self.restore_source(None));
+        self.repeat_admin_request(&AdminRequest::Restore {
+            id,
+            source,
+            scope: RestoreScope::Everything,
+        })?;
+        self.run_to(RECOVERY_TIMEOUT, |world| {
+            let has_job = |map: &cluster::ClusterMap| {
+                map.settings.restore.as_ref().is_some_and(|it| it.id == id)
+            };
+            let all_know =
+                world.processes.living().all(|(_, node)| node.map().is_some_and(has_job));
+            all_know.then_some(()).ok_or("a node never hears of the restore".into())
+        })
+    }
+
+    /// How the operator answers a loss: by restoring the lanes if that can be done.
+    pub fn answer_to_loss(&mut self) -> AdminRequest {
+        if !self.tries_restores() {
+            return AdminRequest::AcceptLoss;
+        }
+        let (id, source) = (self.backup_rng.seed(), self.restore_source(None));
+        AdminRequest::Restore { id, source, scope: RestoreScope::Lost }
+    }
+
+    /// The write that a key's lane undergoes when it is lost, and then restored.
+    pub fn restored_write(&self, id: KeyId) -> Result<Op, Violation> {
+        let read = self.read_backup(id, None).map_err(|it| Violation::Backup(it.to_string()))?;
+        Ok(read.value.flatten().map_or(Op::Delete, |value| Op::Set(value, read.expires)))
+    }
+
+    /// Succeeds once the restore, if there is one, has opened every lane that can be written.
+    pub fn restore_is_over(&self) -> Result<(), String> {
+        let map = self.map();
+        let closed = map.settings.restore.iter().flat_map(|job| job.closed.iter());
+        let mut writable = closed.filter(|it| {
+            let stripe = map.stripe(it.stripe);
+            !stripe.halted && !is_short(stripe)
+        });
+        writable.next().map_or(Ok(()), |lane| Err(format!("lane {lane} is never restored")))
+    }
+}
