@@ -19,7 +19,10 @@ pub fn install() -> anyhow::Result<()> {
         ("go", go),
         ("node", node),
         ("java", java),
+        ("spring", spring),
         ("rust", rust),
+        ("valkey-go", valkey_go),
+        ("redis_exporter", redis_exporter),
         ("valkey", valkey),
     ];
     installers.into_iter().try_for_each(|(name, installer)| install_one(name, installer))
@@ -66,6 +69,14 @@ fn go(home: &Path) -> anyhow::Result<()> {
     run(command("go build -C clients/go -buildvcs=false -o").arg(home.join("client")))
 }
 
+fn valkey_go(home: &Path) -> anyhow::Result<()> {
+    run(command("go build -C clients/valkey-go -buildvcs=false -o").arg(home.join("client")))
+}
+
+fn redis_exporter(home: &Path) -> anyhow::Result<()> {
+    run(command("go build -C clients/redis_exporter -buildvcs=false -o").arg(home).arg("tool"))
+}
+
 fn node(home: &Path) -> anyhow::Result<()> {
     for file in ["package.json", "package-lock.json"] {
         fs::copy(Path::new("clients/node").join(file), home.join(file))?;
@@ -74,8 +85,22 @@ fn node(home: &Path) -> anyhow::Result<()> {
 }
 
 fn java(home: &Path) -> anyhow::Result<()> {
+    copy_jars("clients/java/pom.xml", home)
+}
+
+/// Spring reads the classes of an application from files, so this one cannot run from its source.
+fn spring(home: &Path) -> anyhow::Result<()> {
+    copy_jars("clients/spring/pom.xml", home)?;
+    for file in ["application.properties", "logback.xml"] {
+        fs::copy(Path::new("clients/spring").join(file), home.join(file))?;
+    }
+    let mut javac = command("javac clients/spring/WithSpringSession.java -d");
+    run(javac.arg(home).arg("--class-path").arg(home.join("*")))
+}
+
+fn copy_jars(project: &str, home: &Path) -> anyhow::Result<()> {
     let into = format!("-DoutputDirectory={}", home.display());
-    run(command("mvn --batch-mode --quiet --file clients/java/pom.xml").args([COPY_JARS, &into]))
+    run(command("mvn --batch-mode --quiet --file").args([project, COPY_JARS, &into]))
 }
 
 fn rust(home: &Path) -> anyhow::Result<()> {

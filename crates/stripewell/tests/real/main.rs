@@ -5,6 +5,7 @@ mod caching;
 mod compression;
 mod control_plane;
 mod credentials;
+mod exporter;
 mod failover;
 mod fixture;
 mod flood;

@@ -40,6 +40,31 @@ macro_rules! through_failures {
 }
 
 through_failures!(redis_py, go_redis, ioredis, jedis, lettuce, redis_rs);
+through_failures!(node_redis, valkey_go, lettuce_6, spring_session);
+
+/// The client caches for an hour, so only an invalidation lets it see a new value.
+#[test]
+fn valkey_go_caches_and_sees_every_change_through_a_death() -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let mut reader = StockClient::start(valkey_go()?.args(cluster.addresses()))?;
+    let mut writer = StockClient::start(go_redis()?.args(cluster.addresses()))?;
+    for value in ["first", "second", "after-the-death", "last"] {
+        if value == "after-the-death" {
+            cluster.kill(VICTIM);
+        }
+        for key in 0..KEYS {
+            assert_eq!(writer.ask_until_ok(&format!("key{key} {value}"))?, "OK");
+            wait_for("the new value to be cached", TEST_TIMEOUT, || {
+                // The first read after an invalidation fills the cache.
+                reader.ask(&format!("cached:key{key}"))?;
+                let reply = reader.ask(&format!("cached:key{key}"))?;
+                ensure!(reply == format!("{value} from the cache"), "key{key} is {reply}");
+                Ok(())
+            })?;
+        }
+    }
+    cluster.check_alive()
+}
 
 #[test]
 fn the_shop_sells_one_sword() -> Result<()> {
@@ -86,19 +111,40 @@ fn go_redis() -> Result<Command> {
     Ok(Command::new(installed("go")?.join("client")))
 }
 
+fn valkey_go() -> Result<Command> {
+    Ok(Command::new(installed("valkey-go")?.join("client")))
+}
+
 fn ioredis() -> Result<Command> {
+    node("clients/node/client.js")
+}
+
+fn node_redis() -> Result<Command> {
+    node("clients/node/with-node-redis.js")
+}
+
+fn node(script: &str) -> Result<Command> {
     let mut command = Command::new("node");
-    command.arg(root().join("clients/node/client.js"));
+    command.arg(root().join(script));
     command.env("NODE_PATH", installed("node")?.join("node_modules"));
     Ok(command)
 }
 
 fn jedis() -> Result<Command> {
-    java("clients/java/WithJedis.java")
+    java("java", "clients/java/WithJedis.java")
 }
 
 fn lettuce() -> Result<Command> {
-    java("clients/java/WithLettuce.java")
+    java("java", "clients/java/WithLettuce.java")
+}
+
+fn lettuce_6() -> Result<Command> {
+    java("spring", "clients/java/WithLettuce.java")
+}
+
+/// Each of its writes is a login, which changes the id of a session.
+fn spring_session() -> Result<Command> {
+    java("spring", "shop.WithSpringSession")
 }
 
 fn redis_rs() -> Result<Command> {
@@ -111,13 +157,15 @@ fn python(script: &str) -> Result<Command> {
     Ok(command)
 }
 
-fn java(source: &str) -> Result<Command> {
-    let mut command = Command::new("java");
-    command.arg("--class-path").arg(installed("java")?.join("*")).arg(root().join(source));
+/// `program` is a source file, or a class that is among the `libraries`.
+fn java(libraries: &str, program: &str) -> Result<Command> {
+    let (home, mut command) = (installed(libraries)?, Command::new("java"));
+    command.arg("--class-path").arg(std::env::join_paths([home.join("*"), home])?);
+    command.arg(program).current_dir(root());
     Ok(command)
 }
 
-fn installed(language: &str) -> Result<PathBuf> {
+pub fn installed(language: &str) -> Result<PathBuf> {
     let home = root().join("target/clients").join(language);
     ensure!(home.exists(), "the {language} client is missing: run `cargo xtask install`");
     Ok(home)
