@@ -171,17 +171,18 @@ impl Attacker<'_> {
         self.send(&what, &pipeline, 1, ReadPolicy::Discards, 3 * ATTACK_CPU_TIME)
     }
 
-    /// Many clients that send the same requests, and may leave watches, transactions or half a
+    /// Many clients that send the same requests, and may leave watches, tracked reads, transactions or half a
     /// request open.
     fn many_clients(&mut self) -> anyhow::Result<()> {
         let clients = self.random.size(9000);
         let most_bytes = self.random.size(MAX_REQUEST_BYTES.min((2 << 30) / clients));
         let (mut pipeline, request) = (self.opening(), self.any_request(most_bytes));
         let holds =
-            self.random.word("nothing nothing nothing watches a-transaction half-a-request");
-        let watch = (0..self.random.size(10_000)).map(|index| format!("{TAG}{index}"));
-        let watch = watch.fold(Request::of("WATCH {t}long"), Request::with);
-        pipeline.push(&watch, (holds == "watches").into());
+            self.random.word("nothing nothing nothing watches reads a-transaction half-a-request");
+        let keys = (0..self.random.size(10_000)).map(|index| format!("{TAG}{index}"));
+        let holder = Request::of(if holds == "reads" { "MGET" } else { "WATCH" }).with("{t}number");
+        pipeline
+            .push(&keys.fold(holder, Request::with), matches!(holds, "watches" | "reads").into());
         pipeline.push(&Request::of("MULTI"), (holds == "a-transaction").into());
         let times = self.random.size(100.min(most_bytes / request.size_bytes()));
         pipeline.push(&request, times);
@@ -227,9 +228,16 @@ impl Attacker<'_> {
         self.send(&what, &pipeline, 1, ReadPolicy::Discards, FILL_CPU_TIME)
     }
 
-    /// The start of a connection, in either protocol.
+    /// The start of a connection, in either protocol, and perhaps with tracking.
     fn opening(&mut self) -> Pipeline {
-        [Request::of(self.random.pick(&["HELLO 2", "HELLO 3"]))].iter().collect()
+        let opening = self.random.pick(&[
+            "HELLO 2",
+            "HELLO 2",
+            "HELLO 3",
+            "HELLO 3;CLIENT TRACKING ON",
+            "HELLO 3;CLIENT TRACKING ON BCAST",
+        ]);
+        opening.split(';').map(Request::of).collect::<Vec<_>>().iter().collect()
     }
 
     fn reading(&mut self) -> ReadPolicy {

@@ -106,6 +106,8 @@ struct ReplyCounter {
     bulk_bytes: usize,
     /// How many values the present reply has announced and not yet begun.
     owed_values: usize,
+    /// Whether the present value is a push, which answers no request.
+    is_push: bool,
 }
 
 impl ReplyCounter {
@@ -124,7 +126,9 @@ impl ReplyCounter {
                 }
                 self.take_line()?;
             }
-            self.replies += usize::from(self.bulk_bytes == 0 && self.owed_values == 0);
+            if self.bulk_bytes == 0 && self.owed_values == 0 {
+                self.replies += usize::from(!std::mem::take(&mut self.is_push));
+            }
         }
         Ok(())
     }
@@ -139,6 +143,7 @@ impl ReplyCounter {
         match (marker, length) {
             (b'$' | b'=', Some(length)) => self.bulk_bytes = length + 2,
             (b'*' | b'~', Some(length)) => self.owed_values += length,
+            (b'>', Some(length)) => (self.owed_values, self.is_push) = (length, true),
             (b'%', Some(length)) => self.owed_values += 2 * length,
             (b'$' | b'*', None) if text == b"-1" => {}
             (b'+' | b'-' | b':' | b',' | b'#' | b'_' | b'(', _) => {}

@@ -26,8 +26,10 @@ pub const NULL_INVALIDATION: &[u8] = b">2\r\n$10\r\ninvalidate\r\n_\r\n";
 
 /// The work of noting or pushing a key, beside its length, in bytes that take as long to copy.
 const KEY_WORK_BYTES: usize = 128;
+/// The same for a read, which goes into the table and may evict another.
+const READ_WORK_BYTES: usize = 4 * KEY_WORK_BYTES;
 /// A commit cannot be interrupted, so it may note this much of keys and push this much. Each takes a
-/// few milliseconds.
+/// few milliseconds (journal 075).
 const MAX_NOTED_BYTES: usize = 1 << 20;
 const MAX_PUSHED_BYTES: usize = 2 << 20;
 /// How many reads one call may expire, and how many one call may sweep.
@@ -82,6 +84,8 @@ pub struct InvalidationTracker {
     uncommitted: Vec<KeyEvent>,
     /// Above [`MAX_NOTED_BYTES`], events are missing from `uncommitted`.
     noted_bytes: usize,
+    /// Whether one of the missing events is a write, which concerns other clients too.
+    has_unnoted_write: bool,
     /// What the present commit or expiry has pushed.
     pushed_bytes: usize,
     pub(crate) evictions: u64,
@@ -101,6 +105,7 @@ impl InvalidationTracker {
             tracks_reads: false,
             uncommitted: Vec::new(),
             noted_bytes: 0,
+            has_unnoted_write: false,
             pushed_bytes: 0,
             evictions: 0,
         }
@@ -220,7 +225,10 @@ impl InvalidationTracker {
     }
 
     pub(crate) fn record_read(&mut self, key: &[u8], expires_at_ms: Option<u64>) {
-        self.note(key, |key| KeyEvent::Read { key, expires_at_ms });
+        self.noted_bytes += READ_WORK_BYTES + key.len();
+        if self.noted_bytes <= MAX_NOTED_BYTES {
+            self.uncommitted.push(KeyEvent::Read { key: key.into(), expires_at_ms });
+        }
     }
 
     #[inline]
@@ -232,25 +240,23 @@ impl InvalidationTracker {
 
     fn record_write_if_tracked(&mut self, key: &[u8]) {
         // The transaction's own reads are not in the table yet.
-        if self.tracks_reads
+        let is_tracked = self.tracks_reads && self.noted_bytes > 0
             || self.reads.reads_of(key).next().is_some()
-            || self.prefixes.subscribers_of(key).next().is_some()
-        {
-            self.note(key, |key| KeyEvent::Write { key });
+            || self.prefixes.subscribers_of(key).next().is_some();
+        if !is_tracked {
+            return;
         }
-    }
-
-    fn note(&mut self, key: &[u8], event: impl FnOnce(Box<[u8]>) -> KeyEvent) {
         self.noted_bytes += KEY_WORK_BYTES + key.len();
-        if self.noted_bytes <= MAX_NOTED_BYTES {
-            self.uncommitted.push(event(key.into()));
+        self.has_unnoted_write = self.noted_bytes > MAX_NOTED_BYTES;
+        if !self.has_unnoted_write {
+            self.uncommitted.push(KeyEvent::Write { key: key.into() });
         }
     }
 
     #[inline]
     pub(crate) fn roll_back(&mut self) {
         if self.noted_bytes > 0 {
-            (self.uncommitted, self.noted_bytes) = (Vec::new(), 0);
+            (self.uncommitted, self.noted_bytes, self.has_unnoted_write) = (Vec::new(), 0, false);
         }
     }
 
@@ -263,7 +269,8 @@ impl InvalidationTracker {
 
     fn apply_uncommitted(&mut self) {
         let events = std::mem::take(&mut self.uncommitted);
-        if std::mem::take(&mut self.noted_bytes) > MAX_NOTED_BYTES {
+        let is_complete = std::mem::take(&mut self.noted_bytes) <= MAX_NOTED_BYTES;
+        if std::mem::take(&mut self.has_unnoted_write) {
             return self.invalidate_all();
         }
         self.pushed_bytes = 0;
@@ -275,6 +282,10 @@ impl InvalidationTracker {
             if self.pushed_bytes > MAX_PUSHED_BYTES {
                 return self.invalidate_all();
             }
+        }
+        if !is_complete {
+            let reader = self.requester.expect("the missing events are its reads");
+            self.outbox.insert(reader, NULL_INVALIDATION.to_vec());
         }
     }
 

@@ -49,14 +49,16 @@ fn a_client_that_is_spared_its_own_write_still_hears_of_the_next() {
 }
 
 #[test]
-fn a_read_is_invalidated_when_its_key_is_due_to_expire() {
-    let mut clients = tracking("");
-    clients.ask("set k 1 px 100; get k");
-    let due_ms = clients.host.unix_us / 1000 + 100;
-    clients.clients.tracker_mut().expire_reads(due_ms);
-    assert_eq!(clients.invalidated(), [""; 0]);
-    clients.clients.tracker_mut().expire_reads(due_ms + 1);
-    assert_eq!(clients.invalidated(), ["[k]"]);
+fn a_read_is_invalidated_when_its_key_or_a_field_is_due_to_expire() {
+    for requests in ["set k 1 px 100; get k", "hset k a 1 b 2; hpexpire k 100 fields 1 a; hlen k"] {
+        let mut clients = tracking("");
+        clients.ask(requests);
+        let due_ms = clients.host.unix_us / 1000 + 100;
+        clients.clients.tracker_mut().expire_reads(due_ms);
+        assert_eq!(clients.invalidated(), [""; 0]);
+        clients.clients.tracker_mut().expire_reads(due_ms + 1);
+        assert_eq!(clients.invalidated(), ["[k]"]);
+    }
 }
 
 #[test]
@@ -102,8 +104,11 @@ fn a_request_with_too_many_keys_to_name_drops_the_whole_cache() {
     let keys: Vec<_> = (0..10_000).map(|key| format!("{{a}}{key}")).collect();
     for (options, command) in [("", "mget"), ("bcast", "mset")] {
         let mut clients = tracking(options);
+        clients.other_asks("hello 3; client tracking on");
         clients.send(&[&[command.to_owned()], &keys[..], &keys[..]].concat());
         assert_eq!(clients.invalidated(), ["nil"]);
+        // Reads that cannot be tracked concern only their own client.
+        assert_eq!(clients.clients.tracker().has_pushes(), command == "mset");
     }
 }
 

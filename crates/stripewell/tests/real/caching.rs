@@ -26,22 +26,24 @@ fn next_invalidation(client: &mut RawClient) -> Result<Option<String>> {
 }
 
 #[test]
-fn a_reader_and_a_subscriber_hear_that_a_key_has_expired() -> Result<()> {
+fn a_reader_and_a_subscriber_hear_that_a_key_or_a_field_has_expired() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    let mut writer = RawClient::connect(cluster.address(0))?;
-    let key = writer.own_key()?;
-    // A node that is held up by a busy machine may send the null invalidation instead.
-    wait_for("the key to be named", TEST_TIMEOUT, || {
-        let mut reader = tracking(&cluster, 0, &[])?;
-        let mut subscriber = tracking(&cluster, 0, &["BCAST", "PREFIX", "own:", "NOLOOP"])?;
-        ensure!(subscriber.call(&["SET", &key, "1", "PX", "1000"])? == "OK");
-        ensure!(reader.call(&["GET", &key])? == "1");
-        for client in [&mut reader, &mut subscriber] {
-            ensure!(next_invalidation(client)?.as_ref() == Some(&key));
-        }
-        Ok(())
-    })?;
-    assert_eq!(writer.call(&["EXISTS", &key])?, "0");
+    let key = RawClient::connect(cluster.address(0))?.own_key()?;
+    for expire in [&["PEXPIRE", &key, "1000"][..], &["HPEXPIRE", &key, "1000", "FIELDS", "1", "a"]]
+    {
+        // A node that is held up by a busy machine may send the null invalidation instead.
+        wait_for("the key to be named", TEST_TIMEOUT, || {
+            let mut reader = tracking(&cluster, 0, &[])?;
+            let mut subscriber = tracking(&cluster, 0, &["BCAST", "PREFIX", "own:", "NOLOOP"])?;
+            subscriber.call(&["HSET", &key, "a", "1", "b", "2"])?;
+            subscriber.call(expire)?;
+            ensure!(reader.call(&["HLEN", &key])? == "2");
+            for client in [&mut reader, &mut subscriber] {
+                ensure!(next_invalidation(client)?.as_ref() == Some(&key));
+            }
+            Ok(())
+        })?;
+    }
     Ok(())
 }
 
