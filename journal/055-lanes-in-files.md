@@ -66,3 +66,7 @@ My first guess, that the kills had been more than 0.1 s apart, was wrong. A long
 window. Instead the positions are now compared as each reply to a fence arrives, so the check no longer needs the missing holder to
 be replaced first, and that holder is kept for three more seconds. If old pages are found, the stripe halts and waits for it, however
 late it is.
+
+That check is not complete, as a second failure showed: a parity that is old only in the missing holder's lane is compared with
+nothing until that lane has an heir. No check can be complete, since an old data lane whose parities are old or away has no witness.
+So the wait was lengthened as well. It is five seconds, and starts again whenever a holder arrives.

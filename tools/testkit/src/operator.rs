@@ -48,7 +48,7 @@ impl OperatorCli {
         let output = NamedTempFile::new()?;
         let mut command = self.command(words);
         command.args(["--at", at]);
-        let mut process = ChildProcess::spawn_brief(command, output.path())?;
+        let mut process = ChildProcess::spawn(command, output.path())?;
         let what = format!("`stripewell {}` to end", words.join(" "));
         let ending = wait_for(&what, limit, || process.ended().context("it still runs"))?;
         Ok((ending.success(), process.log()))

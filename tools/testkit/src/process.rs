@@ -5,47 +5,34 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{LazyLock, mpsc};
+use std::sync::mpsc;
 use std::thread;
 
-use anyhow::{Context, Result};
-use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
-};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// A child process. It is killed when this is dropped, or when this process dies.
 #[derive(Debug)]
 pub struct ChildProcess {
     child: Child,
     log: PathBuf,
+    /// Keeps alive the thread that the child is tied to.
+    _parent: mpsc::Sender<()>,
 }
 
 impl ChildProcess {
     /// Runs `command`, and appends its output to the file `log`.
     pub fn spawn(command: Command, log: &Path) -> Result<Self> {
-        Self::start(command, log, spawn_tied)
-    }
-
-    /// Like [`Self::spawn`], for a command that soon ends by itself, and so need not be tied to this
-    /// process. A tied one takes a `fork`, which stalls every thread here, and a place in one queue.
-    /// With every test polling `status`, that queue kept a restart waiting for seconds.
-    pub fn spawn_brief(command: Command, log: &Path) -> Result<Self> {
-        Self::start(command, log, |mut command| command.spawn())
-    }
-
-    fn start(
-        mut command: Command,
-        log: &Path,
-        spawn: fn(Command) -> io::Result<Child>,
-    ) -> Result<Self> {
+        let program = command.get_program();
+        ensure!(is_runnable(program.as_ref()), "cannot run {program:?}: there is no such program");
+        let mut command = tied_to_parent(&command);
         let file = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
         // A process group of its own keeps Ctrl-C from the child, which this process may still
         // need.
         command.process_group(0);
-        let program = command.get_program().to_owned();
-        let child = spawn(command).with_context(|| format!("cannot run {program:?}"))?;
-        Ok(Self { child, log: log.to_owned() })
+        let (child, _parent) = spawn_from_thread(command).context("cannot run setpriv")?;
+        Ok(Self { child, log: log.to_owned(), _parent })
     }
 
     /// The operating system's id for the process.
@@ -108,26 +95,36 @@ impl Drop for ChildProcess {
     }
 }
 
-/// Spawns a child that is killed when this process dies. The kernel ties that signal to the parent
-/// *thread*, so one permanent thread spawns every child.
-fn spawn_tied(mut command: Command) -> io::Result<Child> {
-    type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
-    static PARENT: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
-        let (sender, orders) = mpsc::channel::<SpawnRequest>();
-        thread::spawn(move || {
-            for (mut command, reply) in orders {
-                reply.send(command.spawn()).expect("the caller waits");
-            }
-        });
-        sender
-    });
+fn is_runnable(program: &Path) -> bool {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    program.exists() || std::env::split_paths(&path).any(|dir| dir.join(program).exists())
+}
 
-    #[allow(unsafe_code)]
-    // SAFETY: the hook makes one system call, and neither allocates nor locks.
-    unsafe {
-        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+/// The same command, under a program that has it killed when its parent thread ends.
+///
+/// A hook before `exec` could ask for that signal too, but it would take a `fork`. In a process that
+/// runs many tests, that stalls every thread, and kept restarts waiting for seconds.
+fn tied_to_parent(command: &Command) -> Command {
+    let mut tied = Command::new("setpriv");
+    tied.args(["--pdeathsig", "KILL", "--"]).arg(command.get_program()).args(command.get_args());
+    for (name, value) in command.get_envs() {
+        match value {
+            Some(value) => tied.env(name, value),
+            None => tied.env_remove(name),
+        };
     }
-    let (reply, child) = mpsc::channel();
-    PARENT.send((command, reply)).expect("the thread never ends");
-    child.recv().expect("the thread always replies")
+    if let Some(dir) = command.get_current_dir() {
+        tied.current_dir(dir);
+    }
+    tied
+}
+
+/// Spawns a child from a thread of its own, which lasts until the returned sender is dropped.
+fn spawn_from_thread(mut command: Command) -> io::Result<(Child, mpsc::Sender<()>)> {
+    let ((reply, child), (keep_alive, dropped)) = (mpsc::channel(), mpsc::channel::<()>());
+    thread::spawn(move || {
+        reply.send(command.spawn()).expect("the caller waits");
+        _ = dropped.recv();
+    });
+    Ok((child.recv().expect("the thread always replies")?, keep_alive))
 }

@@ -9,6 +9,7 @@ use crate::shell::{output, run};
 /// Each program that a test runs, and the Debian package that has it.
 const PROGRAMS: &[(&str, &str)] = &[
     ("redis-server", "redis-server"),
+    ("setpriv", "util-linux"),
     ("redis-cli", "redis-tools"),
     ("etcd", "etcd-server"),
     ("etcdctl", "etcd-client"),

@@ -89,7 +89,7 @@ pub(crate) fn reopen_stripes(
         let at_hand = living + successors.len();
         if living < k
             && at_hand >= k
-            && (is_complete || timers.may_reopen(id, stripe.epoch, at_hand > k, input.now))
+            && (is_complete || timers.may_reopen(id, stripe.epoch, at_hand - k, input.now))
         {
             reopen(id, &successors, builder);
         }

@@ -22,16 +22,18 @@ const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 const MASS_DEATH_WINDOW: Duration = Duration::from_millis(100);
 /// The same, if the stripe has lost another lane too and would be left with no slack.
 const LAST_SLACK_MASS_DEATH_WINDOW: Duration = Duration::from_secs(1);
-/// Once a stripe could be reopened, it waits this long for the rest of its holders to be restarted.
-const REOPEN_DELAY: Duration = Duration::from_secs(1);
+/// A stripe that could be reopened waits for the rest of its holders, until none has been restarted
+/// for this long.
+const REOPEN_DELAY: Duration = Duration::from_secs(5);
 /// The time that the holders of a reopened stripe get to compare their positions, before one that
 /// is missing is replaced. If some of them have old pages, the missing one is needed after all.
 const REOPEN_CHECK_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct StripeTimers {
-    /// Since when, and in which epoch, the stripe could have been reopened without some holder.
-    reopenable_since: Option<(MonoTime, MapVersion)>,
+    /// Since when the stripe could have been reopened without some holder: in which epoch, and with
+    /// how much slack.
+    reopenable_since: Option<(MonoTime, MapVersion, usize)>,
     /// When this controller first saw the stripe's latest reopening, and in which version that was.
     reopened: Option<(MonoTime, MapVersion)>,
     /// Since when the stripe has had k whole lanes on living nodes.
@@ -121,13 +123,13 @@ impl EvictionTimers {
         &mut self,
         id: StripeId,
         epoch: MapVersion,
-        has_slack: bool,
+        slack: usize,
         now: MonoTime,
     ) -> bool {
         let timer = &mut self.stripes[usize::from(id.0)].reopenable_since;
-        timer.take_if(|&mut (_, then)| then != epoch);
-        let (since, _) = *timer.get_or_insert((now, epoch));
-        self.is_due(since + if has_slack { REOPEN_DELAY } else { LAST_SLACK_EVICTION_TIMEOUT }, now)
+        timer.take_if(|&mut (_, then, had)| then != epoch || had < slack);
+        let (since, ..) = *timer.get_or_insert((now, epoch, slack));
+        self.is_due(since + if slack > 0 { REOPEN_DELAY } else { LAST_SLACK_EVICTION_TIMEOUT }, now)
     }
 
     /// Notes that the stripe was reopened in `version`.

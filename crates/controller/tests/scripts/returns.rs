@@ -144,8 +144,8 @@ fn a_stripe_is_reopened_as_soon_as_all_its_holders_are_restarted() {
 }
 
 #[test]
-fn a_stripe_waits_a_second_for_its_last_holders_and_ten_if_it_would_have_no_slack() {
-    for (restarted, wait_ms) in [(5, 1000), (4, 10_000)] {
+fn a_stripe_waits_five_seconds_for_its_last_holders_and_ten_if_it_would_have_no_slack() {
+    for (restarted, wait_ms) in [(5, 5000), (4, 10_000)] {
         let mut cluster = keeping_lanes(6);
         kill(&mut cluster, 0..6);
         (0..3).for_each(|node| _ = restart(&mut cluster, node));
@@ -159,6 +159,18 @@ fn a_stripe_waits_a_second_for_its_last_holders_and_ten_if_it_would_have_no_slac
         assert!(cluster.map().stripes.iter().all(|stripe| !stripe.halted));
         assert_eq!(cluster.status().slack as usize, restarted - 4);
     }
+}
+
+#[test]
+fn a_stripe_goes_on_waiting_while_its_holders_keep_arriving() {
+    let mut cluster = keeping_lanes(6);
+    kill(&mut cluster, 0..6);
+    for node in 0..6 {
+        assert_eq!(reopened(&cluster), 0);
+        restart(&mut cluster, node);
+        cluster.run(ms(4000));
+    }
+    assert_eq!(being_rebuilt(&cluster.map()), 0);
 }
 
 #[test]

@@ -127,20 +127,30 @@ fn a_node_that_is_slow_to_start_is_waited_for_beside_m_directories_that_are_roll
         for node in RESTARTED_WITH_ALL {
             snapshots.push(snapshot(cluster, node)?);
         }
-        await_writes(load)?;
+        // A directory is known to be old only by a write that it lacks, so every lane gets one.
+        let status = await_rest(cluster)?;
+        let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
+        let lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
+        for (first, _) in lanes.filter_map(|lane| lane.slots.first()) {
+            let (slot, key) = (Slot(first.0), Slot(first.0).key("later"));
+            wait_for("a write", TEST_TIMEOUT, || {
+                client.refresh();
+                Ok(client.send(slot, &[cmd("INCR").arg(&key).clone()])?)
+            })?;
+        }
         await_rest(cluster)?;
         kill_at_once(cluster, cluster.nodes());
         for (node, snapshot) in RESTARTED_WITH_ALL.into_iter().zip(&snapshots) {
             snapshot.roll_back(&dir_of(cluster, node))?;
         }
-        // Stripes are reopened without the last node, which must not be replaced in favour of the
+        // Stripes are reopened without the last nodes, which must not be replaced in favour of the
         // old directories.
-        start(cluster, 0..7)?;
+        start(cluster, 0..6)?;
         for node in RESTARTED_WITH_ALL {
             wait_to_print(cluster.supervised(ProcessId::Node(node)).process(), TOO_OLD)?;
         }
         std::thread::sleep(Duration::from_secs(5));
-        start(cluster, [7])?;
+        start(cluster, 6..8)?;
         await_rest(cluster)?;
         load.cold_data().read_back()
     });
