@@ -12,7 +12,7 @@ for nodes in "$@"; do
     host=${nodes%%:*}
     stripewell safe-to-stop --wait 600 "$nodes"
     echo "Restarting $host."
-    ssh "$host" "sudo systemctl restart 'stripewell-node@*'"
+    ssh "$host" "sudo systemctl restart stripewell-server"
     # This holds only once the new processes have joined, and have all their lanes back.
     stripewell safe-to-stop --wait 600 "$nodes" > /dev/null
 done

@@ -1,5 +1,7 @@
-//! The command line. Each command has a crate of its own, except `up`, which runs this program.
+//! The command line. Each command has a crate of its own, except `up` and `server`, which run this
+//! program.
 
+mod server;
 mod up;
 
 use std::process::ExitCode;
@@ -22,6 +24,9 @@ struct Cli {
 enum CliCommand {
     /// Run a whole cluster on this machine, in the foreground
     Up(up::UpArgs),
+
+    /// Run the nodes that suit this machine, and restart any that ends
+    Server(server::ServerArgs),
 
     /// Run one node, which holds data and serves Redis clients
     Node(node_server::NodeArgs),
@@ -49,6 +54,7 @@ fn run() -> anyhow::Result<ExitCode> {
     process::prepare()?;
     match command {
         CliCommand::Up(args) => up::run(args).map(|()| ExitCode::SUCCESS),
+        CliCommand::Server(args) => server::run(args).map(|()| ExitCode::SUCCESS),
         CliCommand::Node(args) => node_server::run(args).map(|()| ExitCode::SUCCESS),
         CliCommand::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
         CliCommand::Operator(command) => operator::run(command),

@@ -50,7 +50,9 @@ fn with_other_sources(command: Command) -> Command {
         .value_parser(value_parser!(PathBuf))
         .help_heading(None::<&str>)
         .help("A TOML file of settings, named as the flags are");
-    command.arg(config).mut_args(with_variable).after_help(
+    // A command that passes the file on to its children declares the flag itself.
+    let has_config = command.get_arguments().any(|arg| arg.get_id() == "config");
+    command.args((!has_config).then_some(config)).mut_args(with_variable).after_help(
         "Each option can also be set in the environment: --tls-key is STRIPEWELL_TLS_KEY.\n\
          Flags override the environment, which overrides --config.",
     )

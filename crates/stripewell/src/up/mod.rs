@@ -21,6 +21,7 @@ use self::children::ChildProcesses;
 use self::layout::LocalLayout;
 use self::summary::print_line;
 use self::work_dir::WorkDir;
+pub use self::work_dir::{kept_node_count, node_state_dir};
 
 const DEFAULT_PORT: u16 = 7000;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -81,7 +82,7 @@ pub struct UpArgs {
 /// Runs a cluster until it is told to stop.
 pub fn run(mut args: UpArgs) -> anyhow::Result<()> {
     // Nodes that were added by hand to an earlier run hold some of its data too.
-    args.nodes = args.nodes.max(args.state_dir.as_deref().map_or(0, work_dir::kept_node_count));
+    args.nodes = args.nodes.max(args.state_dir.as_deref().map_or(0, kept_node_count));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;

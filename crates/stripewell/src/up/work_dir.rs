@@ -61,7 +61,7 @@ impl WorkDir {
     }
 }
 
-/// A node's own directory within that of `up --state-dir`.
+/// A node's own directory within the `--state-dir` of `up` or `server`.
 pub fn node_state_dir(state_dir: &Path, node: usize) -> PathBuf {
     state_dir.join(format!("node{node}"))
 }

@@ -20,6 +20,7 @@ mod program;
 mod returns;
 mod safe_to_stop;
 mod scripts;
+mod server;
 mod settings;
 mod slow_requests;
 mod state_dir_faults;

@@ -25,10 +25,10 @@ fn the_deployed_unit_keeps_lanes_on_the_deployed_tmpfs_and_never_removes_them() 
         let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='));
         Ok(value.with_context(|| format!("{unit} has no {name}"))?.to_owned())
     };
-    let node = |name| setting("stripewell-node@.service", name);
+    let node = |name| setting("stripewell-server.service", name);
     let (mount, directory) = (setting("run-stripewell.mount", "Where")?, node("RuntimeDirectory")?);
     assert_eq!(node("RequiresMountsFor")?, mount);
-    assert_eq!(format!("/run/{directory}"), format!("{mount}/%i"));
+    assert_eq!(format!("/run/{directory}"), format!("{mount}/nodes"));
     assert_eq!(node("RuntimeDirectoryPreserve")?, "yes");
     assert_eq!(node("RuntimeDirectoryMode")?, "0700");
 
@@ -36,8 +36,8 @@ fn the_deployed_unit_keeps_lanes_on_the_deployed_tmpfs_and_never_removes_them() 
     let command = node("ExecStart")?;
     assert!(command.ends_with(&format!("--state-dir /run/{directory}")), "{command}");
     let (_program, words) = command.split_once(' ').context("it has arguments")?;
-    let words = words.replace("%i", "00").replace("%H", "host").replace("/etc/stripewell", deploy);
-    let words = format!("{words} --secret-file /proc/none");
+    let words = words.replace("/etc/stripewell", deploy);
+    let words = format!("{words} --nodes 2 -- --secret-file /proc/none");
     expect_failure(stripewell(&words), "cannot read --secret-file /proc/none").map(drop)
 }
 

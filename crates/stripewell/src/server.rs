@@ -1,0 +1,239 @@
+//! `stripewell server`: the nodes of one machine, as children that are restarted when they end.
+//!
+//! A node works in one thread, so a large machine runs several. They are separate processes, so that
+//! one's crash costs only its own lanes, and each has its own share of the cores and the memory.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use runtime::process;
+use runtime::settings::values;
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::up::{kept_node_count, node_state_dir};
+
+/// The other cores are for the kernel's networking and the nodes' helper threads. It also keeps 250
+/// servers of 16 cores within the 1,000 nodes that have been tested (`journal/090`).
+const CORES_PER_NODE: usize = 4;
+/// The sooner a node is back, the less it has to catch up, and the less is rebuilt in vain.
+const RESTART_DELAY: Duration = Duration::from_millis(10);
+/// The delay instead, if the node ended with an error or has only just been started.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Which nodes to run.
+#[derive(clap::Args, Debug)]
+pub struct ServerArgs {
+    /// How many nodes to run [default: one for every four cores]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    nodes: Option<usize>,
+    /// The memory of all the nodes together [default: seven eighths of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = values::memory)]
+    total_memory: Option<u64>,
+    /// Where the first node listens for clients; the others take the ports that follow
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
+    #[arg(value_parser = values::listen)]
+    listen: SocketAddr,
+    /// The same for other nodes [default: free ports at --listen's IP]
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    peer_listen: Option<SocketAddr>,
+    /// The same for /metrics, /healthz and /readyz
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    http: Option<SocketAddr>,
+    /// The name by which others reach this machine [default: --listen's IP, or else the machine's name]
+    #[arg(long, value_name = "HOST", value_parser = values::label)]
+    advertise_host: Option<String>,
+    /// Keep each node's lanes in a directory under this one, on a tmpfs
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+    /// A TOML file of settings, named as the flags are. The nodes read it too
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// More flags for every node, such as --controller: see `stripewell node --help`
+    #[arg(last = true, value_name = "NODE FLAGS")]
+    node_flags: Vec<OsString>,
+}
+
+/// One node's process, and what is needed to start it again.
+struct SupervisedNode {
+    name: String,
+    /// The path is looked up once, since an upgrade replaces the file.
+    program: PathBuf,
+    words: Vec<OsString>,
+    cores: CpuSet,
+}
+
+/// Runs the nodes until it is told to stop, or until none of them will start.
+pub fn run(args: ServerArgs) -> anyhow::Result<()> {
+    let nodes = args.plan(&sched_getaffinity(None)?, machine_memory_bytes())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let (stop, failing) = (watch::Sender::new(false), watch::Sender::new(0));
+        let (count, mut failures) = (nodes.len(), failing.subscribe());
+        let tasks = nodes.into_iter().map(|it| it.supervise(stop.subscribe(), failing.clone()));
+        let tasks = JoinSet::from_iter(tasks);
+        let have_all_failed = tokio::select! {
+            _ = interrupt.recv() => false,
+            _ = terminate.recv() => false,
+            _ = failures.wait_for(|&failing| failing == count) => true,
+        };
+        stop.send_replace(true);
+        tasks.join_all().await;
+        ensure!(!have_all_failed, "no node can run: see their errors above");
+        Ok(())
+    })
+}
+
+impl ServerArgs {
+    fn plan(&self, allowed: &CpuSet, machine_bytes: u64) -> anyhow::Result<Vec<SupervisedNode>> {
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let count = self.nodes.unwrap_or((cores.len() / CORES_PER_NODE).max(1));
+        // Lanes that an earlier run has left may be the last copies.
+        let count = count.max(self.state_dir.as_deref().map_or(0, kept_node_count));
+        let memory_bytes = self.total_memory.unwrap_or(machine_bytes / 8 * 7) / count as u64;
+        let node = |index: usize| {
+            let mut own = CpuSet::new();
+            let share = &cores[index * cores.len() / count..(index + 1) * cores.len() / count];
+            share.iter().for_each(|&core| own.set(core));
+            Ok(SupervisedNode {
+                name: format!("node{index}"),
+                program: std::env::current_exe()?,
+                words: self.node_words(index, memory_bytes)?,
+                cores: if count <= cores.len() { own } else { *allowed },
+            })
+        };
+        (0..count).map(node).collect()
+    }
+
+    fn node_words(&self, index: usize, memory_bytes: u64) -> anyhow::Result<Vec<OsString>> {
+        let nth = |first: SocketAddr| match u16::try_from(usize::from(first.port()) + index) {
+            _ if first.port() == 0 => bail!("{first} is no first port for the nodes: choose one"),
+            Ok(port) => Ok(SocketAddr::new(first.ip(), port)),
+            Err(_) => bail!("the nodes' ports from {first} on would pass 65535"),
+        };
+        let text = |it: SocketAddr| OsString::from(it.to_string());
+        let listen = nth(self.listen)?;
+        let machine_name = || listen.ip().is_unspecified().then(process::host_name);
+        let host = self.advertise_host.clone().or_else(machine_name);
+        let flags = [
+            ("--config", self.config.clone().map(OsString::from)),
+            ("--listen", Some(text(listen))),
+            ("--advertise", host.map(|host| format!("{host}:{}", listen.port()).into())),
+            ("--peer-listen", self.peer_listen.map(nth).transpose()?.map(text)),
+            ("--http", self.http.map(nth).transpose()?.map(text)),
+            ("--memory", Some(memory_bytes.to_string().into())),
+            ("--state-dir", self.state_dir.as_deref().map(|it| node_state_dir(it, index).into())),
+        ];
+        let given = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
+        Ok(["node".into()]
+            .into_iter()
+            .chain(given.flatten())
+            .chain(self.node_flags.clone())
+            .collect())
+    }
+}
+
+impl SupervisedNode {
+    /// Keeps the node running until `stop` is set. `failing` counts the nodes that wait to be tried
+    /// again after an error, such as a bad setting.
+    async fn supervise(self, mut stop: watch::Receiver<bool>, failing: watch::Sender<usize>) {
+        while !*stop.borrow() {
+            let started = tokio::time::Instant::now();
+            let ending = self.run_once(&mut stop).await;
+            if *stop.borrow() {
+                return;
+            }
+            match &ending {
+                Ok(status) => {
+                    tracing::warn!("{} has ended ({status}), and is restarted", self.name)
+                }
+                Err(error) => tracing::error!("{}: {error:#}", self.name),
+            }
+            let has_failed = ending.map_or(true, |it| it.code().is_some_and(|code| code != 0));
+            let is_looping = has_failed || started.elapsed() < RETRY_DELAY;
+            let delay = if is_looping { RETRY_DELAY } else { RESTART_DELAY };
+            failing.send_modify(|count| *count += usize::from(has_failed));
+            _ = tokio::time::timeout(delay, stop.changed()).await;
+            failing.send_modify(|count| *count -= usize::from(has_failed));
+        }
+    }
+
+    async fn run_once(&self, stop: &mut watch::Receiver<bool>) -> anyhow::Result<ExitStatus> {
+        let mut child = self.spawn().context("cannot start its process")?;
+        let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).context("it has no id")?;
+        tracing::info!(%pid, "started {}", self.name);
+        tokio::select! {
+            status = child.wait() => return Ok(status?),
+            _ = stop.changed() => kill_process(pid, Signal::TERM)?,
+        }
+        Ok(child.wait().await?)
+    }
+
+    /// The child inherits this thread's cores, and the kernel ends it if this thread ends.
+    fn spawn(&self) -> anyhow::Result<Child> {
+        sched_setaffinity(None, &self.cores)?;
+        let mut command = Command::new(&self.program);
+        command.args(&self.words).stdin(Stdio::null());
+        Ok(command.env(process::PARENT_PID_VAR, std::process::id().to_string()).spawn()?)
+    }
+}
+
+/// The machine's memory, or its container's if that is less.
+fn machine_memory_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let total = system.totalram as u64 * u64::from(system.mem_unit);
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+    limit.trim().parse().map_or(total, |limit| total.min(limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::{Cli, CliCommand};
+
+    fn plan(flags: &str, core_count: usize) -> anyhow::Result<Vec<SupervisedNode>> {
+        let words = ["stripewell", "server"].into_iter().chain(flags.split_whitespace());
+        let CliCommand::Server(args) = Cli::try_parse_from(words)?.command else {
+            unreachable!("the command is `server`");
+        };
+        let mut cores = CpuSet::new();
+        (0..core_count).for_each(|core| cores.set(core));
+        args.plan(&cores, 64 << 30)
+    }
+
+    #[test]
+    fn a_server_of_16_cores_and_64_gib_runs_four_nodes_of_14_on_their_own_cores() {
+        let flags = "--listen 0.0.0.0:7000 --advertise-host cache1 --peer-listen 0.0.0.0:7100 \
+                     --state-dir /nowhere -- --rack r1";
+        let nodes = plan(flags, 16).unwrap();
+        assert_eq!(nodes.len(), 4);
+        let last = format!(
+            "node --listen 0.0.0.0:7003 --advertise cache1:7003 --peer-listen 0.0.0.0:7103 \
+             --memory {} --state-dir /nowhere/node3 --rack r1",
+            14u64 << 30
+        );
+        assert_eq!(nodes[3].words.join(" ".as_ref()), *last);
+        assert!((0..16).all(|core| nodes[3].cores.is_set(core) == (core >= 12)));
+    }
+
+    #[test]
+    fn a_small_machine_runs_one_node_and_no_kept_lanes_are_left_out() {
+        assert_eq!(plan("", 2).unwrap().len(), 1);
+        let dir = tempfile::tempdir().unwrap();
+        (0..3).for_each(|node| std::fs::create_dir(node_state_dir(dir.path(), node)).unwrap());
+        let nodes = plan(&format!("--state-dir {}", dir.path().display()), 2).unwrap();
+        assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.cores.count())), [2, 2, 2]);
+    }
+}
