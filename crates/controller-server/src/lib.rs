@@ -23,6 +23,7 @@ use runtime::settings::values;
 use runtime::{clock, process};
 use store::{EtcdArgs, EtcdStore, FileStore, StoreHandle};
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
 /// How to run a controller.
@@ -128,6 +129,11 @@ pub fn run(args: ControllerArgs) -> anyhow::Result<()> {
         }
         let hosts = AllowedHosts::new(args.http_host.iter().map(String::as_str));
         let page = page.map(|listener| DashboardServer::serve(listener, hosts)).transpose()?;
-        ControllerLoop::new(controller, store, page).run(listener).await
+        // A controller may end at any moment. One that exits by itself also writes its profile.
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            ended = ControllerLoop::new(controller, store, page).run(listener) => ended,
+            _ = terminate.recv() => Ok(()),
+        }
     })
 }

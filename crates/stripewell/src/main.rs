@@ -12,9 +12,15 @@ use runtime::{logging, process, settings};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The variable is set by `cargo xtask release`.
+const VERSION: &str = match option_env!("PROFILE_GUIDED_BUILD") {
+    Some(_) => concat!(env!("CARGO_PKG_VERSION"), " (profile-guided)"),
+    None => env!("CARGO_PKG_VERSION"),
+};
+
 /// An in-memory key-value store that survives crashes with parity instead of copies.
 #[derive(Parser)]
-#[command(name = "stripewell", version, max_term_width = 100)]
+#[command(name = "stripewell", version = VERSION, max_term_width = 100)]
 struct Cli {
     #[command(subcommand)]
     command: CliCommand,

@@ -12,6 +12,12 @@ pub fn current() -> anyhow::Result<PathBuf> {
     build(Path::new("."), &target())
 }
 
+/// This checkout's profile-guided build.
+pub fn profile_guided() -> anyhow::Result<PathBuf> {
+    run(Command::new("cargo").args(["xtask", "release"]))?;
+    Ok(fs::canonicalize("target/dist/stripewell")?)
+}
+
 /// The program at this path if it is a file. Otherwise builds that commit under `target/`.
 pub fn earlier(commit_or_file: &str) -> anyhow::Result<PathBuf> {
     if Path::new(commit_or_file).is_file() {

@@ -17,6 +17,7 @@ pub struct TestEnvironment {
     /// The program that generates the load for every contender.
     bench: PathBuf,
     stripewell: PathBuf,
+    profile_guided: Option<PathBuf>,
     baseline: Option<PathBuf>,
     server_cores: CoreSet,
     load_cores: CoreSet,
@@ -48,6 +49,7 @@ impl TestEnvironment {
         Ok(Self {
             setting: setting(args, &cores, &server_cores)?,
             stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
+            profile_guided: args.profile_guided.then(binaries::profile_guided).transpose()?,
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
             only: args.only.clone(),
             quick: args.quick,
@@ -61,16 +63,24 @@ impl TestEnvironment {
 
     pub fn admits(&self, contender: Contender) -> bool {
         let wanted = self.only.is_empty() || self.only.contains(&contender);
-        wanted && (contender != Contender::Baseline || self.baseline.is_some())
+        wanted && self.stripewell_for(contender).is_some()
+    }
+
+    /// The contender's build, or `None` if it is one that was not asked for.
+    fn stripewell_for(&self, contender: Contender) -> Option<&Path> {
+        match contender {
+            Contender::ProfileGuided => self.profile_guided.as_deref(),
+            Contender::Baseline => self.baseline.as_deref(),
+            _ => Some(&self.stripewell),
+        }
     }
 
     pub fn trial(&self, contender: Contender, pinning: CorePinning) -> Trial<'_> {
-        let baseline = self.baseline.as_ref().filter(|_| contender == Contender::Baseline);
         let pinned = pinning == CorePinning::Pinned;
         Trial {
             contender,
             pinning,
-            stripewell: baseline.unwrap_or(&self.stripewell),
+            stripewell: self.stripewell_for(contender).expect("the contender is admitted"),
             bench: &self.bench,
             server_cores: if pinned { &self.server_cores } else { &self.cores },
             load_cores: if pinned { &self.load_cores } else { &self.cores },
@@ -97,7 +107,8 @@ fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Resu
     let (day, _) = now.split_once('T').expect("a timestamp has a date and a time");
     let ours = match &args.binary {
         Some(binary) => Some(binary.display().to_string()),
-        None => binaries::printed("git", &["describe", "--always", "--dirty", "--exclude=*"]),
+        None => binaries::printed("git", &["describe", "--always", "--dirty", "--exclude=*"])
+            .map(|commit| format!("{commit}, a plain `cargo build --release`")),
     };
     let version_of = |server: &Path| {
         let line = binaries::printed(server, &["--version"])?;

@@ -11,6 +11,8 @@ use crate::results::RunResult;
 #[derive(clap::ValueEnum)]
 pub enum Contender {
     Stripewell,
+    /// The build that `cargo xtask release` makes
+    ProfileGuided,
     /// With TLS on every connection
     StripewellTls,
     /// The program that --baseline names
@@ -26,13 +28,20 @@ pub enum Contender {
 impl Contender {
     pub const OURS: &[Self] = &[Self::Stripewell, Self::Baseline];
     pub const SINGLE_COPIES: &[Self] =
-        &[Self::Stripewell, Self::Baseline, Self::Redis, Self::Valkey];
-    pub const ALL: &[Self] =
-        &[Self::Stripewell, Self::Baseline, Self::Redis, Self::Valkey, Self::RedisWait];
+        &[Self::Stripewell, Self::ProfileGuided, Self::Baseline, Self::Redis, Self::Valkey];
+    pub const ALL: &[Self] = &[
+        Self::Stripewell,
+        Self::ProfileGuided,
+        Self::Baseline,
+        Self::Redis,
+        Self::Valkey,
+        Self::RedisWait,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Stripewell => "Stripewell",
+            Self::ProfileGuided => "profile-guided",
             Self::StripewellTls => "with TLS",
             Self::Baseline => "baseline",
             Self::Redis => "Redis",

@@ -48,6 +48,9 @@ struct Args {
     /// The `stripewell` to measure [default: this checkout's release build]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
+    /// Also measure the build that `cargo xtask release` makes
+    #[arg(long)]
+    profile_guided: bool,
     /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: bcef162]
     #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = BASELINE_COMMIT)]
     baseline: Option<String>,

@@ -68,7 +68,7 @@ impl<'a> RunningCluster<'a> {
         let redis_copies = match trial.contender {
             Contender::Redis | Contender::Valkey => Some(1),
             Contender::RedisWait => Some(3),
-            Contender::Stripewell | Contender::StripewellTls | Contender::Baseline => None,
+            _ => None,
         };
         let keeps_lanes = shape.keeps_lanes
             && redis_copies.is_none()

@@ -1,5 +1,6 @@
 //! Installs what the checks need. No test is ever skipped for want of a program.
 
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
@@ -55,6 +56,15 @@ pub fn components() -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Installs the toolchain's `llvm-profdata`, if it is missing.
+pub fn llvm_tools() -> anyhow::Result<()> {
+    let libraries = output("rustc", &["--print", "target-libdir"]).context("cannot run rustc")?;
+    if Path::new(&libraries).with_file_name("bin/llvm-profdata").is_file() {
+        return Ok(());
+    }
+    run(Command::new("rustup").args(["component", "add", "llvm-tools"]))
 }
 
 fn missing_packages(names: &[&str]) -> Vec<&'static str> {

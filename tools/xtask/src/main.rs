@@ -25,6 +25,8 @@ enum Task {
     Golden,
     /// Install the programs and the clients that the tests need
     Install,
+    /// Make the profile-guided build that a release ships, as target/dist/stripewell
+    Release,
     /// Measure memory, speed and failover beside Redis and Valkey, and draw the results
     #[command(disable_help_flag = true)]
     Measure {
@@ -64,6 +66,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Lint => lint(),
         Task::Golden => golden(),
         Task::Install => install(),
+        Task::Release => release(),
         Task::Measure { words } => measure(&words),
         Task::Sim { words } => run_checker("stripewell-sim", &words),
         Task::Torture { words } => torture(&words),
@@ -97,6 +100,12 @@ fn lint() -> anyhow::Result<()> {
     install::components()?;
     cargo("fmt --all --check")?;
     cargo("clippy --workspace --all-targets --locked -- --deny warnings")
+}
+
+fn release() -> anyhow::Result<()> {
+    install::programs_named(&["redis-cli"])?;
+    install::llvm_tools()?;
+    cargo("run --quiet --package stripewell-release")
 }
 
 /// Runs `measure`, which is a separate program so that the other tasks need not wait for it to

@@ -68,6 +68,7 @@ fn limits(line: &RowSummary) -> impl Iterator<Item = f64> {
 fn colour(contender: Contender) -> &'static str {
     match contender {
         Contender::Stripewell => BLUE,
+        Contender::ProfileGuided => "#0a3a80",
         Contender::StripewellTls => "#1a9e8f",
         Contender::Baseline => "#a9c7f5",
         Contender::Redis => "#8c959f",

@@ -7,6 +7,7 @@ use rustix::process::Signal;
 
 use super::failover_run;
 use crate::environment::Trial;
+use crate::experiment::Contender::{Baseline, Redis, RedisWait, Stripewell, Valkey};
 use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
 use crate::load::{KEYS_PER_GB, NODE_RATE, RunningBench};
@@ -20,11 +21,11 @@ const SHORT_VALUES: &str = "--max-bytes 1550";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn suite() -> Suite {
-    let ratio = |name, contenders, procedure: fn(&Trial) -> _, case, limit| {
+    let ratio = |name, contenders: &'static [_], procedure: fn(&Trial) -> _, case, limit| {
         let experiment = Experiment::new(name, contenders, procedure);
         experiment.row(Figure::MemoryRatio, case, &[Goal::under(limit)])
     };
-    let (all, ours) = (Contender::ALL, Contender::OURS);
+    let (all, ours) = (&[Stripewell, Baseline, Redis, Valkey, RedisWait], Contender::OURS);
     Suite {
         name: "memory",
         title: "Memory",
