@@ -116,7 +116,7 @@ pub(crate) struct TrafficArgs {
     /// Requests a second, in open loop [default: closed loop, as fast as answers come]
     #[arg(long)]
     pub rate: Option<NonZeroU32>,
-    /// The most requests in flight on one connection [default: 1; 128 in open loop]
+    /// The most requests in flight on one connection [default: 1; 4096 in open loop]
     #[arg(long)]
     pub pipeline: Option<NonZeroUsize>,
     /// The share of requests that are reads

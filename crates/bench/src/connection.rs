@@ -1,4 +1,4 @@
-//! One socket, with at most one batch of requests in flight.
+//! One socket, and the requests that are in flight on it.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -94,6 +94,9 @@ impl BenchConn {
         verifier: &mut ReplyVerifier,
         now: Instant,
     ) -> io::Result<()> {
+        if self.is_idle() {
+            self.silent_since = now;
+        }
         let mut owed_wait = None;
         for request in batch {
             let attempt = verifier.encode(request, now, &mut self.output);
@@ -108,7 +111,6 @@ impl BenchConn {
             self.output.extend_from_slice(request);
             self.awaited.push_back(AwaitedReply::Wait { replicas: *replicas });
         }
-        self.silent_since = now;
         until_blocked(self.write())
     }
 

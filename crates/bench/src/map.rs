@@ -43,7 +43,7 @@ pub(crate) type SlotMap = FxHashMap<NodeAddress, Vec<RangeInclusive<u16>>>;
 /// The latest map. Its thread ends when this is dropped.
 pub(crate) struct SlotMapWatcher {
     latest: Arc<Mutex<Arc<SlotMap>>>,
-    refresh_requests: SyncSender<()>,
+    refresh_requests: SyncSender<Vec<NodeAddress>>,
 }
 
 impl SlotMapWatcher {
@@ -66,20 +66,22 @@ impl SlotMapWatcher {
         self.latest.lock().expect("no thread panics with the lock").clone()
     }
 
-    /// Asks for a fresh map, without waiting for it.
-    pub fn request_refresh(&self) {
-        _ = self.refresh_requests.try_send(());
+    /// Asks for a fresh map, without waiting for it. A `stalled` node is asked only if no other is
+    /// left, since the wait for it would count as part of the cluster's outage.
+    pub fn request_refresh(&self, stalled: Vec<NodeAddress>) {
+        _ = self.refresh_requests.try_send(stalled);
     }
 }
 
-fn refresh(latest: &Mutex<Arc<SlotMap>>, requests: &Receiver<()>, dialer: &Dialer) {
+fn refresh(latest: &Mutex<Arc<SlotMap>>, requests: &Receiver<Vec<NodeAddress>>, dialer: &Dialer) {
     let lock = || latest.lock().expect("no thread panics with the lock");
     let mut failed_at = FxHashMap::<NodeAddress, Instant>::default();
-    while requests.recv().is_ok() {
+    while let Ok(stalled) = requests.recv() {
         failed_at.retain(|_, at| at.elapsed() < FAILED_NODE_BACKOFF);
         let known = lock().clone();
         let trusted = known.keys().filter(|node| !failed_at.contains_key(node));
-        match trusted.choose(&mut rand::rng()) {
+        let prompt = trusted.clone().filter(|node| !stalled.contains(node));
+        match prompt.choose(&mut rand::rng()).or_else(|| trusted.choose(&mut rand::rng())) {
             None => failed_at.clear(),
             Some(node) => match fetch(node, dialer, REFRESH_TIMEOUT) {
                 Ok(map) => *lock() = Arc::new(map),

@@ -11,6 +11,8 @@ use crate::dial::Dialer;
 const SWEEP_WINDOW: usize = 2048;
 /// Bounds a thread's memory when the cluster falls behind an open loop.
 const OPEN_WINDOW: usize = 1 << 20;
+/// Enough for one connection to carry 20,000 requests a second while each takes 0.2 s.
+const OPEN_PIPELINE: usize = 4096;
 
 /// When requests are made.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,7 +58,7 @@ impl PhasePlan {
                 (
                     LoadMode::OpenLoop { thread_rate },
                     connections.div_ceil(2),
-                    given(traffic.pipeline, 128),
+                    given(traffic.pipeline, OPEN_PIPELINE),
                 )
             }
             _ => (LoadMode::Sweep, connections.min(2), 64),

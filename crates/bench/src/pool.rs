@@ -7,7 +7,7 @@ use mio::{Registry, Token};
 
 use crate::connection::BenchConn;
 use crate::dial::NodeAddress;
-use crate::plan::PhasePlan;
+use crate::plan::{LoadMode, PhasePlan};
 use crate::verifier::{BenchRequest, ReplyVerifier};
 
 /// A node that owes answers and gives none for this long may be dead or frozen.
@@ -59,27 +59,47 @@ impl<'a> ConnPool<'a> {
         self.queue.len() + greeted.map(BenchConn::load).sum::<usize>()
     }
 
-    /// Gives a batch to each idle connection, while there are batches of `min_batch` requests.
+    pub fn address(&self) -> &NodeAddress {
+        &self.address
+    }
+
+    /// Gives a batch to each connection with room, while there are batches of `min_batch` requests.
     pub fn send(&mut self, min_batch: usize, verifier: &mut ReplyVerifier, now: Instant) {
         while self.queue.len() >= min_batch
-            && let Some(index) = self.idle.pop()
+            && let Some(index) = self.idle.pop().or_else(|| self.least_busy_with_room())
         {
-            let connection = self.connections[index].as_mut().expect("an idle connection is open");
-            let batch = self.queue.drain(..self.queue.len().min(self.plan.pipeline));
+            let connection = self.connections[index].as_mut().expect("it is open");
+            let room = self.plan.pipeline - connection.load();
+            let batch = self.queue.drain(..self.queue.len().min(room));
             if connection.send(batch, self.plan.wait.as_ref(), verifier, now).is_err() {
                 self.close(index, "connection lost", verifier);
             }
         }
     }
 
+    /// An open loop does not wait for one batch to be answered before it sends the next. That would
+    /// cap a connection at a batch for each round trip, and time a queue of the benchmark's own
+    /// (`journal/085`).
+    fn least_busy_with_room(&self) -> Option<usize> {
+        if !matches!(self.plan.mode, LoadMode::OpenLoop { .. }) {
+            return None;
+        }
+        let open =
+            self.connections.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
+        let with_room = open.filter(|(_, it)| it.is_greeted() && it.load() < self.plan.pipeline);
+        with_room.min_by_key(|(_, it)| it.load()).map(|(index, _)| index)
+    }
+
     pub fn handle_ready(&mut self, index: usize, verifier: &mut ReplyVerifier) {
         let Some(connection) = &mut self.connections[index] else { return };
-        let was_idle = connection.is_idle();
+        let (was_idle, silent_since) = (connection.is_idle(), connection.silent_since);
         if connection.handle_ready(verifier).is_err() {
             return self.close(index, "connection lost", verifier);
         }
-        if !was_idle && connection.is_idle() {
+        if connection.silent_since != silent_since {
             self.heard = connection.silent_since;
+        }
+        if !was_idle && connection.is_idle() {
             self.idle.push(index);
         }
     }

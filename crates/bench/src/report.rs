@@ -56,6 +56,9 @@ pub struct RequestStats {
     pub read_outage_ms: f64,
     /// The same for writes.
     pub write_outage_ms: f64,
+    /// The longest that a request was due before it was first sent. This part of a latency was
+    /// spent in the benchmark, for want of a connection with room or of CPU.
+    pub unsent_ms: f64,
     /// Reads that found a value.
     pub found: u64,
     /// The bytes of those keys and values. In the verify phase, this is the raw data.
@@ -171,6 +174,7 @@ impl RequestStats {
         self.hot_writes.add(&other.hot_writes);
         self.read_outage_ms = self.read_outage_ms.max(other.read_outage_ms);
         self.write_outage_ms = self.write_outage_ms.max(other.write_outage_ms);
+        self.unsent_ms = self.unsent_ms.max(other.unsent_ms);
         self.found += other.found;
         self.found_bytes += other.found_bytes;
         other.errors.iter().for_each(|(kind, &errors)| self.count_errors(kind, errors));

@@ -44,6 +44,10 @@ impl<'a> RequestRouter<'a> {
         self.pools[self.pool_for(request)].stalled
     }
 
+    pub fn stalled_nodes(&self) -> Vec<NodeAddress> {
+        self.pools.iter().filter(|pool| pool.stalled).map(|pool| pool.address().clone()).collect()
+    }
+
     pub fn enqueue(&mut self, request: BenchRequest) {
         let pool = self.pool_for(&request);
         let queue = &mut self.pools[pool].queue;

@@ -7,6 +7,8 @@ use indicatif::{DecimalBytes, HumanCount};
 use crate::args::BenchPhase;
 use crate::report::{BenchReport, PhaseReport, RequestStats};
 
+const NOTABLE_UNSENT_MS: f64 = 100.0;
+
 pub(crate) struct ReportTable<'a> {
     pub report: &'a BenchReport,
     pub with_timeline: bool,
@@ -39,6 +41,10 @@ fn write_phase(f: &mut Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
     if phase.phase == BenchPhase::Verify {
         let (keys, bytes) = (HumanCount(total.found), DecimalBytes(total.found_bytes));
         writeln!(f, "  found {keys} keys, {bytes} with their values")?;
+    }
+    if phase.phase == BenchPhase::Run && total.unsent_ms > NOTABLE_UNSENT_MS {
+        let unsent = time(total.unsent_ms * 1e3);
+        writeln!(f, "  that includes up to {unsent} in this benchmark, before a request was sent")?;
     }
     if !total.errors.is_empty() {
         let errors = total.errors.iter().map(|(kind, &n)| format!("{} {kind}", HumanCount(n)));

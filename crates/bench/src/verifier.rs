@@ -85,6 +85,10 @@ impl<'a> ReplyVerifier<'a> {
         out: &mut Vec<u8>,
     ) -> SentRequest {
         let Workload { dataset, oracle, expiry, .. } = self.workload;
+        if request.failures == 0 {
+            let unsent_ms = (now - request.due).as_micros() as f64 / 1e3;
+            self.stats.unsent_ms = self.stats.unsent_ms.max(unsent_ms);
+        }
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
         match request.operation {

@@ -134,8 +134,10 @@ impl<'a> Worker<'a> {
     }
 
     fn retry(&mut self, now: Instant) {
+        if !self.verifier.retries.is_empty() {
+            self.watch.request_refresh(self.router.stalled_nodes());
+        }
         for RetryRequest { request, moved_to } in std::mem::take(&mut self.verifier.retries) {
-            self.watch.request_refresh();
             if let Some(owner) = moved_to {
                 self.router.redirect(request.slot, &owner);
             }
@@ -161,7 +163,7 @@ impl<'a> Worker<'a> {
         let pools = || self.router.pools.iter().filter(|pool| pool.in_map);
         let stalled = || pools().filter(|pool| pool.stalled);
         if stalled().next().is_some() {
-            self.watch.request_refresh();
+            self.watch.request_refresh(self.router.stalled_nodes());
         }
         self.window = match self.plan.mode {
             // Requests that are stuck on a stalled node do not count against the window.

@@ -20,7 +20,11 @@ enum ServerFault {
     /// Refuses every `SET`, not just every tenth.
     IsFull,
     AppliesAndHangsUp,
+    /// Answers no `GET` until [`HELD_READS`] of them are waiting on its connection.
+    HoldsReads,
 }
+
+const HELD_READS: usize = 200;
 
 struct FaultyServer {
     fault: ServerFault,
@@ -49,7 +53,7 @@ impl FaultyServer {
         self.sets += 1;
         let is_due = self.sets.is_multiple_of(10) || matches!(self.fault, ServerFault::IsFull);
         match if is_due { self.fault } else { ServerFault::None } {
-            ServerFault::None => _ = self.values.insert(key, value),
+            ServerFault::None | ServerFault::HoldsReads => _ = self.values.insert(key, value),
             ServerFault::AcknowledgesAndDrops => {}
             ServerFault::FlipsABit => {
                 value[50] ^= 1;
@@ -71,19 +75,24 @@ impl FaultyServer {
 
 fn serve(mut socket: TcpStream, server: &Mutex<FaultyServer>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
-    let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+    let (mut input, mut output, mut chunk) = (Vec::new(), Vec::new(), [0; 4096]);
+    let holds_reads = matches!(server.lock().ok()?.fault, ServerFault::HoldsReads);
+    let mut reads_to_hold = if holds_reads { HELD_READS } else { 0 };
     loop {
         let length = socket.read(&mut chunk).ok().filter(|&length| length > 0)?;
         input.extend_from_slice(&chunk[..length]);
         while let Some((request, length)) = RespReply::parse(&input).ok()? {
             let words: Vec<_> =
                 request.as_array()?.iter().filter_map(RespReply::as_bytes).collect();
-            let mut output = Vec::new();
             server
                 .lock()
                 .ok()?
                 .answer(&words, ReplyWriter::new(&mut output, RespVersion::default()))?;
-            socket.write_all(&output).ok()?;
+            if words[0] == b"GET" && reads_to_hold > 0 {
+                reads_to_hold -= 1;
+            } else {
+                socket.write_all(&std::mem::take(&mut output)).ok()?;
+            }
             input.drain(..length);
         }
     }
@@ -120,6 +129,14 @@ fn an_honest_server_passes_however_writes_overlap() {
         assert!(run.hot_writes.count() > 0 && run.reads.count() > 0);
         assert_eq!((run.wrong, run.unanswered), (0, 0), "{:?}", run.wrong_examples);
     }
+}
+
+#[test]
+fn an_open_loop_keeps_sending_while_earlier_requests_are_unanswered() {
+    let flags = "--phases run --read-share 1 --rate 10000 --duration 300ms --timeout 60s";
+    let run = bench(ServerFault::HoldsReads, flags);
+    assert!(run.reads.count() > HELD_READS as u64);
+    assert_eq!((run.errors.len(), run.unanswered), (0, 0), "{:?}", run.errors);
 }
 
 #[test]
