@@ -239,3 +239,15 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations:
               summary: "The cluster had a backup within the last day, and now has none."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_slow_host{instance="a", host="db7"}', values: 1 stale _x3 1x10 }
+    alert_rule_test:
+      - { alertname: StripewellSlowHost, eval_time: 7m }
+      - alertname: StripewellSlowHost
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket, host: db7 }
+            exp_annotations:
+              summary: "Host db7 answers its peers slowly, and is on probation. `stripewell status` says why."

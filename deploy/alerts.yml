@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "Nodes have been catching up for 5 minutes. `stripewell status` names them."
 
+      # A host that is slow for a moment is routed around, and taken back, without anyone's help.
+      - alert: StripewellSlowHost
+        expr: max by (cluster, host) (count_over_time(stripewell_slow_host[30m:1m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "Host {{ $labels.host }} answers its peers slowly, and is on probation. `stripewell status` says why."
+
       - alert: StripewellUnkeptLanes
         expr: stripewell_node_unkept_lanes > 0
         for: 1m

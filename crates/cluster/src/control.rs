@@ -41,6 +41,24 @@ pub struct Heartbeat {
     pub kept: Vec<(LaneId, MapVersion)>,
     /// The peers that the node cannot reach.
     pub suspects: Vec<(NodeId, PeerFailure)>,
+    /// How promptly the node and its peers run.
+    pub latency: LatencyReport,
+}
+
+/// How long a node's peers take to answer it, and what would explain a delay of its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LatencyReport {
+    /// The peers that have owed an answer for [`ANSWER_TIMEOUT`](crate::timeouts::ANSWER_TIMEOUT) or
+    /// longer, and for how long.
+    pub overdue_peers: Vec<(NodeId, Duration)>,
+    /// The peers that keep taking far longer than the others, and how long they take.
+    pub slow_peers: Vec<(NodeId, Duration)>,
+    /// The longest wait that ended in the last tick, unless all were short.
+    pub longest_wait: Option<(NodeId, Duration)>,
+    /// How much of a core the node has used in the last few seconds.
+    pub cpu_percent: u8,
+    /// How late the node's ticks were in that time, on average.
+    pub tick_lateness: Duration,
 }
 
 /// What is wrong with a peer.

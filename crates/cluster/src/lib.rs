@@ -19,7 +19,7 @@ pub use backup::{
 };
 pub use change::{MapChange, UpdateError};
 pub use compression::{CompressionMode, CompressionStats};
-pub use control::{FromNode, Heartbeat, PeerFailure, ToNode};
+pub use control::{FromNode, Heartbeat, LatencyReport, PeerFailure, ToNode};
 pub use history::VersionHistory;
 pub use ids::{
     BadErasureCode, ClusterId, ErasureCode, HashSlot, LaneId, MapVersion, NodeId, PodId, StripeId,
@@ -27,7 +27,7 @@ pub use ids::{
 pub use log::{MapLog, MapUpdate};
 pub use map::{
     ClusterMap, ClusterSettings, Holder, LaneRoute, Member, MemberState, NodeProfile, PlannedMove,
-    SlotRange, Stripe,
+    SlotRange, SlowPart, Slowness, Stripe,
 };
 pub use stats::{LatencyHistogram, MemoryUsage, NodeStats};
 pub use time::{ClockReading, CpuTimes, MonoTime, WorkClocks};

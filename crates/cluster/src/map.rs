@@ -1,6 +1,7 @@
 //! The map: slots to lanes, and lanes to nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,38 @@ pub struct Member {
     pub state: MemberState,
     /// Whether an operator has asked for the node's lanes to be moved away.
     pub draining: bool,
+    /// Why the node is on probation, if its peers have found it slow. It is then kept without lanes
+    /// wherever another node can hold them.
+    pub slowness: Option<Slowness>,
+}
+
+/// What was wrong with a node when it was found slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    /// How long its peers waited for its answers.
+    pub wait_ms: u32,
+    /// Where that time probably went.
+    pub part: SlowPart,
+}
+
+/// What makes a node slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SlowPart {
+    /// The node's process does not get to run.
+    Host,
+    /// The process runs on time, and its messages are delayed.
+    Network,
+}
+
+impl fmt::Display for Slowness {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = match self.part {
+            SlowPart::Host => "its process is kept from running",
+            SlowPart::Network => "its network delays them",
+        };
+        write!(out, "its answers to peers took {} ms, because {cause}", self.wait_ms)
+    }
 }
 
 /// Whether a node seems alive. This is only a hint: the correctness of no reply depends on it.
@@ -198,7 +231,12 @@ impl Member {
 
     /// Whether the node may be given more lanes.
     pub fn accepts_lanes(&self) -> bool {
-        self.state == MemberState::Up && !self.draining
+        self.state == MemberState::Up && !self.sheds_lanes()
+    }
+
+    /// Whether the node's lanes belong elsewhere, because it is draining or slow.
+    pub fn sheds_lanes(&self) -> bool {
+        self.draining || self.slowness.is_some()
     }
 }
 
@@ -253,6 +291,12 @@ impl ClusterMap {
             *counts.entry(holder.node).or_default() += 1;
         }
         counts
+    }
+
+    /// How many hosts of a pod have a member that is up.
+    pub fn up_host_count(&self, pod: PodId) -> usize {
+        let up = self.members.values().filter(|it| it.pod == pod && it.state == MemberState::Up);
+        up.map(|member| &member.profile.host).collect::<BTreeSet<_>>().len()
     }
 
     /// The stripe with this id, which must exist.

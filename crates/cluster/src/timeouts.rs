@@ -15,6 +15,9 @@
 //! 1500  requests that still cannot run are refused     REQUEST_HOLD_TIMEOUT
 //! 3000  writes that are still unsaved get `UNCERTAIN`  REPLY_TIMEOUT
 //! ```
+//!
+//! The controller fits the eviction to the stalls that it has seen. In a calm pod with clients it comes
+//! after [`EARLY_EVICTION_TIMEOUT`], and in a crowded one after several seconds.
 
 use std::time::Duration;
 
@@ -36,8 +39,13 @@ pub const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 pub const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(200);
 /// A controller no longer counts a node as heard after this much silence.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(300);
-/// The shortest silence that can cost a node its lanes.
+/// The silence that costs a node its lanes, unless its pod is known to be calm or crowded.
 pub const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node reports a peer as overdue once a lease request or a ping is this old. Unlike other frames,
+/// those are answered at once.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(125);
+/// The shortest silence that can cost a node its lanes.
+pub const EARLY_EVICTION_TIMEOUT: Duration = Duration::from_millis(150);
 
 // One late heartbeat must not prompt a probe.
 assert_fits!([HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL] within PROBE_AFTER_SILENCE);
@@ -79,6 +87,10 @@ assert_fits!([
 // wait for a turn, and the sender may then be in a long turn of its own.
 assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN, MAX_TURN] within ACK_TIMEOUT);
 assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN] within PROBE_AFTER_SILENCE);
+assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN] within EARLY_EVICTION_TIMEOUT);
+assert_fits!([MAX_TURN, MAX_TURN] within ANSWER_TIMEOUT);
+// A node looks for overdue answers when it has planned to, and plans that at its ticks.
+assert_fits!([HEARTBEAT_INTERVAL] within ANSWER_TIMEOUT);
 
 // Pauses of a process, such as a suspended virtual machine.
 

@@ -1,5 +1,6 @@
 //! A controller's metrics: the cluster as the controller sees it, and its requests to the store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{LatencyHistogram, MonoTime, SlotRange};
@@ -83,6 +84,14 @@ fn add_safety(metrics: &mut MetricsWriter, status: &ClusterStatus) {
     let living = status.nodes.iter().filter(|node| node.living).count() as u64;
     let nodes = [("living", living), ("away", status.nodes.len() as u64 - living)];
     metrics.gauges("nodes", "Members of the cluster", "state", nodes);
+    let slow_hosts = BTreeSet::from_iter(status.slow_nodes().into_iter().map(|node| &node.host));
+    let slow_hosts = slow_hosts.into_iter().map(|host| (host, 1));
+    metrics.gauges(
+        "slow_host",
+        "1 for each host that is on probation for being slow",
+        "host",
+        slow_hosts,
+    );
     let keepers = status.nodes.iter().filter(|node| node.living && node.keeps_lanes).count();
     metrics.gauge("nodes_keeping_lanes", "Living nodes with a state directory", keepers as f64);
 }

@@ -114,6 +114,13 @@ fn log_member_change(was: Option<&Member>, is: &Member, liveness: Liveness) {
         }
         (MemberState::Silent, _) => warn!(%host, "{address} is silent, to its peers too"),
     }
+    match (was.slowness, is.slowness) {
+        (None, Some(why)) => warn!(%host, "{address} is slow, and is put on probation: {why}"),
+        (Some(_), None) => {
+            info!(%host, "{address} answers promptly again, and its probation is over")
+        }
+        _ => {}
+    }
     if was.draining != is.draining {
         info!("{address} is {}", if is.draining { "draining" } else { "no longer draining" });
     }

@@ -211,7 +211,9 @@ fn plan_input<'a>(
     }
     let describe = |&node: &NodeId| {
         let report = member_report(detector.liveness(node), nodes.records.get(&node));
-        (node, MemberReport { heard: evidence.heard.contains_key(&node), ..report })
+        let (heard, slowness) =
+            (evidence.heard.contains_key(&node), detector.slowness.verdict(node));
+        (node, MemberReport { heard, slowness, ..report })
     };
     let reports = evidence.map.members.keys().map(describe).collect();
     let (congested, unwitnessed) =
@@ -230,6 +232,7 @@ fn member_report(liveness: Liveness, record: Option<&NodeRecord>) -> MemberRepor
     MemberReport {
         liveness,
         heard: true,
+        slowness: None,
         whole: record.map_or(&[], |record| &record.whole),
         kept: record.map_or(&[], |record| &record.kept),
         stats: record.and_then(|record| record.stats.as_ref()).map(|sample| &sample.stats),

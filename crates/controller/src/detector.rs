@@ -38,9 +38,15 @@
 //! pod that `congestion` has marked it is [`CONGESTED_TIMEOUT`], and a stall must stand out from
 //! the others as well: see [`stall_threshold`].
 //!
+//! The timeout also follows the pod's `jitter`, in both directions (`journal/083`). It is at least a
+//! multiple of the hiccups that have lately been widespread. And where even the longest hiccup has
+//! been short, a node is silent *early*, once it has missed a heartbeat and kept two peers waiting
+//! for [`EARLY_EVICTION_TIMEOUT`]. That is allowed only where a mistake would be cheap: see
+//! [`FailureDetector::early_timeout`].
+//!
 //! # Example
 //!
-//! Node N loses power just after a heartbeat, in a calm pod:
+//! Node N loses power just after a heartbeat, in an idle pod:
 //!
 //! ```text
 //!    0 ms  N's last heartbeat arrives.                                     Living
@@ -60,17 +66,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::EVICTION_TIMEOUT;
+use cluster::timeouts::{EARLY_EVICTION_TIMEOUT, EVICTION_TIMEOUT};
 use cluster::{ClusterMap, ErasureCode, MemberState, MonoTime, NodeId};
 use probes::RarePath;
 use rustc_hash::FxHashSet;
 
 use crate::congestion::CongestionDetector;
 use crate::evidence::Evidence;
+use crate::jitter::JitterHistory;
 use crate::plan::{AbsenceCause, Liveness};
+use crate::slowness::SlownessDetector;
 
 /// The most by which signs of overload can multiply [`EVICTION_TIMEOUT`] (`journal/011`).
 const MAX_TIMEOUT_FACTOR: usize = 6;
+/// An early eviction waits for this many times the pod's longest hiccup (`journal/083`).
+const LONGEST_HICCUP_FACTOR: u32 = 3;
+/// Any eviction waits for this many times the pod's widespread hiccups.
+const WIDESPREAD_HICCUP_FACTOR: u32 = 8;
+/// A pod is not known to be calm until a controller has watched it this long, and been punctual itself.
+const MIN_CALM_WATCH: Duration = Duration::from_secs(10);
 /// How long silence or a stall must last to count in a congested pod (`journal/030`).
 const CONGESTED_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the links of an evicted node must stay clear before it is given lanes again.
@@ -159,11 +173,18 @@ struct FailureFindings {
     blamed: BTreeSet<NodeId>,
     /// See [`Evidence::lingering_stalls`].
     lingering: BTreeMap<NodeId, Duration>,
+    early_eviction_at: Option<MonoTime>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct FailureDetector {
     pub congestion: CongestionDetector,
+    pub jitter: JitterHistory,
+    pub slowness: SlownessDetector,
+    /// Since when the controller has had a map, and has not been late itself.
+    calm_since: MonoTime,
+    /// When a node that is now unanswering will have been so for long enough.
+    early_eviction_at: Option<MonoTime>,
     members: BTreeMap<NodeId, MemberHealth>,
     /// How many lanes each member holds, if any.
     lanes: BTreeMap<NodeId, usize>,
@@ -190,10 +211,22 @@ impl FailureDetector {
     }
 
     /// Forgets how long members have been down or healthy, after a gap in the controller's watch.
-    pub fn restart(&mut self) {
+    pub fn restart(&mut self, now: MonoTime) {
+        self.restart_calm(now);
+        self.slowness.restart();
         for health in self.members.values_mut() {
             (health.down_since, health.healthy_since) = (None, None);
         }
+    }
+
+    /// Puts early evictions off, since whatever delayed the controller may have delayed the nodes.
+    pub fn restart_calm(&mut self, now: MonoTime) {
+        self.calm_since = now;
+    }
+
+    /// When a verdict will change, if nothing more is heard.
+    pub fn deadline(&self) -> Option<MonoTime> {
+        self.early_eviction_at
     }
 
     /// Counts flaps in a new map, and notices if it contradicts this controller's verdicts.
@@ -205,6 +238,10 @@ impl FailureDetector {
         is_own: bool,
         now: MonoTime,
     ) {
+        if old.is_none() {
+            self.restart_calm(now);
+        }
+        self.slowness.handle_new_map(old, new, now);
         self.lanes = new.lane_counts();
         self.members.retain(|node, _| new.members.contains_key(node));
         for (node, member) in &new.members {
@@ -238,8 +275,12 @@ impl FailureDetector {
         self.overruled_at.take_if(|at| hears_most || evidence.now - *at > OVERRULED_TIMEOUT);
 
         let findings = self.find_failures(evidence, dead);
+        self.early_eviction_at = findings.early_eviction_at;
         let mut severity =
             if was == (quorum, self.overruled_at) { Severity::None } else { Severity::Minor };
+        if self.slowness.assess(evidence, |pod| hears_most && !self.congestion.affects(pod)) {
+            severity = Severity::Minor;
+        }
         for (&node, health) in &mut self.members {
             let liveness = health.update(node, evidence, &findings, self.lanes.contains_key(&node));
             severity = severity.max(match liveness {
@@ -285,16 +326,35 @@ impl FailureDetector {
         // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
         let (late, is_minority) = (evidence.late_neighbours(), self.quorum.is_minority());
         let is_congested = |node| self.congestion.affects(evidence.pod(node));
+        let for_jitter = |node| {
+            let widespread = self.jitter.widespread(evidence.pod(node), evidence.now);
+            (widespread * WIDESPREAD_HICCUP_FACTOR).min(scaled_timeout(MAX_TIMEOUT_FACTOR))
+        };
         let timeout = |node| match is_congested(node) {
             true => CONGESTED_TIMEOUT,
-            false => scaled_timeout(late(node) + 2 * usize::from(is_minority)),
+            false => {
+                scaled_timeout(late(node) + 2 * usize::from(is_minority)).max(for_jitter(node))
+            }
         };
 
         let is_unreachable = evidence.peers_confirm_silence();
         let is_silent =
             |&node: &NodeId| evidence.silence(node) >= timeout(node) && is_unreachable(node);
         let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
-        let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
+        let mut silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
+        let mut early_eviction_at = None;
+        for (node, waited) in evidence.unanswering() {
+            let is_usual =
+                !is_minority && timeout(node) == EVICTION_TIMEOUT && !dead.contains(&node);
+            match is_usual.then(|| self.early_timeout(node, evidence)).flatten() {
+                Some(early) if waited < early => {
+                    let due = evidence.now + (early - waited);
+                    early_eviction_at = early_eviction_at.into_iter().chain([due]).min();
+                }
+                Some(_) if silent.insert(node) => probes::reach(RarePath::SilenceFoundEarly),
+                Some(_) | None => {}
+            }
+        }
 
         let members = evidence.map.members.iter().filter(|(_, it)| it.state == MemberState::Up);
         let is_out = |node| [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(node));
@@ -313,7 +373,33 @@ impl FailureDetector {
         // Under congestion some link is always stalled, and a node that is away would never return.
         let mut lingering = evidence.lingering_stalls(|node| in_play.contains(&node));
         lingering.retain(|&node, age| !is_congested(node) || *age >= CONGESTED_TIMEOUT);
-        FailureFindings { dead, silent, blamed, lingering }
+        FailureFindings { dead, silent, blamed, lingering, early_eviction_at }
+    }
+
+    /// How long a node may stay unanswering, if its pod allows an early eviction.
+    ///
+    /// A mistake must cost no more than a catching up. So every other host of the pod must be
+    /// punctual or hold nothing, or stripes could be halted; and there must be a spare host and a
+    /// second parity, or writes would be refused.
+    fn early_timeout(&self, node: NodeId, evidence: &Evidence) -> Option<Duration> {
+        let (map, now) = (evidence.map, evidence.now);
+        let suspect = &map.members[&node];
+        let longest = self.jitter.longest(suspect.pod, now);
+        let timeout = EARLY_EVICTION_TIMEOUT.max(longest * LONGEST_HICCUP_FACTOR);
+        if now - self.calm_since < MIN_CALM_WATCH || timeout >= EVICTION_TIMEOUT || map.code.m < 2 {
+            return None;
+        }
+        let mut others = map.members.iter().filter(|&(&other, member)| {
+            member.pod == suspect.pod
+                && member.profile.host != suspect.profile.host
+                && self.holds_lanes(other)
+        });
+        let is_punctual = |other| evidence.is_up(other) && evidence.silence(other) < timeout;
+        let has_spare_host = || {
+            let others = map.up_host_count(suspect.pod) - usize::from(evidence.is_up(node));
+            others >= map.code.width()
+        };
+        (others.all(|(&other, _)| is_punctual(other)) && has_spare_host()).then_some(timeout)
     }
 }
 
@@ -343,7 +429,11 @@ impl MemberHealth {
         findings: &FailureFindings,
         holds_lanes: bool,
     ) -> Liveness {
-        let (now, is_heard) = (evidence.now, evidence.heard.contains_key(&node));
+        // A node that was found silent early still counts as heard, until its heartbeat times out.
+        let now = evidence.now;
+        let has_spoken = evidence.is_up(node)
+            || self.flaps.is_none_or(|(at, _)| evidence.silence(node) <= now - at);
+        let is_heard = evidence.heard.contains_key(&node) && has_spoken;
         let lingering = findings.lingering.get(&node);
         let is_clean = is_heard && !evidence.is_up(node) && lingering.is_none();
         self.healthy_since = is_clean.then(|| self.healthy_since.unwrap_or(now));

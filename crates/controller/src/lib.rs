@@ -2,6 +2,7 @@
 //!
 //! - `sessions` records each node's heartbeats.
 //! - `detector` judges each member from the `evidence` in them, and `prober` asks for more.
+//!   Its timeouts follow each pod's `jitter` and `congestion`, and `slowness` finds the nodes that limp.
 //! - `timeline` checks that no node has a later map than the store.
 //! - `decide` then has `plan` build the next map, and `store_sync` stores it by compare-and-swap.
 //! - `announce` sends the change to the nodes.
@@ -16,11 +17,13 @@ mod congestion;
 mod decide;
 mod detector;
 mod evidence;
+mod jitter;
 mod messages;
 mod plan;
 mod prober;
 mod report;
 mod sessions;
+mod slowness;
 mod store_sync;
 mod timeline;
 
@@ -286,6 +289,9 @@ impl Controller {
     fn advance(&mut self, now: ClockReading) {
         let gap = now.instant - self.now;
         self.now = now.instant;
+        if gap >= 2 * CONTROLLER_REVIEW_INTERVAL {
+            self.detector.restart_calm(self.now);
+        }
         if gap >= CONTROLLER_PAUSE_THRESHOLD {
             probes::reach(RarePath::ControllerResumedFromPause);
             warn!("this controller was stalled for {gap:.2?}: restarting its timers");
@@ -300,7 +306,7 @@ impl Controller {
 
     fn reset_silence_timers(&mut self) {
         (self.awake_since, self.review_at) = (self.now, self.now);
-        self.detector.restart();
+        self.detector.restart(self.now);
         self.timers.restart();
     }
 
@@ -322,6 +328,7 @@ impl Controller {
         }
         self.answer_heartbeat(node);
         self.record_recoveries(node, &news.withdrawn);
+        self.record_hiccups(node, news.lateness);
         if news.death {
             self.review_at = self.now;
         } else if news.health {
@@ -329,6 +336,16 @@ impl Controller {
         }
         if news.lanes {
             self.plan_timer.plan_soon(self.batch_delay());
+        }
+    }
+
+    fn record_hiccups(&mut self, reporter: NodeId, lateness: Duration) {
+        let Some(map) = self.store.map() else { return };
+        let longest_wait = self.nodes.records[&reporter].latency.longest_wait;
+        for (peer, length) in longest_wait.into_iter().chain([(reporter, lateness)]) {
+            if let (Some(one), Some(other)) = (map.members.get(&reporter), map.members.get(&peer)) {
+                self.detector.jitter.record([one, other], length, self.now);
+            }
         }
     }
 
@@ -436,6 +453,8 @@ impl Controller {
             Severity::Minor => self.plan_timer.plan_soon(self.batch_delay()),
             Severity::None => {}
         }
+        self.review_at =
+            self.detector.deadline().map_or(self.review_at, |at| at.min(self.review_at));
         if self.detector.quorum().has_majority(map.code)
             && self.store.is_in_sync()
             && self.timeline.is_unchallenged()

@@ -35,9 +35,10 @@ pub(crate) struct ProbeScheduler {
 enum ProbeReason {
     /// The controller does not hear the member, and wants to know whether its peers do.
     Unheard,
-    /// One of the member's links has stalled, and others may have too.
+    /// One of the member's links has stalled or is slow, and others may be too.
     Stalled,
-    /// The member is heard again, and its links must be good before it is marked up.
+    /// The member is heard again, and its links must be good before it is marked up. Or it is
+    /// on probation, where it has no traffic of its own to be judged by.
     Returning,
 }
 
@@ -74,15 +75,18 @@ impl ProbeScheduler {
 fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId, ProbeReason)> {
     let is_living = |node| detector.liveness(node) == Liveness::Living;
     let stalls = evidence.stalls.iter().map(|stall| stall.ends());
+    let slow = evidence.heard.values().flat_map(|it| &it.latency.slow_peers).map(|&(peer, _)| peer);
     let stalled: BTreeSet<_> =
-        stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().collect();
+        stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().chain(slow).collect();
     let reason = |node| match detector.liveness(node) {
         Liveness::Dead { .. } => None,
         _ if evidence.has_disconnected(node) || evidence.silence(node) >= PROBE_AFTER_SILENCE => {
             Some(ProbeReason::Unheard)
         }
         _ if !evidence.heard.contains_key(&node) => None,
-        _ if !evidence.is_up(node) => Some(ProbeReason::Returning),
+        _ if !evidence.is_up(node) || evidence.map.members[&node].slowness.is_some() => {
+            Some(ProbeReason::Returning)
+        }
         _ => stalled.contains(&node).then_some(ProbeReason::Stalled),
     };
     evidence.map.members.keys().filter_map(|&node| Some((node, reason(node)?))).collect()

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::timeouts::HEARTBEAT_TIMEOUT;
+use cluster::timeouts::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT};
 use cluster::{
-    ClusterId, ClusterMap, Heartbeat, LaneId, MapVersion, MonoTime, NodeId, NodeProfile, NodeStats,
-    PeerFailure,
+    ClusterId, ClusterMap, Heartbeat, LaneId, LatencyReport, MapVersion, MonoTime, NodeId,
+    NodeProfile, NodeStats, PeerFailure,
 };
 use status::StatsSample;
 
@@ -69,6 +69,7 @@ pub(crate) struct NodeRecord {
     pub whole: Vec<(LaneId, MapVersion)>,
     pub kept: Vec<(LaneId, MapVersion)>,
     pub suspicions: Vec<PeerSuspicion>,
+    pub latency: LatencyReport,
     pub stats: Option<StatsSample>,
     /// A map version that the node had reached when it sampled `stats`.
     stats_version: Option<MapVersion>,
@@ -82,6 +83,8 @@ pub(crate) struct HeartbeatChanges {
     pub lanes: bool,
     /// The suspicions in the previous heartbeat that this one no longer reports.
     pub withdrawn: Vec<PeerSuspicion>,
+    /// How late the heartbeat was, with the connection open and the controller awake.
+    pub lateness: Duration,
 }
 
 impl NodeRecord {
@@ -98,6 +101,7 @@ impl NodeRecord {
             whole: Vec::new(),
             kept: Vec::new(),
             suspicions: Vec::new(),
+            latency: LatencyReport::default(),
             stats: None,
             stats_version: None,
         }
@@ -140,9 +144,12 @@ impl NodeRecord {
         let gone = |all: &[PeerSuspicion]| all.iter().filter(|it| it.is_gone).count();
         let is_withdrawn =
             |old: &PeerSuspicion| suspicions.binary_search_by_key(&old.peer, |it| it.peer).is_err();
+        let previous_at =
+            self.session.and_then(|it| it.heartbeat_at).filter(|&at| at >= awake_since);
         let news = HeartbeatChanges {
             death: gone(&suspicions) > gone(&self.suspicions),
             health: !was_heard
+                || heartbeat.latency.overdue_peers.len() > self.latency.overdue_peers.len()
                 || !suspicions
                     .iter()
                     .map(peer_and_kind)
@@ -150,9 +157,10 @@ impl NodeRecord {
             lanes: !heartbeat.whole.is_empty() && heartbeat.whole != self.whole
                 || heartbeat.kept != self.kept,
             withdrawn: self.suspicions.iter().copied().filter(is_withdrawn).collect(),
+            lateness: previous_at.map_or(Duration::ZERO, |at| now - (at + HEARTBEAT_INTERVAL)),
         };
         if let Some(node_session) = &mut self.session {
-            if !was_heard && node_session.heartbeat_at.is_some_and(|at| at >= awake_since) {
+            if !was_heard && previous_at.is_some() {
                 self.late_at = Some(now);
             }
             node_session.record_heartbeat(
@@ -166,6 +174,7 @@ impl NodeRecord {
         }
         (self.last_heard_at, self.reported_map) = (now, heartbeat.map);
         (self.whole, self.kept, self.suspicions) = (heartbeat.whole, heartbeat.kept, suspicions);
+        self.latency = heartbeat.latency;
         news
     }
 
@@ -200,9 +209,7 @@ impl NodeSession {
     /// in the middle of a change that this one sent, which the node then cannot apply. So a node
     /// that is behind and makes no progress is sent its missing changes again.
     fn record_heartbeat(&mut self, version: Option<MapVersion>, stands_still: bool, now: MonoTime) {
-        let is_due = self
-            .heartbeat_at
-            .is_some_and(|at| now - at >= cluster::timeouts::HEARTBEAT_INTERVAL / 2);
+        let is_due = self.heartbeat_at.is_some_and(|at| now - at >= HEARTBEAT_INTERVAL / 2);
         if self.heartbeat_at.is_none() || version > self.sent {
             self.sent = version;
         } else if version < self.sent && stands_still && is_due && self.resent_from != version {

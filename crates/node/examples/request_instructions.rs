@@ -137,7 +137,7 @@ impl ThreeNodes {
         };
         let member = |index| {
             let (profile, state) = (settings(index).profile, MemberState::Up);
-            (ids[index], Member { profile, pod: PodId(0), state, draining: false })
+            (ids[index], Member { profile, pod: PodId(0), state, draining: false, slowness: None })
         };
         let (places, lane) = (ids.map(holder).into(), LaneId { stripe: StripeId(0), place: 0 });
         ClusterMap {

@@ -382,6 +382,8 @@ impl Node {
     fn tick(&mut self) {
         self.next_tick = self.now.instant + HEARTBEAT_INTERVAL;
         self.ticks += 1;
+        let cpu_time = Duration::from_micros((self.settings.clocks.cpu_time_us)());
+        self.load.record_tick(cpu_time, self.now.instant);
         self.controllers.dial(self.now.instant, &mut self.actions);
         self.transport.tick(self.lanes.outbox_mut(), &mut self.actions);
         self.lanes.tick(self.id, self.membership.map(), self.now);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use cluster::{
-    ClusterMap, FromNode, Heartbeat, MapLog, MapUpdate, MapVersion, NodeId, ProtocolVersion, ToNode,
+    ClusterMap, FromNode, Heartbeat, LatencyReport, MapLog, MapUpdate, MapVersion, NodeId,
+    ProtocolVersion, ToNode,
 };
 use probes::{RarePath, reach};
 use twox_hash::XxHash3_64;
@@ -191,6 +192,11 @@ impl Node {
             whole: self.lanes.newly_whole(),
             kept: self.lanes.kept(),
             suspects: self.lanes.outbox().suspects(),
+            latency: LatencyReport {
+                cpu_percent: self.load.cpu_percent(),
+                tick_lateness: self.load.tick_lateness(),
+                ..self.lanes.outbox().peer_latency()
+            },
         };
         self.controllers.broadcast(&FromNode::Heartbeat(heartbeat), &mut self.actions);
     }

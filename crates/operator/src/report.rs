@@ -295,7 +295,7 @@ fn tint(condition: NodeCondition) -> Style {
         NodeCondition::Filling | NodeCondition::Draining | NodeCondition::Drained => {
             Style::new().magenta()
         }
-        NodeCondition::Silent => Style::new().yellow(),
+        NodeCondition::Silent | NodeCondition::Slow => Style::new().yellow(),
         NodeCondition::Dead => Style::new().red(),
     }
 }

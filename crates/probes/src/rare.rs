@@ -85,6 +85,10 @@ named! {
         TimelinesMerged = "timelines-merged",
         ControllerResumedFromPause = "controller-resumed-from-pause",
         NodeBlamed = "node-blamed",
+        /// A node in a calm pod was taken for silent before the usual timeout.
+        SilenceFoundEarly = "silence-found-early",
+        NodeFoundSlow = "node-found-slow",
+        SlowHolderEvicted = "slow-holder-evicted",
         PodCongested = "pod-congested",
         EvictionsSuspended = "evictions-suspended",
         ParityRestarted = "parity-restarted",

@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use cluster::{ErasureCode, MemoryUsage, SlotRange};
+use cluster::{ErasureCode, MemberState, MemoryUsage, SlotRange};
 
 use crate::format::addresses;
 use crate::stats::is_ratio_meaningful;
-use crate::{ClusterStatus, Health, MemoryStatus};
+use crate::{ClusterStatus, Health, MemoryStatus, NodeStatus};
 
 /// The promised bound on memory over raw data.
 const PROMISED_RATIO: f64 = 1.7;
@@ -58,6 +58,31 @@ impl ClusterStatus {
             Health::Unavailable => format!("Keys in {} are refused.", pluralize(lost, "slot")),
             Health::Forming => String::new(),
         }
+    }
+
+    /// The nodes that are on probation, apart from those that have died since.
+    pub fn slow_nodes(&self) -> Vec<&NodeStatus> {
+        let alive = self.nodes.iter().filter(|node| node.state != MemberState::Dead);
+        alive.filter(|node| node.slowness.is_some()).collect()
+    }
+
+    pub(crate) fn warn_of_slow_hosts(&self) -> Vec<String> {
+        let warn = |nodes: &[&NodeStatus]| {
+            let lanes: usize = nodes.iter().map(|node| node.lanes()).sum();
+            let consequence = if lanes == 0 {
+                "It gets no lanes until it has answered promptly for a while. If this stays, look at \
+                 that host."
+                    .to_owned()
+            } else {
+                let lanes = pluralize(lanes, "lane");
+                format!(
+                    "Writes wait for it while it has {lanes}. If this stays, mend it or add a host."
+                )
+            };
+            let (host, why) = (&nodes[0].host, nodes[0].slowness?);
+            Some(format!("Host {host} is slow, at {}: {why}. {consequence}", addresses(nodes)))
+        };
+        self.slow_nodes().chunk_by(|one, next| one.host == next.host).filter_map(warn).collect()
     }
 
     pub(crate) fn warn_of_unkept_lanes(&self) -> Option<String> {

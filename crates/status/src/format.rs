@@ -25,6 +25,8 @@ pub enum NodeCondition {
     Dead,
     /// The node is not heard, but may come back with its data.
     Silent,
+    /// The node's peers have found it slow, and it is on probation.
+    Slow,
     /// The node has come back with its pages, and is being sent only what it missed.
     CatchingUp,
     /// Some of the node's lanes are not yet whole.
@@ -47,6 +49,7 @@ impl NodeCondition {
             _ if !node.living => Self::Silent,
             _ if node.is_drained() => Self::Drained,
             _ if node.draining => Self::Draining,
+            _ if node.slowness.is_some() => Self::Slow,
             _ if node.catching_up_lanes > 0 => Self::CatchingUp,
             _ if node.unfinished_lanes > 0 => Self::Rebuilding,
             _ if node.incoming_lanes > 0 => Self::Filling,
@@ -59,6 +62,7 @@ impl NodeCondition {
         match self {
             Self::Dead => "dead",
             Self::Silent => "silent",
+            Self::Slow => "slow",
             Self::CatchingUp => "catching-up",
             Self::Rebuilding => "rebuilding",
             Self::Draining => "draining",

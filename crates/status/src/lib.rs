@@ -24,7 +24,7 @@ pub use stats::{
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
 use cluster::{
-    ClusterMap, ErasureCode, LaneId, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange,
+    ClusterMap, ErasureCode, LaneId, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange, Slowness,
 };
 
 /// The answer to "is my data safe?", from best to worst.
@@ -122,6 +122,8 @@ pub struct NodeStatus {
     pub living: bool,
     /// Whether an operator has asked for the node to be emptied.
     pub draining: bool,
+    /// Why the node is on probation, if its peers have found it slow.
+    pub slowness: Option<Slowness>,
     /// How many data lanes the node owns.
     pub data_lanes: usize,
     /// How many parity lanes the node holds.
@@ -233,6 +235,7 @@ impl ClusterStatus {
         status.nodes.sort_by_cached_key(|it| {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
+        status.warnings.extend(status.warn_of_slow_hosts());
         status.warnings.extend(status.memory.warning.clone());
         status.warnings.extend(status.compression.warning());
         status.warnings.extend(status.warn_of_unkept_lanes());
@@ -266,11 +269,12 @@ fn describe_members<'a>(
             state: member.state,
             living: heard && member.state == MemberState::Up,
             draining: member.draining,
+            slowness: member.slowness,
             data_lanes: 0,
             parity_lanes: 0,
             unfinished_lanes: 0,
             incoming_lanes: 0,
-            catching_up_lanes: if heard { kept_lanes } else { 0 },
+            catching_up_lanes: if heard && member.slowness.is_none() { kept_lanes } else { 0 },
             keeps_lanes: member.profile.keeps_lanes,
             slots: 0,
             memory_bytes: member.profile.memory_bytes,

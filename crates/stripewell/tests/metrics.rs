@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use cluster::{BackupStats, MemoryUsage, MonoTime, NodeStats};
+use cluster::{BackupStats, MemoryUsage, MonoTime, NodeStats, SlowPart, Slowness};
 use controller_server::metrics::{StoreStats, of_controller};
 use node_server::metrics::of_node;
 use status::{BackupStatus, ClusterStatus, MemoryStatus};
@@ -17,10 +17,13 @@ fn deployed(name: &str) -> String {
 fn troubled_cluster() -> String {
     let memory =
         MemoryStatus { ratio: Some(1.5), ratio_is_meaningful: true, ..MemoryStatus::default() };
+    let mut map = samples::troubled(samples::map(8, 8), 1);
+    let slow = map.members.values_mut().last().unwrap();
+    slow.slowness = Some(Slowness { wait_ms: 100, part: SlowPart::Network });
     let status = ClusterStatus {
         memory,
         backup: Some(BackupStatus { lag_ms: Some(1500), ..BackupStatus::default() }),
-        ..ClusterStatus::of_map(&samples::troubled(samples::map(8, 8), 1))
+        ..ClusterStatus::of_map(&map)
     };
     of_controller(&status, &StoreStats::default(), MonoTime(0))
 }
@@ -51,7 +54,8 @@ fn every_series_that_an_alert_names_exists() {
     let named = rules.split([' ', '\n', '(', ')', '[']).filter(|it| it.starts_with("stripewell_"));
     assert!(named.clone().count() > 10);
     for series in named {
-        assert!(scraped.contains(&format!("\n{series} ")), "there is no {series}");
+        let exists = [' ', '{'].iter().any(|next| scraped.contains(&format!("\n{series}{next}")));
+        assert!(exists, "there is no {series}");
     }
 }
 

@@ -105,6 +105,8 @@ pub struct SimNetwork {
     ends: Vec<SocketEnd>,
     machines: FxHashMap<ActorId, Machine>,
     stalled_until: FxHashMap<(ActorId, ActorId), TrueTime>,
+    /// The extra latency of each slow path, and until when it is slow.
+    delays: FxHashMap<(ActorId, ActorId), (Duration, TrueTime)>,
     digest: FxHasher,
     /// The protocol versions of the process that last started at each actor.
     pub releases: FxHashMap<ActorId, VersionRange>,
@@ -121,6 +123,7 @@ impl SimNetwork {
             ends: Vec::new(),
             machines: FxHashMap::default(),
             stalled_until: FxHashMap::default(),
+            delays: FxHashMap::default(),
             digest: FxHasher::default(),
             releases: FxHashMap::default(),
         }
@@ -265,6 +268,11 @@ impl SimNetwork {
         *stall = until.max(*stall);
     }
 
+    /// Makes what `from` sends to `to` take `delay` longer, until `until`.
+    pub fn delay(&mut self, from: ActorId, to: ActorId, delay: Duration, until: TrueTime) {
+        self.delays.insert((from, to), (delay, until));
+    }
+
     /// Resets every connection between two actors.
     pub fn reset(&mut self, one: ActorId, other: ActorId) {
         for socket in self.sockets(one) {
@@ -322,7 +330,9 @@ impl SimNetwork {
 
     fn schedule_delivery(&mut self, to: SocketId) {
         if !std::mem::replace(&mut self.ends[to.0].delivery_scheduled, true) {
-            let due = self.now + self.latency();
+            let path = (self.remote(to), self.ends[to.0].actor);
+            let (delay, until) = self.delays.get(&path).copied().unwrap_or_default();
+            let due = (self.now + delay).min(until).max(self.now) + self.latency();
             self.events.add(due, NetworkEvent::Deliver { to });
         }
     }

@@ -43,8 +43,9 @@ pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
     for (id, member) in &after.members {
         if before.as_ref().and_then(|map| map.members.get(id)) != Some(member) {
             let draining = if member.draining { ", draining" } else { "" };
+            let slow = if member.slowness.is_some() { ", slow" } else { "" };
             let (node_address, pod) = (NodeAddress::of(*id, after), member.pod);
-            info!("  {node_address:?} ({id}, pod {pod}) is {:?}{draining}", member.state);
+            info!("  {node_address:?} ({id}, pod {pod}) is {:?}{draining}{slow}", member.state);
         }
     }
     for (id, stripe) in after.stripes_with_ids() {

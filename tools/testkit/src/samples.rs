@@ -71,7 +71,7 @@ pub fn member(index: usize) -> Member {
         versions: cluster::VersionRange::SUPPORTED,
     };
     let pod = PodId((index / POD_NODES) as u16);
-    Member { profile, pod, state: MemberState::Up, draining: false }
+    Member { profile, pod, state: MemberState::Up, draining: false, slowness: None }
 }
 
 /// The map after a change that puts `mark` in its settings and restarts one parity lane.

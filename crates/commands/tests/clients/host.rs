@@ -104,7 +104,7 @@ fn member(node: u64) -> Member {
         memory_bytes: None,
         versions: cluster::VersionRange::SUPPORTED,
     };
-    Member { profile, pod: PodId(0), state: MemberState::Up, draining: false }
+    Member { profile, pod: PodId(0), state: MemberState::Up, draining: false, slowness: None }
 }
 
 impl Default for TestHost {

@@ -85,6 +85,7 @@ impl BootstrapConfig {
             pod: pods[profile.host.as_str()],
             state: MemberState::Up,
             draining: false,
+            slowness: None,
         };
         let cluster_version = common_version(nodes).expect("the nodes have been checked");
         let places = vec![None; self.code.width()];

@@ -13,7 +13,7 @@ const DEAD_RETENTION: Duration = Duration::from_secs(5);
 /// A silent node stays in the map this long, in case it returns.
 const SILENT_RETENTION: Duration = Duration::from_secs(30);
 
-/// Sets each member's state in the map from its liveness.
+/// Sets each member's state in the map from its liveness, and its probation.
 pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) {
     for (&node, member) in &mut builder.map.members {
         member.state = match input.liveness(node) {
@@ -22,13 +22,14 @@ pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) 
             Liveness::Absent { .. } | Liveness::Unknown => member.state,
             Liveness::Dead { .. } => MemberState::Dead,
         };
+        member.slowness = input.reports.get(&node).and_then(|report| report.slowness);
     }
 }
 
 /// Adds a member, with no lanes.
 pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile) {
     let pod = pods::pod_for(&builder.map, &profile);
-    let member = Member { profile, pod, state: MemberState::Up, draining: false };
+    let member = Member { profile, pod, state: MemberState::Up, draining: false, slowness: None };
     builder.map.members.insert(node, member);
 }
 

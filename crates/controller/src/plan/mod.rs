@@ -36,7 +36,7 @@ pub(crate) use restore::{advance_restore, begin_loading};
 pub(crate) use returns::{reopen_stripes, start_returns};
 pub(crate) use timers::EvictionTimers;
 
-use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId};
+use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId, Slowness};
 
 /// One controller's verdict on a member. `detector` explains how it is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +68,8 @@ pub(crate) struct MemberReport<'a> {
     pub liveness: Liveness,
     /// Whether the member sends heartbeats, whatever its peers say of it.
     pub heard: bool,
+    /// Why the member should be on probation, if it should.
+    pub slowness: Option<Slowness>,
     /// The lanes that the member reports as whole, each with its incarnation.
     pub whole: &'a [(LaneId, MapVersion)],
     /// The lanes whose pages it has kept, with their origins.
@@ -92,8 +94,14 @@ pub(crate) struct PlanInput<'a> {
 
 impl MemberReport<'_> {
     /// The report for a node that has just asked to join.
-    pub const NEWCOMER: Self =
-        Self { liveness: Liveness::Living, heard: true, whole: &[], kept: &[], stats: None };
+    pub const NEWCOMER: Self = Self {
+        liveness: Liveness::Living,
+        heard: true,
+        slowness: None,
+        whole: &[],
+        kept: &[],
+        stats: None,
+    };
 }
 
 impl PlanInput<'_> {

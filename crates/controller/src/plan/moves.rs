@@ -1,4 +1,4 @@
-//! Chooses planned moves: off stand-ins and draining nodes, into the right pod and rack, and then
+//! Chooses planned moves: off stand-ins and draining or slow nodes, into the right pod and rack, and then
 //! to even out the load.
 
 use std::collections::BTreeMap;
@@ -70,8 +70,9 @@ pub(crate) fn check_drains(builder: &MapBuilder, input: &PlanInput) -> Result<()
             if placement.member_load(holder.node).draining {
                 let lane = LaneId { stripe: id, place };
                 let successor = placement.replacement(lane, &drained);
-                let successor =
-                    successor.filter(|&node| !placement.member_load(node).draining).ok_or(lane)?;
+                let successor = successor
+                    .filter(|&node| !placement.member_load(node).sheds_lanes)
+                    .ok_or(lane)?;
                 placement.record_lane(successor, lane, &drained);
                 drained.places[usize::from(place)] = Some(builder.new_holder(successor));
             }
@@ -167,14 +168,14 @@ impl MovePlanner<'_> {
             return;
         }
         let is_stand_in = stripe.places[usize::from(lane.place)].is_some_and(|it| it.stand_in);
-        let to = if is_stand_in || member_load.draining {
+        let to = if is_stand_in || member_load.sheds_lanes {
             self.placement.replacement(lane, stripe).map(|node| self.placement.member_load(node))
         } else if !self.placement.is_well_placed(from, lane, stripe) {
             self.placement.destination(lane, stripe)
         } else {
             None
         };
-        if let Some(to) = to.filter(|to| may_join_move(to) && (is_stand_in || !to.draining)) {
+        if let Some(to) = to.filter(|to| may_join_move(to) && (is_stand_in || !to.sheds_lanes)) {
             self.start(LaneMove { lane, from, to: to.node });
         }
     }

@@ -29,6 +29,8 @@ pub(super) struct MemberLoad {
     rack: usize,
     pub living: bool,
     pub draining: bool,
+    /// See [`cluster::Member::sheds_lanes`].
+    pub sheds_lanes: bool,
     /// The load of each [`LaneKind`] from the node's own pod, once the moves in progress are over.
     loads: [u32; 2],
     /// The load from other pods' stripes.
@@ -153,7 +155,7 @@ impl Placement {
     }
 
     /// The best node to hold `lane` with full protection. Protection matters more than pods and
-    /// drains do, so as a last resort this picks a draining node, or one from another pod.
+    /// drains do, so as a last resort this picks a draining or slow node, or one from another pod.
     pub(super) fn replacement(&self, lane: LaneId, stripe: &Stripe) -> Option<NodeId> {
         let domains = self.used_domains(lane, stripe, true);
         let (most, wanted) = (usize::from(self.code.m), self.lanes_per_rack(stripe));
@@ -162,7 +164,7 @@ impl Placement {
         };
         let rank = |member_load: &&MemberLoad| {
             (
-                member_load.draining,
+                member_load.sheds_lanes,
                 !domains.allow(member_load, wanted),
                 self.rank(member_load, lane, stripe),
             )
@@ -389,6 +391,7 @@ fn member_loads(map: &ClusterMap, input: &PlanInput) -> FxHashMap<NodeId, Member
             rack: number(&mut racks, RackId::of(&member.profile)),
             living: input.is_living(node),
             draining: member.draining,
+            sheds_lanes: member.sheds_lanes(),
             loads: [0; 2],
             foreign_load: 0,
             room_bytes: room.or(member.profile.memory_bytes).unwrap_or(u64::MAX),

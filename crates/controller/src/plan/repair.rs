@@ -93,7 +93,7 @@ impl RepairPlanner<'_> {
     fn end_move(&mut self, id: StripeId) {
         let Some(incoming) = self.stripe(id).incoming else { return };
         let (lane, holder) = (LaneId { stripe: id, place: incoming.place }, incoming.holder);
-        if self.builder.is_away(holder.node) {
+        if self.builder.is_away(holder.node) || self.builder.is_too_slow_for(holder.node, lane) {
             probes::reach(RarePath::MoveCancelled);
             self.builder.stripe_mut(id).incoming = None;
         } else if self.reports_whole(lane, holder)
@@ -118,6 +118,7 @@ impl RepairPlanner<'_> {
                 self.evict(lane, holder);
             }
             Some(holder) if holder.stand_in => self.promote(lane, holder),
+            Some(holder) if self.builder.is_slow(holder.node) => self.evict_slow(lane),
             Some(_) => {}
         }
     }
@@ -161,6 +162,28 @@ impl RepairPlanner<'_> {
             probes::reach(RarePath::UnfinishedLaneReassigned);
         }
         self.builder.assign(lane, heir);
+    }
+
+    /// Replaces a slow holder at once, if the stripe keeps some slack and a better node can have the
+    /// lane. Otherwise it is left to a planned move, which costs no protection but keeps the slow node
+    /// in the writes' path until it ends. [slow-keeps-slack]
+    fn evict_slow(&mut self, lane: LaneId) {
+        let others = self.stripe(lane.stripe).placed().filter(|&(place, _)| place != lane.place);
+        let sound =
+            others.filter(|(_, it)| it.whole && !it.stand_in && self.input.is_living(it.node));
+        let least = usize::from(self.builder.map.code.k)
+            + usize::from(probes::follows_rule(Rule::SlowKeepsSlack));
+        if sound.count() < least {
+            return;
+        }
+        let (placement, builder) = self.placement();
+        let stripe = builder.map.stripe(lane.stripe);
+        let heir = placement.replacement(lane, stripe);
+        if let Some(heir) = heir.filter(|heir| builder.map.members[heir].accepts_lanes()) {
+            probes::reach(RarePath::SlowHolderEvicted);
+            placement.record_lane(heir, lane, stripe);
+            self.builder.assign(lane, Some(self.builder.new_holder(heir)));
+        }
     }
 
     fn fill(&mut self, lane: LaneId) {

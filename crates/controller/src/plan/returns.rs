@@ -135,6 +135,7 @@ pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
         let may_return = |&KeptCopy { place, node, .. }: &KeptCopy| {
             usize::from(place) < stripe.places.len()
                 && stripe.placed().all(|(_, holder)| holder.node != node)
+                && !builder.is_too_slow_for(node, LaneId { stripe: id, place })
                 && placement.may_return(node, LaneId { stripe: id, place }, stripe)
         };
         if let Some(KeptCopy { place, node, .. }) = kept.in_stripe(id).filter(may_return).max() {

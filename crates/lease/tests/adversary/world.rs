@@ -234,7 +234,8 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
         memory_bytes: None,
         versions: cluster::VersionRange::SUPPORTED,
     };
-    let member = Member { profile, pod: PodId(0), state: MemberState::Up, draining: false };
+    let member =
+        Member { profile, pod: PodId(0), state: MemberState::Up, draining: false, slowness: None };
     let holder = |node| Holder {
         node,
         incarnation: MapVersion(0),

@@ -116,6 +116,12 @@ impl<'a> PeerMessage<'a> {
         }
     }
 
+    /// Whether the receiver answers at once, so that a long wait says something about it.
+    #[inline]
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Ping | Self::Lease(LeaseMessage::Request { .. }))
+    }
+
     /// The version that the receiver's map must include before it acts on this.
     pub fn min_map_version(&self) -> Option<MapVersion> {
         match self {

@@ -4,6 +4,7 @@
 //! ordered stream, whichever lane sent it. The sending half of each stream lives in the [`Outbox`],
 //! which the transport drains at the end of a turn with one write to each peer.
 
+mod answers;
 mod coalescer;
 mod conn;
 mod deferred;
@@ -23,6 +24,7 @@ use cluster::{ClusterMap, MapVersion, MonoTime, NodeId, ProtocolVersion, Version
 use probes::{RarePath, reach};
 use rustc_hash::FxHashMap;
 
+pub use self::answers::JUDGED_TICKS;
 use self::coalescer::SendCoalescer;
 use self::conn::PeerConn;
 pub use self::conn::PeerInput;
@@ -51,6 +53,8 @@ pub struct Transport {
     /// When to add up the links' buffers again.
     count_buffers_at: MonoTime,
     stalled_count: usize,
+    /// How many peers owe an answer that is overdue.
+    overdue_count: usize,
     /// The peers that are ahead of our map, and have yet to be asked for theirs.
     unasked: VecDeque<NodeId>,
     /// Whether a peer has been asked for its map since the last tick.
@@ -72,6 +76,7 @@ impl Transport {
             review_at: now,
             count_buffers_at: now,
             stalled_count: 0,
+            overdue_count: 0,
             unasked: VecDeque::new(),
             has_asked: false,
             heartbeat_due: false,
@@ -122,7 +127,8 @@ impl Transport {
 
     /// Pings a member, so that it becomes a suspect if it does not answer.
     pub fn probe(&mut self, peer: NodeId, map: &ClusterMap, outbox: &mut Outbox) {
-        if self.ensure_link_to_member(peer, map, outbox) && outbox.queue(peer).stalls_at().is_none()
+        if self.ensure_link_to_member(peer, map, outbox)
+            && outbox.queue(peer).stream.answers.overdue_at().is_none()
         {
             outbox.send(peer, &PeerMessage::Ping);
         }
@@ -215,6 +221,7 @@ impl Transport {
         }
         self.close_unidentified(actions);
         outbox.update_round_trips();
+        outbox.judge_answers();
         self.has_asked = false;
         self.review_at = self.now;
     }
@@ -315,8 +322,12 @@ impl Transport {
             outbox.record_stall();
         }
         self.stalled_count = stalled_count;
+        let overdue_count = outbox.streams().filter_map(|it| it.answers.overdue_wait(now)).count();
+        self.heartbeat_due |=
+            overdue_count > std::mem::replace(&mut self.overdue_count, overdue_count);
         let times = (self.links.iter()).flat_map(|(&peer, link)| {
-            [dial_at(peer, link, outbox), outbox.queue(peer).stalls_at()]
+            let queue = outbox.queue(peer);
+            [dial_at(peer, link, outbox), queue.stalls_at(), queue.stream.answers.overdue_at()]
         });
         self.review_at = times.flatten().filter(|&at| at > now).min().unwrap_or(MonoTime(u64::MAX));
     }

@@ -9,9 +9,10 @@
 use std::time::Duration;
 
 use cluster::timeouts::ACK_TIMEOUT;
-use cluster::{MonoTime, NodeId, PeerFailure, ProtocolVersion};
+use cluster::{LatencyReport, MonoTime, NodeId, PeerFailure, ProtocolVersion};
 use rustc_hash::FxHashMap;
 
+use super::answers::{MIN_LATE_WAIT, usual_wait};
 use super::message::PeerMessage;
 use super::stream::SendStream;
 use crate::limits::NodeLimits;
@@ -34,6 +35,8 @@ pub struct Outbox {
     has_repair_traffic: bool,
     /// When the number of stalled links last rose.
     stalled_at: Option<MonoTime>,
+    /// See [`LatencyReport::longest_wait`].
+    longest_wait: Option<(NodeId, Duration)>,
 }
 
 pub(super) struct PeerQueue {
@@ -77,6 +80,7 @@ impl Outbox {
             round_trip: Duration::ZERO,
             has_repair_traffic: false,
             stalled_at: None,
+            longest_wait: None,
         }
     }
 
@@ -88,13 +92,16 @@ impl Outbox {
             message.encode(ProtocolVersion::NEWEST, &mut self.loopback);
             return self.loopback.len() - before;
         }
-        let frame_bytes = self.limits.frame_bytes;
+        let (frame_bytes, now) = (self.limits.frame_bytes, self.now);
         let Some(PeerQueue { stream, protocol, .. }) = self.open_frame(to, !message.can_coalesce())
         else {
             return 0;
         };
         let before = stream.unacknowledged_bytes();
         stream.push(message, *protocol, frame_bytes);
+        if message.is_question() {
+            stream.time_answer(now);
+        }
         let bytes = stream.unacknowledged_bytes() - before;
         self.backlog_bytes += bytes;
         bytes
@@ -152,6 +159,18 @@ impl Outbox {
     pub fn suspects(&self) -> Vec<(NodeId, PeerFailure)> {
         let failure = |(&peer, queue): (_, &PeerQueue)| Some((peer, queue.failure(self.now)?));
         self.queues.iter().filter_map(failure).collect()
+    }
+
+    /// The part of a heartbeat that says how long the peers take to answer.
+    pub fn peer_latency(&self) -> LatencyReport {
+        let timers = || self.queues.iter().map(|(&peer, queue)| (peer, &queue.stream.answers));
+        let overdue = timers().filter_map(|(peer, it)| Some((peer, it.overdue_wait(self.now)?)));
+        LatencyReport {
+            overdue_peers: overdue.collect(),
+            slow_peers: timers().filter_map(|(peer, it)| Some((peer, it.slow_wait()?))).collect(),
+            longest_wait: self.longest_wait,
+            ..LatencyReport::default()
+        }
     }
 
     /// Drains the messages that this node has sent to itself.
@@ -228,6 +247,17 @@ impl Outbox {
             self.streams().filter_map(|stream| stream.rtt.round_trip()).collect();
         round_trips.sort_unstable();
         self.round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+    }
+
+    /// Compares each peer's answers with the others'. It is called once a tick.
+    pub(super) fn judge_answers(&mut self) {
+        let now = self.now;
+        let answered = (self.queues.iter_mut())
+            .filter_map(|(&peer, queue)| Some((peer, queue.stream.answers.end_tick(now)?)));
+        self.longest_wait =
+            answered.max_by_key(|&(_, wait)| wait).filter(|&(_, wait)| wait >= MIN_LATE_WAIT);
+        let usual = usual_wait(self.streams().filter_map(|it| it.answers.latest_wait()).collect());
+        self.streams_mut().for_each(|stream| stream.answers.judge(usual, now));
     }
 
     pub(super) fn streams(&self) -> impl Iterator<Item = &SendStream> {

@@ -14,6 +14,7 @@ use cluster::wire::MalformedMessage;
 use cluster::{ClusterMap, MapVersion, MonoTime, ProtocolVersion};
 use probes::{RarePath, Rule, follows_rule, reach};
 
+use super::answers::AnswerTimer;
 use super::deferred::DeferredMessages;
 use super::frame::{HEADER_BYTES, LinkFrame};
 use super::message::PeerMessage;
@@ -41,6 +42,7 @@ pub struct SendStream {
     /// Bytes of the peer's messages that have arrived since we last sealed a frame.
     ack_due_bytes: usize,
     pub rtt: RttEstimator,
+    pub answers: AnswerTimer,
 }
 
 #[derive(Default)]
@@ -76,6 +78,11 @@ impl SendStream {
         if self.end() - self.sealed >= full_bytes as u64 {
             self.seal();
         }
+    }
+
+    /// Times the answer to the message that was pushed last.
+    pub fn time_answer(&mut self, now: MonoTime) {
+        self.answers.handle_question(self.awaited, now);
     }
 
     /// Makes sure that there is an open frame. Even an empty one carries an acknowledgement.
@@ -126,6 +133,7 @@ impl SendStream {
     /// Restarts the wait for an acknowledgement, when the peer is not to blame for the delay.
     pub fn reset_stall_timer(&mut self, now: MonoTime) {
         self.waiting_since = self.waiting_since.map(|_| now);
+        self.answers.restart(now);
     }
 
     pub fn buffer_bytes(&self) -> usize {
@@ -150,6 +158,7 @@ impl SendStream {
         if offset > self.acknowledged {
             self.acknowledged = offset;
             self.rtt.handle_acknowledged(offset, now);
+            self.answers.handle_acknowledged(offset, now);
             self.waiting_since = (self.acknowledged < self.awaited).then_some(now);
             self.drop_acknowledged();
         }

@@ -174,6 +174,7 @@ fn map(fuzzed: NodeId) -> ClusterMap {
                 pod: PodId(0),
                 state: MemberState::Up,
                 draining: false,
+                slowness: None,
             },
         )
     };

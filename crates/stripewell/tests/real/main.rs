@@ -22,6 +22,7 @@ mod safe_to_stop;
 mod scripts;
 mod server;
 mod settings;
+mod slow_nodes;
 mod slow_requests;
 mod state_dir_faults;
 mod state_dirs;

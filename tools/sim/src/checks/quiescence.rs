@@ -23,6 +23,9 @@ pub fn recovered(
         if map.members.get(&node.id()).is_none_or(|member| member.state != MemberState::Up) {
             return Err(format!("{node_address:?} lives, but is not up in the map"));
         }
+        if map.members[&node.id()].slowness.is_some() {
+            return Err(format!("{node_address:?} is still on probation"));
+        }
     }
     for (id, member) in &map.members {
         if member.state == MemberState::Up && processes.address_of(*id).is_none() {

@@ -25,6 +25,8 @@ pub enum Fault {
     Pause(Vec<ActorId>, Duration),
     /// Delays everything that any actor in the first list sends to any in the second.
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
+    /// Adds the first duration to the latency from any actor in the first list to any in the second.
+    Delay(Vec<ActorId>, Vec<ActorId>, Duration, Duration),
     Reset(ActorId, ActorId),
     StepClock(ActorId),
     FlakyStore(Duration),
@@ -79,6 +81,13 @@ impl World {
             Fault::Stall(senders, receivers, span) => {
                 for from in senders {
                     receivers.iter().for_each(|&to| self.network.stall(from, to, ends(span)));
+                }
+            }
+            Fault::Delay(senders, receivers, delay, span) => {
+                for from in senders {
+                    receivers
+                        .iter()
+                        .for_each(|&to| self.network.delay(from, to, delay, ends(span)));
                 }
             }
             Fault::Reset(one, other) => self.network.reset(one, other),

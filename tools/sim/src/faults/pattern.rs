@@ -33,6 +33,9 @@ pub enum FaultPattern {
     Split,
     /// Some network paths near the node stall.
     Lag,
+    /// The node runs only now and then, or all its paths are slow, or one of its links is. Another
+    /// node may crash meanwhile.
+    Limp,
     /// Paths all over the cluster stall for a moment, again and again.
     Congestion,
     /// The node's connections are reset.
@@ -67,6 +70,7 @@ impl FaultPattern {
         Self::Blackout,
         Self::Split,
         Self::Lag,
+        Self::Limp,
         Self::Congestion,
         Self::Resets,
         Self::LateMap,
@@ -124,6 +128,7 @@ impl PatternWriter<'_, '_> {
             FaultPattern::Blackout => self.blackout(span),
             FaultPattern::Split => self.split(span),
             FaultPattern::Lag => (0..self.script.rng.between(1, 4)).for_each(|_| self.lag()),
+            FaultPattern::Limp => self.limp(),
             FaultPattern::Congestion => self.congest(span),
             FaultPattern::Resets => (0..self.script.rng.between(1, 6)).for_each(|_| self.reset()),
             FaultPattern::LateMap => {
@@ -309,6 +314,33 @@ impl PatternWriter<'_, '_> {
         let span =
             if self.script.rng.chance(0.7) { self.script.rng.millis(5, 500) } else { self.span() };
         self.script.now(Fault::Stall(vec![ends[0]], vec![ends[1]], span));
+    }
+
+    fn limp(&mut self) {
+        let node = vec![ActorId::Node(self.victim)];
+        let (delay, span) = (self.script.rng.millis(20, 240), self.script.rng.millis(1000, 5000));
+        match self.script.rng.between(1, 4) {
+            1 => {
+                let period = delay + self.script.rng.millis(5, 50);
+                for count in 0..span.div_duration_f64(period) as u32 {
+                    self.script.at(period * count, Fault::Pause(node.clone(), delay));
+                }
+            }
+            kind => {
+                let others = match kind {
+                    2 => vec![self.partner()],
+                    _ => [self.script.nodes(), self.script.controllers()].concat(),
+                };
+                let mut ends = [node, others];
+                self.script.rng.shuffle(&mut ends);
+                let [senders, receivers] = ends;
+                self.script.now(Fault::Delay(senders, receivers, delay, span));
+            }
+        }
+        if self.script.rng.chance(0.3) {
+            let (other, delay) = (self.partner(), self.script.rng.within(span));
+            self.crash(other, MachineState::Stopped, delay);
+        }
     }
 
     fn congest(&mut self, span: Duration) {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use testkit::LinkMode;
+use testkit::{LinkMode, ProcessId};
 
 use super::injector::FaultInjector;
+use crate::timeline::FaultCategory;
 
 impl FaultInjector<'_> {
     /// Up to m nodes are cut off, and go on taking requests.
@@ -65,6 +66,38 @@ impl FaultInjector<'_> {
         }
         self.let_run(200..700);
         Ok(())
+    }
+
+    /// For long enough to be put on probation, a node runs only now and then, or all its links or
+    /// one of them is slow. Then another node may die.
+    pub fn slow_node(&mut self) -> Result<()> {
+        let (pair, delay_ms) = (self.stripe_peers(2), self.rng.u64(30..220));
+        let (slow, lag) = (&pair[..1], LinkMode::Lagging(Duration::from_millis(delay_ms)));
+        match self.rng.u8(..3) {
+            0 => self.stutter(slow[0], delay_ms),
+            kind => {
+                let peers = if kind == 1 { self.nodes_but(slow) } else { pair[1..].to_vec() };
+                self.set_links(slow, &peers, lag);
+                self.let_run(1200..2500);
+            }
+        }
+        // Either end of a slow link may have been evicted, so the second failure is one of the pair.
+        if self.m() > 1 && self.rng.bool() {
+            self.kill(&pair[1..]);
+            self.let_run(100..600);
+        }
+        Ok(())
+    }
+
+    /// Stops a node for `pause_ms` at a time, with a moment in between, for about two seconds.
+    fn stutter(&mut self, node: ProcessId, pause_ms: u64) {
+        self.mark(FaultCategory::Pause, format!("pause {node} for {pause_ms} ms, again and again"));
+        for _ in 0..2000 / pause_ms {
+            self.cluster.pause(node);
+            self.let_run(pause_ms..pause_ms + 1);
+            self.cluster.resume(node);
+            self.let_run(10..30);
+        }
     }
 
     /// A node's connections break again and again with deltas and acknowledgements in flight.

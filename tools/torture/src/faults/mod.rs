@@ -57,6 +57,7 @@ pub const EPISODES: &[Episode] = &[
     episode("one-way",            3, ANY,          |it| it.one_way()),
     episode("partial-partition",  2, ANY,          |it| it.partial_partition()),
     episode("slow-links",         3, ANY,          |it| it.slow_links()),
+    episode("slow-node",          2, ANY,          |it| it.slow_node()),
     episode("flapping",           2, ANY,          |it| it.flapping()),
     episode("storm",              4, ANY,          |it| it.storm()),
     episode("controller-loss",    2, ANY,          |it| it.controller_loss()),

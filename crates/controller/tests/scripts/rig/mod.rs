@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
 use stripewell_controller::*;
@@ -262,7 +261,6 @@ impl TestCluster {
                 ProcessState::Paused => SendOutcome::Nothing,
                 ProcessState::Killed => SendOutcome::Refusal,
             };
-            node.heartbeat_at = now + HEARTBEAT_INTERVAL;
             (from, node.heartbeat(echo, now))
         })
         .collect()

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cluster::timeouts::{ANSWER_TIMEOUT, HEARTBEAT_INTERVAL};
 use cluster::{
-    Heartbeat, LaneId, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile, NodeStats,
-    PeerFailure, ToNode,
+    Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
+    NodeStats, PeerFailure, ToNode,
 };
 
 /// How long a peer leaves something unanswered before it is a suspect.
@@ -36,6 +37,9 @@ pub struct FakeNode {
     pub rebuilds: bool,
     /// The lanes whose pages the node has kept, until the map gives it their places.
     pub kept: Vec<(LaneId, MapVersion)>,
+    pub slow_peers: Vec<(NodeId, Duration)>,
+    pub cpu_percent: u8,
+    pub tick_lateness: Duration,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
     pub heartbeat_at: MonoTime,
@@ -54,6 +58,9 @@ impl FakeNode {
             stats: NodeStats::default(),
             rebuilds: true,
             kept: Vec::new(),
+            slow_peers: Vec::new(),
+            cpu_percent: 0,
+            tick_lateness: Duration::ZERO,
             rejection: None,
             whole_maps_received: 0,
             heartbeat_at: MonoTime::default(),
@@ -87,7 +94,12 @@ impl FakeNode {
     }
 
     pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
-        self.awaited.retain(|&peer, _| echo(peer) != SendOutcome::Answer);
+        let answered = self.awaited.extract_if(.., |&peer, _| echo(peer) == SendOutcome::Answer);
+        let longest_wait = answered.map(|(peer, at)| (peer, now - at)).max_by_key(|it| it.1);
+        let overdue_at = self.awaited.values().map(|&sent_at| sent_at + ANSWER_TIMEOUT);
+        self.heartbeat_at =
+            overdue_at.filter(|&at| at > now).fold(now + HEARTBEAT_INTERVAL, MonoTime::min);
+        let waits = self.awaited.iter().map(|(&peer, &sent_at)| (peer, now - sent_at));
         let suspect = |(&peer, &sent_at)| match echo(peer) {
             SendOutcome::Refusal => Some((peer, PeerFailure::Gone)),
             _ => {
@@ -99,6 +111,13 @@ impl FakeNode {
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
+            latency: LatencyReport {
+                overdue_peers: waits.filter(|&(_, wait)| wait >= ANSWER_TIMEOUT).collect(),
+                slow_peers: self.slow_peers.clone(),
+                longest_wait,
+                cpu_percent: self.cpu_percent,
+                tick_lateness: self.tick_lateness,
+            },
         }
     }
 

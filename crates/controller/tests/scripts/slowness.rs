@@ -1,0 +1,198 @@
+//! Nodes that answer late, and nodes that only look as if they did.
+
+use cluster::*;
+use status::format::NodeCondition;
+use status::*;
+
+use crate::rig::ProcessState::{Killed, Paused};
+use crate::rig::*;
+
+impl TestCluster {
+    /// Has each of the `reporters` wait 100 ms for `node`.
+    fn report_slow(&mut self, reporters: impl IntoIterator<Item = usize>, node: usize) {
+        let peer = self.nodes[node].id;
+        reporters.into_iter().for_each(|it| self.nodes[it].slow_peers.push((peer, ms(100))));
+    }
+
+    fn slow_down(&mut self, node: usize) {
+        self.report_slow(0..self.nodes.len(), node);
+    }
+
+    fn speed_up(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.slow_peers.clear());
+    }
+
+    fn slow_nodes(&self) -> Vec<u64> {
+        let map = self.map();
+        map.members.iter().filter(|(_, it)| it.slowness.is_some()).map(|(it, _)| it.0).collect()
+    }
+
+    /// The fewest whole lanes that any stripe has had.
+    fn fewest_whole(&self) -> usize {
+        let stripes = self.stored.iter().flat_map(|(_, map)| &map.stripes);
+        stripes.map(|it| it.placed().filter(|(_, it)| it.whole).count()).min().unwrap()
+    }
+}
+
+#[test]
+fn a_slow_node_is_named_and_loses_its_lanes_until_it_is_well() {
+    let mut cluster = TestCluster::of(8);
+    cluster.slow_down(3);
+    assert!(cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0) < ms(300));
+    cluster.run(ms(60_000));
+    assert_eq!((cluster.lanes(3), cluster.slow_nodes()), (0, vec![3]));
+
+    let status = cluster.status();
+    assert_eq!(status.health, Health::Protected);
+    assert_eq!(NodeCondition::of(&status.nodes[3]), NodeCondition::Slow);
+    let [warning] = &status.warnings[..] else { panic!("{:?}", status.warnings) };
+    assert!(warning.starts_with("Host h3 is slow, at n3:7000") && warning.contains("100 ms"));
+
+    cluster.speed_up();
+    assert_eq!(cluster.until("it has lanes", |cluster| cluster.lanes(3) > 0).as_secs(), 4);
+    cluster.settle();
+    assert_even(&cluster.map());
+    assert_eq!(cluster.status().warnings, [""; 0]);
+}
+
+#[test]
+fn a_node_that_is_late_for_its_own_timers_is_told_from_one_with_a_slow_network() {
+    for (lateness_ms, part) in [(1, SlowPart::Network), (60, SlowPart::Host)] {
+        let mut cluster = TestCluster::of(8);
+        cluster.nodes[3].tick_lateness = ms(lateness_ms);
+        cluster.run(ms(200));
+        cluster.slow_down(3);
+        cluster.run(ms(500));
+        assert_eq!(
+            cluster.map().members[&NodeId(3)].slowness,
+            Some(Slowness { wait_ms: 100, part })
+        );
+    }
+}
+
+#[test]
+fn slowness_never_costs_a_stripe_its_last_slack() {
+    let mut cluster = TestCluster::of(9);
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(500));
+    cluster.slow_down(1);
+    cluster.run(ms(30_000));
+    assert!(cluster.slow_nodes() == [1] && cluster.lanes(1) > 0);
+
+    cluster.hold_rebuilds(false);
+    cluster.until("it is evicted", |cluster| cluster.lanes(1) == 0);
+    assert_eq!(cluster.fewest_whole(), 5);
+}
+
+#[test]
+fn with_one_parity_a_slow_nodes_lanes_are_moved_and_protection_never_drops() {
+    let code = ErasureCode { k: 4, m: 1 };
+    let mut cluster = TestCluster::formed(code, (0..8).map(|n| profile(n, 1, None)));
+    cluster.slow_down(3);
+    cluster.until("it is empty", |cluster| cluster.lanes(3) == 0);
+    assert_eq!(cluster.fewest_whole(), 5);
+}
+
+#[test]
+fn with_no_spare_host_a_slow_node_is_named_and_keeps_its_lanes() {
+    let mut cluster = TestCluster::of(6);
+    let before = cluster.map();
+    cluster.slow_down(3);
+    cluster.run(ms(30_000));
+    assert_eq!((&cluster.map().stripes, cluster.slow_nodes()), (&before.stripes, vec![3]));
+    assert!(cluster.status().warnings[0].contains("add a host"));
+}
+
+#[test]
+fn a_slow_node_is_used_again_if_protection_needs_it() {
+    let mut cluster = TestCluster::of(7);
+    cluster.slow_down(3);
+    cluster.settle();
+    assert_eq!(cluster.lanes(3), 0);
+    cluster.set([0], Killed);
+    cluster.settle();
+    assert_eq!(cluster.lanes(3), cluster.map().stripes.len());
+}
+
+#[test]
+fn a_node_with_a_hot_key_is_left_alone() {
+    for (usual_percent, hot_percent) in [(5, 15), (60, 90)] {
+        let mut cluster = TestCluster::of(8);
+        let before = cluster.map();
+        cluster.nodes.iter_mut().for_each(|node| node.cpu_percent = usual_percent);
+        cluster.nodes[3].cpu_percent = hot_percent;
+        cluster.run(ms(200));
+        cluster.slow_down(3);
+        cluster.report_slow([3], 5);
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.map(), before);
+    }
+}
+
+#[test]
+fn when_several_hosts_are_slow_at_once_none_is_evicted() {
+    for (nodes, slow) in [(8, 2), (24, 3), (24, 11)] {
+        let mut cluster = TestCluster::of(nodes);
+        let before = cluster.map();
+        (0..slow).for_each(|node| cluster.report_slow(slow..slow + 2, node));
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.map(), before);
+    }
+}
+
+#[test]
+fn hosts_that_turn_slow_one_after_another_cause_no_cascade() {
+    let mut cluster = TestCluster::of(24);
+    for node in 0..8 {
+        cluster.slow_down(node);
+        cluster.run(ms(5000));
+    }
+    assert_eq!(cluster.slow_nodes(), [0, 1]);
+}
+
+#[test]
+fn all_the_nodes_of_a_slow_host_count_as_one() {
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..24).map(|n| profile(n, 3, None)));
+    (0..3).for_each(|node| cluster.report_slow(3..24, node));
+    cluster.settle();
+    assert!((0..3).all(|node| cluster.lanes(node) == 0));
+    assert_eq!(cluster.status().warnings.len(), 1);
+}
+
+#[test]
+fn slowness_that_follows_the_lanes_is_chased_ever_more_slowly() {
+    let mut cluster = TestCluster::of(8);
+    cluster.add_controller();
+    let chase = |node| {
+        cluster.speed_up();
+        cluster.slow_down(node);
+        cluster.until("it is evicted", |cluster| cluster.lanes(node) == 0).as_secs()
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(chase), [0, 4, 8, 16, 32]);
+}
+
+#[test]
+fn one_peers_word_is_not_enough_but_a_slow_link_costs_one_end() {
+    let mut cluster = TestCluster::of(8);
+    cluster.report_slow([2], 6);
+    cluster.run(ms(5000));
+    assert_eq!(cluster.slow_nodes(), [0; 0]);
+
+    cluster.report_slow([6], 2);
+    cluster.run(ms(30_000));
+    assert_eq!((cluster.slow_nodes(), cluster.lanes(6)), (vec![6], 0));
+}
+
+#[test]
+fn probation_outlasts_a_controller_and_does_not_pass_in_silence() {
+    let mut cluster = TestCluster::of(8);
+    cluster.slow_down(3);
+    cluster.settle();
+    cluster.restart_controllers();
+    cluster.run(ms(10_000));
+    cluster.set([3], Paused);
+    cluster.speed_up();
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.slow_nodes(), [3]);
+}
