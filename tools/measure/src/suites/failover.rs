@@ -13,10 +13,10 @@ use crate::results::RunResult;
 use crate::servers::{ClusterShape, RunningCluster};
 
 pub fn suite() -> Suite {
-    let failover = |name, fault, case, read_limit_ms| {
+    let failover = |name, fault, case, limit_ms| {
         Experiment::new(name, Contender::OURS, move |trial| fail(trial, fault))
-            .row(Figure::ReadOutageMs, case, &[Goal::under(read_limit_ms)])
-            .row(Figure::WriteOutageMs, case, &[Goal::under(1000.0)])
+            .row(Figure::ReadOutageMs, case, &[Goal::under(limit_ms)])
+            .row(Figure::WriteOutageMs, case, &[Goal::under(limit_ms)])
             .row(Figure::ProtectionSeconds, case, &[])
             .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
     };
@@ -30,12 +30,12 @@ pub fn suite() -> Suite {
                back afterwards. The rebuild's p99 counts from 1 s after takeover.",
         pinning: CorePinning::Pinned,
         experiments: vec![
-            failover("kill", NodeFault::Kill, kill, 250.0).row(
+            failover("kill", NodeFault::Kill, kill, 100.0).row(
                 Figure::RebuildP99OverCalm,
                 kill,
                 &[Goal::under(3.0)],
             ),
-            failover("freeze", NodeFault::Freeze, freeze, 1000.0).row(
+            failover("freeze", NodeFault::Freeze, freeze, 300.0).row(
                 Figure::RebuildP99OverCalm,
                 freeze,
                 &[Goal::under(3.0)],
@@ -72,7 +72,7 @@ fn fail(trial: &Trial, fault: NodeFault) -> anyhow::Result<RunResult> {
         trial.keys(nodes as u64 * KEYS_PER_GB),
     );
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    let (calm, aftermath) = (trial.seconds(3), trial.seconds(10));
+    let (calm, aftermath) = (trial.seconds(10), trial.seconds(10));
     FailoverRun { fault, keys, rate: nodes * NODE_RATE, calm, aftermath }.run(&servers)
 }
 

@@ -7,6 +7,7 @@ mod memory;
 mod returning;
 mod returning_run;
 mod server;
+mod slowness;
 mod speed;
 
 use anyhow::ensure;
@@ -22,6 +23,7 @@ pub fn all() -> Vec<Suite> {
         failover::suite(),
         failover::rebuild_suite(),
         returning::suite(),
+        slowness::suite(),
         fleet::suite(),
         fleet::lanes_suite(),
     ]

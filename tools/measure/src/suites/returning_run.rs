@@ -25,7 +25,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct LoadedCluster<'a> {
     trial: &'a Trial<'a>,
-    cluster: TestCluster,
+    pub cluster: TestCluster,
     keys: u64,
 }
 
@@ -52,8 +52,15 @@ impl Event {
 impl<'a> LoadedCluster<'a> {
     /// Starts a cluster, with state directories if it `keeps_lanes`, and fills it.
     pub fn start(trial: &'a Trial, nodes: usize, keeps_lanes: bool) -> anyhow::Result<Self> {
-        let plan = ClusterPlan { nodes, keeps_lanes, ..ClusterPlan::new(trial.stripewell) };
-        let raw_bytes = nodes as f64 * trial.node_gib * f64::from(1 << 30) / LEAST_MEMORY_RATIO;
+        Self::start_with(
+            trial,
+            ClusterPlan { nodes, keeps_lanes, ..ClusterPlan::new(trial.stripewell) },
+        )
+    }
+
+    pub fn start_with(trial: &'a Trial, plan: ClusterPlan) -> anyhow::Result<Self> {
+        let raw_bytes =
+            plan.nodes as f64 * trial.node_gib * f64::from(1 << 30) / LEAST_MEMORY_RATIO;
         let keys = trial.keys(raw_bytes as u64 / MEAN_PAIR_BYTES);
         let loaded = Self { trial, cluster: TestCluster::start(plan)?, keys };
         loaded.bench("--phases load")?.finish()?;
@@ -191,7 +198,7 @@ impl<'a> LoadedCluster<'a> {
         RunningBench::start_at(self.trial, &addresses, &format!("{flags} --keys {}", self.keys))
     }
 
-    fn status(&self) -> anyhow::Result<ClusterStatus> {
+    pub fn status(&self) -> anyhow::Result<ClusterStatus> {
         Ok(serde_json::from_value(self.cluster.status()?)?)
     }
 
