@@ -68,14 +68,15 @@ impl JitterHistory {
     /// Records a hiccup of the link between two members, or of one member that is given twice.
     pub fn record(&mut self, ends: [&Member; 2], length: Duration, now: MonoTime) {
         let pod = self.pods.entry(ends[0].pod).or_default();
+        let hosts = ends.map(|end| &end.profile.host);
         // A node that was away for longer had failed, and is no reason to wait for the next one.
-        if length < EVICTION_TIMEOUT {
+        if length < EVICTION_TIMEOUT && length > pod.longest.get(now) {
+            tracing::debug!("a hiccup of {length:.0?} from {} to {}", hosts[0], hosts[1]);
             pod.longest.record(length, now);
         }
         if now - pod.window_began >= WINDOW {
             (pod.window_began, pod.disjoint) = (now, Vec::new());
         }
-        let hosts = ends.map(|end| &end.profile.host);
         let shares_a_host = |other: &Hiccup| other.hosts.iter().any(|host| hosts.contains(&host));
         if pod.disjoint.iter().any(|other| shares_a_host(other) && other.length >= length) {
             return;
