@@ -246,6 +246,13 @@ impl Stripe {
         (0..).zip(&self.places).filter_map(|(place, holder)| Some((place, (*holder)?)))
     }
 
+    /// Whether a holder began on its old pages when the whole stripe was reopened, and not by itself.
+    pub fn is_reopened_with_others(&self, holder: Holder) -> bool {
+        let is_alike =
+            |it: Holder| it.reopened_from.is_some() && it.incarnation == holder.incarnation;
+        is_alike(holder) && self.placed().filter(|&(_, it)| is_alike(it)).count() > 1
+    }
+
     /// Every holder with its place, the incoming one last.
     pub fn holders(&self) -> impl Iterator<Item = (u8, Holder)> + '_ {
         self.placed().chain(self.incoming.map(|incoming| (incoming.place, incoming.holder)))

@@ -137,7 +137,8 @@ impl ChangeSummary {
             match *after {
                 None => self.vacated += usize::from(before.is_some()),
                 Some(it) if before.is_some_and(|before| before.node == it.node) => {}
-                Some(it) if it.reopened_from.is_some() => self.reopened += 1,
+                Some(it) if is.is_reopened_with_others(it) => self.reopened += 1,
+                Some(it) if it.reopened_from.is_some() => self.taken_back += 1,
                 Some(it) if it.whole && was.incoming.is_some_and(|incoming| incoming.has_pages) => {
                     self.taken_back += 1
                 }

@@ -165,6 +165,7 @@ impl Controller {
             return if is_accepted { builder } else { MapBuilder::new(map.clone(), version) };
         }
         plan::reopen_stripes(&mut builder, &input, &mut self.timers);
+        plan::resume_restarted(&mut builder, &input);
         plan::start_returns(&mut builder, &input);
         plan::repair(&mut builder, &input, &mut self.timers);
         self.admin_requests.apply(&mut builder, &input, self.versions);
@@ -233,6 +234,7 @@ fn member_report(liveness: Liveness, record: Option<&NodeRecord>) -> MemberRepor
         liveness,
         heard: true,
         slowness: None,
+        is_stopping: record.is_some_and(|record| record.is_stopping),
         whole: record.map_or(&[], |record| &record.whole),
         kept: record.map_or(&[], |record| &record.kept),
         stats: record.and_then(|record| record.stats.as_ref()).map(|sample| &sample.stats),

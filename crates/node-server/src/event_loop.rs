@@ -19,6 +19,7 @@ use signal_hook_mio::v1_0::Signals;
 use crate::acceptor::Acceptor;
 use crate::access::NodeAccess;
 use crate::conn_errors::ConnErrorLog;
+use crate::exit_helpers;
 use crate::metrics::NodeMetricsServer;
 use crate::resolver::DnsResolver;
 use crate::sockets::SocketTable;
@@ -122,11 +123,15 @@ impl EventLoop {
     }
 
     /// Closes the ports, then the connections, and only then lets go of the lanes. The others take a
-    /// closed port as proof of death and take over at once, while unmapping can last seconds.
-    fn close(self) {
+    /// closed port as proof of death, while unmapping can last seconds.
+    fn close(mut self) {
+        self.node.handle_stop();
+        self.sockets.run_actions(&mut self.node);
         drop((self.clients, self.peers));
         drop(self.sockets);
-        drop(self.node);
+        if self.node.keeps_lanes() && exit_helpers::leave_memory_to_a_child().is_ok() {
+            std::mem::forget(self.node);
+        }
     }
 
     fn wait(&mut self) -> io::Result<()> {

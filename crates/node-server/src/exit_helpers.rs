@@ -8,13 +8,19 @@
 //! An exit helper shares the address space but none of the files. It is signalled after the event
 //! loop and has to be woken, so a helper is usually last, and frees the memory while the event loop
 //! closes the sockets. If the event loop is last, the crash is only noticed later.
+//!
+//! A node that is stopped for a restart goes further, and leaves its address space to a child process,
+//! as QEMU's asynchronous teardown does. It then ends at once, so its successor can start (`journal/084`).
 
 use std::mem::MaybeUninit;
+use std::time::Duration;
 use std::{io, ptr, thread};
 
 /// Each helper is one more chance that the event loop is not the last thread to exit.
 const THREAD_COUNT: usize = 4;
 const STACK_BYTES: usize = 64 << 10;
+/// How long the child waits for this process to end. If it is last after all, the exit is only slower.
+const CHILD_LIFETIME: Duration = Duration::from_millis(100);
 
 /// Starts the helpers. On a system that forbids `close_range`, they end at once.
 pub fn spawn() {
@@ -28,6 +34,34 @@ pub fn spawn() {
             }
         });
     }
+}
+
+/// Starts a process that shares this one's address space and none of its files, and that does
+/// nothing but end a moment later. If this process has ended by then, the child frees the memory.
+#[allow(unsafe_code)]
+pub fn leave_memory_to_a_child() -> io::Result<()> {
+    extern "C" fn linger(_: *mut libc::c_void) -> libc::c_int {
+        let lifetime = libc::timespec { tv_sec: 0, tv_nsec: CHILD_LIFETIME.subsec_nanos().into() };
+        // SAFETY: the pointer is valid. With every signal blocked the call cannot fail, and so does
+        // not touch `errno`, which belongs to a thread that has ended.
+        unsafe {
+            libc::syscall(
+                libc::SYS_nanosleep,
+                &raw const lifetime,
+                ptr::null_mut::<libc::timespec>(),
+            )
+        };
+        0
+    }
+    let start_child = || {
+        unshare_files(0)?;
+        let stack = vec![0u128; STACK_BYTES / size_of::<u128>()].leak().as_mut_ptr_range();
+        let flags = libc::CLONE_VM | libc::SIGCHLD;
+        // SAFETY: the stack is aligned and is never freed, and `linger` touches nothing else.
+        let child = unsafe { libc::clone(linger, stack.end.cast(), flags, ptr::null_mut()) };
+        if child > 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    };
+    thread::Builder::new().spawn(start_child)?.join().expect("starting the child does not panic")
 }
 
 /// Gives the calling thread a table of files of its own, which has the present descriptors below

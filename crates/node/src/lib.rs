@@ -328,6 +328,11 @@ impl Node {
         self.id
     }
 
+    /// Whether the node has a state directory.
+    pub fn keeps_lanes(&self) -> bool {
+        self.settings.profile.keeps_lanes
+    }
+
     /// The node's latest map, once it has one.
     pub fn map(&self) -> Option<&ClusterMap> {
         self.membership.latest_map()

@@ -19,6 +19,7 @@ pub struct Membership {
     /// Whether any map has listed this process, under any id.
     has_joined: bool,
     rejection: Option<String>,
+    is_stopping: bool,
 }
 
 impl Membership {
@@ -181,6 +182,13 @@ impl Node {
         self.send_heartbeat();
     }
 
+    /// The process is about to end on request. The controllers are told, so that they wait a moment
+    /// for its successor before they give its lanes to other nodes.
+    pub fn handle_stop(&mut self) {
+        self.membership.is_stopping = true;
+        self.send_heartbeat();
+    }
+
     pub(crate) fn report_stats(&mut self) {
         let stats = FromNode::Stats(Box::new(self.stats()));
         self.controllers.broadcast(&stats, &mut self.actions);
@@ -197,6 +205,7 @@ impl Node {
                 tick_lateness: self.load.tick_lateness(),
                 ..self.lanes.outbox().peer_latency()
             },
+            is_stopping: self.membership.is_stopping,
         };
         self.controllers.broadcast(&FromNode::Heartbeat(heartbeat), &mut self.actions);
     }

@@ -99,6 +99,8 @@ named! {
         StripeReopened = "stripe-reopened",
         /// A former holder caught up, and was given its lane again.
         LaneTakenBack = "lane-taken-back",
+        /// A node that was stopped and started again got a lane back before any other node had it.
+        LaneResumed = "lane-resumed",
         StripeResumed = "stripe-resumed",
         LossAccepted = "loss-accepted",
         MoveFinished = "move-finished",

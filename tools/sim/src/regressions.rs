@@ -231,3 +231,28 @@ fn restarted_nodes_bring_the_map_back_to_a_store_that_was_emptied_while_all_were
     assert!(!world.map().stripes[0].halted);
     world.audit().unwrap();
 }
+
+#[test]
+fn each_holder_in_turn_is_stopped_and_resumes_with_no_rebuild_and_no_uncertain_write() {
+    let mut world = cluster(6, |it| {
+        (it.keeps_lanes, it.controllers) = (true, 1);
+        (it.network.latency, it.store_latency) = (millis(1), millis(1));
+    });
+    world.set_load_level(LoadLevel::Steady);
+    for place in 0..4 {
+        let actor @ ActorId::Node(address) = world.holder(place) else { unreachable!() };
+        world.inject(Fault::LoadBurst(millis(40)));
+        world.inject(Fault::AnnounceStop(address));
+        world.wait(20);
+        world.inject(Fault::StopForRestart(address));
+        world.inject(Fault::Start(actor));
+        for _ in 0..200 {
+            world.wait(5);
+            assert!(world.map().stripes[0].placed().all(|(_, holder)| holder.whole));
+        }
+        world.await_recovery().unwrap();
+        assert_eq!(world.holder(place), actor);
+    }
+    assert_eq!(world.reached[probes::RarePath::WriteUncertain as usize], 0);
+    world.audit().unwrap();
+}

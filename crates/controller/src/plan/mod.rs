@@ -33,7 +33,7 @@ pub(crate) use placement::{Placement, stable_hash};
 pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
 pub(crate) use restore::{advance_restore, begin_loading};
-pub(crate) use returns::{reopen_stripes, start_returns};
+pub(crate) use returns::{reopen_stripes, resume_restarted, start_returns};
 pub(crate) use timers::EvictionTimers;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId, Slowness};
@@ -70,6 +70,8 @@ pub(crate) struct MemberReport<'a> {
     pub heard: bool,
     /// Why the member should be on probation, if it should.
     pub slowness: Option<Slowness>,
+    /// Whether the member has said that it was told to stop.
+    pub is_stopping: bool,
     /// The lanes that the member reports as whole, each with its incarnation.
     pub whole: &'a [(LaneId, MapVersion)],
     /// The lanes whose pages it has kept, with their origins.
@@ -98,6 +100,7 @@ impl MemberReport<'_> {
         liveness: Liveness::Living,
         heard: true,
         slowness: None,
+        is_stopping: false,
         whole: &[],
         kept: &[],
         stats: None,
@@ -107,6 +110,12 @@ impl MemberReport<'_> {
 impl PlanInput<'_> {
     pub fn liveness(&self, node: NodeId) -> Liveness {
         self.reports.get(&node).map_or(Liveness::Unknown, |report| report.liveness)
+    }
+
+    /// Whether a member's process has ended on request, and not by a crash.
+    pub fn was_stopped(&self, node: NodeId) -> bool {
+        let report = self.reports.get(&node);
+        report.is_some_and(|it| it.is_stopping && matches!(it.liveness, Liveness::Dead { .. }))
     }
 
     pub fn is_living(&self, node: NodeId) -> bool {

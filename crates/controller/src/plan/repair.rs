@@ -48,9 +48,11 @@ impl RepairPlanner<'_> {
         self.builder.map.stripe(id)
     }
 
-    /// The version that last reopened the stripe, if any of that version's holders is left.
+    /// The version that last reopened the stripe. A lane that was resumed by itself does not count,
+    /// since the holders that check it never left.
     fn reopened_in(&self, id: StripeId) -> Option<MapVersion> {
-        let reopened = self.stripe(id).placed().filter(|(_, it)| it.reopened_from.is_some());
+        let stripe = self.stripe(id);
+        let reopened = stripe.placed().filter(|&(_, it)| stripe.is_reopened_with_others(it));
         reopened.map(|(_, holder)| holder.incarnation).max()
     }
 
@@ -93,12 +95,15 @@ impl RepairPlanner<'_> {
     fn end_move(&mut self, id: StripeId) {
         let Some(incoming) = self.stripe(id).incoming else { return };
         let (lane, holder) = (LaneId { stripe: id, place: incoming.place }, incoming.holder);
+        // A parity hands nothing over, so its successor need not wait for one that was stopped.
+        let is_ready = |(place, it): (u8, Holder)| {
+            self.input.is_living(it.node)
+                || place == lane.place && !self.is_data(lane) && self.input.was_stopped(it.node)
+        };
         if self.builder.is_away(holder.node) || self.builder.is_too_slow_for(holder.node, lane) {
             probes::reach(RarePath::MoveCancelled);
             self.builder.stripe_mut(id).incoming = None;
-        } else if self.reports_whole(lane, holder)
-            && self.stripe(id).holders().all(|(_, it)| self.input.is_living(it.node))
-        {
+        } else if self.reports_whole(lane, holder) && self.stripe(id).holders().all(is_ready) {
             probes::reach(if incoming.has_pages {
                 RarePath::LaneTakenBack
             } else {
@@ -141,7 +146,9 @@ impl RepairPlanner<'_> {
                 let sound =
                     others.filter(|(_, it)| it.whole && self.input.is_living(it.node)).count();
                 let is_alone = sound + 1 == self.builder.map.code.width();
-                self.timers.may_replace_dead(lane.stripe, is_alone, since, self.input.now)
+                let (now, was_stopped) = (self.input.now, self.input.was_stopped(holder.node));
+                self.timers.may_replace_dead(lane.stripe, is_alone, since, now)
+                    && (!was_stopped || self.timers.is_restart_overdue(since, now))
             }
             Liveness::Dead { .. } => true,
             Liveness::Absent { since, .. } if !self.input.evictions_suspended => {

@@ -1,8 +1,10 @@
 //! Gives lanes back to the nodes that have come back with their pages.
 //!
 //! A node reports the lanes that it has kept: through a pause in which they were given to others, or
-//! through a restart, in its state directory. There are two ways back.
+//! through a restart, in its state directory. There are three ways back.
 //!
+//! - A node that was stopped and started again at once has not been replaced, and has missed no saved
+//!   write. It *resumes* in its places, and no other node ever holds them.
 //! - While k other lanes of the stripe are whole, the place has a new holder, and writes have gone on.
 //!   The node becomes the place's incoming holder, and the owners replay what it missed. The rebuild
 //!   is not cancelled until it has caught up, so nothing is lost if it cannot.
@@ -106,6 +108,39 @@ fn reopen(id: StripeId, successors: &BTreeMap<u8, Holder>, builder: &mut MapBuil
         builder.stripe_mut(id).places[usize::from(place)] = Some(renewed);
     }
     builder.stripe_mut(id).incoming = None;
+}
+
+/// Gives the places of a stopped node straight to its successor, in each stripe that lacks nothing else.
+///
+/// A data lane is reopened by itself: its new owner fences and cuts as in any takeover. A parity
+/// cannot be, since it lacks the deltas that are in flight, and to cut those off would leave their
+/// clients uncertain. So it comes back as the place's incoming holder, and is sent just those deltas.
+///
+/// A node that crashed is not resumed, because one of its lanes may be the cause.
+pub(crate) fn resume_restarted(builder: &mut MapBuilder, input: &PlanInput) {
+    let kept = KeptLanes::of(input);
+    for id in builder.stripe_ids().filter(|id| kept.0.contains_key(id)) {
+        let stripe = builder.map.stripe(id);
+        let unsound = stripe.placed().filter(|(_, it)| !it.whole || !input.is_living(it.node));
+        let [(place, stopped)] = unsound.collect::<Vec<_>>()[..] else { continue };
+        let lane = LaneId { stripe: id, place };
+        let is_resumable = input.was_stopped(stopped.node)
+            && !stripe.halted
+            && !stripe.places.contains(&None)
+            && stripe.incoming.is_none_or(|it| !it.has_pages);
+        let is_in_place = |successor: &Holder| {
+            let [was, is] = [stopped, *successor].map(|it| &builder.map.members[&it.node].profile);
+            (&was.host, &was.rack) == (&is.host, &is.rack)
+        };
+        let successor = kept.reopened_holder(lane, builder).filter(is_in_place);
+        let Some(successor) = successor.filter(|_| is_resumable) else { continue };
+        probes::reach(RarePath::LaneResumed);
+        if place < builder.map.code.k {
+            builder.assign(lane, Some(successor));
+        } else {
+            builder.start_move(lane, successor.node, true);
+        }
+    }
 }
 
 /// Starts one node catching up in each stripe where one can, and ends the attempts that have failed.

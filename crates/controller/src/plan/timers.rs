@@ -22,6 +22,9 @@ const MAX_UNDECODABLE_GAP: Duration = Duration::from_secs(2);
 const MASS_DEATH_WINDOW: Duration = Duration::from_millis(100);
 /// The same, if the stripe has lost another lane too and would be left with no slack.
 const LAST_SLACK_MASS_DEATH_WINDOW: Duration = Duration::from_secs(1);
+/// A node that was stopped on request is waited for this long, since a quick restart needs no
+/// takeover by other nodes, whose lanes would be cold (`journal/084`).
+const RESTART_WINDOW: Duration = Duration::from_millis(250);
 /// A stripe that could be reopened waits for the rest of its holders, until none has been restarted
 /// for this long.
 const REOPEN_DELAY: Duration = Duration::from_secs(5);
@@ -116,6 +119,11 @@ impl EvictionTimers {
         let window =
             if has_slack || is_alone { MASS_DEATH_WINDOW } else { LAST_SLACK_MASS_DEATH_WINDOW };
         self.is_due(since + window, now)
+    }
+
+    /// Whether a node that was stopped `since` has had its time to be started again.
+    pub(super) fn is_restart_overdue(&mut self, since: MonoTime, now: MonoTime) -> bool {
+        self.is_due(since + RESTART_WINDOW, now)
     }
 
     /// Whether a stripe that could be reopened has waited long enough for its other holders.

@@ -16,7 +16,8 @@ pub enum FaultPattern {
     /// The process dies, and may start again.
     Crash,
     /// The node and some or all of the others are killed in mid-turn, and started again on their
-    /// state directories. A few of the directories may be tampered with meanwhile.
+    /// state directories. A few of the directories may be tampered with meanwhile. Or they are
+    /// stopped on request, and started again at once.
     Restart,
     /// The machine loses power, and may come back.
     PowerCut,
@@ -193,7 +194,12 @@ impl PatternWriter<'_, '_> {
             (Duration::ZERO, self.script.rng.pick(&[Duration::ZERO, millis(150)]));
         let stopped = killed + self.script.trips(2, 10);
         self.script.load_burst(killed, 10);
+        let is_planned = self.script.rng.chance(0.3);
+        let span = if is_planned { millis(300) } else { span };
         for node_address in node_addresses {
+            if is_planned {
+                self.script.now(Fault::AnnounceStop(node_address));
+            }
             self.script.at(killed, Fault::KillMidTurn(node_address));
             self.script.at(stopped, Fault::StopForRestart(node_address));
             if self.script.rng.chance(0.1) {

@@ -38,6 +38,7 @@ pub struct FakeNode {
     /// The lanes whose pages the node has kept, until the map gives it their places.
     pub kept: Vec<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
+    pub is_stopping: bool,
     pub cpu_percent: u8,
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
@@ -59,6 +60,7 @@ impl FakeNode {
             rebuilds: true,
             kept: Vec::new(),
             slow_peers: Vec::new(),
+            is_stopping: false,
             cpu_percent: 0,
             tick_lateness: Duration::ZERO,
             rejection: None,
@@ -111,6 +113,7 @@ impl FakeNode {
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
+            is_stopping: self.is_stopping,
             latency: LatencyReport {
                 overdue_peers: waits.filter(|&(_, wait)| wait >= ANSWER_TIMEOUT).collect(),
                 slow_peers: self.slow_peers.clone(),
