@@ -24,7 +24,8 @@ pub use stats::{
 pub use stripes::{LaneStatus, StripeCounts, StripeStatus};
 
 use cluster::{
-    ClusterMap, ErasureCode, LaneId, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange, Slowness,
+    ClusterMap, ErasureCode, LaneId, MapVersion, MemberState, NodeId, NodeStats, PodId, SlotRange,
+    Slowness,
 };
 
 /// The answer to "is my data safe?", from best to worst.

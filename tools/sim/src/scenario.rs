@@ -21,6 +21,8 @@ pub struct Scenario {
     pub layout: ClusterLayout,
     pub controllers: usize,
     pub confirm_reads: bool,
+    /// Whether the nodes' CPUs may stall in the middle of a turn.
+    pub has_cpu_stalls: bool,
     pub verify_reads: bool,
     /// Whether the nodes have state directories.
     pub keeps_lanes: bool,
@@ -130,6 +132,7 @@ impl Scenario {
         Self {
             layout,
             controllers: rng.pick(&[1, 1, 2, 3]),
+            has_cpu_stalls: true,
             confirm_reads: rng.chance(0.15),
             verify_reads: storms.contains(&FaultPhase::Decay) || rng.chance(0.1),
             keeps_lanes: rng.chance(0.35),
