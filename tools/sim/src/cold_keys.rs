@@ -45,7 +45,6 @@ impl ColdLane {
                 },
                 memory_bytes: None,
                 confirm_reads: false,
-                has_cpu_stalls: false,
                 keeps_lanes: false,
                 ..Scenario::new(&mut rng)
             },

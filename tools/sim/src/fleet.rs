@@ -8,7 +8,6 @@ use node::{Node, SizeProfile};
 
 use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::network::{MachineState, SimNetwork};
-use crate::process::stopwatch::Stopwatch;
 use crate::process::{ControllerProcess, NodeProcess, stopwatch};
 use crate::rng::SimRng;
 use crate::scenario::{ReleaseMix, Scenario};
@@ -59,8 +58,7 @@ impl ProcessTable {
                 self.used_addresses.insert(node_address);
                 let settings = self.settings(node_address, versions, seed);
                 let state = self.scenario.keeps_lanes.then(|| self.state_dirs.open(node_address));
-                let stopwatch = Stopwatch::new(seed, self.scenario.has_cpu_stalls);
-                let process = NodeProcess::new(actor, settings, state, clock, stopwatch, network);
+                let process = NodeProcess::new(actor, settings, state, clock, network);
                 let kept = process.node.kept_lanes();
                 for lane in self.left_behind.remove(&node_address).unwrap_or_default() {
                     assert!(

@@ -40,7 +40,9 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     let mut rng = SimRng::new(seed);
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
     let mut scenario_rng = rng.fork();
-    let scenario = Scenario::new(&mut scenario_rng).with_compression(&mut scenario_rng);
+    let scenario = Scenario::new(&mut scenario_rng)
+        .with_compression(&mut scenario_rng)
+        .with_slowness(&mut scenario_rng);
     let backup = (seed % 4 == 2).then(|| BackupProfile::new(&mut SimRng::new(!seed)));
     let mut world = World::new(Scenario { releases, backup, ..scenario }, rng);
     if seed % 4 == 2 {

@@ -21,8 +21,6 @@ pub struct Scenario {
     pub layout: ClusterLayout,
     pub controllers: usize,
     pub confirm_reads: bool,
-    /// Whether the nodes' CPUs may stall in the middle of a turn.
-    pub has_cpu_stalls: bool,
     pub verify_reads: bool,
     /// Whether the nodes have state directories.
     pub keeps_lanes: bool,
@@ -109,6 +107,12 @@ impl Scenario {
         self
     }
 
+    /// Chooses whether nodes and links are slow at times.
+    pub fn with_slowness(mut self, rng: &mut SimRng) -> Self {
+        self.fault_patterns.extend(rng.chance(0.35).then_some(FaultPattern::Limp));
+        self
+    }
+
     /// Adapts the parameters to a scripted scenario, which needs parities and spares to lose, and
     /// predictable latency.
     fn stage(&mut self, scripted: ScriptedScenario, rng: &mut SimRng) {
@@ -132,7 +136,6 @@ impl Scenario {
         Self {
             layout,
             controllers: rng.pick(&[1, 1, 2, 3]),
-            has_cpu_stalls: true,
             confirm_reads: rng.chance(0.15),
             verify_reads: storms.contains(&FaultPhase::Decay) || rng.chance(0.1),
             keeps_lanes: rng.chance(0.35),

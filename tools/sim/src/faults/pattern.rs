@@ -59,7 +59,7 @@ pub enum FaultPattern {
 }
 
 impl FaultPattern {
-    /// Every pattern but [`Self::Recompress`], which comes with the choice of a mode.
+    /// Every pattern but [`Self::Recompress`], which comes with the choice of a mode, and [`Self::Limp`].
     pub const ALL: &[Self] = &[
         Self::Crash,
         Self::Restart,
@@ -71,7 +71,6 @@ impl FaultPattern {
         Self::Blackout,
         Self::Split,
         Self::Lag,
-        Self::Limp,
         Self::Congestion,
         Self::Resets,
         Self::LateMap,

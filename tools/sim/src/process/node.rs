@@ -50,12 +50,11 @@ impl NodeProcess {
         settings: NodeSettings,
         state: Option<RestoredState>,
         clock: MachineClock,
-        stopwatch: Stopwatch,
         network: &SimNetwork,
     ) -> Self {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
-            stopwatch: Some(stopwatch),
+            stopwatch: Some(Stopwatch::new(settings.seed)),
             node: match state {
                 Some(state) => Node::restored(settings, state, clock.read(network.now)),
                 None => Node::new(settings, clock.read(network.now)),

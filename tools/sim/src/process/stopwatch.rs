@@ -23,9 +23,9 @@ pub struct Stopwatch {
 }
 
 impl Stopwatch {
-    pub fn new(seed: u64, may_stall: bool) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut rng = SimRng::new(seed);
-        let gap_chance = if may_stall { rng.pick(&[0.0, 0.0, 0.001, 0.01]) } else { 0.0 };
+        let gap_chance = rng.pick(&[0.0, 0.0, 0.001, 0.01]);
         Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
     }
 
