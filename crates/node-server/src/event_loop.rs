@@ -21,6 +21,7 @@ use crate::access::NodeAccess;
 use crate::conn_errors::ConnErrorLog;
 use crate::exit_helpers;
 use crate::metrics::NodeMetricsServer;
+use crate::prefault::Prefaulter;
 use crate::resolver::DnsResolver;
 use crate::sockets::SocketTable;
 use crate::store_tasks::StoreTasks;
@@ -46,6 +47,7 @@ pub struct EventLoop {
     sockets: SocketTable,
     access: Reloaded<NodeAccess>,
     trainer: TrainingThread,
+    prefaulter: Prefaulter,
     metrics: Option<NodeMetricsServer>,
     housekeeping_at: MonoTime,
     /// When the last wait ended.
@@ -86,6 +88,7 @@ impl EventLoop {
             ),
             access,
             trainer: TrainingThread::default(),
+            prefaulter: Prefaulter::spawn(),
             metrics,
             housekeeping_at: MonoTime::default(),
             woke: clock::instant(),
@@ -111,6 +114,9 @@ impl EventLoop {
             self.sockets.run_actions(&mut self.node);
             self.trainer.poll(&mut self.node);
             store_tasks.start(&mut self.node);
+            while let Some(addresses) = self.node.poll_prefault() {
+                self.prefaulter.request(addresses);
+            }
 
             if let Some(reason) = self.node.rejection().or(self.sockets.errors.fatal()) {
                 bail!("this node cannot join: {reason}");

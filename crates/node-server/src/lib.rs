@@ -10,6 +10,7 @@ mod exit_helpers;
 mod login;
 pub mod metrics;
 mod pending_conns;
+mod prefault;
 mod resolver;
 mod sockets;
 mod state_dir;

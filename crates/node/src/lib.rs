@@ -299,6 +299,13 @@ impl Node {
         self.lanes.handle_store_outcome(id, outcome, now);
     }
 
+    /// The addresses of memory that a rebuild will soon write for the first time. A driver may fault
+    /// it in on another thread. Only speed depends on this.
+    #[inline]
+    pub fn poll_prefault(&mut self) -> Option<std::ops::Range<usize>> {
+        self.lanes.poll_prefault()
+    }
+
     /// What to send next on a connection. More may follow once that is written.
     pub fn output(&self, conn: ConnId) -> &[u8] {
         match conn.kind() {

@@ -11,7 +11,7 @@ use cluster::NodeId;
 use cluster::wire::MalformedMessage;
 use probes::{Rule, follows_rule};
 
-use crate::transport::{PeerInput, PeerMessage};
+use crate::transport::{LinkFrame, PeerInput, PeerMessage};
 use crate::{CloseReason, ConnId, Node};
 
 impl Node {
@@ -20,11 +20,18 @@ impl Node {
         // its buffer. The buffer is returned only if the connection is still there.
         let Some(mut input) = self.transport.input(conn).map(std::mem::take) else { return };
         let mut outcome = Ok(());
-        input.feed(bytes, |input| {
-            let mut rest = input;
-            outcome = self.read_frames(conn, &mut rest);
-            input.len() - rest.len()
-        });
+        // Only the rest of a frame that has begun is copied. The frames after it are read in place.
+        let missing = LinkFrame::missing_bytes(input.bytes());
+        let (head, tail) = bytes.split_at(missing.min(bytes.len()));
+        for part in [head, tail] {
+            if !part.is_empty() && outcome.is_ok() {
+                input.feed(part, |input| {
+                    let mut rest = input;
+                    outcome = self.read_frames(conn, &mut rest);
+                    input.len() - rest.len()
+                });
+            }
+        }
         // Flush at once, while the pages that the deltas prefetched are still in the CPU's cache.
         self.flush_lanes();
         match (outcome, self.transport.input(conn)) {

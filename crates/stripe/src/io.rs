@@ -1,5 +1,7 @@
 //! The interface through which a lane uses its node: the network, bandwidth and memory.
 
+use std::ops::Range;
+
 use crate::{HolderId, LaneMessage, PrefetchQueue, UndoLog};
 
 /// Working space that all of a node's lanes share. Between changes, it holds nothing that matters.
@@ -8,6 +10,9 @@ pub struct SharedBuffers {
     /// Memory that the lanes will soon read. The node issues these prefetches before it flushes its
     /// lanes.
     pub prefetch_queue: PrefetchQueue,
+    /// The addresses of memory that rebuilds will soon write for the first time, which another
+    /// thread may fault in.
+    pub prefaults: Vec<Range<usize>>,
     /// The old bytes of the change under way. With a state directory, it must be that directory's.
     pub undo: UndoLog,
 }

@@ -16,6 +16,9 @@ pub const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
 const SPARE_PAGES: usize = 16;
 
+/// A rebuild has the memory ahead of it faulted in by steps of this size, one or two steps ahead.
+const PREFAULT_STEP_BYTES: usize = 2 << 20;
+
 /// A page's 32-bit checksum, little-endian.
 pub type PageChecksum = [u8; CHECKSUM_BYTES];
 
@@ -32,6 +35,8 @@ pub struct LanePages {
     sums_digest: u32,
     /// The pages from this one on have not been checked since they were restored.
     pub unchecked_from: Option<u32>,
+    /// The end of the last range that [`Self::prefault_ahead`] gave.
+    prefaulted_bytes: usize,
 }
 
 impl LanePages {
@@ -61,6 +66,7 @@ impl LanePages {
             files,
             sums_digest: 0,
             unchecked_from: None,
+            prefaulted_bytes: 0,
         }
     }
 
@@ -171,6 +177,21 @@ impl LanePages {
     pub fn populate(&mut self, span: PageSpan) {
         let shift = self.geometry.page_shift;
         self.bytes.populate((span.first as usize) << shift..(span.end() as usize) << shift);
+    }
+
+    /// Notes that a rebuild has come to `span`. Now and then this returns the addresses of the pages
+    /// that it will come to next, which are then safe to touch.
+    pub fn prefault_ahead(&mut self, span: PageSpan) -> Option<Range<usize>> {
+        let reached = self.geometry.bytes_of(span.end()) as usize;
+        let start = reached.next_multiple_of(PREFAULT_STEP_BYTES).max(self.prefaulted_bytes);
+        let end = (start + PREFAULT_STEP_BYTES).min(self.bytes().len());
+        if start >= end || start > reached + PREFAULT_STEP_BYTES {
+            return None;
+        }
+        self.bytes.allocate(start..end);
+        self.prefaulted_bytes = end;
+        let base = self.bytes().as_ptr().addr();
+        Some(base + start..base + end)
     }
 
     /// Adds `factor` times an extent in GF(2^8), allocating pages as needed.

@@ -16,7 +16,7 @@ use super::{
 /// Leaves each node ten data lanes once the cluster has grown eightfold. With fewer, a single lane
 /// would exceed the 10% by which a node may differ from the mean (`journal/010`).
 const DATA_LANES_PER_NODE: usize = 80;
-const REPAIR_BYTES_PER_S: u64 = 300 << 20;
+const REPAIR_BYTES_PER_S: u64 = 1 << 30;
 /// The first layout leaves a few nodes a lane or two from even, and those outside any ring empty.
 /// This many rounds of moves fix that.
 const REBALANCE_ROUNDS: usize = 64;

@@ -105,11 +105,15 @@ impl FreeMap {
     /// Removes `block` from the unknown ranges, if it lies in one.
     #[inline]
     pub(crate) fn mark_used(&mut self, block: ByteRange) {
-        let run = self.unknown.range(..=block.start).next_back();
-        let Some((&start, &end)) = run.filter(|&(_, &end)| block.end <= end) else { return };
-        self.unknown.remove(&start);
-        let rest = [(start, block.start), (block.end, end)];
-        self.unknown.extend(rest.into_iter().filter(|(start, end)| start < end));
+        let run = self.unknown.range_mut(..=block.start).next_back();
+        let Some((&start, end)) = run.filter(|(_, end)| block.end <= **end) else { return };
+        let end = std::mem::replace(end, block.start);
+        if start == block.start {
+            self.unknown.remove(&start);
+        }
+        if block.end < end {
+            self.unknown.insert(block.end, end);
+        }
         self.unknown_bytes -= block.size();
         self.undo_log.push(FreeMapUndo::MarkedUsed { block, from: ByteRange { start, end } });
     }

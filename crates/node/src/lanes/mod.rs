@@ -288,6 +288,11 @@ impl Lanes {
         finished.map(|(&id, lane)| (id, lane.incarnation())).collect()
     }
 
+    #[inline]
+    pub fn poll_prefault(&mut self) -> Option<std::ops::Range<usize>> {
+        self.table.resources.buffers.prefaults.pop()
+    }
+
     pub fn take_heartbeat_due(&mut self) -> bool {
         std::mem::take(&mut self.heartbeat_due)
     }

@@ -46,10 +46,12 @@ impl RepairRateLimiter {
         self.turn_bytes = (turn_bytes as f32 * rate_share) as i64;
     }
 
-    /// When there will be bandwidth again, if there is none now.
+    /// When to try again, if there is no bandwidth now. A node with nothing else to do sleeps until
+    /// the bucket is half full, since each waking costs as much as sending many pages.
     pub fn throttled_until(&self) -> Option<MonoTime> {
         let debt = (1 - self.token_bytes).max(0) as f64 / self.bytes_per_s.max(1) as f64;
-        let wait = Duration::from_micros((debt * 1e6).ceil() as u64);
+        let refill = if self.token_bytes <= 0 { TOKEN_BUCKET_BURST / 2 } else { Duration::ZERO };
+        let wait = Duration::from_micros((debt * 1e6).ceil() as u64) + refill;
         self.is_throttled().then(|| self.refilled_at + wait)
     }
 

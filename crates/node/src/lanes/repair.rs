@@ -24,7 +24,11 @@ use crate::bdp::BdpEstimator;
 use crate::load::NodeLoad;
 
 /// How many background decodes a node keeps queued, beside those in transit.
-const QUEUED_DECODES: usize = 8;
+const QUEUED_DECODES: usize = 16;
+/// Decodes are started only when there is room for this many, so that their messages share packets.
+const MIN_DECODES_STARTED: usize = 4;
+/// How many links' windows a turn may fill.
+const WINDOWS_PER_TURN: usize = 4;
 /// The most decodes in flight. Each takes a buffer here, and may take a scratch at a parity.
 const MAX_DECODES: usize = 128;
 /// The most index blocks that a node decodes at once. Each is a page or two.
@@ -81,7 +85,8 @@ impl RepairScheduler {
         }
         let favours_clients = load.has_clients && self.urgent_until <= now;
         let rate_share = if favours_clients { rate_share_at(load.busy_share) } else { 1.0 };
-        table.resources.rate_limiter.begin_turn(rate_share, table.limits.window_bytes, now);
+        let turn_bytes = WINDOWS_PER_TURN * table.limits.window_bytes;
+        table.resources.rate_limiter.begin_turn(rate_share, turn_bytes, now);
         let window = self.decode_window(rate_share, table.resources.outbox.round_trip(), now);
 
         let (mut in_flight, mut started, mut did_urgent_work) = (0, 0, false);
@@ -98,8 +103,9 @@ impl RepairScheduler {
             in_flight += owner.rebuild_decodes_in_flight();
         });
         let mut advance = |owner: &mut Owner, scope, window: usize, io: &mut NodeLaneIo<'_>| {
-            let decodes =
-                owner.start_rebuild_decodes(scope, window.saturating_sub(in_flight + started), io);
+            let room = window.saturating_sub(in_flight + started);
+            let room = if room < MIN_DECODES_STARTED { 0 } else { room };
+            let decodes = owner.start_rebuild_decodes(scope, room, io);
             started += decodes;
             owner.fold(scope, io) || decodes > 0
         };

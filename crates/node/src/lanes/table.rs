@@ -213,6 +213,7 @@ impl LaneTable {
     /// Runs every lane's timers.
     pub fn tick(&mut self, now: MonoTime) {
         self.discard_retired(now);
+        self.resources.buffers.prefaults.clear();
         for (&id, lane) in &mut self.held {
             match lane.role_and_io(&mut self.resources) {
                 (LaneRole::Parity(parity), mut io) => parity.tick(&mut io),

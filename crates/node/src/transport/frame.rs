@@ -78,6 +78,14 @@ impl<'a> LinkFrame<'a> {
         Ok(Some(Self { offset, received, messages: &frame[HEADER_BYTES..] }))
     }
 
+    /// How many more bytes complete the frame that `input` begins, or zero if that is not yet known.
+    /// Only speed depends on this.
+    #[inline]
+    pub fn missing_bytes(input: &[u8]) -> usize {
+        let length = input.get(..HEADER_BYTES).map_or(0, |header| words::<1>(header)[0] >> 32);
+        (length as usize).saturating_sub(input.len())
+    }
+
     pub fn len(&self) -> usize {
         HEADER_BYTES + self.messages.len()
     }

@@ -28,6 +28,7 @@ pub use self::answers::JUDGED_TICKS;
 use self::coalescer::SendCoalescer;
 use self::conn::PeerConn;
 pub use self::conn::PeerInput;
+pub use self::frame::LinkFrame;
 use self::link::PeerLink;
 pub use self::message::{Envelope, LaneAddress, PeerMessage};
 pub use self::outbox::Outbox;

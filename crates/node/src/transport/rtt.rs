@@ -11,6 +11,10 @@ use crate::bdp::BdpEstimator;
 /// acknowledgements, which says nothing of the path.
 const MAX_RTT_TO_MIN_RATIO: u32 = 8;
 
+/// However short the path, a window may grow to what it delivers in this time. Larger batches take
+/// fewer system calls, and a write waits no longer than this behind one (journal/087).
+const MIN_WINDOW_TIME: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub struct RttEstimator {
     flushed: u64,
@@ -46,7 +50,7 @@ impl RttEstimator {
         let took = now - sample.sent;
         self.min_rtt = Some(self.min_rtt.map_or(took, |shortest| shortest.min(took)));
         self.recent = (self.recent.0 + took, self.recent.1 + 1);
-        let round_trip = self.round_trip().unwrap_or_default();
+        let round_trip = self.round_trip().unwrap_or_default().max(MIN_WINDOW_TIME);
         self.bdp.record((acknowledged - sample.acknowledged) as usize, took, round_trip);
     }
 

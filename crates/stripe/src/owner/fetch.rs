@@ -62,6 +62,7 @@ impl Owner {
             let Some(page) = self.absent.next(self.fetches.cursor) else { break };
             let span = PageSpan::around(page, self.pages.geometry().background_span_pages);
             self.fetches.cursor = span.end();
+            io.shared_buffers().prefaults.extend(self.pages.prefault_ahead(span));
             self.start_decode(span, DecodeReason::Rebuild, io);
         }
         self.decodes.count(DecodeReason::Rebuild) - before

@@ -11,6 +11,9 @@ use crate::message::ToFollower;
 use crate::page_set::PageSet;
 use crate::{HolderEntry, LaneIo, LaneMessage, Position};
 
+/// A fold prefetches this far ahead of the page that it verifies, which would otherwise wait for memory.
+const PREFETCH_PAGES: u32 = 4;
+
 /// How far one new follower has been filled.
 pub struct FoldProgress {
     unfolded: PageSet,
@@ -119,8 +122,14 @@ impl Owner {
     fn fold_run(&mut self, follower: usize, io: &mut dyn LaneIo) -> bool {
         let Some(mut folding) = self.followers[follower].folding.take() else { return false };
         let first = folding.unfolded.next(folding.cursor).unwrap_or(folding.cursor);
-        let run = (first..first + self.pages.geometry().background_span_pages)
-            .take_while(|&page| folding.unfolded.contains(page) && self.verify(page, io));
+        let run =
+            (first..first + self.pages.geometry().background_span_pages).take_while(|&page| {
+                let (ahead, prefetches) =
+                    (page + PREFETCH_PAGES, &mut io.shared_buffers().prefetch_queue);
+                self.pages.prefetch_pages(ahead..ahead + 1, prefetches);
+                prefetches.issue();
+                folding.unfolded.contains(page) && self.verify(page, io)
+            });
         let span = PageSpan { first, count: run.count() as u32 };
         if span.count > 0 {
             span.pages().for_each(|page| folding.unfolded.remove(page));

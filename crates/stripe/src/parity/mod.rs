@@ -197,6 +197,10 @@ impl Parity {
                 let logged = self.log.stream(lane);
                 self.pages.grow_to(logged.length);
                 self.pages.populate(pages.span());
+                // A single page is folded for a write, out of order.
+                if pages.span().count > 1 {
+                    io.shared_buffers().prefaults.extend(self.pages.prefault_ahead(pages.span()));
+                }
                 let extents = pages.extents(self.pages.geometry());
                 add(lane, logged.factor, extents, &mut self.pages, &mut self.scratches);
             }
