@@ -18,6 +18,7 @@ mod repair;
 mod restore;
 mod returns;
 mod ring;
+mod share_rebuilds;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub(crate) use pods::regroup;
 pub(crate) use repair::repair;
 pub(crate) use restore::{advance_restore, begin_loading};
 pub(crate) use returns::{reopen_stripes, resume_restarted, start_returns};
+pub(crate) use share_rebuilds::share_rebuilds;
 pub(crate) use timers::EvictionTimers;
 
 use cluster::{LaneId, MapVersion, MonoTime, NodeId, NodeStats, PodId, Slowness};

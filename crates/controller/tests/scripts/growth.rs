@@ -47,6 +47,35 @@ fn a_new_node_takes_its_share_and_nothing_else_moves() {
 }
 
 #[test]
+fn an_empty_node_that_joins_in_mid_rebuild_takes_its_share_of_the_waiting_parities() {
+    let mut cluster = TestCluster::of(8);
+    cluster.hold_rebuilds(true);
+    cluster.set([3], Killed);
+    cluster.run(ms(1000));
+    let (before, lost) = (cluster.map(), holders_where(&cluster.map(), |it| !it.whole));
+
+    cluster.start(profile(8, 1, None));
+    cluster.hold_rebuilds(true);
+    cluster.run(ms(1000));
+    let (after, versions) = (cluster.map(), cluster.stored.len());
+    let mut reassigned = 0;
+    for (old, new) in before.stripes.iter().zip(&after.stripes) {
+        assert_eq!(old.places[..4], new.places[..4], "no owner changes");
+        reassigned += old.places.iter().zip(&new.places).filter(|(old, new)| old != new).count();
+    }
+    // A third of the lost lanes are parities, and eight nodes share them.
+    assert!(reassigned.abs_diff(lost / 3 / 8) <= 1, "{reassigned} of {lost}");
+    assert_eq!(holders_where(&after, |it| !it.whole), lost);
+    assert_eq!(holders_where(&after, |it| it.node == cluster.nodes[8].id), reassigned);
+    cluster.run(ms(1000));
+    assert_eq!(cluster.stored.len(), versions);
+
+    cluster.hold_rebuilds(false);
+    cluster.settle();
+    assert_even(&cluster.map());
+}
+
+#[test]
 fn a_cluster_grows_eightfold_a_node_at_a_time() {
     let mut cluster = TestCluster::of(8);
     for _ in 8..64 {
