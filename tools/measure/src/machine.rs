@@ -52,8 +52,12 @@ impl ProcessGroup {
 
     /// User and system time together.
     pub fn cpu_seconds(&self) -> f64 {
-        let stats = self.0.iter().flat_map(Process::stat);
-        stats.map(|it| it.utime + it.stime).sum::<u64>() as f64 / procfs::ticks_per_second() as f64
+        cpu_seconds_of(self.0.iter().flat_map(Process::stat))
+    }
+
+    /// The part of that which the processes' first threads took.
+    pub fn main_thread_cpu_seconds(&self) -> f64 {
+        cpu_seconds_of(self.0.iter().flat_map(|it| it.task_main_thread()?.stat()))
     }
 
     /// The memory of the processes, and of the nodes' state directories.
@@ -78,6 +82,10 @@ impl ProcessGroup {
         let has_it = |words: Vec<String>| words.windows(2).any(|pair| pair == [flag, value]);
         self.0.iter().find(|process| process.cmdline().is_ok_and(has_it)).map(Process::pid)
     }
+}
+
+fn cpu_seconds_of(stats: impl Iterator<Item = Stat>) -> f64 {
+    stats.map(|it| it.utime + it.stime).sum::<u64>() as f64 / procfs::ticks_per_second() as f64
 }
 
 /// A state directory counts by its files, since the kernel's figure for the process has only the

@@ -57,7 +57,7 @@ struct Args {
     /// How many cores the servers get, while the load gets the others [default: half]
     #[arg(long, value_name = "N")]
     server_cores: Option<usize>,
-    /// How much each node holds in the `return` and `slow` suites, parity included
+    /// How much each node holds in the `return`, `slow` and `recovery` suites, parity included
     #[arg(long, value_name = "GIB", default_value_t = 4.0)]
     node_gib: f64,
     /// Where the results are kept [default: docs/results]

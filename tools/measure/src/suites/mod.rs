@@ -4,6 +4,7 @@ mod failover;
 mod failover_run;
 mod fleet;
 mod memory;
+mod recovery;
 mod returning;
 mod returning_run;
 mod server;
@@ -22,6 +23,7 @@ pub fn all() -> Vec<Suite> {
         speed::tls_suite(),
         failover::suite(),
         failover::rebuild_suite(),
+        recovery::suite(),
         returning::suite(),
         slowness::suite(),
         fleet::suite(),

@@ -16,8 +16,6 @@ use crate::machine::ProcessGroup;
 
 /// Kestrel's 5.2M requests a second, over its 240 nodes.
 const NODE_RATE: usize = 21_667;
-/// What a node holds for each byte of raw data at 4+2, at the least.
-const LEAST_MEMORY_RATIO: f64 = 1.5;
 /// The calm before and after an event. Nodes report their counters at least once in this time.
 const CALM: Duration = Duration::from_millis(1500);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -52,15 +50,14 @@ impl Event {
 impl<'a> LoadedCluster<'a> {
     /// Starts a cluster, with state directories if it `keeps_lanes`, and fills it.
     pub fn start(trial: &'a Trial, nodes: usize, keeps_lanes: bool) -> anyhow::Result<Self> {
-        Self::start_with(
-            trial,
-            ClusterPlan { nodes, keeps_lanes, ..ClusterPlan::new(trial.stripewell) },
-        )
+        let plan = ClusterPlan { nodes, keeps_lanes, ..ClusterPlan::new(trial.stripewell) };
+        Self::fill(trial, plan, trial.node_gib)
     }
 
-    pub fn start_with(trial: &'a Trial, plan: ClusterPlan) -> anyhow::Result<Self> {
-        let raw_bytes =
-            plan.nodes as f64 * trial.node_gib * f64::from(1 << 30) / LEAST_MEMORY_RATIO;
+    /// Starts a cluster, and fills it until each node holds `node_gib`, parity included.
+    pub fn fill(trial: &'a Trial, plan: ClusterPlan, node_gib: f64) -> anyhow::Result<Self> {
+        let data_share = plan.k as f64 / (plan.k + plan.m) as f64;
+        let raw_bytes = plan.nodes as f64 * node_gib * f64::from(1 << 30) * data_share;
         let keys = trial.keys(raw_bytes as u64 / MEAN_PAIR_BYTES);
         let loaded = Self { trial, cluster: TestCluster::start(plan)?, keys };
         loaded.bench("--phases load")?.finish()?;
@@ -111,6 +108,23 @@ impl<'a> LoadedCluster<'a> {
 
     pub fn processes(&self) -> anyhow::Result<ProcessGroup> {
         ProcessGroup::of(&Vec::from_iter(self.cluster.nodes().map(|node| self.pid(node))))
+    }
+
+    pub fn processes_but(&self, victim: usize) -> anyhow::Result<ProcessGroup> {
+        let others = self.cluster.nodes().filter(|&node| node != victim);
+        ProcessGroup::of(&Vec::from_iter(others.map(|node| self.pid(node))))
+    }
+
+    pub fn test_cluster(&self) -> &TestCluster {
+        &self.cluster
+    }
+
+    /// The length of a node's lanes, once it has had time to report them.
+    pub fn lane_bytes(&self, node: usize) -> anyhow::Result<u64> {
+        thread::sleep(CALM);
+        let (status, address) = (self.status()?, self.cluster.address(node));
+        let stats = status.nodes.iter().filter(|it| it.address == address).flat_map(|it| &it.stats);
+        Ok(stats.map(|it| it.memory).map(|it| it.records + it.index + it.holes + it.parity).sum())
     }
 
     pub fn raw_bytes(&self) -> anyhow::Result<u64> {
