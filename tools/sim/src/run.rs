@@ -8,9 +8,10 @@ use std::time::Duration;
 use probes::{RarePath, Rule};
 
 use crate::checks::{CallOutcome, Violation};
+use crate::faults::ScriptedScenario;
 use crate::process::BackupProfile;
 use crate::rng::SimRng;
-use crate::scenario::{ReleaseMix, Scenario};
+use crate::scenario::{FaultPhase, ReleaseMix, Scenario};
 use crate::world::World;
 
 /// The outcome of one seed.
@@ -36,7 +37,6 @@ pub struct SeedReport {
 pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     probes::plant_bug(bug);
     probes::take_reached();
-    probes::avoid_shortcuts(seed % 5 < 2);
     let mut rng = SimRng::new(seed);
     let releases = if seed.is_multiple_of(3) { ReleaseMix::Mixed } else { ReleaseMix::This };
     let mut scenario_rng = rng.fork();
@@ -48,6 +48,9 @@ pub fn run(seed: u64, bug: Option<Rule>) -> SeedReport {
     if seed % 4 == 2 {
         world.add_caching_client();
     }
+    let is_about_residuals =
+        world.scenario.storms[0] == FaultPhase::Scripted(ScriptedScenario::StaleResidual);
+    probes::avoid_shortcuts(is_about_residuals || seed.is_multiple_of(4));
     let verdict =
         catch_panic(|| world.run_phases()).unwrap_or_else(|text| Err(Violation::Panic(text)));
     probes::plant_bug(None);
