@@ -4,8 +4,8 @@
 //! A collection may be too large for one transaction, so it is read and written in *pieces*. A piece is
 //! a value with some of the members.
 
-use crate::collection::MemberUpdate;
-use crate::entry::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
+use crate::collection::{MAX_MEMBER_BYTES, MemberUpdate};
+use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::key::LookupKey;
 use crate::member::Member;
 use crate::meter::{ValueError, WorkMeter};
@@ -114,6 +114,24 @@ impl Value {
             }
             Self::Set(members) => members.push(name),
             Self::SortedSet(members) => members.push((name, score)),
+        }
+    }
+
+    /// Why no lane can hold the value under this key, if none can. It is worded to follow "keys".
+    pub fn exceeded_limit(&self, key: &[u8]) -> Option<&'static str> {
+        let longest_value = match self {
+            Self::String(bytes) => bytes.len(),
+            Self::Hash(fields) => fields.iter().map(|it| it.value.len()).max().unwrap_or(0),
+            Self::Set(_) | Self::SortedSet(_) => 0,
+        };
+        if key.len() > MAX_KEY_BYTES {
+            Some("with a name of over 1 KiB")
+        } else if longest_value > MAX_VALUE_BYTES {
+            Some("with a string or a field's value of over 1 MiB")
+        } else if self.member_names().any(|name| name.len() > MAX_MEMBER_BYTES) {
+            Some("with a field's name or a member of over 64 KiB")
+        } else {
+            None
         }
     }
 

@@ -97,10 +97,7 @@ impl NodeLimits {
                 backup_interval: Duration::from_secs(1),
                 backup_object_bytes: share(4 << 20) / 4,
                 backup_log_bytes: share(64 << 20),
-                // An eighth of memory is for buffers: two shares for clients, one for deltas in
-                // links and one for undo logs. Lanes get the rest, less 16 MiB for the program and
-                // 1/256 for the checksums of pages.
-                lane_bytes: memory.map(|all| (all / 8 * 7).saturating_sub(16 << 20) / 256 * 255),
+                lane_bytes: memory.map(lane_share),
                 counts_state_files: true,
             },
             SizeProfile::Miniature => Self {
@@ -142,7 +139,7 @@ impl NodeLimits {
         sizes.sort_unstable();
         let survivors = &sizes[..sizes.len().saturating_sub(SPARE_HOSTS)];
         let surviving: u64 = survivors.iter().sum();
-        let usable_bytes = lane_bytes / 20 * 19;
+        let usable_bytes = fillable_share(lane_bytes);
         let total_bytes = usable_bytes * surviving.max(1) / sizes.iter().sum::<u64>().max(1);
         let spare_bytes = lane_bytes - total_bytes;
         let held = map.stripes.iter().flat_map(Stripe::holders).filter(|(_, it)| it.node == node);
@@ -154,6 +151,22 @@ impl NodeLimits {
             first_parity: map.code.k,
         }
     }
+}
+
+/// An eighth of a node's memory is for buffers: two shares for clients, one for deltas in links and one
+/// for undo logs. Lanes get the rest, less 16 MiB for the program and 1/256 for the checksums of pages.
+fn lane_share(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8 * 7).saturating_sub(16 << 20) / 256 * 255
+}
+
+fn fillable_share(lane_bytes: u64) -> u64 {
+    lane_bytes / 20 * 19
+}
+
+/// How far writes may fill the lanes of a host that has this much memory, in a pod of such hosts.
+pub fn room_for_lanes(memory_bytes: u64, pod_hosts: u64) -> u64 {
+    let survivors = pod_hosts.saturating_sub(SPARE_HOSTS as u64).max(1);
+    fillable_share(lane_share(memory_bytes)) * survivors / pod_hosts
 }
 
 /// How much of a node's room its parity lanes may take, given the nodes on each of the hosts that

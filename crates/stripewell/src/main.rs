@@ -43,6 +43,9 @@ enum CliCommand {
     #[command(flatten)]
     Operator(operator::OperatorCommand),
 
+    /// Sample a running Redis or Valkey, and tell what its data would take here
+    Estimate(estimate::EstimateArgs),
+
     /// Load any Redis Cluster, check every answer, and report throughput and latency
     Bench(bench::BenchArgs),
 }
@@ -64,6 +67,7 @@ fn run() -> anyhow::Result<ExitCode> {
         CliCommand::Node(args) => node_server::run(args).map(|()| ExitCode::SUCCESS),
         CliCommand::Controller(args) => controller_server::run(*args).map(|()| ExitCode::SUCCESS),
         CliCommand::Operator(command) => operator::run(command),
+        CliCommand::Estimate(args) => estimate::run(args).map(|()| ExitCode::SUCCESS),
         CliCommand::Bench(args) => bench::run(args),
     }
 }

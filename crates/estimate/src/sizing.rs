@@ -1,0 +1,47 @@
+//! From the bytes of the data lanes to the memory and the servers of a cluster.
+
+use cluster::ErasureCode;
+use serde::Serialize;
+
+/// A node's memory beside its lanes, at rest.
+const NODE_BASE_BYTES: u64 = 12 << 20;
+/// A stripe's parities are as long as its longest lane, and each page has a checksum.
+const PARITY_EXCESS: f64 = 1.03;
+const CHECKSUM_SHARE: f64 = 1.0 / 256.0;
+/// Room for the holes that rewrites leave, as in docs/results/memory.md.
+const CHURN_EXCESS: f64 = 1.05;
+/// The part of a server's memory that is given to its nodes, as docs/operations.md advises.
+const NODES_SHARE: f64 = 7.0 / 8.0;
+const POD_HOSTS: u64 = 24;
+
+/// What the data takes at one code.
+#[derive(Serialize)]
+pub struct ClusterSize {
+    pub code: String,
+    /// The resident memory of all nodes, once the data has been loaded.
+    pub memory_bytes: u64,
+    pub servers: u64,
+    /// Whether the code needs that many servers, however small the data.
+    pub is_minimum: bool,
+}
+
+impl ClusterSize {
+    pub fn new(data_bytes: f64, code: ErasureCode, server_bytes: u64) -> Self {
+        let parity_share = f64::from(code.m) / f64::from(code.k) * PARITY_EXCESS;
+        let lane_bytes = data_bytes * (1.0 + parity_share);
+        let node_bytes = (server_bytes as f64 * NODES_SHARE) as u64;
+        let room_of =
+            |servers: u64| node::room_for_lanes(node_bytes, servers.min(POD_HOSTS)) as f64;
+        let needed = |servers| (lane_bytes * CHURN_EXCESS / room_of(servers)).ceil() as u64;
+        // With one more than a stripe takes, a lost server's lanes can be rebuilt at once.
+        let minimum = code.width() as u64 + 1;
+        let servers = (minimum..POD_HOSTS).find(|&servers| needed(servers) <= servers);
+        let servers = servers.unwrap_or(needed(POD_HOSTS).max(POD_HOSTS));
+        Self {
+            code: code.to_string(),
+            memory_bytes: (lane_bytes * (1.0 + CHECKSUM_SHARE)) as u64 + servers * NODE_BASE_BYTES,
+            servers,
+            is_minimum: servers == minimum,
+        }
+    }
+}
