@@ -12,13 +12,14 @@
 //! The modules form layers. Each uses only those that come later in this list:
 //!
 //! 1. `task`: what a node asks of the store.
-//! 2. `load`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
+//! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `reader` and `catalog`: one lane's bytes, and which checkpoint to take for each slot.
 //! 4. `object`, `names` and `error`: the format.
 //! 5. `store`: the interface to a directory or a bucket.
 
 mod catalog;
 mod error;
+mod import;
 mod load;
 mod names;
 mod object;
@@ -31,6 +32,7 @@ mod verify;
 
 pub use catalog::{Catalog, ChosenCheckpoint, clusters};
 pub use error::{BackupError, ObjectFlaw, SlotsError};
+pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeySource, KeyVisitor, LaneLoader, LoadedLane};
 pub use names::{CheckpointName, CheckpointRank, LogName, SegmentName, SlotSpan};
 pub use object::{ChainEntry, Manifest, NewObject};

@@ -11,7 +11,7 @@ use stripe::Geometry;
 
 use crate::catalog::{self, Catalog, ChosenCheckpoint};
 use crate::reader::BackupReader;
-use crate::{BackupError, ObjectStore, SlotSpan, SlotsError};
+use crate::{BackupError, ObjectStore, SlotSpan, SlotsError, StagedKeys};
 
 /// How many keys are listed before their values are read.
 const SCAN_KEYS: usize = 64;
@@ -61,7 +61,10 @@ pub struct LoadedLane {
 impl LaneLoader {
     /// A loader of lanes that have this geometry.
     pub fn new(source: RestoreSource, geometry: Geometry) -> Self {
-        let source = Arc::new(BackupKeys::new(source, geometry));
+        let source: Arc<dyn KeySource> = match source.is_import {
+            true => Arc::new(StagedKeys { id: source.cluster }),
+            false => Arc::new(BackupKeys::new(source, geometry)),
+        };
         Self { source, capacity_bytes: geometry.capacity_bytes }
     }
 

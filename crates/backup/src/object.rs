@@ -10,6 +10,7 @@
 //! | a segment | a [`ChainEntry`] for each lane | each lane's deltas |
 //! | a part | nothing | spans of pages |
 //! | a manifest | a [`Manifest`] | none |
+//! | a run of an import | its slots | each slot's keys |
 //!
 //! The name includes the cluster's id, so an object that has been copied from elsewhere is found out.
 
@@ -104,7 +105,7 @@ impl NewObject {
         Self::new(name, &manifest, Vec::new())
     }
 
-    fn new(name: String, description: &impl Serialize, sections: Vec<Vec<u8>>) -> Self {
+    pub(crate) fn new(name: String, description: &impl Serialize, sections: Vec<Vec<u8>>) -> Self {
         let description = postcard::to_stdvec(description).expect("it is plain data").into();
         Self { name, description, sections: sections.into_iter().map(Bytes::from).collect() }
     }

@@ -211,7 +211,7 @@ impl BackupReader<'_> {
         Ok((logs, error))
     }
 
-    fn whole_objects<T: DeserializeOwned>(
+    pub fn whole_objects<T: DeserializeOwned>(
         self,
         names: &[String],
     ) -> Result<Vec<(ObjectHeader<T>, Bytes)>, BackupError> {

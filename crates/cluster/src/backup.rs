@@ -24,8 +24,10 @@ pub struct BackupSettings {
 pub struct RestoreSource {
     /// A directory or a bucket.
     pub url: String,
-    /// The cluster whose backup is read.
+    /// The cluster whose backup is read, or the id of the import.
     pub cluster: ClusterId,
+    /// Whether the keys are no backup, but have been staged from RDB files.
+    pub is_import: bool,
     /// Writes that were saved after this Unix time are left out.
     pub until_us: Option<u64>,
     /// Whether slots with a damaged backup are left empty. Otherwise their lanes stay closed.

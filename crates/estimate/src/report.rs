@@ -5,7 +5,7 @@ use std::fmt;
 
 use cluster::ErasureCode;
 use serde::Serialize;
-use status::format::{amount, bytes, count};
+use status::format::{amount, bytes, count, key};
 
 use crate::footprint::StoredBytes;
 use crate::sizing::ClusterSize;
@@ -79,7 +79,7 @@ fn unsupported_keys(samples: &[SampledKey]) -> BTreeMap<String, UnsupportedKeys>
     let describe = |group: Vec<&SampledKey>| UnsupportedKeys {
         keys: total(group.clone(), |_| 1.0).round() as u64,
         present_bytes: total(group.clone(), |it| it.used_bytes as f64) as u64,
-        example: group[0].name.escape_ascii().take(80).map(char::from).collect(),
+        example: key(&group[0].name),
     };
     groups.into_iter().map(|(reason, group)| (reason, describe(group))).collect()
 }

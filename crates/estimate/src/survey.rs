@@ -204,7 +204,7 @@ async fn read_keys(
             has_expiry: replies[1].as_integer().is_some_and(|ms| ms >= 0),
             used_bytes: replies[2].as_integer().unwrap_or(0) as u64,
             weight: 1.0,
-            value: Err(format!("of type {kind}")),
+            value: Err(format!("holding a {kind}")),
             scale: 1.0,
             kind,
         });

@@ -63,14 +63,19 @@ impl Value {
     ) -> Result<Option<Self>, E> {
         let Some(mut value) = next_piece()? else { return Ok(None) };
         while let Some(piece) = next_piece()? {
-            match (&mut value, piece) {
-                (Self::Hash(all), Self::Hash(more)) => all.extend(more),
-                (Self::Set(all), Self::Set(more)) => all.extend(more),
-                (Self::SortedSet(all), Self::SortedSet(more)) => all.extend(more),
-                _ => unreachable!("a value's pieces are of one kind, and a string has only one"),
-            }
+            value.append(piece);
         }
         Ok(Some(value))
+    }
+
+    /// Adds the members of a later piece.
+    pub fn append(&mut self, piece: Self) {
+        match (self, piece) {
+            (Self::Hash(all), Self::Hash(more)) => all.extend(more),
+            (Self::Set(all), Self::Set(more)) => all.extend(more),
+            (Self::SortedSet(all), Self::SortedSet(more)) => all.extend(more),
+            _ => unreachable!("a value's pieces are of one kind, and a string has only one"),
+        }
     }
 
     /// The number of fields or members. A string has none.

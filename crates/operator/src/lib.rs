@@ -4,6 +4,8 @@ mod backup;
 mod backup_source;
 mod controller_client;
 mod drain;
+mod export;
+mod import;
 mod loss;
 mod node_client;
 mod progress;
@@ -37,8 +39,10 @@ pub enum OperatorCommand {
     AcceptLoss(loss::AcceptLossArgs),
     /// Wait until every saved write is in the backup, or else list or verify backups
     Backup(Box<backup::BackupArgs>),
-    /// Load a backup into an empty cluster, or bring back the slots that are lost
+    /// Load a backup or RDB files into an empty cluster, or bring back the slots that are lost
     Restore(restore::RestoreArgs),
+    /// Turn a backup into RDB files, for Redis or Valkey
+    Export(export::ExportArgs),
     /// Change a setting of the running cluster
     Set(set::SetArgs),
 }
@@ -68,6 +72,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::AcceptLoss(args) => loss::run(args).await,
             OperatorCommand::Backup(args) => backup::run(*args).await,
             OperatorCommand::Restore(args) => restore::run(args).await,
+            OperatorCommand::Export(args) => export::run(args).await,
             OperatorCommand::Set(args) => set::run(args).await,
         }
     });

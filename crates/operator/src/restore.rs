@@ -13,6 +13,7 @@ use status::{ClusterStatus, RestoreStatus, format};
 
 use crate::backup_source::{self, BackupSource, describe_errors, describe_moments, format_time};
 use crate::controller_client::ControllerClient;
+use crate::import::{self, RdbFiles};
 use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, loss, print_line};
 
@@ -21,7 +22,8 @@ const NOT_EMPTY_ADVICE: &str =
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// The directory, or s3://BUCKET/PREFIX. Every node must reach it [default: the cluster's own backup]
+    /// A backup's directory or s3://BUCKET/PREFIX, which every node must reach, or an RDB file or a
+    /// directory of them [default: the cluster's own backup]
     #[arg(long, value_name = "URL")]
     from: Option<StoreUrl>,
     /// Whose backup to restore, if several clusters have written to that URL
@@ -42,6 +44,13 @@ pub struct RestoreArgs {
     /// Leave the slots whose backup is damaged empty, and restore the others
     #[arg(long)]
     skip_damaged: bool,
+    /// Leave out the keys of RDB files that Stripewell cannot hold, and restore the others
+    #[arg(long)]
+    skip_unsupported: bool,
+    /// Where to put the keys of RDB files for the nodes to load [default: the cluster's backup, or else
+    /// beside the files]
+    #[arg(long, value_name = "URL")]
+    staging: Option<StoreUrl>,
     /// Only say what would be restored
     #[arg(long)]
     dry_run: bool,
@@ -54,7 +63,7 @@ pub struct RestoreArgs {
     target: TargetArgs,
 }
 
-pub async fn run(args: RestoreArgs) -> anyhow::Result<ExitCode> {
+pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let status = client.status().await?;
     ensure!(
@@ -65,7 +74,20 @@ pub async fn run(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     if args.cancel {
         return cancel(&mut client, &status, args.wait).await;
     }
-    let url = args.from.clone().map_or_else(|| backup_source::url_of(&status), Ok)?;
+    let mut url = args.from.clone().map_or_else(|| backup_source::url_of(&status), Ok)?;
+    let rdb_files = RdbFiles::find(&url)?;
+    if let Some(files) = &rdb_files {
+        ensure!(
+            args.cluster.is_none() && args.until.is_none() && !args.lost && !args.skip_damaged,
+            "--cluster, --until, --lost and --skip-damaged are for backups, not for RDB files"
+        );
+        args.cluster = Some(files.staged.id);
+        url = args
+            .staging
+            .take()
+            .or(backup_source::url_of(&status).ok())
+            .unwrap_or(files.directory());
+    }
     let status = progress::refreshed(&mut client, status).await;
     // An earlier run that was interrupted has left its job in the map.
     let earlier = status.restore.as_ref().filter(|it| it.phase == RestorePhase::Loading);
@@ -108,7 +130,16 @@ pub async fn run(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let cluster = (args.cluster)
         .or(earlier_source.filter(|_| scope == RestoreScope::Unfinished).map(|it| it.cluster))
         .or(own_cluster.filter(|_| args.lost || args.from.is_none()));
-    let source = announce(url, cluster, slots, &args).await?;
+    let source = match rdb_files {
+        Some(files) => {
+            files.check(args.skip_unsupported)?;
+            if args.dry_run {
+                return Ok(ExitCode::SUCCESS);
+            }
+            files.stage(url).await?
+        }
+        None => announce(url, cluster, slots, &args).await?,
+    };
     let unfinished =
         earlier.filter(|job| scope == RestoreScope::Lost && !job.closed_slots.is_empty());
     ensure!(
@@ -164,7 +195,7 @@ async fn announce(
     if !plan.errors.is_empty() {
         print_line(format!("These are damaged:{errors}"));
     }
-    Ok(RestoreSource { url: url.to_string(), cluster, until_us, skips_damage })
+    Ok(RestoreSource { url: url.to_string(), cluster, is_import: false, until_us, skips_damage })
 }
 
 /// Waits until the job has opened every lane, or each that is left has failed.
@@ -193,14 +224,23 @@ async fn finish(
     job: &RestoreStatus,
     start: Option<Instant>,
 ) -> anyhow::Result<ExitCode> {
+    let advice = match job.source.as_ref().is_some_and(|source| source.is_import) {
+        true => {
+            "If the nodes cannot reach the staged keys, run `stripewell restore --cancel`, and then \
+                 this again with --staging"
+        }
+        false => {
+            "Mend the backup and run this again, try an earlier --until, or add --skip-damaged"
+        }
+    };
     ensure!(
         job.closed_slots.is_empty(),
-        "these slots could not be restored:{}\nKeys in {} are refused meanwhile. Mend the backup and \
-         run this again, try an earlier --until, or add --skip-damaged",
+        "these slots could not be restored:{}\nKeys in {} are refused meanwhile. {advice}",
         describe_errors(&job.errors),
         format::slots(&job.closed_slots, 24)
     );
     client.request(AdminRequest::EndRestore { id: job.id }).await?;
+    import::remove_staged(job.source.as_ref()).await;
     ensure!(job.phase != RestorePhase::Refused, NOT_EMPTY_ADVICE);
     let (keys, size) =
         (format::count(job.loaded_keys as usize, "key"), format::bytes(job.loaded_bytes));
@@ -225,6 +265,7 @@ async fn cancel(
     client.request(AdminRequest::CancelRestore { id }).await?;
     follow(client, id, wait).await?;
     client.request(AdminRequest::EndRestore { id }).await?;
+    import::remove_staged(job.source.as_ref()).await;
     let slots = format::slots(&job.closed_slots, 24);
     print_line(format!("The restore has ended. These slots are open again without it: {slots}"));
     Ok(ExitCode::SUCCESS)

@@ -177,6 +177,11 @@ impl<W: Write> FileWriter<W> {
         write_value(&mut self.out, value, self.dialect)
     }
 
+    /// What the file is being written to.
+    pub fn get_ref(&self) -> &W {
+        &self.out.inner
+    }
+
     /// Ends the file. Without this, no server loads it.
     pub fn finish(mut self) -> io::Result<W> {
         self.out.write_all(&[END])?;

@@ -109,6 +109,12 @@ fn with_commas(number: usize) -> String {
     }
 }
 
+/// The start of a key, in quotes.
+pub fn key(name: &[u8]) -> String {
+    let start = &name[..name.len().min(60)];
+    format!("\"{}{}\"", start.escape_ascii(), if start == name { "" } else { "..." })
+}
+
 /// `950`, `17.2k`, `4.00M`.
 pub fn amount(number: u64) -> String {
     scaled(number, 1000.0, &["", "k", "M", "G", "T"])

@@ -138,6 +138,7 @@ impl World {
         RestoreSource {
             url: String::new(),
             cluster: self.map().cluster,
+            is_import: false,
             until_us,
             skips_damage: false,
         }

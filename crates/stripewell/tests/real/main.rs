@@ -14,6 +14,7 @@ mod leases;
 mod limits;
 mod loaded;
 mod many_clients;
+mod migration;
 mod monitoring;
 mod operator;
 mod program;
