@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Figure {
     MemoryRatio,
+    MemoryOverBest,
+    CpuOverNone,
     RawBytes,
     OperationsPerCpuSecond,
     OperationsPerSecond,
@@ -53,6 +55,8 @@ impl Figure {
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::MemoryRatio => ("Resident memory over raw data", "x"),
+            Self::MemoryOverBest => ("Resident memory over what it was", "x"),
+            Self::CpuOverNone => ("Server CPU an operation, over no compression", "x"),
             Self::RawBytes => ("Bytes of raw data", ""),
             Self::OperationsPerCpuSecond => ("Operations per server CPU second", ""),
             Self::OperationsPerSecond => ("Operations a second", ""),

@@ -9,6 +9,7 @@ mod experiment;
 mod figure;
 mod load;
 mod machine;
+mod real_records;
 mod redis_cluster;
 mod render;
 mod results;

@@ -28,11 +28,19 @@ pub struct ClusterShape {
     pub pod_hosts: Option<usize>,
     /// Whether the nodes have state directories, if the program has any.
     pub keeps_lanes: bool,
+    /// The value of `--compress`, if not the default.
+    pub compress: Option<&'static str>,
 }
 
 impl ClusterShape {
-    pub const USUAL: Self =
-        Self { nodes: 8, code: "4+2", stripes: None, pod_hosts: None, keeps_lanes: false };
+    pub const USUAL: Self = Self {
+        nodes: 8,
+        code: "4+2",
+        stripes: None,
+        pod_hosts: None,
+        keeps_lanes: false,
+        compress: None,
+    };
     /// The same with state directories, as the units in `deploy/` run it.
     pub const DEPLOYED: Self = Self { keeps_lanes: true, ..Self::USUAL };
     /// One pod of Kestrel's.
@@ -153,9 +161,10 @@ impl Drop for RunningCluster<'_> {
 }
 
 fn up_command(trial: &Trial, shape: ClusterShape, first: &ReservedPort, dir: &Path) -> Command {
-    let ClusterShape { nodes, code, stripes, pod_hosts, .. } = shape;
+    let ClusterShape { nodes, code, stripes, pod_hosts, compress, .. } = shape;
     let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
+    command.args(compress.iter().flat_map(|codec| ["--compress", codec]));
     for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
         command.args(count.iter().flat_map(|count| [flag.to_owned(), count.to_string()]));
     }

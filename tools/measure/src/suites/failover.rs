@@ -83,17 +83,18 @@ fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
     )?;
     let keys = trial.keys(nodes as u64 * KEYS_PER_GB / 2);
     servers.bench(&format!("--phases load --keys {keys}"))?;
-    kill_and_rebuild(&servers, keys)
+    kill_and_rebuild(&servers, &format!("--keys {keys}"))
 }
 
-/// Times the rebuild of one node in an idle cluster, and then reads every key back.
-pub fn kill_and_rebuild(servers: &RunningCluster, keys: u64) -> anyhow::Result<RunResult> {
+/// Times the rebuild of one node in an idle cluster, and then reads back every key that the flags
+/// in `data` describe.
+pub fn kill_and_rebuild(servers: &RunningCluster, data: &str) -> anyhow::Result<RunResult> {
     let [victim, _] = servers.victims()?;
     let struck = Instant::now();
     servers.signal(&victim, Signal::KILL)?;
     watch_repair(servers, &[victim])?;
     let run = RunResult::default().with(Figure::ProtectionSeconds, struck.elapsed().as_secs_f64());
 
-    let verify = servers.bench(&format!("--phases verify --keys {keys} --loaded"))?;
+    let verify = servers.bench(&format!("--phases verify {data} --loaded"))?;
     Ok(run.with(Figure::RawBytes, verify.total.found_bytes as f64))
 }

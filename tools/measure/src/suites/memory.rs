@@ -140,7 +140,7 @@ fn rebuild(trial: &Trial) -> anyhow::Result<RunResult> {
     over_raw(&servers, peak, &format!("--keys {keys} --loaded"))
 }
 
-fn over_raw(
+pub fn over_raw(
     servers: &RunningCluster,
     resident_bytes: u64,
     keys: &str,
@@ -160,7 +160,7 @@ fn peak_until(servers: &RunningCluster, mut is_over: impl FnMut() -> bool) -> u6
 }
 
 /// Resident bytes after 20 s, or sooner once they have stopped falling.
-fn settled(servers: &RunningCluster) -> u64 {
+pub fn settled(servers: &RunningCluster) -> u64 {
     let (step, mut before) = (servers.trial.seconds(4), servers.process_group.resident_bytes());
     for _ in 0..5 {
         thread::sleep(step);

@@ -1,5 +1,6 @@
 //! Every experiment, with its goals.
 
+mod compression;
 mod failover;
 mod failover_run;
 mod fleet;
@@ -18,6 +19,7 @@ use crate::experiment::Suite;
 pub fn all() -> Vec<Suite> {
     vec![
         memory::suite(),
+        compression::suite(),
         speed::suite(),
         server::suite(),
         speed::tls_suite(),

@@ -149,7 +149,7 @@ fn latency(trial: &Trial, shape: ClusterShape) -> anyhow::Result<RunResult> {
 fn protection(trial: &Trial, shape: ClusterShape) -> anyhow::Result<RunResult> {
     let (servers, keys) = loaded_with(trial, shape, shape.nodes as u64 * KEYS_PER_GB / 2)?;
     let resident_bytes = servers.process_group.resident_bytes() as f64;
-    let run = kill_and_rebuild(&servers, keys)?;
+    let run = kill_and_rebuild(&servers, &format!("--keys {keys}"))?;
     let ratio = resident_bytes / run.figures[&Figure::RawBytes];
     Ok(run.with(Figure::MemoryRatio, ratio))
 }
