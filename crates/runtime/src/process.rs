@@ -143,5 +143,12 @@ fn sum_status_fields(names: &[&str]) -> u64 {
 #[allow(unsafe_code)]
 pub fn purge_freed_pages_at_once() {
     // SAFETY: it takes no pointer, and no other thread is running yet.
-    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) }
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, 0) };
+    // Zstandard uses the C library's allocator. That raises its threshold whenever it frees a large
+    // block, and then keeps the megabytes that training takes. Setting the threshold stops that.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: as above.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 64 << 10);
+    }
 }
