@@ -17,11 +17,35 @@ use crate::table::HashTable;
 const COMPACT_RATIO: u32 = 60;
 /// With more than one byte in this many free, holes are widened too, which costs several times more.
 const WIDEN_RATIO: u32 = 36;
+/// A lane has *settled* once its data has kept its size for this long. It then leaves this many times
+/// fewer bytes free. That costs too much to keep up under rewrites, but little to do once (journal/081).
+const SETTLED_AFTER_MS: u64 = 2000;
+const SETTLED_STRICTNESS: u32 = 4;
 /// Less than a page is not worth reclaiming.
 const NEGLIGIBLE_BYTES: u32 = 1024;
 
 /// A search gives up after rejecting this many holes that are large enough.
 const MAX_HOLE_PROBES: usize = 8;
+
+/// The progress of compaction.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CompactionState {
+    /// Where compaction next looks for a hole to widen, going down.
+    cursor: u32,
+    /// The bytes of the lane's records, and since when they have been that many.
+    record_bytes: u32,
+    since_ms: u64,
+}
+
+impl CompactionState {
+    /// By what factor the thresholds on free bytes are lowered now.
+    pub fn strictness(&mut self, record_bytes: u32, now_ms: u64) -> u32 {
+        if std::mem::replace(&mut self.record_bytes, record_bytes) != record_bytes {
+            self.since_ms = now_ms;
+        }
+        if now_ms.abs_diff(self.since_ms) >= SETTLED_AFTER_MS { SETTLED_STRICTNESS } else { 1 }
+    }
+}
 
 /// The block that keeps compaction from lowering the top.
 enum BlockingBlock {
@@ -35,17 +59,18 @@ impl HashTable<'_> {
     /// Does one unit of compaction. Returns `false` if none is worth doing.
     pub(super) fn compact(
         &mut self,
-        cursor: &mut u32,
+        state: &mut CompactionState,
+        strictness: u32,
         budget: &mut StepBudget,
     ) -> Result<bool, TxnAbort> {
-        if !self.is_more_free_than_one_in(COMPACT_RATIO) {
+        if !self.is_more_free_than_one_in(COMPACT_RATIO * strictness) {
             return Ok(false);
         }
         let topmost = self.topmost_block()?;
         if self.move_down(topmost, budget)? {
             return Ok(true);
         }
-        if !self.is_more_free_than_one_in(WIDEN_RATIO) {
+        if !self.is_more_free_than_one_in(WIDEN_RATIO * strictness) {
             return Ok(false);
         }
         match self.blocking_block()? {
@@ -54,7 +79,7 @@ impl HashTable<'_> {
             }
             BlockingBlock::Movable(block) => {
                 if !self.move_down(block, budget)? {
-                    self.make_room(block, cursor, budget)?;
+                    self.make_room(block, &mut state.cursor, budget)?;
                 }
             }
         }
@@ -72,7 +97,7 @@ impl HashTable<'_> {
     }
 
     /// Walks down from the top, past blocks that are larger than half the free bytes. The caller
-    /// has checked how much is free, so there are at most `2 * WIDEN_RATIO` such blocks.
+    /// has checked how much is free, so there are at most a few hundred such blocks.
     fn blocking_block(&mut self) -> Result<BlockingBlock, TxnAbort> {
         let half = self.heap.free_map().holes().bytes() / 2;
         let (mut block, mut passed_bytes) = (self.topmost_block()?, 0);

@@ -19,8 +19,7 @@ pub struct MaintenanceState {
     pub tolerated_bytes: u32,
     expiry: expire::ExpiryScan,
     survey: rebuild_free_map::FreeMapSurvey,
-    /// Where compaction next looks for a hole to widen, going down.
-    compaction_cursor: u32,
+    compaction: compact::CompactionState,
 }
 
 /// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
@@ -70,11 +69,13 @@ impl HashTable<'_> {
         while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
             budget.spend(2 * StepBudget::CHANGE_COST);
         }
-        let should_reclaim =
-            self.heap.header.keys == 0 || self.heap.free_bytes() > maintenance.tolerated_bytes;
+        let strictness =
+            maintenance.compaction.strictness(self.heap.header.record_bytes, self.now_ms);
+        let should_reclaim = self.heap.header.keys == 0
+            || self.heap.free_bytes() > maintenance.tolerated_bytes / strictness;
         while should_reclaim
             && !budget.is_spent()
-            && self.compact(&mut maintenance.compaction_cursor, &mut budget)?
+            && self.compact(&mut maintenance.compaction, strictness, &mut budget)?
         {}
         self.heap.store_header()?;
 

@@ -124,7 +124,10 @@ fn an_idle_lane_is_maintained_by_reading_its_header_and_at_most_its_topmost_trai
     lane.churn(3, MIX, TTL_MS);
     let mut maintenance = MaintenanceState::default();
     for _ in 0..100 {
-        lane.request(|keyspace| keyspace.maintain(&mut maintenance));
+        lane.now_ms += 100;
+        while lane.request(|keyspace| keyspace.maintain(&mut maintenance))
+            == MaintenanceBacklog::Urgent
+        {}
     }
     for _ in 0..1000 {
         lane.now_ms += 100;
