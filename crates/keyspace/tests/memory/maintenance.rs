@@ -54,6 +54,18 @@ fn a_new_owner_finds_the_holes_again_while_the_lane_is_written_and_its_index_cha
 }
 
 #[test]
+fn a_lane_whose_sizes_have_drifted_is_compacted_further_once_they_settle() {
+    let mut lane = TestLane::loaded(3500, 100..=1550, None);
+    lane.churn(3, MIX, None);
+    let hole_share =
+        |lane: &mut TestLane| lane.usage().hole_bytes as f64 / lane.memory.length() as f64;
+    (0..15).for_each(|_| lane.tick());
+    assert!(hole_share(&mut lane) > 0.015);
+    (0..10).for_each(|_| lane.tick());
+    assert!(hole_share(&mut lane) < 0.007);
+}
+
+#[test]
 fn small_lanes_keep_the_holes_that_are_tolerated() {
     let mut lane = TestLane::loaded(100, MIX, None);
     lane.delete_half();

@@ -40,6 +40,13 @@ pub fn await_status(
     })
 }
 
+/// A value that takes its whole length in memory, since it does not compress.
+pub fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut value = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut value);
+    value
+}
+
 pub fn member<'a>(status: &'a ClusterStatus, address: &str) -> Option<&'a NodeStatus> {
     status.nodes.iter().find(|node| node.address == address)
 }

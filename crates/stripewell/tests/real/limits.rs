@@ -10,6 +10,7 @@ use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
 };
 
+use crate::fixture::noise;
 use crate::program::{BINARY, stripewell};
 
 const MEMORY_BYTES: u64 = 96 << 20;
@@ -47,12 +48,7 @@ impl Batch {
     }
 
     fn values(self) -> Vec<Vec<u8>> {
-        let noise = |number| {
-            let mut value = vec![0; VALUE_BYTES];
-            fastrand::Rng::with_seed(number).fill(&mut value);
-            value
-        };
-        self.numbers().map(noise).collect()
+        self.numbers().map(|number| noise(number, VALUE_BYTES)).collect()
     }
 
     /// Writes the batch, and returns whether there was room.

@@ -10,7 +10,7 @@ use status::{ClusterStatus, Health, LaneStatus};
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 use torture::{KeyKind, RunningLoad, Workload};
 
-use crate::fixture::{await_status, member};
+use crate::fixture::{await_status, member, noise};
 use crate::loaded::{await_writes, under_load, under_workload, usual_workload};
 use crate::program::BINARY;
 
@@ -188,7 +188,8 @@ fn when_the_replay_logs_run_out_the_rebuild_goes_on() {
         let mut client = ClusterClient::new(load.target(), Duration::from_secs(2));
         let mut overwrite_in_every_lane = |fill: u8| {
             slots.iter().try_for_each(|&slot| {
-                let write = cmd("SET").arg(slot.key("big")).arg(vec![fill; VALUE_BYTES]).clone();
+                let value = noise(u64::from(slot.0) << 8 | u64::from(fill), VALUE_BYTES);
+                let write = cmd("SET").arg(slot.key("big")).arg(value).clone();
                 wait_for("a write", TEST_TIMEOUT, || Ok(client.ask(slot, &write).map(drop)?))
             })
         };

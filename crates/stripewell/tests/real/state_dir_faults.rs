@@ -16,7 +16,7 @@ use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
 };
 
-use crate::fixture::{await_status, with_cluster};
+use crate::fixture::{await_status, noise, with_cluster};
 use crate::loaded::{await_writes, under_load, under_workload};
 use crate::program::small_plan;
 use crate::returns::{await_rest, kill_at_once, plan, small_writes, start};
@@ -330,7 +330,9 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
     under_workload(plan(), small_writes(), |cluster, load| {
         let mut client = ClusterClient::new(load.target(), TEST_TIMEOUT);
         let mut grow = |slot: Slot| {
-            client.ask(slot, cmd("SET").arg(slot.key("big")).arg(vec![1_u8; 256 << 10])).map(drop)
+            client
+                .ask(slot, cmd("SET").arg(slot.key("big")).arg(noise(slot.0.into(), 256 << 10)))
+                .map(drop)
         };
         let ballast = testkit::tmpfs_dir()?;
         let mut file = File::create(ballast.path().join("ballast"))?;

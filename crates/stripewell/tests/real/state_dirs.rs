@@ -58,6 +58,7 @@ fn a_directory_off_a_tmpfs_is_refused_and_a_small_tmpfs_draws_a_warning() -> Res
 #[test]
 fn resident_memory_counts_the_files_once_whether_or_not_they_have_been_touched() {
     with_cluster(narrow_plan(), |cluster, oracle| {
+        cluster.run(&["set", "compress", "none"])?;
         let value = "v".repeat(100_000);
         let keys = || (0..1000).map(|key| format!("large:{key}"));
         for key in keys() {
