@@ -14,6 +14,8 @@ pub enum Figure {
     OperationsPerSecond,
     RateWithinLimits,
     BusyCores,
+    LargeOverSmallCpu,
+    ChangeCpuUs,
     ReadP99Us,
     WriteP99Us,
     HotWriteOverlap,
@@ -62,6 +64,10 @@ impl Figure {
             Self::OperationsPerSecond => ("Operations a second", ""),
             Self::RateWithinLimits => ("Most requests a second within the limits on p99", ""),
             Self::BusyCores => ("Cores that the servers kept busy", ""),
+            Self::LargeOverSmallCpu => {
+                ("CPU time of a change among a million members, over ten", "x")
+            }
+            Self::ChangeCpuUs => ("CPU time of a change among a million members", " µs"),
             Self::ReadP99Us => ("Read p99", " µs"),
             Self::WriteP99Us => ("Write p99", " µs"),
             Self::HotWriteOverlap => ("Overlap of writes to one key", "x"),

@@ -1,5 +1,6 @@
 //! Every experiment, with its goals.
 
+mod collections;
 mod compression;
 mod failover;
 mod failover_run;
@@ -20,6 +21,7 @@ pub fn all() -> Vec<Suite> {
     vec![
         memory::suite(),
         compression::suite(),
+        collections::suite(),
         speed::suite(),
         server::suite(),
         speed::tls_suite(),
@@ -54,7 +56,7 @@ pub fn choose(names: &[String]) -> anyhow::Result<Vec<Suite>> {
 pub fn listing() -> String {
     let line = |suite: &Suite| {
         let names: Vec<_> = suite.experiments.iter().map(|it| it.name.as_str()).collect();
-        format!("\n  {:<10}{}", suite.name, names.join(" "))
+        format!("\n  {:<13}{}", suite.name, names.join(" "))
     };
     let lines: String = all().iter().map(line).collect();
     format!("Suites, and their experiments (name one as memory/loaded):{lines}")
