@@ -43,7 +43,7 @@ fn main() {
                 row("a member changed", &loaded, |it| (0..CHANGES).for_each(|_| it.change()));
             }
             let churned =
-                row("one removed, or one added", &loaded, |it| it.churn(count.max(CHANGES)));
+                row("one removed, or one added", &loaded, |it| it.churn(CHANGES.max(count / 2)));
             if count > 10 {
                 row("then half removed", &churned, |it| (0..count / 2).for_each(|_| it.remove()));
                 time_reads(churned);

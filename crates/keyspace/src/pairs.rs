@@ -1,4 +1,4 @@
-//! A run of pairs of byte strings. A packed collection is one, and so is every node of a tree.
+//! A run of pairs of byte strings. A packed collection is one, and so is every leaf of a tree.
 //!
 //! ```text
 //! | length | key | length | value | length | key | ...      lengths are LEB128

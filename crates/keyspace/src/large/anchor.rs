@@ -117,7 +117,7 @@ impl Heap<'_> {
         let tree =
             if anchor.by_weight.is_empty() { &mut anchor.by_name } else { &mut anchor.by_weight };
         if !tree.is_empty() {
-            let freed = tree.free_last_branch(self)?;
+            let freed = tree.free_first_branch(self)?;
             return self.store_anchor(&anchor).map(|()| freed);
         }
         self.header.deleted_collection = anchor.next_deleted;

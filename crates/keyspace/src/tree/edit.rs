@@ -9,11 +9,13 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use zerocopy::IntoBytes;
 
-use super::{LeafKeys, MAX_LEAF_ENTRIES, MAX_NODE_BYTES, NodeRef, PathStep, Tree, search};
-use crate::block::{ByteRange, NODE_TRAILER_BYTES, NodeMeta};
+use super::branch::{Branch, Child};
+use super::{
+    LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, Tree, search,
+};
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::pairs::{Pair, pairs, placed_pairs, read_pair};
+use crate::pairs::{pairs, placed_pairs};
 
 /// For each key, the encoded pair that the tree is to hold, or no bytes to remove the key.
 pub type TreeEdits = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -21,19 +23,14 @@ pub type TreeEdits = BTreeMap<Vec<u8>, Vec<u8>>;
 /// One call of [`Tree::edit_leaf`] stops taking edits when its run has grown this long, so that the
 /// caller's meter is never left unread for long.
 const MAX_BATCH_BYTES: usize = 64 << 10;
-/// A node of short entries has spare bytes for this many more, so that it seldom moves. For longer
-/// entries that would take too much memory.
-const SPARE_ENTRIES: usize = 3;
-const MAX_SHORT_ENTRY_BYTES: usize = 32;
 /// A branch with fewer children is not split, however long their keys are. Each half then has two,
 /// which keeps the height logarithmic.
 const MIN_CHILDREN_TO_SPLIT: usize = 4;
 
-/// A node that has been written, and is yet to be entered in its parent.
-struct NewChild {
-    /// The least key that the node may hold. The first of several inherits the old node's instead.
-    least_key: Vec<u8>,
-    node: NodeRef,
+/// Nodes that have been written, and the children of their parent that they replace.
+struct Replacement {
+    indexes: Range<usize>,
+    children: Vec<Child<'static>>,
 }
 
 impl Tree {
@@ -46,15 +43,15 @@ impl Tree {
     ) -> Result<(), TxnAbort> {
         let Some((first_key, _)) = edits.first_key_value() else { return Ok(()) };
         let (memory, mut path) = (&*heap.memory, Vec::with_capacity(self.height as usize));
-        let leaf = self.leaf_for(memory, first_key, |step| path.push(step))?;
-        let old = leaf.node.run(memory)?;
+        let (leaf, next_key) = self.leaf_for(memory, first_key, |_, step| path.push(step))?;
+        let old = leaf.contents(memory)?;
         let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = placed_pairs(old).collect();
         let start_of = |rank: usize| entries.get(rank).map_or(old.len(), |(place, _)| place.start);
 
         let (mut run, mut copied) = (Vec::with_capacity(old.len() + 256), 0);
         while run.len() < MAX_BATCH_BYTES
             && let Some(edit) = edits.first_entry()
-            && leaf.next_key.is_none_or(|next| &edit.key()[..] < next)
+            && next_key.is_none_or(|next| &edit.key()[..] < next)
         {
             let (key, pair) = edit.remove_entry();
             let compare = |rank: usize| keys.compare(memory, entries[rank].1, &key);
@@ -64,36 +61,54 @@ impl Tree {
             copied = rank + usize::from(exists);
         }
         run.extend_from_slice(&old[start_of(copied)..]);
-        let node = leaf.node;
         drop(entries);
-        self.replace_node(heap, path, node, run, keys)
+
+        let replacement = match self.merge_leaf(heap, path.last(), leaf, &run)? {
+            Some(merged) => merged,
+            None => Replacement::of(path.last(), self.store_leaves(heap, leaf, &run, keys)?),
+        };
+        self.replace_node(heap, path, leaf, replacement)
     }
 
-    /// Gives `run` to the node at the end of `path`, and carries the consequences up to the root.
-    pub(super) fn replace_node(
+    /// Frees the node at the end of `path`, and takes it out of the tree.
+    pub(super) fn remove_node(
+        &mut self,
+        heap: &mut Heap<'_>,
+        path: Vec<PathStep>,
+        node: NodeRef,
+    ) -> Result<(), TxnAbort> {
+        self.free_node(heap, node);
+        let nothing = Replacement::of(path.last(), Vec::new());
+        self.replace_node(heap, path, node, nothing)
+    }
+
+    /// Replaces `old`, which is at the end of `path`, and carries the consequences up to the root.
+    fn replace_node(
         &mut self,
         heap: &mut Heap<'_>,
         mut path: Vec<PathStep>,
-        mut node: NodeRef,
-        mut run: Vec<u8>,
-        keys: &dyn LeafKeys,
+        mut old: NodeRef,
+        mut replacement: Replacement,
     ) -> Result<(), TxnAbort> {
-        loop {
-            let is_leaf = path.len() == self.height as usize;
-            let Some(step) = path.pop() else { return self.replace_root(heap, run, keys) };
-            let (place, children) = match self.merge(heap, &step, node, &run, is_leaf)? {
-                Some((both, node)) => (both, vec![NewChild { least_key: Vec::new(), node }]),
-                None => (step.child.clone(), self.store(heap, node, &run, is_leaf, keys)?),
-            };
-            if let [only] = &children[..]
-                && place == step.child
-            {
-                path.push(step);
-                return self.update_references(heap, &path, node, only.node);
+        while let Some(&PathStep { branch, .. }) = path.last() {
+            let Replacement { indexes, children: mut new } = replacement;
+            if let ([only], 1) = (&new[..], indexes.len()) {
+                return self.update_references(heap, &path, old, only.node);
             }
-            (node, run) =
-                (step.branch, replace_children(step.branch.run(heap.memory)?, place, &children));
+            let slots = branch.contents(heap.memory)?.to_vec();
+            let mut children: Vec<_> = Branch::new(&slots).children().collect();
+            if let Some(first) = new.first_mut() {
+                first.least_key = children[indexes.start].least_key.to_vec().into();
+            }
+            children.splice(indexes, new);
+            path.pop();
+            replacement = match self.merge_branch(heap, path.last(), branch, &children)? {
+                Some(merged) => merged,
+                None => Replacement::of(path.last(), self.store_branches(heap, branch, &children)?),
+            };
+            old = branch;
         }
+        self.replace_root(heap, replacement.children)
     }
 
     /// Points the last branch of `path` at `new` instead of `old`, and corrects the counts above.
@@ -104,12 +119,11 @@ impl Tree {
         mut old: NodeRef,
         mut new: NodeRef,
     ) -> Result<(), TxnAbort> {
-        for PathStep { branch, child, .. } in path.iter().rev() {
+        for PathStep { branch, offset, .. } in path.iter().rev() {
             if new == old {
                 return Ok(());
             }
-            let offset = branch.start + (child.end - size_of::<NodeRef>()) as u32;
-            heap.memory.write(offset, new.as_bytes())?;
+            heap.memory.write(*offset, new.as_bytes())?;
             let entries = branch.entries - old.entries + new.entries;
             (old, new) = (*branch, NodeRef { entries, ..*branch });
         }
@@ -120,14 +134,10 @@ impl Tree {
     fn replace_root(
         &mut self,
         heap: &mut Heap<'_>,
-        run: Vec<u8>,
-        keys: &dyn LeafKeys,
+        mut children: Vec<Child>,
     ) -> Result<(), TxnAbort> {
-        let mut children = self.store(heap, self.root, &run, self.height == 0, keys)?;
         while children.len() > 1 {
-            let mut run = Vec::new();
-            children.iter().for_each(|child| write_child(&mut run, &child.least_key, child.node));
-            children = self.store(heap, NodeRef::default(), &run, false, keys)?;
+            children = self.store_branches(heap, NodeRef::default(), &children)?;
             self.height += 1;
         }
         self.root = children.pop().map_or_else(NodeRef::default, |root| root.node);
@@ -135,7 +145,7 @@ impl Tree {
             self.height = 0;
         }
         while self.height > 0
-            && let child = NodeRef::decode(read_pair(&mut self.root.run(heap.memory)?))
+            && let child = Branch::new(self.root.contents(heap.memory)?).node(0)
             && child.entries == self.root.entries
         {
             self.free_node(heap, self.root);
@@ -144,209 +154,181 @@ impl Tree {
         Ok(())
     }
 
-    /// Writes `run` in place of `old`, as however many nodes it takes.
-    fn store(
+    /// Writes `run` in place of `old`, as however many leaves it takes.
+    fn store_leaves(
         &mut self,
         heap: &mut Heap<'_>,
         mut old: NodeRef,
         run: &[u8],
-        is_leaf: bool,
         keys: &dyn LeafKeys,
-    ) -> Result<Vec<NewChild>, TxnAbort> {
+    ) -> Result<Vec<Child<'static>>, TxnAbort> {
         if run.is_empty() {
             self.free_node(heap, old);
             return Ok(Vec::new());
         }
-        if fits(run.len(), pairs(run).count(), is_leaf) {
-            let node = self.write_node(heap, old, run, is_leaf)?.ok_or(TxnAbort::Full)?;
-            return Ok(vec![NewChild { least_key: Vec::new(), node }]);
+        if fits_leaf(run.len(), pairs(run).count()) {
+            let node = self.write_leaf(heap, old, run)?.ok_or(TxnAbort::Full)?;
+            return Ok(vec![Child::without_key(node)]);
         }
-        let (entries, mut pieces) = (placed_pairs(run).collect::<Vec<_>>(), Vec::new());
-        divide(&entries, 0..entries.len(), is_leaf, &mut pieces);
-        let mut children = Vec::with_capacity(pieces.len());
-        for piece in pieces {
-            let (place, first) = &entries[piece.start];
-            let mut bytes = &run[place.start..entries[piece.end - 1].0.end];
-            let without_first_key;
-            let least_key = if piece.start == 0 {
-                Vec::new()
-            } else if is_leaf {
-                let before = keys.key(heap.memory, entries[piece.start - 1].1)?;
-                shortest_separator(&before, &keys.key(heap.memory, *first)?)
-            } else {
-                without_first_key = with_first_key(bytes, &[]);
-                bytes = &without_first_key;
-                first.key.to_vec()
+        let entries: Vec<_> = placed_pairs(run).collect();
+        let place_of =
+            |ranks: &Range<usize>| entries[ranks.start].0.start..entries[ranks.end - 1].0.end;
+        let halve = |ranks: &Range<usize>| {
+            let Range { start, end } = place_of(ranks);
+            let middle =
+                entries.partition_point(|(place, _)| place.start + place.end < start + end);
+            (!fits_leaf(end - start, ranks.len()))
+                .then(|| middle.clamp(ranks.start + 1, ranks.end - 1))
+        };
+        let mut children = Vec::new();
+        for ranks in divide(entries.len(), halve) {
+            let key = |rank: usize| keys.key(heap.memory, entries[rank].1);
+            let least_key = match ranks.start {
+                0 => Vec::new(),
+                first => shortest_separator(&key(first - 1)?, &key(first)?),
             };
-            let node = self.write_node(heap, std::mem::take(&mut old), bytes, is_leaf)?;
-            children.push(NewChild { least_key, node: node.ok_or(TxnAbort::Full)? });
+            let node = self.write_leaf(heap, std::mem::take(&mut old), &run[place_of(&ranks)])?;
+            children.push(Child { least_key: least_key.into(), node: node.ok_or(TxnAbort::Full)? });
         }
         Ok(children)
     }
 
-    /// If `old` has shrunk to `run`, and a neighbour is small too, writes both as one node. Returns
-    /// the place of the two in their parent, and the new node.
-    fn merge(
+    /// Writes `children` in place of `old`, as however many branches they take.
+    fn store_branches(
         &mut self,
         heap: &mut Heap<'_>,
-        step: &PathStep,
+        mut old: NodeRef,
+        children: &[Child<'_>],
+    ) -> Result<Vec<Child<'static>>, TxnAbort> {
+        if children.is_empty() {
+            self.free_node(heap, old);
+            return Ok(Vec::new());
+        }
+        let halve = |indexes: &Range<usize>| {
+            (!fits_branch(&children[indexes.clone()])).then(|| indexes.start.midpoint(indexes.end))
+        };
+        let write = |indexes: Range<usize>| {
+            let least_key = children[indexes.start].least_key.to_vec().into();
+            let node = self.write_branch(heap, std::mem::take(&mut old), &children[indexes])?;
+            Ok(Child { least_key, node: node.ok_or(TxnAbort::Full)? })
+        };
+        divide(children.len(), halve).into_iter().map(write).collect()
+    }
+
+    /// If `old` has shrunk to `run`, and a neighbour is small too, writes both as one leaf.
+    fn merge_leaf(
+        &mut self,
+        heap: &mut Heap<'_>,
+        step: Option<&PathStep>,
         old: NodeRef,
         run: &[u8],
-        is_leaf: bool,
-    ) -> Result<Option<(Range<usize>, NodeRef)>, TxnAbort> {
-        // The result leaves a quarter of each limit free, so that it is not split again at once.
-        let is_small = |bytes: usize, entries: usize| {
-            4 * bytes <= 3 * MAX_NODE_BYTES && (!is_leaf || 4 * entries <= 3 * MAX_LEAF_ENTRIES)
-        };
-        if run.is_empty() || run.len() >= old.run_bytes() as usize {
-            return Ok(None);
-        }
-        let (siblings, entries) = (step.branch.run(heap.memory)?, pairs(run).count());
-        let own_key = read_pair(&mut &siblings[step.child.start..]).key;
-        let before = placed_pairs(&siblings[step.previous_start..step.child.start]).next();
-        let after = placed_pairs(&siblings[step.child.end..]).next();
-        let candidates = [
-            before.map(|(_, pair)| (step.previous_start..step.child.end, pair, own_key)),
-            after.map(|(place, pair)| {
-                (step.child.start..step.child.end + place.end, pair, pair.key)
-            }),
-        ];
-        let chosen = candidates.into_iter().flatten().find(|(_, neighbour, separator)| {
-            let neighbour = NodeRef::decode(*neighbour);
-            let added_bytes =
-                neighbour.run_bytes() as usize + if is_leaf { 0 } else { separator.len() };
-            is_small(run.len() + added_bytes, entries + neighbour.entries as usize)
-        });
-        let Some((both, neighbour, separator)) = chosen else { return Ok(None) };
-
-        let neighbour = NodeRef::decode(neighbour);
-        let other = neighbour.run(heap.memory)?;
-        let (left, right) = if both.start < step.child.start { (other, run) } else { (run, other) };
-        let merged = match is_leaf {
-            true => [left, right].concat(),
-            false => [left, &with_first_key(right, separator)].concat(),
-        };
-        let Some(node) = self.write_node(heap, NodeRef::default(), &merged, is_leaf)? else {
+    ) -> Result<Option<Replacement>, TxnAbort> {
+        let Some(step) = step.filter(|_| (1..old.length()).contains(&run.len())) else {
             return Ok(None);
         };
-        self.free_node(heap, old);
-        self.free_node(heap, neighbour);
-        Ok(Some((both, node)))
+        let entries = pairs(run).count();
+        let fits = |other: NodeRef| {
+            is_well_under(run.len() + other.length(), MAX_LEAF_BYTES)
+                && is_well_under(entries + other.entries as usize, MAX_LEAF_ENTRIES)
+        };
+        let parent = Branch::new(step.branch.contents(heap.memory)?);
+        let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
+            return Ok(None);
+        };
+        let other = neighbour.contents(heap.memory)?;
+        let merged = if indexes.start < step.index { [other, run] } else { [run, other] }.concat();
+        let node = self.write_leaf(heap, NodeRef::default(), &merged)?;
+        Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
     }
 
-    /// Writes one node in place of `old`. Without an `old`, returns `None` if there is no room.
-    fn write_node(
+    /// Like [`Self::merge_leaf`]. The key that was between the two branches moves down into one.
+    fn merge_branch(
         &mut self,
         heap: &mut Heap<'_>,
+        step: Option<&PathStep>,
         old: NodeRef,
-        run: &[u8],
-        is_leaf: bool,
-    ) -> Result<Option<NodeRef>, TxnAbort> {
-        let (count, entries) = pairs(run).fold((0, 0), |(count, entries), pair| {
-            (count + 1, entries + if is_leaf { 1 } else { NodeRef::decode(pair).entries })
-        });
-        let mean_bytes = run.len() / count;
-        let spare =
-            if mean_bytes <= MAX_SHORT_ENTRY_BYTES { SPARE_ENTRIES * mean_bytes } else { 0 };
-        let (length, spare) = (run.len() as u32, spare as u32);
-
-        let span = if old.entries > 0 && (length..=length + 2 * spare).contains(&old.capacity()) {
-            old.span()
-        } else {
-            let size = length + spare + NODE_TRAILER_BYTES;
-            let Some(span) = self.reallocate(heap, old, size)? else { return Ok(None) };
-            let trailer = NodeMeta { tree: self.id, size, is_leaf }.encode();
-            heap.memory.write(span.end - NODE_TRAILER_BYTES, &trailer)?;
-            span
+        children: &[Child<'_>],
+    ) -> Result<Option<Replacement>, TxnAbort> {
+        let bytes = Branch::encoded_bytes(children);
+        let Some(step) = step.filter(|_| (1..old.length()).contains(&bytes)) else {
+            return Ok(None);
         };
-        heap.memory.write(span.start, run)?;
-        let lengths = length << 8 | (span.size() - NODE_TRAILER_BYTES - length);
-        Ok(Some(NodeRef { start: span.start, lengths, entries }))
+        let fits = |other: NodeRef| is_well_under(bytes + other.length(), MAX_BRANCH_BYTES);
+        let parent = Branch::new(step.branch.contents(heap.memory)?);
+        let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
+            return Ok(None);
+        };
+        let slots = neighbour.contents(heap.memory)?.to_vec();
+        let (own, other) = (children.to_vec(), Branch::new(&slots).children().collect());
+        let [mut merged, mut right] =
+            if indexes.start < step.index { [other, own] } else { [own, other] };
+        right[0].least_key = parent.least_key(indexes.start + 1).to_vec().into();
+        merged.append(&mut right);
+        if !fits_branch(&merged) {
+            return Ok(None);
+        }
+        let node = self.write_branch(heap, NodeRef::default(), &merged)?;
+        Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
     }
 
-    fn reallocate(
+    fn finish_merge(
         &mut self,
         heap: &mut Heap<'_>,
-        old: NodeRef,
-        size: u32,
-    ) -> Result<Option<ByteRange>, TxnAbort> {
-        let span = if old.entries == 0 {
-            heap.allocate(size)?
-        } else {
-            self.count_blocks(heap, old.span().size(), 0);
-            Some(heap.reallocate(old.span(), size)?)
-        };
-        Ok(span.inspect(|_| self.count_blocks(heap, 0, size)))
-    }
-
-    pub(super) fn free_node(&mut self, heap: &mut Heap<'_>, node: NodeRef) {
-        if node.entries > 0 {
-            self.count_blocks(heap, node.span().size(), 0);
-            heap.release(node.span());
-        }
-    }
-
-    fn count_blocks(&mut self, heap: &mut Heap<'_>, freed_bytes: u32, added_bytes: u32) {
-        for count in [&mut self.block_bytes, &mut heap.header.record_bytes] {
-            *count = *count - freed_bytes + added_bytes;
-        }
+        old: [NodeRef; 2],
+        indexes: Range<usize>,
+        node: NodeRef,
+    ) -> Replacement {
+        old.into_iter().for_each(|old| self.free_node(heap, old));
+        Replacement { indexes, children: vec![Child::without_key(node)] }
     }
 }
 
-/// Whether a run of this many bytes and pairs may be one node.
-pub(super) fn fits(bytes: usize, count: usize, is_leaf: bool) -> bool {
-    match is_leaf {
-        true => count == 1 || bytes <= MAX_NODE_BYTES && count <= MAX_LEAF_ENTRIES,
-        false => count < MIN_CHILDREN_TO_SPLIT || bytes <= MAX_NODE_BYTES,
+impl Replacement {
+    /// Replaces only the child that `step` took. A root has no step.
+    fn of(step: Option<&PathStep>, children: Vec<Child<'static>>) -> Self {
+        let index = step.map_or(0, |step| step.index);
+        Self { indexes: index..index + 1, children }
     }
 }
 
-/// Halves the entries at `ranks` by their bytes, until each piece fits a node.
-fn divide(
-    entries: &[(Range<usize>, Pair<'_>)],
-    ranks: Range<usize>,
-    is_leaf: bool,
-    pieces: &mut Vec<Range<usize>>,
-) {
-    let (start, end) = (entries[ranks.start].0.start, entries[ranks.end - 1].0.end);
-    if fits(end - start, ranks.len(), is_leaf) {
-        return pieces.push(ranks);
+pub(super) fn fits_leaf(bytes: usize, entries: usize) -> bool {
+    entries == 1 || bytes <= MAX_LEAF_BYTES && entries <= MAX_LEAF_ENTRIES
+}
+
+pub(super) fn fits_branch(children: &[Child<'_>]) -> bool {
+    children.len() < MIN_CHILDREN_TO_SPLIT || Branch::encoded_bytes(children) <= MAX_BRANCH_BYTES
+}
+
+/// A merged node leaves a quarter of each limit free, so that it is not split again at once.
+fn is_well_under(amount: usize, limit: usize) -> bool {
+    4 * amount <= 3 * limit
+}
+
+/// A neighbour of the child at `index` that `fits` accepts, and the indexes of both.
+fn find_neighbour(
+    parent: Branch<'_>,
+    index: usize,
+    fits: impl Fn(NodeRef) -> bool,
+) -> Option<(Range<usize>, NodeRef)> {
+    let mut others = [index.wrapping_sub(1), index + 1].into_iter();
+    let other = others.find(|&other| other < parent.len() && fits(parent.node(other)))?;
+    Some((index.min(other)..index.max(other) + 1, parent.node(other)))
+}
+
+/// Cuts `0..count` wherever `halve` says, until it accepts every piece. They come in order.
+fn divide(count: usize, halve: impl Fn(&Range<usize>) -> Option<usize>) -> Vec<Range<usize>> {
+    let (mut pieces, mut uncut) = (Vec::new(), Vec::from_iter(Some(0..count)));
+    while let Some(piece) = uncut.pop() {
+        match halve(&piece) {
+            Some(middle) => uncut.extend([middle..piece.end, piece.start..middle]),
+            None => pieces.push(piece),
+        }
     }
-    let least = if is_leaf { 1 } else { MIN_CHILDREN_TO_SPLIT / 2 };
-    let middle = entries.partition_point(|(place, _)| place.start + place.end < start + end);
-    let middle = middle.clamp(ranks.start + least, ranks.end - least);
-    divide(entries, ranks.start..middle, is_leaf, pieces);
-    divide(entries, middle..ranks.end, is_leaf, pieces);
+    pieces
 }
 
 /// The shortest key that is greater than `before`, and no greater than `after`.
 fn shortest_separator(before: &[u8], after: &[u8]) -> Vec<u8> {
     let shared = before.iter().zip(after).take_while(|(before, after)| before == after).count();
     after[..=shared].to_vec()
-}
-
-/// The run of a branch, with `children` in place of those at `place`.
-fn replace_children(branch: &[u8], place: Range<usize>, children: &[NewChild]) -> Vec<u8> {
-    let (before, after) = (&branch[..place.start], &branch[place.end..]);
-    if before.is_empty() && children.is_empty() && !after.is_empty() {
-        return with_first_key(after, &[]);
-    }
-    let inherited_key = read_pair(&mut &branch[place]).key;
-    let mut run = Vec::with_capacity(branch.len() + 64);
-    run.extend_from_slice(before);
-    for (rank, child) in children.iter().enumerate() {
-        write_child(&mut run, if rank == 0 { inherited_key } else { &child.least_key }, child.node);
-    }
-    run.extend_from_slice(after);
-    run
-}
-
-fn with_first_key(mut branch: &[u8], key: &[u8]) -> Vec<u8> {
-    let mut run = Pair { key, ..read_pair(&mut branch) }.encode();
-    run.extend_from_slice(branch);
-    run
-}
-
-fn write_child(run: &mut Vec<u8>, least_key: &[u8], node: NodeRef) {
-    Pair { key: least_key, value: node.as_bytes() }.write_to(run);
 }

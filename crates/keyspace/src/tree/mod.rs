@@ -1,9 +1,7 @@
 //! A counted B+ tree of byte strings, whose nodes are blocks of the heap.
 //!
 //! ```text
-//! node         | run of pairs | spare bytes | trailer |
-//! in a leaf    | key | value |
-//! in a branch  | least key that the child may hold, or nothing for the first | NodeRef |
+//! node   | a leaf's run of pairs, or a branch's slots | spare bytes | trailer |
 //! ```
 //!
 //! A node is allocated at the size of its contents, and moves as it grows or shrinks, like any
@@ -15,6 +13,8 @@
 //! read fetches a node, a search by rank is as quick as one by key, and the leaves can be surveyed
 //! and freed without being read.
 
+mod blocks;
+mod branch;
 mod edit;
 mod upkeep;
 
@@ -25,14 +25,17 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use self::branch::Branch;
 pub use self::edit::TreeEdits;
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::pairs::{Pair, compare_keys, pairs, placed_pairs};
+use crate::pairs::{Pair, compare_keys, pairs};
 
-/// A larger node is split, unless it has too few entries. A change rewrites one leaf at most, so
-/// this bounds its delta. Journal 071 compares other sizes.
-const MAX_NODE_BYTES: usize = 1024;
+/// A larger leaf is split, unless it has one entry. A change rewrites one leaf at most, so this
+/// bounds its delta. Journal 072 compares other sizes.
+const MAX_LEAF_BYTES: usize = 1024;
+/// Three levels of branches this large reach a million members of 100 B.
+const MAX_BRANCH_BYTES: usize = 1536;
 /// Keeps a leaf of short entries quick to search, and the delta of a change to it small.
 pub const MAX_LEAF_ENTRIES: usize = 32;
 
@@ -41,25 +44,20 @@ pub const MAX_LEAF_ENTRIES: usize = 32;
 #[repr(C)]
 pub struct NodeRef {
     start: u32,
-    /// The length of the run in the high 24 bits, and of the spare bytes in the low 8.
+    /// The length of the contents in the high 24 bits, and of the spare bytes in the low 8.
     lengths: u32,
     /// The number of entries in the leaves at or under this node. Zero if there is no node.
     entries: u32,
 }
 
 impl NodeRef {
-    #[inline]
-    fn decode(child: Pair<'_>) -> Self {
-        Self::read_from_bytes(child.value).expect("a branch holds references")
+    fn length(self) -> usize {
+        self.lengths as usize >> 8
     }
 
-    fn run_bytes(self) -> u32 {
-        self.lengths >> 8
-    }
-
-    /// The longest run that the node's block could hold.
+    /// The most that the node's block could hold.
     fn capacity(self) -> u32 {
-        self.run_bytes() + (self.lengths & 0xff)
+        self.length() as u32 + (self.lengths & 0xff)
     }
 
     fn span(self) -> ByteRange {
@@ -67,8 +65,8 @@ impl NodeRef {
     }
 
     #[inline]
-    fn run(self, memory: &dyn TxnMemory) -> Result<&[u8], TxnAbort> {
-        memory.read(self.start, self.run_bytes())
+    fn contents(self, memory: &dyn TxnMemory) -> Result<&[u8], TxnAbort> {
+        memory.read(self.start, self.length() as u32)
     }
 }
 
@@ -117,21 +115,18 @@ impl LeafKeys for FullKeys {
 /// A branch on the way to a leaf, and the child that was taken.
 struct PathStep {
     branch: NodeRef,
-    /// The child's place in the branch's run.
-    child: Range<usize>,
-    /// Where the child before it starts, or 0.
-    previous_start: usize,
+    index: usize,
+    /// Where the branch has its reference to the child.
+    offset: u32,
 }
 
 /// A leaf that has been found, but not yet read.
-pub struct FoundLeaf<'m> {
+pub struct FoundLeaf {
     node: NodeRef,
     first_rank: usize,
-    /// The least key that belongs in a later leaf, if there is one.
-    next_key: Option<&'m [u8]>,
 }
 
-impl FoundLeaf<'_> {
+impl FoundLeaf {
     /// The ranks of the leaf's entries.
     pub fn ranks(&self) -> Range<usize> {
         self.first_rank..self.first_rank + self.node.entries as usize
@@ -141,7 +136,7 @@ impl FoundLeaf<'_> {
         &self,
         memory: &'m dyn TxnMemory,
     ) -> Result<impl Iterator<Item = Pair<'m>> + use<'m>, TxnAbort> {
-        self.node.run(memory).map(pairs)
+        self.node.contents(memory).map(pairs)
     }
 }
 
@@ -159,12 +154,15 @@ impl Tree {
     }
 
     /// The leaf that holds the entry at `rank`.
-    pub fn leaf_at<'m>(
-        &self,
-        memory: &'m dyn TxnMemory,
-        rank: usize,
-    ) -> Result<FoundLeaf<'m>, TxnAbort> {
-        self.descend(memory, |_, first_rank| first_rank <= rank, drop)
+    pub fn leaf_at(&self, memory: &dyn TxnMemory, rank: usize) -> Result<FoundLeaf, TxnAbort> {
+        let (mut node, mut within) = (self.root, rank);
+        for _ in 0..self.height {
+            let (branch, index);
+            branch = Branch::new(node.contents(memory)?);
+            (index, within) = branch.index_at(within);
+            node = branch.node(index);
+        }
+        Ok(FoundLeaf { node, first_rank: rank - within })
     }
 
     /// The entry at `rank`, which must be less than the length.
@@ -184,10 +182,13 @@ impl Tree {
         key: &[u8],
         keys: &dyn LeafKeys,
     ) -> Result<usize, TxnAbort> {
-        let leaf = self.leaf_for(memory, key, drop)?;
-        let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = leaf.entries(memory)?.collect();
+        let mut first_rank = 0;
+        let (leaf, _) = self.leaf_for(memory, key, |branch, step| {
+            first_rank += branch.entries_before(step.index);
+        })?;
+        let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
         let (rank, _) = search(0..entries.len(), |rank| keys.compare(memory, entries[rank], key))?;
-        Ok(leaf.first_rank + rank)
+        Ok(first_rank + rank)
     }
 
     /// Shows each entry whose key starts with `prefix`. The tree must store its keys in full.
@@ -200,57 +201,40 @@ impl Tree {
     ) -> Result<(), TxnAbort> {
         let mut from = Some(&prefix[..]);
         while let Some(key) = from {
-            let leaf = self.leaf_for(memory, key, drop)?;
-            for entry in leaf.entries(memory)? {
+            let (leaf, next_key) = self.leaf_for(memory, key, |_, _| {})?;
+            for entry in pairs(leaf.contents(memory)?) {
                 match entry.key.first_chunk().map(|head| u32::from_be_bytes(*head)) {
                     head if head < Some(u32::from_be_bytes(*prefix)) => {}
                     _ if entry.key.starts_with(prefix) => visit(entry),
                     _ => return Ok(()),
                 }
             }
-            from = leaf.next_key.filter(|next| next.starts_with(prefix));
+            from = next_key.filter(|next| next.starts_with(prefix));
         }
         Ok(())
     }
 
-    /// The leaf in which `key` belongs.
+    /// The leaf in which `key` belongs, and the least key that belongs in a later one, if any. An
+    /// empty tree has one leaf, of no length.
+    #[inline]
     fn leaf_for<'m>(
         &self,
         memory: &'m dyn TxnMemory,
         key: &[u8],
-        on_step: impl FnMut(PathStep),
-    ) -> Result<FoundLeaf<'m>, TxnAbort> {
-        self.descend(memory, |least, _| compare_keys(least, key).is_le(), on_step)
-    }
-
-    /// Goes down from the root. At each branch it takes the last child that `is_reached` accepts,
-    /// given the child's least key and first rank. An empty tree has one leaf, of no length.
-    #[inline]
-    fn descend<'m>(
-        &self,
-        memory: &'m dyn TxnMemory,
-        is_reached: impl Fn(&[u8], usize) -> bool,
-        mut on_step: impl FnMut(PathStep),
-    ) -> Result<FoundLeaf<'m>, TxnAbort> {
-        let mut found = FoundLeaf { node: self.root, first_rank: 0, next_key: None };
+        mut on_step: impl FnMut(Branch<'m>, PathStep),
+    ) -> Result<(NodeRef, Option<&'m [u8]>), TxnAbort> {
+        let (mut node, mut next_key) = (self.root, None);
         for _ in 0..self.height {
-            let branch = found.node;
-            let mut children = placed_pairs(branch.run(memory)?);
-            let (mut child, first) = children.next().expect("no branch is empty");
-            let mut previous_start = 0;
-            found.node = NodeRef::decode(first);
-            for (place, next) in children {
-                let first_rank = found.first_rank + found.node.entries as usize;
-                if !is_reached(next.key, first_rank) {
-                    found.next_key = Some(next.key);
-                    break;
-                }
-                (found.node, found.first_rank) = (NodeRef::decode(next), first_rank);
-                (previous_start, child) = (child.start, place);
+            let branch = Branch::new(node.contents(memory)?);
+            let index = branch.index_for(key);
+            if index + 1 < branch.len() {
+                next_key = Some(branch.least_key(index + 1));
             }
-            on_step(PathStep { branch, child, previous_start });
+            let offset = node.start + branch.offset_of(index) as u32;
+            on_step(branch, PathStep { branch: node, index, offset });
+            node = branch.node(index);
         }
-        Ok(found)
+        Ok((node, next_key))
     }
 }
 

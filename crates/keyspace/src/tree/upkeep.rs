@@ -3,8 +3,9 @@
 //! A walk takes one *bottom branch* at a time, which is a branch whose children are leaves. It
 //! reads no leaf.
 
-use super::edit::fits;
-use super::{FullKeys, LeafKeys, NodeRef, PathStep, Tree};
+use super::branch::Branch;
+use super::edit::{fits_branch, fits_leaf};
+use super::{LeafKeys, NodeRef, Tree};
 use crate::block::{BlockContent, ByteRange, NodeMeta};
 use crate::heap::{Heap, HoleSide};
 use crate::memory::{TxnAbort, TxnMemory};
@@ -23,11 +24,11 @@ impl Tree {
         while let BlockContent::Node(NodeMeta { is_leaf: false, .. }) =
             heap.block(leftmost.end)?.content
         {
-            leftmost = NodeRef::decode(read_pair(&mut heap.bytes(leftmost)?)).span();
+            leftmost = Branch::new(heap.bytes(leftmost)?).node(0).span();
         }
         let key = keys.key(heap.memory, read_pair(&mut heap.bytes(leftmost)?))?;
         let mut path = Vec::new();
-        let mut node = self.leaf_for(heap.memory, &key, |step| path.push(step))?.node;
+        let (mut node, _) = self.leaf_for(heap.memory, &key, |_, step| path.push(step))?;
         while node.span() != span {
             node = path.pop().expect("a node is on the path to its keys").branch;
         }
@@ -44,26 +45,28 @@ impl Tree {
     ) -> Result<(Vec<ByteRange>, Option<Vec<u8>>), TxnAbort> {
         let above_leaves = Self { height: self.height.saturating_sub(1), ..*self };
         let mut nodes = Vec::new();
-        let bottom = above_leaves.leaf_for(memory, key, |step| nodes.push(step.branch))?;
-        nodes.extend((!self.is_empty()).then_some(bottom.node));
+        let (bottom, next_key) =
+            above_leaves.leaf_for(memory, key, |_, step| nodes.push(step.branch))?;
+        nodes.extend((!self.is_empty()).then_some(bottom));
         if self.height > 0 {
-            nodes.extend(bottom.entries(memory)?.map(NodeRef::decode));
+            nodes.extend(Branch::new(bottom.contents(memory)?).children().map(|leaf| leaf.node));
         }
-        Ok((nodes.into_iter().map(NodeRef::span).collect(), bottom.next_key.map(Vec::from)))
+        Ok((nodes.into_iter().map(NodeRef::span).collect(), next_key.map(Vec::from)))
     }
 
-    /// Frees the last bottom branch with its leaves, and returns the number of blocks that were
+    /// Frees the first bottom branch with its leaves, and returns the number of blocks that were
     /// freed. What remains is a sound tree.
-    pub fn free_last_branch(&mut self, heap: &mut Heap<'_>) -> Result<u32, TxnAbort> {
+    pub fn free_first_branch(&mut self, heap: &mut Heap<'_>) -> Result<u32, TxnAbort> {
         let mut path = Vec::new();
-        let mut node = self.descend(heap.memory, |_, _| true, |step| path.push(step))?.node;
+        let (mut node, _) = self.leaf_for(heap.memory, &[], |_, step| path.push(step))?;
         let mut leaves = Vec::new();
-        if let Some(PathStep { branch, .. }) = path.pop() {
-            leaves.extend(pairs(branch.run(heap.memory)?).map(NodeRef::decode));
-            node = branch;
+        if let Some(step) = path.pop() {
+            node = step.branch;
+            leaves
+                .extend(Branch::new(node.contents(heap.memory)?).children().map(|leaf| leaf.node));
         }
         leaves.iter().for_each(|&leaf| self.free_node(heap, leaf));
-        self.replace_node(heap, path, node, Vec::new(), &FullKeys)?;
+        self.remove_node(heap, path, node)?;
         Ok(leaves.len() as u32 + 1)
     }
 
@@ -80,10 +83,9 @@ impl Tree {
         let mut stack =
             Vec::from_iter((!self.is_empty()).then_some((&[][..], self.root, self.height)));
         while let Some((least_key, node, height)) = stack.pop() {
-            let (run, is_leaf) = (node.run(heap.memory)?, height == 0);
+            let (run, is_leaf) = (node.contents(heap.memory)?, height == 0);
             let meta = NodeMeta { tree: self.id, size: node.span().size(), is_leaf };
             assert_eq!(heap.block(node.span().end)?.content, BlockContent::Node(meta));
-            assert!(fits(run.len(), pairs(run).count(), is_leaf), "no node is too large");
             blocks.push(node.span());
             block_bytes += meta.size;
             if !least_key.is_empty() {
@@ -91,14 +93,14 @@ impl Tree {
                 (reached, is_entry) = (least_key.to_vec(), false);
             }
             if !is_leaf {
-                let children: Vec<_> = pairs(run)
-                    .map(|child| (child.key, NodeRef::decode(child), height - 1))
-                    .collect();
-                assert!(children[0].0.is_empty(), "a first child has no key");
-                assert_eq!(children.iter().map(|child| child.1.entries).sum::<u32>(), node.entries);
-                stack.extend(children.into_iter().rev());
+                let branch = Branch::new(run);
+                assert!(fits_branch(&Vec::from_iter(branch.children())), "no branch is too large");
+                assert_eq!(branch.entries_before(branch.len()), node.entries as usize);
+                let child = |index| (branch.least_key(index), branch.node(index), height - 1);
+                stack.extend((0..branch.len()).rev().map(child));
                 continue;
             }
+            assert!(fits_leaf(run.len(), node.entries as usize), "no leaf is too large");
             assert_eq!(pairs(run).count(), node.entries as usize);
             for entry in pairs(run) {
                 let key = keys.key(heap.memory, entry)?.into_owned();
