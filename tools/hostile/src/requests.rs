@@ -12,10 +12,14 @@ pub const TAG: &str = "{t}";
 /// These are the node's documented limits.
 pub const MAX_KEY_BYTES: usize = 1 << 10;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub const MAX_MEMBER_BYTES: usize = 64 << 10;
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 
+/// A request can always add this many short members.
+const BATCH_MEMBERS: usize = 1000;
+
 pub const KEYS: &str = "{t}long {t}long {t}noise {t}medium {t}number {t}many-fields \
-    {t}many-fields {t}long-fields {t}long-fields {t}missing";
+    {t}many-fields {t}long-fields {t}long-fields {t}missing {t}many-scores {t}long-ties";
 const NUMBERS: &str = "0 0 0 0 0 0 1 1 -1 2 3 1000 10000 -10000 16383 16384 65536 1048575 1048576 \
     -1000000 536870911 2147483647 2147483648 -2147483648 4294967295 4294967296 9007199254740993 \
     4611686018427387904 9223372036854775807 -9223372036854775807 -9223372036854775808 \
@@ -67,25 +71,45 @@ impl fmt::Display for Request {
 
 /// Sets the [`KEYS`] to values that are as costly as the limits allow.
 pub fn fixtures(random: &mut Random) -> Vec<Request> {
-    let hash = |key: &str, fields: usize, field: &dyn Fn(usize) -> String| {
-        let pairs = (0..fields).flat_map(|index| [field(index).into_bytes(), Vec::new()]);
-        Request(Request::of("HSET").with(key).0.into_iter().chain(pairs).collect())
-    };
-    let length = random.size(MAX_VALUE_BYTES / 2);
     let mut requests = vec![
-        Request::of("DEL {t}many-fields {t}long-fields {t}missing"),
+        Request::of("DEL {t}many-fields {t}long-fields {t}timed-fields {t}missing"),
+        Request::of("DEL {t}many-members {t}long-members {t}many-scores {t}long-ties"),
         Request::of("SET {t}long").with(vec![b'a'; MAX_VALUE_BYTES - random.pick(&[0, 100])]),
         Request::of("SET {t}noise").with(random.bytes(MAX_VALUE_BYTES)),
         Request::of("SET {t}medium").with(vec![b'a'; random.size(6000)]),
         Request::of("SET {t}number").with(random.word(NUMBERS)),
-        hash("{t}long-fields", 1_000_000 / (length + 16), &|it| {
-            format!("{}{it}", "a".repeat(length))
-        }),
+        Request::of("SADD {t}few-members 0 1 a"),
     ];
-    for part in 0..random.size(6) {
-        requests.push(hash("{t}many-fields", 20_000, &|it| format!("{:x}", part * 20_000 + it)));
+    // Long names that differ only at their ends make for the longest keys in a tree's branches.
+    let length = random.size(MAX_MEMBER_BYTES - 8);
+    let long_names = (0..(1_000_000 / (length + 16)).min(BATCH_MEMBERS))
+        .map(|it| format!("{}{it:x}", "a".repeat(length)));
+    let long_names: Vec<_> = long_names.collect();
+    let value = "v".repeat(random.size(MAX_VALUE_BYTES / long_names.len()));
+    requests.push(members("HSET {t}long-fields", &long_names, |name| vec![name, &value]));
+    requests.push(members("SADD {t}long-members", &long_names, |name| vec![name]));
+    requests.push(members("ZADD {t}long-ties", &long_names, |name| vec!["0", name]));
+
+    let (padding, life_ms) = ("a".repeat(random.pick(&[0, 0, 40])), random.size(5000));
+    let score = random.word("0 1e300 4.9e-324");
+    for batch in 0..random.size(60) {
+        let numbers = batch * BATCH_MEMBERS..(batch + 1) * BATCH_MEMBERS;
+        let names: Vec<_> = numbers.map(|it| format!("{padding}{it:x}")).collect();
+        let timed = format!("HSETEX {{t}}timed-fields PX {life_ms} FIELDS {BATCH_MEMBERS}");
+        requests.push(members("HSET {t}many-fields", &names, |name| vec![name, ""]));
+        requests.push(members(&timed, &names, |name| vec![name, ""]));
+        requests.push(members("SADD {t}many-members", &names, |name| vec![name]));
+        requests.push(members("ZADD {t}many-scores", &names, |name| vec![score, name]));
     }
     requests
+}
+
+fn members<'a>(
+    start: &str,
+    names: &'a [String],
+    words: impl Fn(&'a str) -> Vec<&'a str>,
+) -> Request {
+    names.iter().flat_map(|name| words(name)).fold(Request::of(start), Request::with)
 }
 
 /// A request of about `most_bytes` at most. A few are wrong on purpose.
@@ -100,18 +124,29 @@ pub fn command(random: &mut Random, signature: &Signature, most_bytes: usize) ->
         let is_flood = random.one_in(10);
         let count = if is_flood { random.size(most_bytes / 64) } else { random.below(4) };
         for _ in 0..count {
-            for word in random.pick(options).split(' ') {
-                request.0.push(match word {
-                    "#" => argument(random, ArgKind::Number, most_bytes / count),
-                    "$" => argument(random, ArgKind::Text, most_bytes / count),
-                    _ => word.into(),
-                });
-            }
+            let option = random.pick(options);
+            add_option(random, option, most_bytes / count, &mut request);
         }
     } else if !signature.repeated.is_empty() && !random.one_in(5) {
+        let required = request.0.len();
         repeat(random, &signature.repeated, most_bytes, &mut request);
+        if let Some(index) = signature.required.iter().position(|kind| *kind == ArgKind::Count) {
+            let groups = (request.0.len() - required) / signature.repeated.len();
+            request.0[signature.name.len() + index] = groups.to_string().into();
+        }
     }
+    add_option(random, signature.ending, most_bytes / 4, &mut request);
     request
+}
+
+fn add_option(random: &mut Random, option: &str, most_bytes: usize, request: &mut Request) {
+    for word in option.split_whitespace() {
+        request.0.push(match word {
+            "#" => argument(random, ArgKind::Number, most_bytes),
+            "$" => argument(random, ArgKind::Text, most_bytes),
+            _ => word.into(),
+        });
+    }
 }
 
 /// Adds a group of arguments many times: the same each time, or made distinct by a number.
@@ -126,7 +161,8 @@ fn repeat(random: &mut Random, kinds: &[ArgKind], most_bytes: usize, request: &m
         let start = request.0.len();
         request.0.extend(group.iter().cloned());
         if are_distinct {
-            request.0[start].extend(format!("{index:x}").bytes());
+            let member = kinds.iter().position(|kind| *kind == ArgKind::Member);
+            request.0[start + member.unwrap_or(0)].extend(format!("{index:x}").bytes());
         }
     }
 }
@@ -135,12 +171,17 @@ fn argument(random: &mut Random, kind: ArgKind, most_bytes: usize) -> Vec<u8> {
     let length = random.size(most_bytes.min(MAX_VALUE_BYTES));
     match (kind, random.below(12)) {
         (ArgKind::Payload, _) => payload(random, most_bytes),
-        (ArgKind::Keyword(words), _) => random.word(words).into(),
+        (ArgKind::Collection(_), 0) => random.word(KEYS).into(),
+        // Once `repeat` has added a number, these are the names of the fixtures' members.
+        (ArgKind::Member, 0..6) => vec![b'a'; random.pick(&[0, 0, 40]).min(most_bytes)],
+        (ArgKind::Member, 6..8) => format!("{:x}", random.below(1000)).into(),
+        (ArgKind::Member, _) => vec![b'a'; length.min(MAX_MEMBER_BYTES - 8)],
+        (ArgKind::Keyword(words) | ArgKind::Collection(words), _) => random.word(words).into(),
         (ArgKind::Key, 0) => [TAG.as_bytes(), &vec![b'a'; length.min(MAX_KEY_BYTES - 8)]].concat(),
         (ArgKind::Key, 1) => TAG.into(),
         (ArgKind::Key, _) => random.word(KEYS).into(),
         (ArgKind::Number, 0) => [random.word("0 0. 1 -"), &"0".repeat(length), "1"].concat().into(),
-        (ArgKind::Number, _) | (ArgKind::Text, 0) => random.word(NUMBERS).into(),
+        (ArgKind::Number | ArgKind::Count, _) | (ArgKind::Text, 0) => random.word(NUMBERS).into(),
         (ArgKind::Text, 1) => Vec::new(),
         (ArgKind::Text, 2 | 3) => random.word(NAMES).into(),
         (ArgKind::Text, 4) => vec![b'a'; length],

@@ -13,7 +13,41 @@ use crate::requests::{Request, TAG};
 pub const OPTIONS: &str = "MATCH $,COUNT #,TYPE string,TYPE $,FILTERBY PATTERN $,FILTERBY ACLCAT $,\
     EX #,PX #,EXAT #,PXAT #,NX,XX,GT,LT,GET,KEEPTTL,PERSIST,IFEQ $,REPLACE,DB #,LEN,IDX,\
     MINMATCHLEN #,WITHMATCHLEN,# WITHVALUES,NOVALUES,SAMPLES #,SYNC,ASYNC,ID #,3 SETNAME $,# #,# # BIT,\
-    GET i64 #,SET u13 # #,INCRBY i64 # #,OVERFLOW FAIL,#";
+    GET i64 #,SET u13 # #,INCRBY i64 # #,OVERFLOW FAIL,#,WITHSCORES,REV,LIMIT # #";
+
+/// The commands on collections whose arguments no harmless trial would reveal, each as
+/// `required / repeated / ending`.
+#[rustfmt::skip]
+const COLLECTION_GRAMMARS: &[(&str, &str)] = &[
+    ("hset", "key member $ / member $"),
+    ("hdel hmget sadd srem smismember zrem zmscore", "key member / member"),
+    ("hexpire hpexpire hexpireat hpexpireat", "key time FIELDS count / member"),
+    ("httl hpttl hexpiretime hpexpiretime hpersist hgetdel", "key FIELDS count / member"),
+    ("hgetex", "key PX time FIELDS count / member"),
+    ("hsetex", "key PX time FIELDS count / member $"),
+    ("hscan sscan zscan", "key # / / COUNT # MATCH $"),
+    ("smembers", "key"),
+    ("spop srandmember zpopmin zpopmax", "key #"),
+    ("smove", "key key member"),
+    ("sinter sunion sdiff", "key / key"),
+    ("sinterstore sunionstore sdiffstore", "key key / key"),
+    ("sintercard zintercard", "count / key"),
+    ("zunion zinter zdiff", "count / key / WITHSCORES"),
+    ("zunionstore zinterstore zdiffstore", "key count / key"),
+    ("zmpop", "count / key / MAX COUNT #"),
+    ("zadd", "key score member / # member"),
+    ("zincrby", "key # member"),
+    ("zrank zrevrank zscore", "key member"),
+    ("zrandmember", "key # / / WITHSCORES"),
+    ("zrange zrevrange", "key rank rank / / WITHSCORES"),
+    ("zrangestore", "key key rank rank"),
+    ("zremrangebyrank", "key rank rank"),
+    ("zrangebyscore zrevrangebyscore zremrangebyscore zcount", "key score score"),
+    ("zrangebylex zrevrangebylex zremrangebylex zlexcount", "key name name"),
+];
+const HASHES: &str = "{t}many-fields {t}many-fields {t}long-fields {t}timed-fields {t}missing";
+const SETS: &str = "{t}many-members {t}many-members {t}long-members {t}few-members {t}missing";
+const SORTED_SETS: &str = "{t}many-scores {t}many-scores {t}long-ties {t}long-ties {t}missing";
 
 pub struct Signature {
     /// The command, and its subcommand if it is one.
@@ -22,6 +56,8 @@ pub struct Signature {
     /// What may follow any number of times.
     pub repeated: Vec<ArgKind>,
     pub options: Vec<&'static str>,
+    /// What comes last, in the form of an option.
+    pub ending: &'static str,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +67,12 @@ pub enum ArgKind {
     Text,
     /// What `RESTORE` takes.
     Payload,
+    /// A key that is likely to hold a collection of the command's type.
+    Collection(&'static str),
+    /// A field or a member, which may well exist.
+    Member,
+    /// The number of groups of repeated arguments.
+    Count,
     /// One of these words.
     Keyword(&'static str),
 }
@@ -63,14 +105,45 @@ fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<
         let words = arity.abs();
         let required = (name.len() as i64..words).map(kind).collect();
         let repeated = (words..words + step).filter(|_| arity < 0).map(kind).collect();
-        signatures.push(Signature { name, required, repeated, options: Vec::new() });
+        signatures.push(Signature { name, required, repeated, options: Vec::new(), ending: "" });
         declare(subcommands, signatures)?;
     }
     Some(())
 }
 
 impl Signature {
+    /// Takes the command's arguments from [`COLLECTION_GRAMMARS`], and returns whether it is there.
+    fn follow_grammar(&mut self) -> bool {
+        let has_name = |(names, _): &&(&str, &str)| names.split(' ').any(|it| it == self.name[0]);
+        let Some((_, grammar)) = COLLECTION_GRAMMARS.iter().find(has_name) else { return false };
+        let keys = match self.name[0].as_bytes()[0] {
+            b'h' => HASHES,
+            b's' => SETS,
+            _ => SORTED_SETS,
+        };
+        let kind = |word: &'static str| match word {
+            "key" => ArgKind::Collection(keys),
+            "member" => ArgKind::Member,
+            "count" => ArgKind::Count,
+            "#" => ArgKind::Number,
+            "$" => ArgKind::Text,
+            "rank" => ArgKind::Keyword("0 0 -1 -1 1 -2 1000 -1000 5000"),
+            "score" => ArgKind::Keyword("-inf -inf +inf +inf 0 (0 1 5000 1e300"),
+            "name" => ArgKind::Keyword("- - + + [a (a [8"),
+            "time" => ArgKind::Keyword("0 1 1 50 100000 4000000000000"),
+            keyword => ArgKind::Keyword(keyword),
+        };
+        let mut parts = grammar.split('/').map(str::trim);
+        let mut kinds = || parts.next().unwrap_or_default().split_whitespace().map(kind).collect();
+        (self.required, self.repeated) = (kinds(), kinds());
+        self.ending = parts.next().unwrap_or_default();
+        true
+    }
+
     fn refine(&mut self, cluster: &mut InProcessCluster) -> anyhow::Result<()> {
+        if self.follow_grammar() {
+            return Ok(());
+        }
         // No harmless argument would reveal what these take.
         match &*self.name[0] {
             "bitop" => self.required[0] = ArgKind::Keyword("AND OR XOR NOT"),

@@ -8,7 +8,7 @@ use tracing::info;
 use crate::checks::{
     CallOutcome, Op, Violation, check_parity, check_status, linearize, quiescent_lanes, recovered,
 };
-use crate::clients::{KeyId, KeyKind, KeyUnderTest, LoadLevel, SimClient};
+use crate::clients::{KeyId, KeyUnderTest, LoadLevel, SimClient};
 use crate::phases::RECOVERY_TIMEOUT;
 use crate::time::millis;
 use crate::world::World;
@@ -110,9 +110,7 @@ impl World {
             _ if is_closed => true,
             // A halted stripe cannot save the deletion of an expired key, so it may refuse to read
             // a session.
-            Op::Get => {
-                stripe.halted && (!is_intact || lacks_lease_quorum || key.kind == KeyKind::Session)
-            }
+            Op::Get => stripe.halted && (!is_intact || lacks_lease_quorum || key.kind.expires()),
             _ if stripe.halted || owner.stand_in || stripe.places.contains(&None) => true,
             Op::Delete => false,
             _ => error.starts_with("OOM") && self.scenario.memory_bytes.is_some(),

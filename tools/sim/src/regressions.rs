@@ -6,7 +6,7 @@ use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{CallOutcome, Op};
-use crate::clients::{KeyKind, KeyUnderTest, LoadLevel};
+use crate::clients::{KeyUnderTest, LoadLevel};
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::rng::SimRng;
@@ -56,8 +56,7 @@ fn reads_of_a_halted_stripe(survivors: u8) -> Vec<CallOutcome> {
     assert!(world.map().stripes[0].halted);
     world.audit().unwrap();
     let map = world.map();
-    let is_first =
-        |key: &&KeyUnderTest| map.lane_of(key.slot).place == 0 && key.kind != KeyKind::Session;
+    let is_first = |key: &&KeyUnderTest| map.lane_of(key.slot).place == 0 && !key.kind.expires();
     let reads = |key: &KeyUnderTest| {
         key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().outcome.clone()
     };

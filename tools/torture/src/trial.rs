@@ -103,7 +103,7 @@ impl TortureRun {
         let is_stripewell = self.is_stripewell(&target)?;
         if !is_stripewell {
             println!("This is not Stripewell, so there will be no compare-and-set and no scrub");
-            workload.kinds.retain(|&kind| kind != KeyKind::Guarded);
+            workload.kinds.retain(|&kind| !matches!(kind, KeyKind::Guarded | KeyKind::Buff));
             ensure!(!workload.kinds.is_empty(), "no kind of key is left");
         }
         let binary = is_stripewell.then(|| self.args.binary()).transpose()?;

@@ -182,13 +182,11 @@ impl LargeCollection {
     ) -> Result<CollectionEdits, E> {
         let (kind, mut edits) = (self.kind.value_kind(), CollectionEdits::default());
         let mut weighted = Vec::new();
-        for (found, mut new) in changes {
+        for (found, new) in changes {
+            // An earlier owner's clock, which was ahead of ours, may already have passed the expiry.
+            let new = new.filter(|new| self.is_live(new));
             let Some(Member { name, value, .. }) = new.or(found.member) else { continue };
             charge(2 * (EDIT_BYTES + name.len()) + new.map_or(0, |_| value.len()))?;
-            // An earlier owner's clock may have been ahead of ours. A field must not be born expired.
-            if let Some(Member { expires_at_ms: Some(at_ms), .. }) = &mut new {
-                *at_ms = self.anchor.expired_before_ms.max(*at_ms);
-            }
             let (key, mut pair) = ([&found.hash, name].concat(), Vec::new());
             if let Some(new) = new {
                 pair.reserve(key.len() + value.len() + 16);

@@ -19,10 +19,27 @@ pub enum KeyKind {
     Counter,
     /// One field of a hash that other keys share.
     Field,
+    /// The same, with an expiry.
+    TimedField,
+    /// A number, as a member's score in a sorted set that other keys share.
+    Score,
+    /// A member of a set that other keys share.
+    Membership,
     /// Two strings, always written together.
     Twins,
     /// Two purses, between which items move by transaction and by script.
     Vault,
+}
+
+impl KeyKind {
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Field | Self::TimedField | Self::Score | Self::Membership)
+    }
+
+    /// Whether reading such a key may have to save an expiry.
+    pub fn expires(self) -> bool {
+        matches!(self, Self::Session | Self::TimedField)
+    }
 }
 
 pub struct KeyUnderTest {

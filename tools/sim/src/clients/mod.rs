@@ -3,6 +3,7 @@
 mod caching;
 mod client;
 mod key;
+mod members;
 mod resp_codec;
 mod workload;
 

@@ -3,6 +3,7 @@
 use resp::{RespReply, encode_request};
 
 use super::key::{KeyKind, KeyUnderTest};
+use super::members::PRESENT;
 use crate::checks::{CallOutcome, ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, initial_items};
 use crate::time::{TrueTime, unix_ms};
 
@@ -24,7 +25,7 @@ pub struct CommandWriter<'a> {
 }
 
 impl CommandWriter<'_> {
-    fn write(&mut self, words: &[&[u8]]) {
+    pub(super) fn write(&mut self, words: &[&[u8]]) {
         encode_request(self.output, words);
         self.count += 1;
     }
@@ -46,7 +47,9 @@ impl CommandWriter<'_> {
             KeyKind::Plain | KeyKind::Session | KeyKind::Counter => {
                 self.on_string(key.name.as_bytes(), op)
             }
-            KeyKind::Field => self.on_field(key.tag.as_bytes(), key.name.as_bytes(), op),
+            KeyKind::Field | KeyKind::TimedField | KeyKind::Score | KeyKind::Membership => {
+                self.on_member(key, op)
+            }
             KeyKind::Twins | KeyKind::Vault => self.on_halves(&halves(key), op),
         }
     }
@@ -80,16 +83,6 @@ impl CommandWriter<'_> {
             Op::ExpireAt(time) => self.write(&[b"PEXPIREAT", key, &stamp(time)]),
             Op::Persist => self.write(&[b"PERSIST", key]),
             Op::Put(_) | Op::Trade(_) => unreachable!("{op:?} is not for strings"),
-        }
-    }
-
-    fn on_field(&mut self, hash: &[u8], field: &[u8], op: &Op) {
-        match op {
-            Op::Get => self.write(&[b"HGET", hash, field]),
-            Op::Put(value) => self.write(&[b"HSET", hash, field, &value.0]),
-            Op::SetIf(None, value) => self.write(&[b"HSETNX", hash, field, &value.0]),
-            Op::Delete => self.write(&[b"HDEL", hash, field]),
-            _ => unreachable!("{op:?} is not for fields"),
         }
     }
 
@@ -139,6 +132,12 @@ pub fn outcome(
     let answer = match (op, reply) {
         (_, RespReply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
         (Op::Get | Op::Swap(_) | Op::Trade(_), _) => ModelAnswer::Value(value(kind, reply)?),
+        (Op::Add(_), RespReply::Bulk(score)) if kind == KeyKind::Score => {
+            ModelAnswer::Number(resp::parse_integer(score)?)
+        }
+        (Op::ExpireAt(_) | Op::Persist, RespReply::Array(codes)) => {
+            ModelAnswer::Did(codes.first()?.as_integer()? > 0)
+        }
         (Op::SetBit(..), RespReply::Array(bits)) => {
             ModelAnswer::Number(bits.first()?.as_integer()?)
         }
@@ -176,23 +175,30 @@ fn failure(error: &str) -> Option<CallOutcome> {
 
 /// A key's value among the pieces of stored keys, or `None` if it is impossible.
 pub fn stored_value(key: &KeyUnderTest, pieces: &[(Vec<u8>, rdb::Value)]) -> Option<Option<Value>> {
-    let read = |name: &[u8]| {
-        let of_name = pieces.iter().filter(|(stored, _)| stored == name);
-        let mut found = of_name.filter_map(|(_, piece)| match piece {
-            rdb::Value::String(bytes) => Some(&**bytes),
+    let member = key.member().into_bytes();
+    let find = |name: &[u8]| {
+        let mut of_name = pieces.iter().filter(|(stored, _)| stored == name);
+        of_name.find_map(|(_, piece)| match piece {
+            rdb::Value::String(bytes) => Some(bytes.clone()),
             rdb::Value::Hash(fields) => {
-                fields.iter().find(|it| it.name == key.name.as_bytes()).map(|it| &*it.value)
+                Some(fields.iter().find(|it| it.name == member)?.value.clone())
             }
-            rdb::Value::Set(_) | rdb::Value::SortedSet(_) => None,
-        });
-        found.next().map_or(RespReply::Null, RespReply::Bulk)
+            rdb::Value::Set(members) => members.contains(&member).then(|| PRESENT.to_vec()),
+            rdb::Value::SortedSet(members) => {
+                Some(members.iter().find(|it| it.0 == member)?.1.to_string().into_bytes())
+            }
+        })
     };
-    let reply = match key.kind {
-        KeyKind::Plain | KeyKind::Session | KeyKind::Counter => read(key.name.as_bytes()),
-        KeyKind::Field => read(key.tag.as_bytes()),
-        KeyKind::Twins | KeyKind::Vault => RespReply::Array(halves(key).map(|it| read(&it)).into()),
-    };
-    value(key.kind, &reply)
+    match key.kind {
+        KeyKind::Twins | KeyKind::Vault => {
+            let halves = halves(key).map(|half| find(&half));
+            let replies =
+                halves.iter().map(|it| it.as_deref().map_or(RespReply::Null, RespReply::Bulk));
+            value(key.kind, &RespReply::Array(replies.collect()))
+        }
+        kind if kind.is_member() => Some(find(key.collection().as_bytes()).map(Value::from)),
+        _ => Some(find(key.name.as_bytes()).map(Value::from)),
+    }
 }
 
 /// The value in a reply, or `None` if it is impossible: twins must be equal, and a vault must have
@@ -210,6 +216,8 @@ fn value(kind: KeyKind, reply: &RespReply<'_>) -> Option<Option<Value>> {
             (items == initial_items()).then(|| Some(Value::vault(left, right)))
         }
         (KeyKind::Twins | KeyKind::Vault, ..) => None,
+        (KeyKind::Membership, RespReply::Integer(0), _) => Some(None),
+        (KeyKind::Membership, RespReply::Integer(1), _) => Some(Some(PRESENT.to_vec().into())),
         (_, RespReply::Bulk(bytes), _) => Some(Some(bytes.to_vec().into())),
         (_, RespReply::Null, _) => Some(None),
         _ => None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cluster::{ClusterMap, LaneId};
 
 use super::key::{KeyId, KeyKind, KeyUnderTest};
+use super::members::PRESENT;
 use crate::actor::NodeAddress;
 use crate::checks::{Op, Value, VaultSide};
 use crate::rng::SimRng;
@@ -30,6 +31,9 @@ const KINDS: &[KeyKind] = &[
     KeyKind::Counter,
     KeyKind::Field,
     KeyKind::Field,
+    KeyKind::TimedField,
+    KeyKind::Score,
+    KeyKind::Membership,
     KeyKind::Twins,
     KeyKind::Vault,
 ];
@@ -69,7 +73,7 @@ impl Workload {
         let tags: Vec<String> = tags.collect();
         let new_key = |id| {
             let kind = rng.pick(KINDS);
-            let sharers = if kind == KeyKind::Field { tags.len().div_ceil(8) } else { tags.len() };
+            let sharers = if kind.is_member() { tags.len().div_ceil(8) } else { tags.len() };
             KeyUnderTest::new(KeyId(id), kind, tags[id % sharers].clone())
         };
         Self {
@@ -146,8 +150,11 @@ impl Workload {
             (KeyKind::Counter, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
             (KeyKind::Vault, _) => Op::Trade(self.rng.pick(&[VaultSide::Left, VaultSide::Right])),
             _ if delete => Op::Delete,
+            (KeyKind::Score, _) => Op::Add(self.rng.magnitude(1, 1000) as i64),
+            (KeyKind::Membership, 1..=3) => Op::Delete,
+            (KeyKind::Membership, _) => Op::Put(PRESENT.to_vec().into()),
             (KeyKind::Field, 1) => Op::SetIf(None, self.value()),
-            (KeyKind::Field, _) => Op::Put(self.value()),
+            (KeyKind::Field, _) | (KeyKind::TimedField, 1) => Op::Put(self.value()),
             (KeyKind::Plain, 1 | 2) | (KeyKind::Session, 1) => Op::SetIf(known, self.value()),
             (KeyKind::Plain, 3) => Op::Swap(self.value()),
             (KeyKind::Plain | KeyKind::Session, 4) if may_append => {
@@ -156,9 +163,9 @@ impl Workload {
             (KeyKind::Plain | KeyKind::Session, 5) if may_append => {
                 Op::SetBit(self.rng.magnitude(1, 8 * self.largest_value), self.rng.chance(0.7))
             }
-            (KeyKind::Session, 2) => Op::Persist,
-            (KeyKind::Session, 3) => Op::ExpireAt(expiry),
-            (KeyKind::Session, _) => Op::Set(self.value(), Some(expiry)),
+            (KeyKind::Session | KeyKind::TimedField, 2) => Op::Persist,
+            (KeyKind::Session | KeyKind::TimedField, 3) => Op::ExpireAt(expiry),
+            (KeyKind::Session | KeyKind::TimedField, _) => Op::Set(self.value(), Some(expiry)),
             (KeyKind::Plain | KeyKind::Twins, _) => Op::Set(self.value(), None),
         }
     }

@@ -26,6 +26,8 @@ impl Item {
 /// How an item is moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MoveMethod {
+    /// `SMOVE`.
+    Command,
     /// `EVAL`.
     Script,
     /// `WATCH`, `MULTI` and `EXEC`.

@@ -65,7 +65,7 @@ impl KeyUnderTest {
     ) -> HistoryEntry {
         let node = client.route(self.key.slot);
         let start = context.record.now();
-        let outcome = request::perform(client, &node, &self.key, op);
+        let outcome = request::perform(client, &node, &self.key, self.kind, op);
         let mut entries = self.entries.lock().unwrap();
         let entry = HistoryEntry { span: start..context.record.now(), node, op, outcome };
         entries.push(entry.clone());

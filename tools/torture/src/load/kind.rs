@@ -21,16 +21,26 @@ pub enum KeyKind {
     Session,
     /// Two hashes, with items that move between them by script and by transaction.
     Inventory,
+    /// A hash's field that expires, which Redis 7 lacks.
+    Buff,
+    /// A counter, as a member's score in a sorted set.
+    Score,
+    /// Two sets, with members that move between them.
+    Friends,
 }
 
 impl KeyKind {
+    pub(super) fn is_member(self) -> bool {
+        matches!(self, Self::Buff | Self::Score | Self::Friends)
+    }
+
     /// The request that reads the whole state of such a key.
     pub(super) fn read(self) -> Op {
         match self {
-            Self::Value | Self::Guarded | Self::Session => Op::Get,
-            Self::Counter => Op::Count,
+            Self::Value | Self::Guarded | Self::Session | Self::Buff => Op::Get,
+            Self::Counter | Self::Score => Op::Count,
             Self::Flags => Op::Flags,
-            Self::Inventory => Op::Look,
+            Self::Inventory | Self::Friends => Op::Look,
         }
     }
 
@@ -46,12 +56,13 @@ impl KeyKind {
             (Self::Guarded, 0..8, Some(expected)) => Op::SetIfEqual { expected, value: stamp },
             (Self::Guarded, 8, Some(expected)) => Op::DeleteIfEqual(expected),
             (Self::Value | Self::Guarded, ..) => Op::SetIfAbsent(stamp),
-            (Self::Counter, ..) => Op::Add(rng.i64(1..1_000_000)),
+            (Self::Counter | Self::Score, ..) => Op::Add(rng.i64(1..1_000_000)),
             (Self::Flags, ..) => Op::SetFlag(rng.u8(..FLAG_COUNT), rng.bool()),
-            (Self::Session, 0..8, _) => Op::LogIn(stamp, life),
-            (Self::Session, 8, _) if rng.bool() => Op::Persist,
-            (Self::Session, ..) => Op::Renew(stamp, life),
-            (Self::Inventory, 0..2, _) => Op::Mint(item),
+            (Self::Session | Self::Buff, 0..8, _) => Op::LogIn(stamp, life),
+            (Self::Session | Self::Buff, 8, _) if rng.bool() => Op::Persist,
+            (Self::Session | Self::Buff, ..) => Op::Renew(stamp, life),
+            (Self::Inventory | Self::Friends, 0..2, _) => Op::Mint(item),
+            (Self::Friends, ..) => Op::Move { item, from, by: MoveMethod::Command },
             (Self::Inventory, 2..6, _) => Op::Move { item, from, by: MoveMethod::Script },
             (Self::Inventory, ..) => Op::Move { item, from, by: MoveMethod::Transaction },
         }

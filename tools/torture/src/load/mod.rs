@@ -3,6 +3,7 @@
 mod client_group;
 mod cold_data;
 mod kind;
+mod members;
 mod request;
 mod retired;
 mod value;

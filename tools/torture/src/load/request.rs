@@ -4,6 +4,7 @@ use redis::{Cmd, Value, cmd};
 use testkit::{ClusterClient, RequestError, Slot};
 
 use super::value::{decode, encode, ordinary};
+use super::{KeyKind, members};
 use crate::history::{FLAG_COUNT, Item, ModelAnswer, MoveMethod, Op};
 
 const MINT: &str = "\
@@ -25,7 +26,7 @@ pub struct Key {
 }
 
 impl Key {
-    fn bag(&self, index: usize) -> String {
+    pub(super) fn bag(&self, index: usize) -> String {
         format!("{}:{index}", self.name)
     }
 
@@ -40,13 +41,16 @@ pub fn perform(
     client: &mut ClusterClient,
     node: &str,
     key: &Key,
+    kind: KeyKind,
     op: Op,
 ) -> Result<ModelAnswer, RequestError> {
     if let Op::Move { item, from, by: MoveMethod::Transaction } = op {
         return trade(client, node, key, item, from).inspect_err(|_| client.disconnect(node));
     }
-    let reply = client.send_to(node, &commands(key, op))?;
-    Ok(understand(op, &reply).unwrap_or_else(|| malformed(&reply)))
+    let commands = if kind.is_member() { members::commands(key, op) } else { commands(key, op) };
+    let reply = client.send_to(node, &commands)?;
+    let answer = members::understand(kind, op, &reply).or_else(|| understand(op, &reply));
+    Ok(answer.unwrap_or_else(|| malformed(&reply)))
 }
 
 fn commands(key: &Key, op: Op) -> Vec<Cmd> {
@@ -156,7 +160,7 @@ fn items(bag: &Value) -> Option<u8> {
     })
 }
 
-fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
+pub(super) fn number<N: std::str::FromStr>(digits: &[u8]) -> Option<N> {
     str::from_utf8(digits).ok()?.parse().ok()
 }
 
