@@ -81,6 +81,7 @@ impl CommandEngine {
         let command =
             meter.admit(args.len(), consumed).and_then(|()| admit(&request, is_authenticated));
         let (queueing, start) = (session.queue.is_some(), reply.mark());
+        let random_seed = session.random_seed;
         session.latest_us = now_us;
         session.latest_command = command.as_ref().map_or("NULL", |command| command.name);
 
@@ -92,8 +93,17 @@ impl CommandEngine {
             host.forbid_look_back();
         }
 
-        let mut context =
-            RequestContext { shared, meter, host, client, reply, now_us, only_key, closing: false };
+        let mut context = RequestContext {
+            shared,
+            meter,
+            host,
+            client,
+            reply,
+            now_us,
+            random_seed,
+            only_key,
+            closing: false,
+        };
         let outcome = match command {
             Ok(command) if let Err(failure) = check_rights(&context, command, args, queueing) => {
                 reject(&mut context, args, failure)
@@ -109,6 +119,7 @@ impl CommandEngine {
         context.reply.release_spare_capacity();
         if let StepResult::Answered { .. } = result {
             let session = shared.sessions.get_mut(&client).expect("the session is still open");
+            session.random_seed = random_seed.wrapping_add(1);
             lookahead.advance(&mut session.preparsed_requests);
             if shared.observers.tracker.is_active() {
                 groups::end_caching_override(session, client, &mut shared.observers.tracker);

@@ -13,6 +13,7 @@ use crate::groups::COMMAND_TABLE;
 use crate::host::TxnBody;
 use crate::lookahead::{AUTHENTICATED_LIMITS, MAX_LOOKAHEAD_REQUESTS};
 use crate::meter::RequestMeter;
+use crate::random::SplitMix64;
 use crate::request::{
     ClientId, CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue,
     SharedState,
@@ -65,8 +66,9 @@ impl CommandEngine {
     /// or counted. Returns `Continue` if it has reached the end.
     ///
     /// A write needs the pages that it allocates and frees as well as those of its keys, and only
-    /// running it can tell which they are. A script may run for long, so like a read it only has its
-    /// keys looked up. So do the commands that are queued for `EXEC`.
+    /// running it can tell which they are. The same goes for a quick read of a collection's members.
+    /// A script may run for long, so like any other read it only has its keys looked up. So do the
+    /// commands that are queued for `EXEC`.
     pub fn dry_run(
         &mut self,
         client: ClientId,
@@ -89,17 +91,19 @@ impl CommandEngine {
             if !args.is_empty()
                 && let Ok(command) = COMMAND_TABLE.resolve(args)
             {
-                let is_write =
-                    command.has_flag(CommandFlag::Write) && command.keys != KeySpec::SCRIPT;
+                let is_run = command.has_flag(CommandFlag::Write)
+                    && command.keys != KeySpec::SCRIPT
+                    || command.has_flag(CommandFlag::Fast)
+                        && matches!(command.keys, KeySpec::At(1));
                 let session = shared.sessions.get(&client).filter(|_| cursor.bytes == 0);
                 let queue = session.and_then(|session| session.queue.as_ref());
                 let queued = queue.into_iter().flat_map(MultiQueue::iter);
-                // Running a write looks its first key up.
-                let own = command.keys_in(args).skip(is_write.into());
+                // Running a command looks its first key up.
+                let own = command.keys_in(args).skip(is_run.into());
                 cursor
                     .look_up(queued.flat_map(|(it, args)| it.keys_in(args)).chain(own), dry_run)?;
-                if is_write {
-                    flow = dry_run_write(shared, meter, command, args, now_us, dry_run);
+                if is_run {
+                    flow = dry_run_command(shared, meter, command, args, now_us, dry_run);
                 }
             }
             *cursor = DryRunCursor { bytes: cursor.bytes + length, keys: 0 };
@@ -109,7 +113,7 @@ impl CommandEngine {
     }
 }
 
-fn dry_run_write(
+fn dry_run_command(
     shared: &mut SharedState,
     meter: &RequestMeter,
     command: &CommandSpec,
@@ -133,7 +137,7 @@ fn dry_run_write(
                 .limited_to(meter.max_bytes()),
             slot: Some(slot),
             now_us,
-            random: &mut shared.random,
+            random: &mut SplitMix64(0),
             scripts: &shared.scripts,
             table: shared.table,
             access: &shared.access,

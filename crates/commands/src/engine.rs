@@ -9,6 +9,7 @@ use crate::acl::UserTable;
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
+use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
 use crate::tracking::InvalidationTracker;
@@ -64,7 +65,9 @@ impl CommandEngine {
         shared.connections += 1;
         let client = ClientId(shared.connections);
         let user = shared.access.users.anonymous().cloned();
-        shared.sessions.insert(client, ClientSession::new(address, unix_us, user));
+        let random_seed = SplitMix64(shared.settings.seed ^ client.0).next();
+        let session = ClientSession { random_seed, ..ClientSession::new(address, unix_us, user) };
+        shared.sessions.insert(client, session);
         client
     }
 

@@ -18,8 +18,6 @@ pub struct ScanProgress {
     pub count: usize,
     /// The reply so far, without its header.
     pub found: Vec<u8>,
-    /// The random number of `RANDOMKEY`.
-    pub draw: Option<u64>,
 }
 
 impl ScanProgress {

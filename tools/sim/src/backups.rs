@@ -122,6 +122,12 @@ impl World {
             &mut |name, _, piece, at| {
                 pieces.push((name.to_vec(), piece.clone()));
                 expires = if name == key.name.as_bytes() { at } else { expires };
+                if let rdb::Value::Hash(fields) = piece
+                    && name == key.collection().as_bytes()
+                    && let Some(field) = fields.iter().find(|it| it.name == key.member().as_bytes())
+                {
+                    expires = field.expires_at_ms;
+                }
                 Ok(())
             },
         )?;

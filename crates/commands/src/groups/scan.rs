@@ -13,6 +13,7 @@ use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, fail};
 use crate::glob::GlobPattern;
 use crate::host::HostError;
+use crate::random::SplitMix64;
 use crate::request::CommandFlag::{Fast, NoMulti, Read, Write};
 use crate::request::{CommandSpec, RequestContext, node};
 use crate::scan_progress::{ScanCursor, ScanProgress};
@@ -296,16 +297,14 @@ fn flush(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 fn randomkey(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     resume(context, ScanCursor::default(), |context, scan| {
         each_lane(context, scan, |context, scan, lane| {
-            // A new random number at each offer could need another absent page each time, and never
-            // finish.
-            let random = *scan.draw.get_or_insert_with(|| context.shared.random.next());
+            let random = SplitMix64(context.random_seed).next();
             if let Some(key) = on_lane(context, lane, |space| space.random_key(random))? {
                 scan.batch.push(&key);
             }
             Ok(())
         })?;
         let keys = scan.batch.as_args();
-        context.reply.optional_bulk(keys.get(context.shared.random.below(keys.len())));
+        context.reply.optional_bulk(keys.get(SplitMix64(!context.random_seed).below(keys.len())));
         Ok(())
     })
 }

@@ -40,7 +40,6 @@ pub struct SharedState {
     pub topology: TopologyCache,
     pub slowlog: SlowLog,
     pub costs: CommandCosts,
-    pub random: SplitMix64,
     /// What the open sessions hold between requests, in all.
     pub session_bytes: usize,
     /// The watches of sessions that have closed, which have yet to be dropped.
@@ -57,6 +56,9 @@ pub struct RequestContext<'c> {
     pub client: ClientId,
     pub reply: ReplyWriter<'c>,
     pub now_us: u64,
+    /// Every attempt at a request draws the same random numbers. With new ones, each attempt could
+    /// need another absent page, and the request would not end before the rebuild does.
+    pub random_seed: u64,
     /// The slot and hash of the request's one key, if they were worked out ahead of its turn.
     pub only_key: Option<(HashSlot, LookupKey<'c>)>,
     /// The connection ends after this reply.
@@ -138,7 +140,6 @@ impl SharedState {
             topology: TopologyCache::default(),
             slowlog: SlowLog::default(),
             costs: CommandCosts::default(),
-            random: SplitMix64(settings.seed),
             session_bytes: 0,
             closed: Vec::new(),
             connections: 0,
@@ -186,7 +187,7 @@ impl RequestContext<'_> {
         let slot_and_lane =
             slot.map(|slot| self.lane_of(slot).map(|lane| (slot, lane))).transpose()?;
         let hashed_key = self.only_key.map(|(_, key)| key);
-        let Self { shared, meter, host, reply, now_us, .. } = self;
+        let Self { shared, meter, host, reply, now_us, random_seed, .. } = self;
         let start = reply.mark();
         let (mut outcome, mut has_changed) = (Ok(()), false);
         let mut work = |space: &mut Keyspace<'_>| {
@@ -199,7 +200,7 @@ impl RequestContext<'_> {
                 reply: reply.reborrow(),
                 slot,
                 now_us: *now_us,
-                random: &mut shared.random,
+                random: &mut SplitMix64(*random_seed),
                 scripts: &shared.scripts,
                 table: shared.table,
                 access: &shared.access,

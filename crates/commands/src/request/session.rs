@@ -28,6 +28,8 @@ pub struct ClientSession {
     pub scan: Option<Box<ScanProgress>>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
+    /// Advanced when a request has been answered. It seeds the next one's random numbers.
+    pub random_seed: u64,
     pub recent_runs: RecentRuns,
     pub latest_command: &'static str,
     pub latest_us: u64,

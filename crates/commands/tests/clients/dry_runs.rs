@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use cluster::HashSlot;
 use keyspace::{Keyspace, PlainMemory, Superblock};
-use stripewell_commands::{DryRunCursor, TxnBody, slot_of};
+use stripewell_commands::{CommandHost, DryRunCursor, TxnBody, slot_of};
 
 use crate::fixture::TestClients;
 
@@ -21,6 +21,28 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
         ControlFlow::Continue(())
     });
     assert_eq!(tried, [(slot_of(b"a"), 1), (slot_of(b"b"), 0), (slot_of(b"c"), 0)]);
+}
+
+#[test]
+fn a_quick_read_is_run_so_that_it_asks_for_the_nodes_of_its_collection() {
+    let mut clients = TestClients::new();
+    let members: String = (0..1000).map(|number| format!(" {number}")).collect();
+    clients.ask(&format!("sadd s{members}"));
+    let mut bytes_read = |input: &[u8]| {
+        let (engine, host) = (&mut clients.clients, &mut clients.host);
+        _ = engine.dry_run(
+            clients.ids[0],
+            input,
+            &mut DryRunCursor::default(),
+            0,
+            &mut |slot, work| {
+                host.transact(host.map.as_ref().unwrap().lane_of(slot), work).unwrap();
+                ControlFlow::Continue(())
+            },
+        );
+        host.read_bytes
+    };
+    assert!(bytes_read(b"SISMEMBER s 7\r\n") > 2 * bytes_read(b"SMEMBERS s\r\n"));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! How long a lane is, and what it costs to keep it short.
 
+mod collections;
 mod costs;
 mod maintenance;
+mod members;
 mod workload;
 
 use workload::{HOUR_MS, MIX, TestLane};

@@ -81,8 +81,9 @@ impl CommandWriter<'_> {
         };
         let collection = key.collection();
         let words_each = if key.kind == KeyKind::Membership { 1 } else { 2 };
-        let numbers =
-            |words_each: usize| (0..FILLERS * words_each).map(move |it| (it / words_each).to_string());
+        let numbers = |words_each: usize| {
+            (0..FILLERS * words_each).map(move |it| (it / words_each).to_string())
+        };
         let (name, rest): (_, Vec<_>) = match key.calls.len() % 24 {
             0..3 => (add, numbers(words_each).collect()),
             8 => ("COPY", vec![format!("{collection}-copy"), "REPLACE".into()]),

@@ -42,8 +42,9 @@ pub fn commands(key: &Key, op: Op) -> Vec<Cmd> {
         false => on_key(name),
     };
     let on_field = |command: &mut Cmd| command.arg("FIELDS").arg(1).arg(MEMBER).clone();
-    let contents =
-        |bag| cmd("SMISMEMBER").arg(key.bag(bag)).arg(Vec::from_iter(0..Item::COUNT)).clone();
+    let contents = |bag| {
+        cmd("SMISMEMBER").arg(key.bag(bag)).arg(Vec::from_iter(0..u32::from(Item::COUNT))).clone()
+    };
     vec![match op {
         Op::Get => on_key("HGET").arg(MEMBER).clone(),
         Op::LogIn(value, life) => {
