@@ -5,12 +5,18 @@ use super::{NodeRef, Tree};
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, NodeMeta};
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::pairs::pairs;
 
 /// A node of short entries has spare bytes for this many more, so that it seldom moves. For longer
 /// entries that would take too much memory.
 const SPARE_ENTRIES: usize = 3;
 const MAX_SHORT_ENTRY_BYTES: usize = 32;
+
+/// The pairs that a leaf is to hold, and how many they are.
+#[derive(Clone, Copy)]
+pub struct LeafRun<'a> {
+    pub bytes: &'a [u8],
+    pub count: usize,
+}
 
 impl Tree {
     /// Without an `old` to replace, this and the next return `None` if there is no room.
@@ -18,10 +24,9 @@ impl Tree {
         &mut self,
         heap: &mut Heap<'_>,
         old: NodeRef,
-        run: &[u8],
+        LeafRun { bytes, count }: LeafRun<'_>,
     ) -> Result<Option<NodeRef>, TxnAbort> {
-        let count = pairs(run).count();
-        let node = self.write_node(heap, old, run, count, true)?;
+        let node = self.write_node(heap, old, bytes, count, true)?;
         Ok(node.map(|node| NodeRef { entries: count as u32, ..node }))
     }
 

@@ -9,13 +9,14 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use zerocopy::IntoBytes;
 
+use super::blocks::LeafRun;
 use super::branch::{Branch, Child};
 use super::{
     LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, Tree, search,
 };
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::pairs::{pairs, placed_pairs};
+use crate::pairs::placed_pairs;
 
 /// For each key, the encoded pair that the tree is to hold, or no bytes to remove the key.
 pub type TreeEdits = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -49,6 +50,7 @@ impl Tree {
         let start_of = |rank: usize| entries.get(rank).map_or(old.len(), |(place, _)| place.start);
 
         let (mut run, mut copied) = (Vec::with_capacity(old.len() + 256), 0);
+        let mut count = entries.len();
         while run.len() < MAX_BATCH_BYTES
             && let Some(edit) = edits.first_entry()
             && next_key.is_none_or(|next| &edit.key()[..] < next)
@@ -59,13 +61,15 @@ impl Tree {
             run.extend_from_slice(&old[start_of(copied)..start_of(rank)]);
             run.extend_from_slice(&pair);
             copied = rank + usize::from(exists);
+            count = count + usize::from(!pair.is_empty()) - usize::from(exists);
         }
         run.extend_from_slice(&old[start_of(copied)..]);
         drop(entries);
+        let run = LeafRun { bytes: &run, count };
 
-        let replacement = match self.merge_leaf(heap, path.last(), leaf, &run)? {
+        let replacement = match self.merge_leaf(heap, path.last(), leaf, run)? {
             Some(merged) => merged,
-            None => Replacement::of(path.last(), self.store_leaves(heap, leaf, &run, keys)?),
+            None => Replacement::of(path.last(), self.store_leaves(heap, leaf, run, keys)?),
         };
         self.replace_node(heap, path, leaf, replacement)
     }
@@ -159,18 +163,18 @@ impl Tree {
         &mut self,
         heap: &mut Heap<'_>,
         mut old: NodeRef,
-        run: &[u8],
+        run: LeafRun<'_>,
         keys: &dyn LeafKeys,
     ) -> Result<Vec<Child<'static>>, TxnAbort> {
-        if run.is_empty() {
+        if run.count == 0 {
             self.free_node(heap, old);
             return Ok(Vec::new());
         }
-        if fits_leaf(run.len(), pairs(run).count()) {
+        if fits_leaf(run.bytes.len(), run.count) {
             let node = self.write_leaf(heap, old, run)?.ok_or(TxnAbort::Full)?;
             return Ok(vec![Child::without_key(node)]);
         }
-        let entries: Vec<_> = placed_pairs(run).collect();
+        let entries: Vec<_> = placed_pairs(run.bytes).collect();
         let place_of =
             |ranks: &Range<usize>| entries[ranks.start].0.start..entries[ranks.end - 1].0.end;
         let halve = |ranks: &Range<usize>| {
@@ -187,7 +191,8 @@ impl Tree {
                 0 => Vec::new(),
                 first => shortest_separator(&key(first - 1)?, &key(first)?),
             };
-            let node = self.write_leaf(heap, std::mem::take(&mut old), &run[place_of(&ranks)])?;
+            let piece = LeafRun { bytes: &run.bytes[place_of(&ranks)], count: ranks.len() };
+            let node = self.write_leaf(heap, std::mem::take(&mut old), piece)?;
             children.push(Child { least_key: least_key.into(), node: node.ok_or(TxnAbort::Full)? });
         }
         Ok(children)
@@ -221,15 +226,14 @@ impl Tree {
         heap: &mut Heap<'_>,
         step: Option<&PathStep>,
         old: NodeRef,
-        run: &[u8],
+        LeafRun { bytes: run, count }: LeafRun<'_>,
     ) -> Result<Option<Replacement>, TxnAbort> {
         let Some(step) = step.filter(|_| (1..old.length()).contains(&run.len())) else {
             return Ok(None);
         };
-        let entries = pairs(run).count();
         let fits = |other: NodeRef| {
             is_well_under(run.len() + other.length(), MAX_LEAF_BYTES)
-                && is_well_under(entries + other.entries as usize, MAX_LEAF_ENTRIES)
+                && is_well_under(count + other.entries as usize, MAX_LEAF_ENTRIES)
         };
         let parent = Branch::new(step.branch.contents(heap.memory)?);
         let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
@@ -237,7 +241,8 @@ impl Tree {
         };
         let other = neighbour.contents(heap.memory)?;
         let merged = if indexes.start < step.index { [other, run] } else { [run, other] }.concat();
-        let node = self.write_leaf(heap, NodeRef::default(), &merged)?;
+        let merged = LeafRun { bytes: &merged, count: count + neighbour.entries as usize };
+        let node = self.write_leaf(heap, NodeRef::default(), merged)?;
         Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
     }
 
