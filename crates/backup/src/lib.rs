@@ -13,10 +13,11 @@
 //!
 //! 1. `task`: what a node asks of the store.
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
-//! 3. `reader` and `catalog`: one lane's bytes, and which checkpoint to take for each slot.
+//! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
 //! 4. `object`, `names` and `error`: the format.
 //! 5. `store`: the interface to a directory or a bucket.
 
+mod builder;
 mod catalog;
 mod error;
 mod import;

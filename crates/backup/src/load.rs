@@ -6,9 +6,11 @@
 use std::sync::{Arc, Mutex};
 
 use cluster::RestoreSource;
+use compression::Codec;
 use keyspace::{FreeMap, KeyAccess, Keyspace, Superblock, TxnAbort, TxnMemory, Unmetered, Value};
 use stripe::Geometry;
 
+use crate::builder::{LaneBuilder, LaneFormat};
 use crate::catalog::{self, Catalog, ChosenCheckpoint};
 use crate::reader::BackupReader;
 use crate::{BackupError, ObjectStore, SlotSpan, SlotsError, StagedKeys};
@@ -44,7 +46,7 @@ pub struct BackupKeys {
 #[derive(Clone)]
 pub struct LaneLoader {
     source: Arc<dyn KeySource>,
-    capacity_bytes: u32,
+    format: Arc<LaneFormat>,
 }
 
 /// A lane that has been built.
@@ -59,13 +61,14 @@ pub struct LoadedLane {
 }
 
 impl LaneLoader {
-    /// A loader of lanes that have this geometry.
-    pub fn new(source: RestoreSource, geometry: Geometry) -> Self {
+    /// A loader of lanes that have this geometry, and are compressed with this codec.
+    pub fn new(source: RestoreSource, geometry: Geometry, codec: Option<Codec>) -> Self {
         let source: Arc<dyn KeySource> = match source.is_import {
             true => Arc::new(StagedKeys { id: source.cluster }),
             false => Arc::new(BackupKeys::new(source, geometry)),
         };
-        Self { source, capacity_bytes: geometry.capacity_bytes }
+        let (capacity_bytes, trained) = (geometry.capacity_bytes, Mutex::default());
+        Self { source, format: Arc::new(LaneFormat { capacity_bytes, codec, trained }) }
     }
 
     /// Builds the lane that has `superblock`, without the keys that have expired by `now_ms`.
@@ -75,19 +78,12 @@ impl LaneLoader {
         superblock: Superblock,
         now_ms: u64,
     ) -> Result<LoadedLane, SlotsError> {
-        let mut memory = NewLane::new(self.capacity_bytes);
-        let mut write = |key: &[u8], _, piece: &Value, expires_at_ms: Option<u64>| {
-            if expires_at_ms.is_none_or(|at| at >= now_ms) {
-                let mut keyspace = Keyspace::new(&mut memory, superblock, now_ms);
-                let written = keyspace.write_piece(key, piece, expires_at_ms, &Unmetered);
-                written.map_err(|_| BackupError::LaneFull)?;
-                memory.free_map.commit();
-            }
-            Ok(())
-        };
-        let skipped = self.source.read(store, superblock.slots().into(), &mut write)?;
-        let keys = Keyspace::new(&mut memory, superblock, now_ms).usage().map_or(0, |it| it.keys);
-        Ok(LoadedLane { bytes: memory.bytes, keys, skipped })
+        let (mut builder, slots) =
+            (LaneBuilder::new(&self.format, superblock, now_ms), superblock.slots().into());
+        let add = &mut |key: &[u8], _, piece: &Value, expiry| builder.add(key, piece, expiry);
+        let skipped = self.source.read(store, slots, add)?;
+        let (bytes, keys) = builder.finish().map_err(|error| error.in_slots(slots))?;
+        Ok(LoadedLane { bytes, keys, skipped })
     }
 }
 
@@ -202,48 +198,6 @@ impl TxnMemory for OldLane<'_> {
 
     fn resize(&mut self, _: u32) -> Result<(), TxnAbort> {
         Err(TxnAbort::Full)
-    }
-
-    fn free_map(&mut self) -> &mut FreeMap {
-        &mut self.free_map
-    }
-
-    fn record_access(&mut self, _: KeyAccess) {}
-}
-
-/// A lane that is being built. It keeps no undo log, since it is dropped after any failure.
-struct NewLane {
-    bytes: Vec<u8>,
-    capacity_bytes: u32,
-    free_map: FreeMap,
-}
-
-impl NewLane {
-    fn new(capacity_bytes: u32) -> Self {
-        Self { bytes: Vec::new(), capacity_bytes, free_map: FreeMap::default() }
-    }
-}
-
-impl TxnMemory for NewLane {
-    fn length(&self) -> u32 {
-        self.bytes.len() as u32
-    }
-
-    fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
-        Ok(&self.bytes[offset as usize..][..length as usize])
-    }
-
-    fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort> {
-        self.bytes[offset as usize..][..bytes.len()].copy_from_slice(bytes);
-        Ok(())
-    }
-
-    fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
-        if length > self.capacity_bytes {
-            return Err(TxnAbort::Full);
-        }
-        self.bytes.resize(length as usize, 0);
-        Ok(())
     }
 
     fn free_map(&mut self) -> &mut FreeMap {

@@ -49,6 +49,11 @@ pub enum Figure {
     NodeGib,
     ExtraCpuPercent,
     ExtraMemoryRatio,
+    P99OverUnbacked,
+    BackupLagSeconds,
+    StoredMbPerNodeSecond,
+    ObjectsPerNodeSecond,
+    RestoreMbPerNodeSecond,
     WrongAnswers,
 }
 
@@ -101,6 +106,11 @@ impl Figure {
             Self::NodeGib => ("Memory a node", " GiB"),
             Self::ExtraCpuPercent => ("Extra CPU", "%"),
             Self::ExtraMemoryRatio => ("Extra memory over raw data", "x"),
+            Self::P99OverUnbacked => ("p99 over that with no backup", "x"),
+            Self::BackupLagSeconds => ("Furthest that the backup was behind", " s"),
+            Self::StoredMbPerNodeSecond => ("Written to the store a node", " MB/s"),
+            Self::ObjectsPerNodeSecond => ("Objects a node", "/s"),
+            Self::RestoreMbPerNodeSecond => ("Raw data restored a node", " MB/s"),
             Self::WrongAnswers => ("Wrong answers and lost keys", ""),
         }
     }

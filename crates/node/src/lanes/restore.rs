@@ -20,6 +20,7 @@ use super::data::{DataLane, TxnBuffers, TxnOptions};
 use super::held::LaneRole;
 use super::io::NodeLaneIo;
 use super::table::LaneTable;
+use super::training;
 
 /// How many lanes are being built or written at once. Each takes up to twice its size in memory.
 const MAX_LANES_AT_ONCE: usize = 4;
@@ -88,12 +89,16 @@ impl RestoreScheduler {
                 None => data.restore = None,
             }
         }
-        *scheduler = former.or_else(|| Some(Self::new(job?, table)));
+        *scheduler = former.or_else(|| Some(Self::new(job?, map, table)));
     }
 
-    fn new(job: &RestoreJob, table: &LaneTable) -> Self {
+    fn new(job: &RestoreJob, map: &ClusterMap, table: &LaneTable) -> Self {
+        let codec = training::codec_of(map.settings.compression);
         let source = job.source.as_ref().map(|source| {
-            (source.url.as_str().into(), LaneLoader::new(source.clone(), table.limits.geometry))
+            (
+                source.url.as_str().into(),
+                LaneLoader::new(source.clone(), table.limits.geometry, codec),
+            )
         });
         Self {
             job: job.id,

@@ -110,6 +110,14 @@ impl TrainingJob {
     }
 }
 
+pub fn codec_of(mode: CompressionMode) -> Option<Codec> {
+    match mode {
+        CompressionMode::None => None,
+        CompressionMode::Fast => Some(Codec::Fast),
+        CompressionMode::Tight => Some(Codec::Tight),
+    }
+}
+
 enum RoundStage {
     Waiting,
     Sampling,
@@ -153,11 +161,7 @@ impl TrainingScheduler {
     }
 
     pub fn set_mode(&mut self, compressor: &mut ValueCompressor, mode: CompressionMode) {
-        let codec = match mode {
-            CompressionMode::None => None,
-            CompressionMode::Fast => Some(Codec::Fast),
-            CompressionMode::Tight => Some(Codec::Tight),
-        };
+        let codec = codec_of(mode);
         if std::mem::replace(&mut compressor.codec, codec) != codec {
             self.interval = self.limits.min_interval;
         }

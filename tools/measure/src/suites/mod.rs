@@ -1,5 +1,6 @@
 //! Every experiment, with its goals.
 
+mod backup;
 mod collections;
 mod compression;
 mod failover;
@@ -30,6 +31,7 @@ pub fn all() -> Vec<Suite> {
         recovery::suite(),
         returning::suite(),
         slowness::suite(),
+        backup::suite(),
         fleet::suite(),
         fleet::lanes_suite(),
     ]
