@@ -30,6 +30,7 @@ const MAX_ERROR_CHARS: usize = 400;
 /// An open directory or bucket. Its calls block, and must not be made from async code.
 pub struct BackupStore {
     objects: Arc<dyn object_store::ObjectStore>,
+    url: StoreUrl,
     runtime: Runtime,
 }
 
@@ -48,7 +49,11 @@ impl BackupStore {
         };
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads(1).max_blocking_threads(MAX_FILE_THREADS).thread_name("store-io");
-        Ok(Self { objects, runtime: runtime.enable_all().build().map_err(describe)? })
+        Ok(Self {
+            objects,
+            url: url.clone(),
+            runtime: runtime.enable_all().build().map_err(describe)?,
+        })
     }
 
     fn run<T>(&self, work: impl Future<Output = object_store::Result<T>>) -> Result<T, StoreError> {
@@ -72,6 +77,12 @@ fn open_bucket(name: &str) -> object_store::Result<object_store::aws::AmazonS3> 
 
 impl ObjectStore for BackupStore {
     fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
+        // The library would make the directory again, perhaps where a file system was mounted.
+        if let StoreUrl::Directory(path) = &self.url
+            && !path.is_dir()
+        {
+            return Err(StoreError(format!("there is no directory {}", path.display())));
+        }
         self.run(self.objects.put(&name.into(), pieces.into_iter().collect())).map(drop)
     }
 

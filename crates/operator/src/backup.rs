@@ -98,7 +98,7 @@ async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result
         Ok(WorkProgress::Left(backup.pending_bytes + backup.pending_lanes as u64))
     };
     let title_and_units = ("Backing up", "{binary_bytes}/{binary_total_bytes}");
-    let status = progress::wait(&mut client, wait, title_and_units, measure_progress).await;
+    let status = progress::follow(&mut client, wait, title_and_units, measure_progress).await;
     let url = status.context("the backup did not finish")?.backup.unwrap_or_default().url;
     let seconds = start.elapsed().as_secs_f64();
     print_line(format!(

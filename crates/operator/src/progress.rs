@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::controller_client::ControllerClient;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait for fresh stats, which nodes send every second.
 const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -37,6 +37,17 @@ pub fn bar(work: &str, units: &str) -> anyhow::Result<ProgressBar> {
 /// whose stats are all newer than that.
 pub async fn wait(
     client: &mut ControllerClient,
+    args: WaitArgs,
+    title_and_units: (&str, &str),
+    measure_progress: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
+) -> anyhow::Result<ClusterStatus> {
+    let status = follow(client, args, title_and_units, measure_progress).await?;
+    Ok(refreshed(client, status).await)
+}
+
+/// The same as [`wait`], but returns the status that shows the work to be finished.
+pub async fn follow(
+    client: &mut ControllerClient,
     WaitArgs { stall_timeout }: WaitArgs,
     (work, units): (&str, &str),
     mut measure_progress: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
@@ -47,7 +58,7 @@ pub async fn wait(
         let obstacle = match client.status().await {
             Ok(status) => {
                 let WorkProgress::Left(left) = measure_progress(&status)? else {
-                    return Ok(refreshed(client, status).await);
+                    return Ok(status);
                 };
                 // The work may be waiting its turn behind a rebuild.
                 if last_left.replace(left) != Some(left) || status.repair.bytes_per_s > 0 {

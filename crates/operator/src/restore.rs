@@ -88,7 +88,12 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
             .or(backup_source::url_of(&status).ok())
             .unwrap_or(files.directory());
     }
-    let status = progress::refreshed(&mut client, status).await;
+    // The count of keys may be a second old, as after a flush. The nodes have the last word anyway.
+    let status = if status.traffic.keys > 0 {
+        progress::refreshed(&mut client, status).await
+    } else {
+        status
+    };
     // An earlier run that was interrupted has left its job in the map.
     let earlier = status.restore.as_ref().filter(|it| it.phase == RestorePhase::Loading);
     let earlier_source = earlier.and_then(|it| it.source.as_ref()).filter(|source| {
@@ -213,7 +218,7 @@ async fn follow(
         })
     };
     let title_and_units = ("Restoring", "{pos}/{len} slots");
-    let status = progress::wait(client, wait, title_and_units, measure_progress).await;
+    let status = progress::follow(client, wait, title_and_units, measure_progress).await;
     let status = status.context("the restore has not finished: run the same command to go on")?;
     job_in(&status).context("another command has replaced or ended the restore")
 }

@@ -1,4 +1,4 @@
-//! Installs the stock Redis clients of `clients/`, and Valkey's server, at their pinned versions,
+//! Installs the stock Redis clients of `clients/`, Valkey's server and an S3 server, at their pinned versions,
 //! under `target/clients`.
 
 use std::fs;
@@ -24,6 +24,7 @@ pub fn install() -> anyhow::Result<()> {
         ("valkey-go", valkey_go),
         ("redis_exporter", redis_exporter),
         ("valkey", valkey),
+        ("s3", s3),
     ];
     installers.into_iter().try_for_each(|(name, installer)| install_one(name, installer))
 }
@@ -75,6 +76,10 @@ fn valkey_go(home: &Path) -> anyhow::Result<()> {
 
 fn redis_exporter(home: &Path) -> anyhow::Result<()> {
     run(command("go build -C clients/redis_exporter -buildvcs=false -o").arg(home).arg("tool"))
+}
+
+fn s3(home: &Path) -> anyhow::Result<()> {
+    run(command("go build -C clients/s3 -buildvcs=false -o").arg(home).arg("tool"))
 }
 
 fn node(home: &Path) -> anyhow::Result<()> {

@@ -48,6 +48,12 @@ impl KeyOracle {
         self.clients.clear();
     }
 
+    /// Expects the same keys of another cluster.
+    pub fn move_to(&mut self, cluster: &TestCluster) {
+        self.addresses = cluster.addresses();
+        self.disconnect();
+    }
+
     /// Checks every key, and then gives each a new value.
     pub fn churn(&mut self) -> Result<()> {
         self.check().and_then(|()| self.rewrite())

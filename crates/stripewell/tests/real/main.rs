@@ -1,6 +1,8 @@
 //! Tests of real processes on real sockets. They share one binary, which is linked once.
 
 mod authentication;
+mod backup_load;
+mod backups;
 mod caching;
 mod compression;
 mod control_plane;
