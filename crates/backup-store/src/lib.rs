@@ -4,7 +4,7 @@ mod url;
 
 use std::error::Error;
 use std::future::Future;
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use backup::{ObjectInfo, ObjectRead, ObjectStore, StoreError};
@@ -22,42 +22,49 @@ pub use self::url::StoreUrl;
 
 /// A request to a bucket is retried for this long. The caller then shows the error, and tries again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The most threads that work on a directory's files at once.
-const MAX_FILE_THREADS: usize = 8;
 /// An error is cut to this many characters, since some servers answer with a whole page.
 const MAX_ERROR_CHARS: usize = 400;
 
 /// An open directory or bucket. Its calls block, and must not be made from async code.
 pub struct BackupStore {
-    objects: Arc<dyn object_store::ObjectStore>,
-    url: StoreUrl,
-    runtime: Runtime,
+    objects: Box<dyn object_store::ObjectStore>,
+    access: StoreAccess,
+}
+
+enum StoreAccess {
+    /// Files are read and written on the caller's thread. Handing each small read to another thread
+    /// took a quarter of a restore's CPU time (journal/067).
+    Directory(PathBuf),
+    Bucket(Runtime),
 }
 
 impl BackupStore {
     /// Opens a store. A directory must exist. A bucket's credentials, region and endpoint come from
     /// the `AWS_*` environment variables, or else from the machine's role.
     pub fn open(url: &StoreUrl) -> Result<Self, StoreError> {
-        let objects: Arc<dyn object_store::ObjectStore> = match url {
+        Ok(match url {
             StoreUrl::Directory(path) => {
                 let files = LocalFileSystem::new_with_prefix(path).map_err(describe)?;
-                Arc::new(files.with_fsync(true).with_automatic_cleanup(true))
+                let objects = Box::new(files.with_fsync(true).with_automatic_cleanup(true));
+                Self { objects, access: StoreAccess::Directory(path.clone()) }
             }
             StoreUrl::Bucket { name, prefix } => {
-                Arc::new(PrefixStore::new(open_bucket(name).map_err(describe)?, prefix.as_str()))
+                let bucket = open_bucket(name).map_err(describe)?;
+                let mut runtime = Builder::new_multi_thread();
+                let runtime =
+                    runtime.worker_threads(1).thread_name("store-io").enable_all().build();
+                let access = StoreAccess::Bucket(runtime.map_err(describe)?);
+                Self { objects: Box::new(PrefixStore::new(bucket, prefix.as_str())), access }
             }
-        };
-        let mut runtime = Builder::new_multi_thread();
-        runtime.worker_threads(1).max_blocking_threads(MAX_FILE_THREADS).thread_name("store-io");
-        Ok(Self {
-            objects,
-            url: url.clone(),
-            runtime: runtime.enable_all().build().map_err(describe)?,
         })
     }
 
     fn run<T>(&self, work: impl Future<Output = object_store::Result<T>>) -> Result<T, StoreError> {
-        self.runtime.block_on(work).map_err(describe)
+        match &self.access {
+            StoreAccess::Directory(_) => futures_executor::block_on(work),
+            StoreAccess::Bucket(runtime) => runtime.block_on(work),
+        }
+        .map_err(describe)
     }
 }
 
@@ -78,7 +85,7 @@ fn open_bucket(name: &str) -> object_store::Result<object_store::aws::AmazonS3> 
 impl ObjectStore for BackupStore {
     fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
         // The library would make the directory again, perhaps where a file system was mounted.
-        if let StoreUrl::Directory(path) = &self.url
+        if let StoreAccess::Directory(path) = &self.access
             && !path.is_dir()
         {
             return Err(StoreError(format!("there is no directory {}", path.display())));

@@ -156,8 +156,14 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     if args.dry_run {
         return Ok(ExitCode::SUCCESS);
     }
-    let (id, start) = (runtime::process::seed(), Instant::now());
-    client.request(AdminRequest::Restore { id, source, scope }).await?;
+    // A new job would begin the lanes that are being loaded again, which only failed ones need.
+    let is_going_well =
+        |job: &&RestoreStatus| job.source.as_ref() == Some(&source) && job.errors.is_empty();
+    let followed = earlier.filter(|_| scope == RestoreScope::Unfinished).filter(is_going_well);
+    let (id, start) = (followed.map_or_else(runtime::process::seed, |job| job.id), Instant::now());
+    if followed.is_none() {
+        client.request(AdminRequest::Restore { id, source, scope }).await?;
+    }
     let job = follow(&mut client, id, args.wait).await?;
     finish(&mut client, &job, Some(start)).await
 }

@@ -66,6 +66,8 @@ named! {
         BackupKeepsPending = "backup-keeps-pending",
         /// No request runs on a lane that a restore has closed.
         RestoreClosesLanes = "restore-closes-lanes",
+        /// Unless it is told to, a restore overwrites nothing if any lane has a key.
+        RestoreChecksEmpty = "restore-checks-empty",
 
         /// An owner runs a request only under a lease.
         LeaseNeeded = "lease-needed",

@@ -17,7 +17,7 @@ use tracing::info;
 use crate::checks::{
     CallOutcome, ModelAnswer, Op, RecordedCall, Value, Violation, is_short, linearize,
 };
-use crate::clients::{KeyId, stored_value};
+use crate::clients::{KeyId, LoadLevel, stored_value};
 use crate::phases::RECOVERY_TIMEOUT;
 use crate::time::{TrueTime, millis, true_time, unix_ms};
 use crate::world::World;
@@ -157,13 +157,7 @@ impl World {
             return Ok(());
         }
         self.finish_backup_round()?;
-        let Some(profile) = self.scenario.backup else { return Ok(()) };
-        let most_lag = MAX_CALM_LAG + 2 * profile.latency + 4 * self.scenario.network.latency;
-        self.run_to(RECOVERY_TIMEOUT, |world| {
-            let backup = world.processes.controllers[&0].controller.status().backup;
-            let lag_ms = backup.as_ref().and_then(|it| it.lag_ms).unwrap_or(u64::MAX);
-            (millis(lag_ms) <= most_lag).then_some(()).ok_or(format!("the backup lags: {backup:?}"))
-        })?;
+        self.check_lag_in_calm()?;
         if self.backup_rng.chance(0.1) && !self.backup_store.has_puts_in_flight() {
             info!("the backup's store is emptied");
             self.backup_store.objects.objects.take();
@@ -183,6 +177,30 @@ impl World {
             verified.map_err(|error| Violation::Backup(error.to_string()))?;
         }
         self.check_backup()
+    }
+
+    /// Checks throughout a second of writes that the backup keeps up. A lane that changes owner, or whose log overflows, ends the calm.
+    fn check_lag_in_calm(&mut self) -> Result<(), Violation> {
+        let Some(profile) = self.scenario.backup else { return Ok(()) };
+        let most_lag = MAX_CALM_LAG + 2 * profile.latency + 2 * self.scenario.network.latency;
+        let disturbances = |world: &mut Self| {
+            let nodes = world.processes.nodes.values_mut();
+            let overflows =
+                nodes.filter_map(|it| it.node.stats().backup).map(|it| it.log_overflows);
+            (overflows.sum::<u64>(), world.map().version())
+        };
+        let (before, mut worst) = (disturbances(self), Duration::ZERO);
+        self.set_load_level(LoadLevel::Trickle);
+        for _ in 0..10 {
+            self.run_until(self.network.now + millis(100))?;
+            let backup = self.processes.controllers[&0].controller.status().backup;
+            worst = worst.max(millis(backup.and_then(|it| it.lag_ms).unwrap_or(u64::MAX)));
+        }
+        self.stop_clients()?;
+        if worst > most_lag && disturbances(self) == before {
+            return Err(Violation::Backup(format!("it was {worst:?} behind in a calm")));
+        }
+        Ok(())
     }
 
     /// A halted stripe may have no lease, and a restore waits while a stripe is short of nodes.
@@ -216,19 +234,26 @@ impl World {
     }
 
     /// Before some storms, begins to restore the cluster from its own latest backup. No key changes by
-    /// that, so whatever a client then sees of a half-restored lane is a violation.
+    /// that, so whatever a client then sees of a half-restored lane is a violation. Or else begins a restore
+    /// of nothing, which must be refused unless there are no keys.
     pub fn maybe_begin_restore(&mut self) -> Result<(), Violation> {
         if !self.tries_restores() || !self.is_backup_auditable() || self.backup_rng.chance(0.4) {
             return Ok(());
         }
         self.stop_clients()?;
         self.finish_backup_round()?;
-        let (id, source) = (self.backup_rng.seed(), self.restore_source(None));
-        self.repeat_admin_request(&AdminRequest::Restore {
-            id,
-            source,
-            scope: RestoreScope::Everything,
-        })?;
+        let (source, scope) = match self.backup_rng.chance(0.75) {
+            true => (self.restore_source(None), RestoreScope::Everything),
+            false => {
+                let before_any_key = self.restore_source(Some(TrueTime::ZERO));
+                (
+                    RestoreSource { skips_damage: true, ..before_any_key },
+                    RestoreScope::EverythingIfEmpty,
+                )
+            }
+        };
+        let id = self.backup_rng.seed();
+        self.repeat_admin_request(&AdminRequest::Restore { id, source, scope })?;
         self.run_to(RECOVERY_TIMEOUT, |world| {
             let has_job = |map: &cluster::ClusterMap| {
                 map.settings.restore.as_ref().is_some_and(|it| it.id == id)

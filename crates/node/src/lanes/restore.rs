@@ -13,7 +13,7 @@ use backup::{LaneLoader, LoadedLane, StoreOutcome, StoreTask};
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, MonoTime, RestoreJob, RestorePhase, RestoreStats,
 };
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{TxnError, VerifyPages};
 
 use super::data::{DataLane, TxnBuffers, TxnOptions};
@@ -34,8 +34,11 @@ const MAX_REPORTED_ERRORS: usize = 256;
 /// How far a closed lane has got.
 pub enum RestoreStep {
     Checking,
-    /// The lane waits for its turn, or for this time after this error.
-    Queued(Option<(MonoTime, String)>),
+    /// The lane waits for its turn, perhaps after an attempt that failed.
+    Queued {
+        ready_at: MonoTime,
+        error: Option<String>,
+    },
     /// The driver is building the lane's bytes, for the request with this id.
     Building(u64),
     Writing(LaneWrite),
@@ -84,7 +87,8 @@ impl RestoreScheduler {
                     table.last_generation += 1;
                     data.forget_keys(table.last_generation);
                     data.forget_backup();
-                    data.restore = Some(RestoreStep::Queued(None));
+                    data.restore =
+                        Some(RestoreStep::Queued { ready_at: MonoTime::default(), error: None });
                 }
                 None => data.restore = None,
             }
@@ -121,37 +125,32 @@ impl RestoreScheduler {
         let closed = table.data_lanes().filter(|(_, it)| it.is_closed() && it.owner.is_serving());
         let mut closed: Vec<_> = closed.map(|(id, _)| id).collect();
         closed.sort_unstable();
-        let (step_bytes, retry_delay) =
-            (table.limits.geometry.unsaved_bytes / 2, retry_delay(table));
+        let step_bytes = table.limits.geometry.unsaved_bytes / 2;
+        let retry_at = options.now + retry_delay(table);
         let (mut under_way, mut queued) = (0, Vec::new());
         self.is_writing = false;
         for id in closed {
             let (data, mut io, buffers) = table.data_and_buffers(id).expect("it is closed");
-            let step = data.restore.take().expect("it is closed");
-            let next = match step {
-                RestoreStep::Checking => check(data, options, buffers, &mut io),
+            let step = match data.restore.take().expect("it is closed") {
+                RestoreStep::Checking => self.check(data, options, buffers, &mut io),
                 RestoreStep::Writing(write) => {
-                    let retry_at = options.now + retry_delay;
-                    self.advance(write, step_bytes, data, buffers, &mut io).unwrap_or_else(
-                        |error| {
-                            self.has_news = true;
-                            RestoreStep::Queued(Some((retry_at, error)))
-                        },
-                    )
+                    let next = self.advance(write, step_bytes, data, buffers, &mut io);
+                    next.unwrap_or_else(|error| self.fail(error, retry_at))
                 }
-                step => {
-                    let is_ready = matches!(&step, RestoreStep::Queued(it) if it.as_ref().is_none_or(|it| it.0 <= options.now));
-                    queued.extend(is_ready.then_some(id));
-                    under_way += usize::from(matches!(step, RestoreStep::Building(_)));
-                    data.restore = Some(step);
-                    continue;
-                }
+                step => step,
             };
-            self.has_news |= matches!(next, RestoreStep::Reported(_));
-            under_way += usize::from(matches!(next, RestoreStep::Writing(_)));
-            data.restore = Some(next);
+            match step {
+                RestoreStep::Queued { ready_at, .. } if ready_at <= options.now => {
+                    queued.push((ready_at, id))
+                }
+                RestoreStep::Building(_) | RestoreStep::Writing(_) => under_way += 1,
+                _ => {}
+            }
+            data.restore = Some(step);
         }
-        for id in queued.into_iter().take(MAX_LANES_AT_ONCE.saturating_sub(under_way)) {
+        // Lanes that keep failing must not keep the others from their turn.
+        queued.sort_unstable();
+        for (_, id) in queued.into_iter().take(MAX_LANES_AT_ONCE.saturating_sub(under_way)) {
             self.begin(id, table, options);
         }
     }
@@ -186,11 +185,7 @@ impl RestoreScheduler {
         };
         data.restore = Some(match outcome {
             StoreOutcome::Loaded(lane) => writing(lane, data),
-            StoreOutcome::Failed(error) => {
-                tracing::warn!("cannot restore {error}");
-                self.has_news = true;
-                RestoreStep::Queued(Some((retry_at, error)))
-            }
+            StoreOutcome::Failed(error) => self.fail(error, retry_at),
             StoreOutcome::Done | StoreOutcome::Missing => unreachable!("a load gives a lane"),
         });
     }
@@ -216,7 +211,7 @@ impl RestoreScheduler {
             self.loaded_keys += write.lane.keys;
             self.skipped.extend(write.lane.skipped.iter().map(ToString::to_string));
             self.skipped.truncate(MAX_REPORTED_ERRORS);
-            return Ok(RestoreStep::Reported(LaneRestoreState::Loaded));
+            return Ok(self.report(LaneRestoreState::Loaded));
         }
         if self.is_writing || !data.is_writable() || data.backpressure(io).is_some() {
             return Ok(RestoreStep::Writing(write));
@@ -248,12 +243,48 @@ impl RestoreScheduler {
         Ok(RestoreStep::Writing(write))
     }
 
+    /// Finds out whether a lane has keys, once no write can change the answer. [restore-checks-empty]
+    fn check(
+        &mut self,
+        data: &mut DataLane,
+        options: TxnOptions,
+        buffers: &mut TxnBuffers,
+        io: &mut NodeLaneIo<'_>,
+    ) -> RestoreStep {
+        let mut keys = None;
+        if data.has_saved_everything() {
+            let options = TxnOptions { verify: VerifyPages::Always, ..options };
+            let count =
+                &mut |it: &mut keyspace::Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
+            // A page that is absent has been requested, and a later turn will find it.
+            let _ = data.dry_run(options, buffers, io, count);
+        }
+        match keys {
+            None => RestoreStep::Checking,
+            Some(keys) if keys == 0 || !follows_rule(Rule::RestoreChecksEmpty) => {
+                self.report(LaneRestoreState::Empty)
+            }
+            Some(_) => self.report(LaneRestoreState::Occupied),
+        }
+    }
+
+    fn report(&mut self, state: LaneRestoreState) -> RestoreStep {
+        self.has_news = true;
+        RestoreStep::Reported(state)
+    }
+
+    fn fail(&mut self, error: String, ready_at: MonoTime) -> RestoreStep {
+        tracing::warn!("cannot restore {error}");
+        self.has_news = true;
+        RestoreStep::Queued { ready_at, error: Some(error) }
+    }
+
     pub fn stats(&self, table: &LaneTable) -> RestoreStats {
         let (mut lanes, mut errors) = (Vec::new(), Vec::new());
         for (&id, lane) in &table.held {
             match lane.data().and_then(|data| data.restore.as_ref()) {
                 Some(RestoreStep::Reported(state)) => lanes.push((id, lane.incarnation(), *state)),
-                Some(RestoreStep::Queued(Some((_, error)))) => errors.push(error.clone()),
+                Some(RestoreStep::Queued { error, .. }) => errors.extend(error.clone()),
                 _ => {}
             }
         }
@@ -276,26 +307,4 @@ fn retry_delay(table: &LaneTable) -> Duration {
 
 fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
     RestoreStep::Writing(LaneWrite { lane, written_bytes: 0, generation: data.generation })
-}
-
-/// Finds out whether a lane has keys, once no write can change the answer.
-fn check(
-    data: &mut DataLane,
-    options: TxnOptions,
-    buffers: &mut TxnBuffers,
-    io: &mut NodeLaneIo<'_>,
-) -> RestoreStep {
-    let mut keys = None;
-    if data.has_saved_everything() {
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
-        let count =
-            &mut |it: &mut keyspace::Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
-        // A page that is absent has been requested, and a later turn will find it.
-        let _ = data.dry_run(options, buffers, io, count);
-    }
-    match keys {
-        None => RestoreStep::Checking,
-        Some(0) => RestoreStep::Reported(LaneRestoreState::Empty),
-        Some(_) => RestoreStep::Reported(LaneRestoreState::Occupied),
-    }
 }

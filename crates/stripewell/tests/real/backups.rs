@@ -341,10 +341,12 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
             cluster,
             until_us: None,
             skips_damage: false,
+            is_import: false,
         };
         let mut keys = Vec::new();
         let visit = &mut |key: &[u8], _, value: &keyspace::Value, _| {
-            Ok(keys.push((key.to_vec(), value.clone())))
+            keys.push((key.to_vec(), value.clone()));
+            Ok(())
         };
         BackupKeys::new(source, stripe::Geometry::REAL).read(store, SlotSpan::ALL, visit)?;
         Ok::<_, backup::SlotsError>(keys)
