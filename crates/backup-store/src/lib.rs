@@ -33,7 +33,7 @@ pub struct BackupStore {
 
 enum StoreAccess {
     /// Files are read and written on the caller's thread. Handing each small read to another thread
-    /// took a quarter of a restore's CPU time (journal/067).
+    /// made a restore on a busy machine much slower (journal/067).
     Directory(PathBuf),
     Bucket(Runtime),
 }

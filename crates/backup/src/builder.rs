@@ -138,6 +138,11 @@ impl TxnMemory for NewLane {
         if length > self.capacity_bytes {
             return Err(TxnAbort::Full);
         }
+        // Capacity that is never touched takes no memory, and each move of the bytes takes as much again.
+        if length as usize > self.bytes.capacity() {
+            let capacity = length.saturating_mul(8).min(self.capacity_bytes) as usize;
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
         self.bytes.resize(length as usize, 0);
         Ok(())
     }

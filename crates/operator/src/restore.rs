@@ -203,6 +203,9 @@ async fn announce(
     };
     let verb = if args.dry_run { "This would restore" } else { "Restoring" };
     print_line(format!("{verb} {slot_count} of cluster {cluster} from {url}, as of {moments}."));
+    if plan.keys == 0 && until_us.is_none() {
+        print_line("They had no keys then. To go back to before a flush or a loss, give --until.");
+    }
     if !plan.errors.is_empty() {
         print_line(format!("These are damaged:{errors}"));
     }
