@@ -114,6 +114,12 @@ impl CommandEngine {
         }
     }
 
+    /// Whether the last request took only microseconds, by what it was charged.
+    #[inline]
+    pub fn was_quick(&self) -> bool {
+        self.meter.is_unclocked()
+    }
+
     /// Whether a client's first request is a scan over many keys that has begun and not ended.
     pub fn is_scanning(&self, client: ClientId) -> bool {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())

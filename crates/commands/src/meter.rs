@@ -295,6 +295,12 @@ impl RequestMeter {
         Ok(())
     }
 
+    /// Whether the request has done so little that it never read a clock.
+    #[inline]
+    pub fn is_unclocked(&self) -> bool {
+        self.started_us.get().is_none()
+    }
+
     /// Whether the request has run for long enough that others should have their turn.
     #[inline]
     pub fn has_run_long(&self) -> bool {

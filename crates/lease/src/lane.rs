@@ -110,6 +110,15 @@ impl LaneLease {
         lane
     }
 
+    /// The end of the lease, as last counted.
+    pub fn lease_ends(&self) -> MonoTime {
+        self.ownership.as_ref().map_or(MonoTime::default(), |ownership| ownership.lease_ends)
+    }
+
+    pub fn is_parity(&self, place: u8) -> bool {
+        place >= self.code.k
+    }
+
     pub fn is_established(&self) -> bool {
         self.ownership.as_ref().is_some_and(|ownership| ownership.is_established)
     }
@@ -137,9 +146,15 @@ impl LaneLease {
 
     /// The recognitions that an established owner sends to every holder that is not yet whole,
     /// possibly including itself.
+    ///
+    /// The epoch must be confirmed first. Otherwise a fork could drop the newcomer, and leave this
+    /// owner with no epoch that needs its grant, while it takes the lane on the other branch.
+    /// [recognize-when-confirmed]
     pub fn recognitions(&self) -> impl Iterator<Item = (NodeId, LeaseMessage)> {
         let (epoch, by_place) = (self.stripe.epoch, self.id.place);
-        let newcomers = self.stripe.holders().filter(|(_, it)| !it.whole && self.is_established());
+        let may_recognize = self.is_established()
+            && (self.is_epoch_confirmed() || !follows_rule(Rule::RecognizeWhenConfirmed));
+        let newcomers = self.stripe.holders().filter(move |(_, it)| !it.whole && may_recognize);
         newcomers.map(move |(place, Holder { node, incarnation, .. })| {
             let lane = LaneId { place, ..self.id };
             (node, LeaseMessage::Recognized { lane, epoch, incarnation, by_place })

@@ -43,12 +43,14 @@
 //! whole holders have told it that they are in that epoch too. Those holders can never follow the
 //! other branch, and if k is at least m+2, too few are left there to establish an owner. Until
 //! then, a lease also needs a quorum of the last confirmed epoch, and the node acknowledges no
-//! write. [lease-confirmed-epoch]
+//! write [lease-confirmed-epoch] and recognizes no holder [recognize-when-confirmed].
 //!
 //! # Cost
 //!
 //! A grant is from one node to another, and covers every stripe that the two share. A node renews a
-//! grant only when a client's request finds it getting old, so an idle node sends nothing.
+//! grant only when a client's request finds it getting old, so an idle node sends nothing. A
+//! lane's m parities are a quorum with its owner, and are sent its deltas anyway. So the other holders
+//! are asked only when the lease is about to run out, because a parity is late (journal/061).
 //!
 //! This crate is sans-IO: `handle_*` takes events and the time, and `poll_*` returns what to do.
 
@@ -212,8 +214,12 @@ impl LeaseTable {
             LeaseMessage::Revoked { lane, epoch, remaining_us, by_place } => {
                 if let Some(held) = self.lanes.get_mut(&lane).filter(|it| it.stripe.epoch == epoch)
                 {
+                    let was_confirmed = held.is_epoch_confirmed();
                     held.handle_revoked(by_place, MonoTime(now.0.saturating_add(remaining_us)));
                     self.ready_lanes.extend(held.is_epoch_confirmed().then_some(lane));
+                    if !was_confirmed && held.is_epoch_confirmed() {
+                        self.outbox.extend(held.recognitions());
+                    }
                 }
             }
             LeaseMessage::Recognized { lane, incarnation, by_place, .. } => {
@@ -276,21 +282,27 @@ impl LeaseTable {
         owners.filter_map(OwnershipState::established_at).chain(asking).min()
     }
 
-    /// The slow path of [`Self::covers`]: counts a lane's grants again, and renews those that are
-    /// too old.
+    /// The slow path of [`Self::covers`]: renews the grants that are too old, and counts them again if
+    /// the lease is running short. Until then only the parities are asked.
     #[cold]
     fn recount_and_renew(&mut self, lane: LaneId, arrived: MonoTime, now: MonoTime) -> bool {
         let held = self.lanes.get_mut(&lane).expect("`covers` has found this owned lane");
-        for (_, holder) in held.stripe.holders() {
-            if self
-                .peers
-                .get_mut(&holder.node)
-                .is_some_and(|peer| peer.want(self.mode, arrived, now))
+        let is_short = |held: &LaneLease| held.lease_ends() < now + RENEWAL_INTERVAL;
+        if is_short(held) {
+            held.count_grants(|node| self.peers[&node].held_until);
+        }
+        let asks_all = is_short(held);
+        let mut recount_at = now + RENEWAL_INTERVAL;
+        for (place, holder) in held.stripe.holders() {
+            if (asks_all || held.is_parity(place))
+                && let Some(peer) = self.peers.get_mut(&holder.node)
             {
-                self.peers_to_ask.insert(holder.node);
+                if peer.want(self.mode, arrived, now) {
+                    self.peers_to_ask.insert(holder.node);
+                }
+                recount_at = recount_at.min(peer.renewal_due_at(self.mode));
             }
         }
-        held.count_grants(|node| self.peers[&node].held_until);
         let ownership = held.ownership.as_mut().expect("`covers` has found this owned lane");
         if !ownership.is_established {
             return false;
@@ -300,7 +312,10 @@ impl LeaseTable {
             self.waiting_lanes.insert(lane);
             return false;
         }
-        ownership.recount_at = ownership.lease_ends.min(now + RENEWAL_INTERVAL / 4);
+        let short_at =
+            MonoTime(ownership.lease_ends.0.saturating_sub(RENEWAL_INTERVAL.as_micros() as u64));
+        let recount_at = recount_at.min(short_at).max(now + RENEWAL_INTERVAL / 4);
+        ownership.recount_at = recount_at.min(ownership.lease_ends);
         true
     }
 

@@ -67,12 +67,18 @@ impl PeerLease {
     /// Records that a client's request, which `arrived` then, needs this peer's grant. Returns
     /// whether a new grant must be requested.
     pub fn want(&mut self, mode: LeaseMode, arrived: MonoTime, now: MonoTime) -> bool {
-        let is_old = self.held_until + RENEWAL_INTERVAL < now + self.duration(mode);
+        let is_old = self.renewal_due_at(mode) < now;
         let is_wanted = self.held_until <= arrived || is_old && mode == LeaseMode::Timed;
         if is_wanted {
             self.wanted_beyond = self.wanted_beyond.max(Some(arrived.max(self.held_until)));
         }
         is_wanted
+    }
+
+    /// When the grant is [`RENEWAL_INTERVAL`] old.
+    pub fn renewal_due_at(&self, mode: LeaseMode) -> MonoTime {
+        let duration_us = self.duration(mode).as_micros() as u64;
+        MonoTime((self.held_until + RENEWAL_INTERVAL).0.saturating_sub(duration_us))
     }
 
     pub fn needs_request(&self) -> bool {

@@ -87,6 +87,8 @@ named! {
         MoveNeedsBoth = "move-needs-both",
         /// A lease rests on a new epoch alone only once k whole holders are known to be in it.
         LeaseConfirmedEpoch = "lease-confirmed-epoch",
+        /// An owner recognizes a new holder only in an epoch that k whole holders are known to be in.
+        RecognizeWhenConfirmed = "recognize-when-confirmed",
 
         /// An unfinished parity starts over when a data lane changes owner.
         RestartParity = "restart-parity",
@@ -111,5 +113,6 @@ impl Rule {
         Self::WholeWhenRecognized,
         Self::MoveNeedsBoth,
         Self::LeaseConfirmedEpoch,
+        Self::RecognizeWhenConfirmed,
     ];
 }

@@ -139,8 +139,12 @@ impl LanePages {
 
     /// Frees the file space that was reserved beyond `limit`.
     pub fn release_room(&mut self, limit: u32) {
-        if let MemoryRegion::File(bytes) = &mut self.bytes {
-            bytes.trim(self.geometry.bytes_of(self.geometry.page_count(limit)) as usize);
+        if let (MemoryRegion::File(bytes), MemoryRegion::File(checksums)) =
+            (&mut self.bytes, &mut self.checksums)
+        {
+            let pages = self.geometry.page_count(limit);
+            bytes.trim(self.geometry.bytes_of(pages) as usize);
+            checksums.trim(pages as usize * CHECKSUM_BYTES);
         }
     }
 

@@ -20,10 +20,15 @@ impl PrefetchQueue {
     /// Queues a prefetch of `bytes`. It is issued when the queue fills, or by [`Self::issue`].
     #[inline]
     pub fn push(&mut self, bytes: &[u8]) {
-        let start = bytes.as_ptr().addr();
-        if !bytes.is_empty() {
-            self.runs
-                .push((start - start % CACHE_LINE_BYTES, start + bytes.len().min(MAX_RUN_BYTES)));
+        self.push_value(bytes);
+    }
+
+    /// Like [`Self::push`], for the memory of any value.
+    #[inline]
+    pub fn push_value<T: ?Sized>(&mut self, value: &T) {
+        let (start, size) = (std::ptr::from_ref(value).addr(), size_of_val(value));
+        if size > 0 {
+            self.runs.push((start - start % CACHE_LINE_BYTES, start + size.min(MAX_RUN_BYTES)));
         }
         if self.runs.len() == MAX_RUNS {
             self.issue();

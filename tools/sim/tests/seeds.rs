@@ -27,6 +27,7 @@ const MASKED_BY_DATA: &[Rule] = &[
     Rule::WholeWhenRecognized,
     Rule::MoveNeedsBoth,
     Rule::LeaseConfirmedEpoch,
+    Rule::RecognizeWhenConfirmed,
 ];
 
 fn threads() -> usize {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use zerocopy::{Immutable, IntoBytes};
+
 use crate::block::ByteRange;
 
 /// The lane is divided into chunks of this size. A chunk holds a few dozen records, so the edges of
@@ -25,7 +27,8 @@ pub struct HoleSet {
 
 /// The start or the end of a hole: an offset within a chunk, followed by a bit that is set for a
 /// start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Immutable, IntoBytes)]
+#[repr(transparent)]
 struct HoleEdge(u16);
 
 impl HoleEdge {
@@ -72,6 +75,12 @@ impl HoleSet {
         let (chunk, rank) = self.find(end, false)?;
         let (start, _) = self.down_from(chunk, rank).next()?;
         Some(ByteRange { start, end })
+    }
+
+    /// The memory that a search for a hole near `at` reads.
+    #[inline]
+    pub fn edges_near(&self, at: u32) -> &[u8] {
+        self.chunks.get((at / CHUNK_BYTES) as usize).map_or(&[], |edges| edges.as_bytes())
     }
 
     /// The highest hole that ends at or below `ceiling`.

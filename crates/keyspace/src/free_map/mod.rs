@@ -57,6 +57,12 @@ impl FreeMap {
         }
     }
 
+    /// The memory to prefetch before freeing a block that ends at `end`.
+    #[inline]
+    pub fn prefetch_hint(&self, end: u32) -> &[u8] {
+        self.holes.edges_near(end)
+    }
+
     pub(crate) fn is_initialized(&self) -> bool {
         self.top != 0
     }

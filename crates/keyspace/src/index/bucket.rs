@@ -49,15 +49,10 @@ pub struct BucketLink<'h> {
     entries: &'h [[u8; ENTRY_BYTES]],
 }
 
-/// The offset of the home link of `bucket`. `word` reads four bytes of the lane, so that
-/// prefetching can use this without a transaction.
+/// The offset of the home link of `bucket`, whose segment starts at `segment`.
 #[inline]
-pub fn home_start(
-    bucket: u32,
-    word: &impl Fn(u32) -> Result<u32, TxnAbort>,
-) -> Result<u32, TxnAbort> {
-    let segment = word(IndexBlockId::segment_of(bucket).pointer(word)?)?;
-    Ok(segment.wrapping_add(bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_ENTRIES)))
+pub fn home_in_segment(segment: u32, bucket: u32) -> u32 {
+    segment.wrapping_add(bucket % BUCKETS_PER_SEGMENT * link_bytes(HOME_ENTRIES))
 }
 
 impl<'h> BucketLink<'h> {
@@ -231,7 +226,7 @@ impl Heap<'_> {
     }
 
     fn home_start(&self, bucket: u32) -> Result<u32, TxnAbort> {
-        home_start(bucket, &|at| self.word(at))
+        Ok(home_in_segment(self.start_of(IndexBlockId::segment_of(bucket))?, bucket))
     }
 
     fn home_link(&self, bucket: u32) -> Result<BucketLink<'_>, TxnAbort> {

@@ -1,15 +1,15 @@
 //! Software prefetching for look-ups.
 //!
-//! A look-up misses the CPU cache three times, and each miss yields the address of the next.
+//! A look-up misses the CPU cache four times, and each miss yields the address of the next.
 //! Advancing the probes of several keys in turn makes their misses overlap.
 
 use std::ops::Range;
 
-use super::bucket::{BucketLink, home_start};
+use super::bucket::{BucketLink, home_in_segment};
 use super::{KeyHash, bucket_address};
 use crate::block::{BlockContent, HeapBlock, TRAILER_BYTES};
-use crate::header::KeyspaceHeader;
-use crate::index_layout::{HOME_ENTRIES, OVERFLOW_ENTRIES, link_bytes};
+use crate::header::{KeyspaceHeader, ROOTS_OFFSET};
+use crate::index_layout::{HOME_ENTRIES, IndexBlockId, OVERFLOW_ENTRIES, link_bytes};
 use crate::key::SeededHash;
 use crate::memory::TxnAbort;
 
@@ -27,7 +27,9 @@ pub struct PrefetchProbe {
 
 #[derive(Clone, Copy, Debug)]
 enum ProbeStage {
+    Start,
     Header,
+    Directory { pointer: u32, bucket: u32 },
     Link { start: u32, entries: u32 },
     Trailer { end: u32 },
 }
@@ -36,7 +38,7 @@ impl PrefetchProbe {
     /// A probe for `key`. It stops at the record's key unless `wants_value` is set.
     #[inline]
     pub fn new(hash: SeededHash, wants_value: bool) -> Self {
-        Self { hash: KeyHash(hash.value), next: ProbeStage::Header, wants_value }
+        Self { hash: KeyHash(hash.value), next: ProbeStage::Start, wants_value }
     }
 
     /// Reads the bytes of `lane` that the previous step prefetched, and calls `fetch` with the
@@ -51,6 +53,10 @@ impl PrefetchProbe {
     #[inline]
     fn follow(&self, lane: &[u8]) -> Option<(Range<u32>, Option<ProbeStage>)> {
         let from = |at: u32| lane.get(at as usize..);
+        let word = |at| {
+            let bytes = from(at).and_then(<[u8]>::first_chunk).ok_or(TxnAbort::Absent)?;
+            Ok(u32::from_le_bytes(*bytes))
+        };
         let to_link = |start: u32, entries| {
             Some((
                 start..start.checked_add(link_bytes(entries))?,
@@ -58,15 +64,18 @@ impl PrefetchProbe {
             ))
         };
         match self.next {
+            ProbeStage::Start => Some((0..ROOTS_OFFSET, Some(ProbeStage::Header))),
             ProbeStage::Header => {
                 let buckets = KeyspaceHeader::peek(lane).filter(KeyspaceHeader::has_index)?.buckets;
-                let word =
-                    |at| from(at).and_then(<[u8]>::first_chunk).copied().ok_or(TxnAbort::Absent);
                 let (bucket, _) = bucket_address(self.hash.0 as u32, buckets);
-                to_link(
-                    home_start(bucket, &|at| word(at).map(u32::from_le_bytes)).ok()?,
-                    HOME_ENTRIES,
-                )
+                let pointer = IndexBlockId::segment_of(bucket).pointer(&word).ok()?;
+                Some((
+                    pointer..pointer.checked_add(4)?,
+                    Some(ProbeStage::Directory { pointer, bucket }),
+                ))
+            }
+            ProbeStage::Directory { pointer, bucket } => {
+                to_link(home_in_segment(word(pointer).ok()?, bucket), HOME_ENTRIES)
             }
             ProbeStage::Link { start, entries } => {
                 let link =

@@ -7,7 +7,7 @@ use probes::Rule;
 use stripewell_lease::LeaseMode;
 use world::{StaleRead, World};
 
-const SEEDS: u64 = 2000;
+const SEEDS: u64 = 4000;
 const STEPS: usize = 1000;
 
 fn run(seed: u64, mode: LeaseMode) -> Result<World, StaleRead> {

@@ -21,6 +21,8 @@ use crate::ConnId;
 const SWEEP_TIMEOUT_AFTER_HANGUP: Duration = Duration::from_secs(3);
 /// The most replies that one connection has waiting for the parities.
 const MAX_HELD_REPLIES: usize = 1024;
+/// Reading the clock costs a twentieth of a `GET`, so a run of quick requests shares one reading.
+const QUICK_REQUESTS_PER_CLOCK_READ: usize = 8;
 
 pub struct RequestPipeline {
     id: ConnId,
@@ -143,16 +145,20 @@ impl RequestPipeline {
         runner: &mut RequestRunner,
         context: &mut NodeContext<'_>,
     ) -> usize {
-        let mut used = 0;
+        let (mut used, mut quick_requests) = (0, 0);
         loop {
             if self.prefetched_bytes == 0 && used < input.len() {
                 self.prefetched_bytes =
                     queue_prefetches(self.client, &input[used..], runner, context).bytes;
                 context.lanes.prefetch();
             }
-            let Some(length) = self.step(&input[used..], allowance_us, runner, context) else {
+            let reads_clock = quick_requests % QUICK_REQUESTS_PER_CLOCK_READ == 0;
+            let Some(length) =
+                self.step(&input[used..], allowance_us, reads_clock, runner, context)
+            else {
                 break;
             };
+            quick_requests = if runner.engine.was_quick() { quick_requests + 1 } else { 0 };
             self.prefetched_bytes = self.prefetched_bytes.saturating_sub(length);
             used += length;
         }
@@ -187,6 +193,7 @@ impl RequestPipeline {
         &mut self,
         input: &[u8],
         allowance_us: u64,
+        reads_clock: bool,
         runner: &mut RequestRunner,
         node: &mut NodeContext<'_>,
     ) -> Option<usize> {
@@ -202,7 +209,7 @@ impl RequestPipeline {
             self.state = ClientState::OutputFull;
             return None;
         }
-        if runner.is_out_of_time() && self.wait().is_none() {
+        if reads_clock && runner.is_out_of_time() && self.wait().is_none() {
             reach(RarePath::SliceSpent);
             self.state = ClientState::Yielded;
             return None;

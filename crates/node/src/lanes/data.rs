@@ -9,7 +9,7 @@ use keyspace::{
     ValueCompressor,
 };
 use probes::{RarePath, Rule, follows_rule, reach};
-use stripe::{DeltaBuffers, LaneIo, Owner, Position, VerifyPages};
+use stripe::{DeltaBuffers, LaneIo, Owner, Position, PrefetchQueue, VerifyPages};
 
 use super::backup::LaneBackup;
 use super::expiries::ExpiryLog;
@@ -197,6 +197,13 @@ impl DataLane {
             self.unsaved.record_all(self.owner.position());
         }
         done
+    }
+
+    /// Queues a prefetch of what replacing the record that ends at `record_end` needs, besides pages.
+    #[inline]
+    pub fn prefetch_for_write(&self, record_end: u32, queue: &mut PrefetchQueue) {
+        queue.push(self.free_map.prefetch_hint(record_end));
+        self.owner.prefetch_for_commit(queue);
     }
 
     pub fn forget_saved(&mut self) {

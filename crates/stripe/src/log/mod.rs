@@ -20,7 +20,7 @@ use crate::pages::LanePages;
 use crate::region::MemoryRegion;
 use crate::state_dir::file_region::FileRegion;
 use crate::state_dir::log_file::{self, HEADER_BYTES, LogHeader, RECORD_HEADER_BYTES};
-use crate::{Incarnation, LaneLabel, Position, StripeConfig, UndoLog};
+use crate::{Incarnation, LaneLabel, Position, PrefetchQueue, StripeConfig, UndoLog};
 
 /// More unused memory than this is freed at once. Any less waits for a tick, since a busy lane
 /// would soon need it again.
@@ -35,7 +35,7 @@ pub struct LaneLog {
     streams: Vec<StreamLog>,
     /// The size of the deltas that have yet to be added to the pages.
     pending_bytes: usize,
-    /// The most of the region that has been in use since the last tick.
+    /// The most of the region that has lately been in use. It decays by a quarter at each tick.
     peak_bytes: usize,
     /// Whether the lane has every page. An incomplete lane is not worth restoring.
     is_complete: bool,
@@ -101,6 +101,17 @@ impl LaneLog {
         self.region.bytes().len()
     }
 
+    /// Queues a prefetch of a stream's state, and of the place in the file where it is committed.
+    #[inline]
+    pub fn prefetch(&self, lane: usize, prefetches: &mut PrefetchQueue) {
+        prefetches.push_value(&self.streams[lane]);
+        if self.header.is_some() {
+            log_file::commit_ranges(lane)
+                .into_iter()
+                .for_each(|it| prefetches.push(&self.region.bytes()[it]));
+        }
+    }
+
     /// Says whose history a stream is. That is committed with the stream's next change.
     #[inline]
     pub fn set_author(&mut self, lane: usize, author: Incarnation, is_owner: bool) {
@@ -128,7 +139,7 @@ impl LaneLog {
         let bytes = self.region.bytes_mut();
         bytes[entry.delta()].copy_from_slice(delta);
         if self.header.is_some() {
-            log_file::seal_record(bytes, entry, stream);
+            log_file::seal_record(bytes, entry, delta, stream);
         }
         stream.entries.push_back(entry);
         stream.length = length;
@@ -272,10 +283,11 @@ impl LaneLog {
         }
     }
 
-    /// Frees the room that has not been used since the last call, and moves back into the files some
+    /// Frees the room that has not been used lately, and moves back into the files some
     /// of what had spilled out of them.
     pub fn tick(&mut self, pages: &mut LanePages) {
-        let needed_bytes = std::mem::take(&mut self.peak_bytes).max(self.space.end());
+        self.peak_bytes = (self.peak_bytes - self.peak_bytes / 4).max(self.space.end());
+        let needed_bytes = self.peak_bytes;
         if self.size_bytes() > 4 * needed_bytes.max(UNTRIMMED_BYTES / 4) {
             self.region.truncate(needed_bytes);
             self.space.shrink_buffers();

@@ -383,6 +383,13 @@ impl Owner {
         self.pages.prefetch_pages(self.pages.geometry().pages_of(start, end - start), prefetches);
     }
 
+    /// Queues a prefetch of the state that a commit updates.
+    #[inline]
+    pub fn prefetch_for_commit(&self, prefetches: &mut PrefetchQueue) {
+        prefetches.push_value(&self.followers[..]);
+        self.log.prefetch(self.place.into(), prefetches);
+    }
+
     /// The memory that the lane's pages take once all are present.
     pub fn page_bytes(&self) -> u64 {
         self.pages.size_bytes()

@@ -22,6 +22,9 @@ use crate::region::STAGGER_BYTES;
 /// One call of [`FileRegion::write_back`] copies at most this much, so that no turn is long.
 const WRITE_BACK_BYTES: usize = 256 << 10;
 
+/// The most that a region which shrinks fills with zeros and keeps, rather than frees.
+const MAX_KEPT_BYTES: usize = 128 << 10;
+
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
@@ -52,6 +55,8 @@ pub struct FileRegion {
     /// The allocated chunks above `dense_bytes`.
     sparse_chunks: PageSet,
     file_bytes: usize,
+    /// The file keeps this much when the region shrinks, since that room has been promised.
+    reserved_bytes: usize,
     /// Chunks from this offset on may be in private memory.
     spilled_from: Option<usize>,
     usage: FileUsage,
@@ -92,6 +97,7 @@ impl FileRegion {
             dense_bytes,
             sparse_chunks,
             file_bytes,
+            reserved_bytes: 0,
             spilled_from: None,
             usage,
             counted_bytes: 0,
@@ -184,17 +190,24 @@ impl FileRegion {
     pub fn resize(&mut self, to: usize) {
         assert!(to <= self.map.len(), "a region never outgrows its capacity");
         if to < self.length {
-            let boundary = to.next_multiple_of(self.chunk_bytes);
+            // A lane's end moves to and fro, and each new chunk would cost two system calls and a fault.
+            let kept =
+                if self.has_spilled() { 0 } else { self.reserved_bytes.min(self.dense_bytes) };
+            let boundary = to.max(kept.min(to + MAX_KEPT_BYTES)).next_multiple_of(self.chunk_bytes);
             if self.is_allocated((to / self.chunk_bytes) as u32) {
                 self.map[to..boundary.min(self.length)].fill(0);
             }
-            self.release_from(boundary);
+            if boundary < self.length || self.has_spilled() {
+                self.release_from(boundary);
+            }
         }
         self.length = to;
     }
 
-    /// Frees the chunks that lie beyond both the region's length and `bytes`.
+    /// Frees the chunks that lie beyond both the region's length and `bytes`, and keeps the others
+    /// through small changes of the length.
     pub fn trim(&mut self, bytes: usize) {
+        self.reserved_bytes = bytes;
         let boundary = bytes.max(self.length).next_multiple_of(self.chunk_bytes);
         if boundary < self.file_bytes {
             self.release_from(boundary);

@@ -27,6 +27,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
 use twox_hash::XxHash3_64;
@@ -111,8 +112,9 @@ pub struct LogHeader {
     pub file_id: u64,
     /// The high half of the commit word. It is zero while the log is not being kept.
     flags: u32,
-    /// The hash of the slot in use in each pair.
+    /// The hash of the slot in use in each pair, and the XOR of them all.
     slot_hashes: [u32; SLOT_PAIRS],
+    slots_hash: u32,
     /// The XOR of the lane's page checksums, as of the last commit.
     pub sums_digest: u32,
 }
@@ -125,7 +127,8 @@ impl LogHeader {
         file.bytes_mut()[8..12].copy_from_slice(&FILE_FORMAT.to_le_bytes());
         file.bytes_mut()[12..16].copy_from_slice(&[!FILE_FORMAT as u8; 4]);
         file.bytes_mut()[..8].copy_from_slice(&MAGIC);
-        Some(Self { label, file_id, flags: 0, slot_hashes: [0; SLOT_PAIRS], sums_digest: 0 })
+        let slot_hashes = [0; SLOT_PAIRS];
+        Some(Self { label, file_id, flags: 0, slot_hashes, slots_hash: 0, sums_digest: 0 })
     }
 
     /// Whether the file at `path` is a log of this format that is not being kept.
@@ -156,12 +159,13 @@ impl LogHeader {
         let LabelSlot { cluster, origin, file_id, stripe, place, stream_count, .. } =
             LabelSlot::read_from_bytes(slot(0)).ok()?;
         let pairs = Some(1 + usize::from(stream_count)).filter(|&pairs| pairs <= SLOT_PAIRS)?;
-        let slot_hashes =
+        let slot_hashes: [u32; SLOT_PAIRS] =
             std::array::from_fn(
                 |pair| if pair < pairs { hash(slot(pair), pair as u64) } else { 0 },
             );
         let label = LaneLabel { cluster, stripe, place, origin };
-        let mut header = Self { label, file_id, flags, slot_hashes, sums_digest: 0 };
+        let slots_hash = slot_hashes.iter().fold(0, |all, hash| all ^ hash);
+        let mut header = Self { label, file_id, flags, slot_hashes, slots_hash, sums_digest: 0 };
         header.sums_digest = header.check() ^ check;
         let stream = |pair| read_stream(file, &StreamSlot::read_from_bytes(slot(pair)).ok()?);
         Some((header, (1..pairs).map(stream).collect::<Option<_>>()?))
@@ -182,7 +186,7 @@ impl LogHeader {
     /// applied.
     #[inline]
     pub fn change_id(&self) -> u32 {
-        self.slots_hash() ^ self.sums_digest
+        self.slots_hash ^ self.sums_digest
     }
 
     #[inline]
@@ -230,7 +234,8 @@ impl LogHeader {
     fn write_slot(&mut self, file: &mut [u8], pair: usize, slot: &[u8]) {
         self.flags ^= 1 << pair;
         file[slot_offset(pair, self.flags)..][..SLOT_BYTES].copy_from_slice(slot);
-        self.slot_hashes[pair] = hash(slot, pair as u64);
+        let new = hash(slot, pair as u64);
+        self.slots_hash ^= std::mem::replace(&mut self.slot_hashes[pair], new) ^ new;
     }
 
     #[inline]
@@ -243,11 +248,6 @@ impl LogHeader {
     fn check(&self) -> u32 {
         // The odd factor spreads a flipped flag over many bits.
         self.change_id() ^ (self.flags ^ self.flags >> 16).wrapping_mul(0x9E37_79B1)
-    }
-
-    #[inline]
-    fn slots_hash(&self) -> u32 {
-        self.slot_hashes.iter().fold(0, |all, hash| all ^ hash)
     }
 }
 
@@ -268,16 +268,23 @@ impl StreamSlot {
     }
 }
 
-/// Writes the header of the record of `stream`'s next delta, which is already in place.
+/// Writes the header of the record of `stream`'s next delta. It hashes `delta` and not the file's copy,
+/// whose cache lines may still be on their way.
 #[inline]
-pub fn seal_record(file: &mut [u8], entry: LogEntry, stream: &StreamLog) {
+pub fn seal_record(file: &mut [u8], entry: LogEntry, delta: &[u8], stream: &StreamLog) {
     let LogEntry { delta_bytes, length_before, .. } = entry;
     let previous_record = stream.entries.back().map_or(0, |previous| previous.offset);
-    let header = RecordHeader { checksum: 0, delta_bytes, previous_record, length_before };
-    let record = &mut file[entry.record()];
-    record[..RECORD_HEADER_BYTES].copy_from_slice(header.as_bytes());
-    let checksum = hash(&record[4..], stream.position().0 + 1);
-    record[..4].copy_from_slice(&checksum.to_le_bytes());
+    let mut header = RecordHeader { checksum: 0, delta_bytes, previous_record, length_before };
+    header.checksum = header.checksum_with(delta, stream.position().0 + 1);
+    file[entry.record()][..RECORD_HEADER_BYTES].copy_from_slice(header.as_bytes());
+}
+
+impl RecordHeader {
+    #[inline]
+    fn checksum_with(&self, delta: &[u8], position: u64) -> u32 {
+        let fields = u64::from(self.previous_record) << 32 | u64::from(self.length_before);
+        hash(delta, position) ^ hash(&fields.to_le_bytes(), 0)
+    }
 }
 
 fn read_stream(file: &[u8], slot: &StreamSlot) -> Option<StreamLog> {
@@ -291,15 +298,22 @@ fn read_stream(file: &[u8], slot: &StreamSlot) -> Option<StreamLog> {
     };
     let mut offset = slot.last_record;
     for position in (slot.stable..applied.0).rev().map(|before| before + 1) {
-        let (RecordHeader { checksum, delta_bytes, previous_record, length_before }, _) =
-            RecordHeader::read_from_prefix(file.get(offset as usize..)?).ok()?;
+        let (header, _) = RecordHeader::read_from_prefix(file.get(offset as usize..)?).ok()?;
+        let RecordHeader { checksum, delta_bytes, previous_record, length_before } = header;
         let entry = LogEntry { offset, delta_bytes, length_before };
-        (hash(&file.get(entry.record())?[4..], position) == checksum).then_some(())?;
+        (header.checksum_with(file.get(entry.delta())?, position) == checksum).then_some(())?;
         stream.entries.push_front(entry);
         stream.size_bytes += delta_bytes as usize;
         offset = previous_record;
     }
     Some(stream)
+}
+
+/// The parts of the file that a commit of one stream may write.
+#[inline]
+pub fn commit_ranges(lane: usize) -> [Range<usize>; 2] {
+    let slots = slot_offset(1 + lane, 0);
+    [COMMIT_WORD_OFFSET..COMMIT_WORD_OFFSET + 8, slots..slots + 2 * SLOT_BYTES]
 }
 
 #[inline]
