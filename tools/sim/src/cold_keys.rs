@@ -52,6 +52,8 @@ impl ColdLane {
         );
         world.bootstrap().unwrap();
         world.set_load_level(LoadLevel::Idle);
+        let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+        stopwatches.for_each(|it| it.stop_stalling());
         let (owner, socket) = connect(&mut world);
         let mut lane = Self { world, socket };
         for first in (0..KEYS).step_by(20) {
@@ -116,12 +118,17 @@ fn cold_keys() -> impl ExactSizeIterator<Item = usize> {
     (KEYS / 2..KEYS).step_by(10)
 }
 
+/// About one key in 200 lies in an overflow block behind another with its tag, and so takes two decodes.
+fn assert_within(hops: &[f64], most: f64) {
+    assert!(hops.iter().filter(|&&it| it > most).count() <= 3, "{hops:.1?}");
+}
+
 #[test]
 fn a_cold_read_waits_for_one_round_trip_of_the_stripe() {
     let mut lane = ColdLane::new();
     let hops = Vec::from_iter(cold_keys().map(|it| lane.get(it..it + 1)));
     assert!(hops.iter().filter(|&&it| it > 2.2).count() > 70, "the keys are not cold: {hops:.1?}");
-    assert!(hops.iter().all(|&it| it < 4.2), "{hops:.1?}");
+    assert_within(&hops, 4.2);
 }
 
 #[test]
@@ -132,7 +139,7 @@ fn a_cold_write_waits_for_one_more_and_an_insert_for_no_split() {
     // The first insert decodes the end of the lane.
     set(KEYS);
     let hops = Vec::from_iter(cold_keys().chain(KEYS + 1..KEYS + 60).map(set));
-    assert!(hops.iter().all(|&it| it < 6.2), "{hops:.1?}");
+    assert_within(&hops, 6.2);
 }
 
 /// A miniature lane has up to four decodes in flight, so a key takes half a hop or less.
@@ -142,7 +149,7 @@ fn the_cold_keys_of_a_pipeline_or_of_one_request_are_decoded_together() {
     let hops = lane.get(cold_keys());
     assert!(hops < 100.0, "{hops:.1}");
 
-    // More keys than are tried in one turn come first.
+    // Many keys that are not cold come first.
     let keys = std::iter::repeat_n(0, 400).chain(cold_keys().map(|it| it + 5));
     let mget = ["MGET".to_owned()].into_iter().chain(keys.map(key)).collect();
     let hops = lane.exchange([mget].into_iter(), VALUE, 500);

@@ -21,7 +21,7 @@ pub struct NodeProcess {
     pub node: Node,
     pub clock: MachineClock,
     /// `None` during a turn, while the thread-local clock functions have it.
-    stopwatch: Option<Stopwatch>,
+    pub stopwatch: Option<Stopwatch>,
     /// The kill that is waiting for its moment.
     pub kill: Option<Rc<MidTurnKill>>,
     /// A dictionary that has been trained, and when the node is to hear of it.

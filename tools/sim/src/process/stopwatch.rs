@@ -29,6 +29,11 @@ impl Stopwatch {
         Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
     }
 
+    #[cfg(test)]
+    pub fn stop_stalling(&mut self) {
+        (self.gap_chance, self.slow_readings) = (0.0, 0);
+    }
+
     /// Runs a node's `turn` with these clocks.
     pub fn during(self, turn: impl FnOnce()) -> Self {
         RUNNING.set(Some(self));
