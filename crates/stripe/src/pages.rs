@@ -483,6 +483,21 @@ mod tests {
     }
 
     #[test]
+    fn a_rebuild_prefaults_all_but_its_first_step_once_and_just_ahead_of_itself() {
+        let (mut pages, length) = (LanePages::new(Geometry::REAL), 4 * PREFAULT_STEP_BYTES + 1024);
+        pages.resize_to(length as u32);
+        let (base, mut next) = (pages.bytes().as_ptr().addr(), PREFAULT_STEP_BYTES);
+        for first in (0..pages.count()).step_by(64) {
+            let Some(range) = pages.prefault_ahead(PageSpan { first, count: 64 }) else { continue };
+            let reached = (first as usize + 64) << 10;
+            assert_eq!(range.start - base, next);
+            assert!((reached..=reached + PREFAULT_STEP_BYTES).contains(&next));
+            next = range.end - base;
+        }
+        assert_eq!(next, length);
+    }
+
+    #[test]
     fn a_new_page_is_valid_with_no_delta() {
         let mut pages = LanePages::new(GEOMETRY);
         pages.resize_to(1);

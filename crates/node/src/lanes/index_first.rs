@@ -3,7 +3,7 @@
 
 use cluster::LaneId;
 use keyspace::IndexWalk;
-use stripe::RepairScope;
+use stripe::{RepairScope, VerifyPages};
 
 use super::TxnOptions;
 use super::table::LaneTable;
@@ -31,6 +31,8 @@ pub fn decode_indexes(
     window: usize,
     options: TxnOptions,
 ) -> bool {
+    // The walk follows pointers, and may have been started by a page that is damaged.
+    let options = TxnOptions { verify: VerifyPages::Always, ..options };
     let (mut unfinished, mut in_flight) = (Vec::new(), 0);
     for id in lanes.filter(|_| probes::takes_shortcuts()) {
         let Some((data, io)) = table.data_mut(id) else { continue };
