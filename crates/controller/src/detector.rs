@@ -213,7 +213,6 @@ impl FailureDetector {
     /// Forgets how long members have been down or healthy, after a gap in the controller's watch.
     pub fn restart(&mut self, now: MonoTime) {
         self.restart_calm(now);
-        self.slowness.restart();
         for health in self.members.values_mut() {
             (health.down_since, health.healthy_since) = (None, None);
         }
@@ -278,7 +277,10 @@ impl FailureDetector {
         self.early_eviction_at = findings.early_eviction_at;
         let mut severity =
             if was == (quorum, self.overruled_at) { Severity::None } else { Severity::Minor };
-        if self.slowness.assess(evidence, |pod| hears_most && !self.congestion.affects(pod)) {
+        if self
+            .slowness
+            .assess(evidence, &self.jitter, |pod| hears_most && !self.congestion.affects(pod))
+        {
             severity = Severity::Minor;
         }
         for (&node, health) in &mut self.members {

@@ -5,11 +5,13 @@
 //! peers on two other hosts report it. If the two ends of one link report only each other, one of them
 //! is the suspect, since either's absence takes the link out of use.
 //!
-//! A suspect is marked slow in the map, and `plan` then takes its lanes away. Three guards keep that
+//! A suspect is marked slow in the map, and `plan` then takes its lanes away. Four guards keep that
 //! from doing harm:
 //!
 //! - **A busy node is not marked.** If it uses far more CPU than its pod's median, a hot key or a
 //!   costly request explains its delay, and would only move with the lane.
+//! - **In a pod that is saturated, a suspect must stay one for a while,** unless its delay is well beyond
+//!   the hiccups that are widespread there. A saturated pod always has a node with the longest queue.
 //! - **At most one or two hosts of a pod are marked.** If more are suspects, or the pod is congested,
 //!   the trouble is not theirs, and no further one is marked.
 //! - **Probation doubles** each time that a pod has another slow host. So a node that is well only
@@ -22,12 +24,19 @@ use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId, SlowPart, Slowne
 use probes::{RarePath, reach};
 
 use crate::evidence::Evidence;
+use crate::jitter::JitterHistory;
 
 /// How long a slow node must be no suspect before it is given lanes again, the first time.
 const PROBATION_PERIOD: Duration = Duration::from_secs(4);
 const MAX_PROBATION_DOUBLINGS: u32 = 7;
 /// A pod's count of doublings restarts if it has no new slow host for this long.
 const DOUBLINGS_RESET_AFTER: Duration = Duration::from_secs(30 * 60);
+/// A suspect is marked at once if its delay is this many times the pod's widespread hiccups, and otherwise
+/// only once it has been a suspect for [`MARGINAL_SUSPICION_TIME`].
+const CLEAR_DELAY_FACTOR: u32 = 2;
+const MARGINAL_SUSPICION_TIME: Duration = Duration::from_secs(20);
+/// On a crowded machine, a node or the controller misses a moment every few seconds.
+const MAX_STREAK_GAP: Duration = Duration::from_secs(2);
 /// A pod of this many hosts may have two of them marked, and a smaller one only one.
 const HOSTS_FOR_TWO_SLOW: usize = 16;
 /// A node is busy if it uses this much of a core, or else twice its pod's median and this margin.
@@ -38,20 +47,35 @@ const CPU_MARGIN_PERCENT: u32 = 2;
 pub(crate) struct SlownessDetector {
     /// The members that the next map should call slow.
     verdicts: BTreeMap<NodeId, Slowness>,
-    /// Since when each member that the map calls slow has been heard, and no suspect.
-    well_since: BTreeMap<NodeId, MonoTime>,
+    /// The members that the map calls slow, and that are heard and no suspects.
+    well: Streaks,
+    suspected: Streaks,
     /// When each pod last had a new slow host, and how many times its probation has doubled.
     doublings: BTreeMap<PodId, (MonoTime, u32)>,
+}
+
+/// When each of some nodes was first and last seen in a state, with no gap of [`MAX_STREAK_GAP`].
+#[derive(Debug, Default)]
+struct Streaks(BTreeMap<NodeId, (MonoTime, MonoTime)>);
+
+impl Streaks {
+    fn extend(&mut self, nodes: impl Iterator<Item = NodeId>, now: MonoTime) {
+        self.0.retain(|_, &mut (_, last)| now - last < MAX_STREAK_GAP);
+        nodes.for_each(|node| self.0.entry(node).or_insert((now, now)).1 = now);
+    }
+
+    fn end(&mut self, node: NodeId) {
+        self.0.remove(&node);
+    }
+
+    fn length(&self, node: NodeId) -> Duration {
+        self.0.get(&node).map_or(Duration::ZERO, |&(first, last)| last - first)
+    }
 }
 
 impl SlownessDetector {
     pub fn verdict(&self, node: NodeId) -> Option<Slowness> {
         self.verdicts.get(&node).copied()
-    }
-
-    /// Forgets how long members have been well, after a gap in the controller's watch.
-    pub fn restart(&mut self) {
-        self.well_since.clear();
     }
 
     /// Follows a new map, which another controller may have written.
@@ -67,20 +91,23 @@ impl SlownessDetector {
     }
 
     /// Updates the verdicts, and returns whether they have changed. Only in a pod that `is_trusted`
-    /// does a node begin or end its probation.
-    pub fn assess(&mut self, evidence: &Evidence, is_trusted: impl Fn(PodId) -> bool) -> bool {
+    /// does a node begin its probation.
+    pub fn assess(
+        &mut self,
+        evidence: &Evidence,
+        jitter: &JitterHistory,
+        is_trusted: impl Fn(PodId) -> bool,
+    ) -> bool {
         let (map, now) = (evidence.map, evidence.now);
         let busy = busy_nodes(evidence);
         let mut suspects = suspects(evidence, &busy);
-        let is_well =
-            |&node: &NodeId| evidence.heard.contains_key(&node) && !suspects.contains_key(&node);
-        let well = marked(map).map(|(node, _)| node).filter(is_well);
-        self.well_since =
-            well.map(|node| (node, self.well_since.get(&node).copied().unwrap_or(now))).collect();
+        let heard = marked(map).map(|(node, _)| node).filter(|it| evidence.heard.contains_key(it));
+        self.well.extend(heard, now);
+        suspects.keys().for_each(|&node| self.well.end(node));
+        self.suspected.extend(suspects.keys().copied(), now);
         let has_passed = |node| {
-            let pod = evidence.pod(node);
-            let probation = PROBATION_PERIOD * (1 << self.doublings.get(&pod).map_or(0, |it| it.1));
-            self.well_since.get(&node).is_some_and(|&since| now - since >= probation)
+            let doublings = self.doublings.get(&evidence.pod(node)).map_or(0, |&(_, count)| count);
+            self.well.length(node) >= PROBATION_PERIOD * (1 << doublings)
         };
         let mut verdicts: BTreeMap<_, _> = marked(map).filter(|&(it, _)| !has_passed(it)).collect();
 
@@ -90,7 +117,10 @@ impl SlownessDetector {
         for (node, slowness) in suspects {
             let pod = evidence.pod(node);
             let slow_count = slow_hosts.range((pod, "")..).take_while(|(it, _)| *it == pod).count();
-            if is_trusted(pod) && can_spare(slow_count, pod, map) {
+            let is_clear = Duration::from_millis(slowness.wait_ms.into())
+                >= jitter.widespread(pod, now) * CLEAR_DELAY_FACTOR
+                || self.suspected.length(node) >= MARGINAL_SUSPICION_TIME;
+            if is_clear && is_trusted(pod) && can_spare(slow_count, pod, map) {
                 reach(RarePath::NodeFoundSlow);
                 verdicts.insert(node, self.verdict(node).unwrap_or(slowness));
             }

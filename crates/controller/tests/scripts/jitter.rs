@@ -17,7 +17,7 @@ impl TestCluster {
         }
     }
 
-    fn hiccup(&mut self, nodes: &[usize], length: Duration) {
+    pub fn hiccup(&mut self, nodes: &[usize], length: Duration) {
         self.freeze_under_load(nodes);
         self.run(length);
         self.set(nodes.iter().copied(), Running);

@@ -142,6 +142,26 @@ fn when_several_hosts_are_slow_at_once_none_is_evicted() {
 }
 
 #[test]
+fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_evicted() {
+    let mut cluster = TestCluster::of(12);
+    let before = cluster.map();
+    let saturate = |cluster: &mut TestCluster, seconds: usize| {
+        (0..seconds * 3).for_each(|step| cluster.hiccup(&[6 + step % 6], ms(135)));
+    };
+    saturate(&mut cluster, 5);
+    for node in 0..4 {
+        cluster.slow_down(node);
+        saturate(&mut cluster, 10);
+        cluster.speed_up();
+    }
+    assert_eq!(cluster.map(), before);
+
+    cluster.slow_down(0);
+    saturate(&mut cluster, 22);
+    assert_eq!(cluster.lanes(0), 0);
+}
+
+#[test]
 fn hosts_that_turn_slow_one_after_another_cause_no_cascade() {
     let mut cluster = TestCluster::of(24);
     for node in 0..8 {
