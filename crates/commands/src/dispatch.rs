@@ -88,6 +88,7 @@ impl CommandEngine {
         // A scan that has begun was allowed then, and must not be left half done.
         let restricted_user =
             session.user.as_ref().filter(|user| !user.is_unrestricted && session.scan.is_none());
+        let is_restricted = restricted_user.is_some();
         shared.access.restricted_caller = restricted_user.map(|user| (client, user.clone()));
         if shared.observers.tracker.is_active() && !shared.observers.tracker.begin_request(client) {
             host.forbid_look_back();
@@ -105,7 +106,10 @@ impl CommandEngine {
             closing: false,
         };
         let outcome = match command {
-            Ok(command) if let Err(failure) = check_rights(&context, command, args, queueing) => {
+            Ok(command)
+                if is_restricted
+                    && let Err(failure) = check_rights(&context, command, args, queueing) =>
+            {
                 reject(&mut context, args, failure)
             }
             Ok(command) if queueing && !command.has_flag(CommandFlag::Unqueued) => {
@@ -142,7 +146,6 @@ fn admit(
     Ok(command)
 }
 
-#[inline]
 fn check_rights(
     context: &RequestContext<'_>,
     command: &CommandSpec,
@@ -150,7 +153,7 @@ fn check_rights(
     queueing: bool,
 ) -> CommandResult {
     let origin = if queueing { DenialContext::Multi } else { DenialContext::TopLevel };
-    authorize(&context.shared.access, (command, args), origin, context.meter, context.now_us)
+    authorize(&context.shared.access, command, args, origin, context.meter, context.now_us)
 }
 
 /// Asks the node whether a request that may be costly can run now.
@@ -295,6 +298,10 @@ fn finish_request(
             CommandFailure::Abort(_) => unreachable!("an abort is handled by its transaction"),
         };
         context.reply.error(&*error);
+        // A scan may have failed before it took its progress up again.
+        if let Some(scan) = context.session().scan.take() {
+            context.shared.session_bytes -= scan.held_bytes();
+        }
         context.shared.observers.stats.record_error(&error);
         context.shared.errors += 1;
     }

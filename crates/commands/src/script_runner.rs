@@ -142,7 +142,7 @@ impl<'b, 't, 'm> ScriptBridge<'b, 't, 'm> {
             return fail("ERR This Redis command is not allowed from script");
         }
         let CommandTxn { access, meter, now_us, .. } = *self.txn;
-        authorize(access, (command, args), DenialContext::Script, meter, now_us)?;
+        authorize(access, command, args, DenialContext::Script, meter, now_us)?;
         if command.has_flag(CommandFlag::Write) && self.access == ScriptAccess::Read {
             return fail("ERR Write commands are not allowed from read-only scripts.");
         }

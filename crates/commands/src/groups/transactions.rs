@@ -180,7 +180,7 @@ fn run_queue(
         slot = same_slot(slot, command.slot(args)?)?;
         // The user's rights may have changed since the command was queued.
         let RequestContext { shared, meter, now_us, .. } = &*context;
-        authorize(&shared.access, (command, args), DenialContext::Multi, meter, *now_us)?;
+        authorize(&shared.access, command, args, DenialContext::Multi, meter, *now_us)?;
     }
     if queue.dirty {
         return fail("EXECABORT Transaction discarded because of previous errors.");

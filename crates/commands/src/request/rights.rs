@@ -31,10 +31,10 @@ pub fn missing_right(
 }
 
 /// Fails, and logs the denial, unless the running request's user may run this command.
-#[inline]
 pub fn authorize(
     access: &AccessControl,
-    (command, args): (&CommandSpec, RequestArgs<'_>),
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
     context: DenialContext,
     meter: &RequestMeter,
     unix_us: u64,

@@ -108,6 +108,18 @@ fn a_flush_that_has_begun_is_finished_though_its_right_is_withdrawn() {
 }
 
 #[test]
+fn a_scan_that_has_failed_does_not_exempt_the_next_request() {
+    let mut clients = with_users("user default on nopass ~* +@all -get");
+    clients.host.faults = vec![HostFault::Wait];
+    let step =
+        clients.clients.step(clients.ids[0], b"keys *\r\n", &mut clients.host, &mut Vec::new());
+    assert_eq!(step, StepResult::Waiting);
+    // This fails before it takes up its progress, as one that runs out of time could.
+    assert_contains(clients.ask(&format!("keys {}", "*".repeat(2000))), "ERR");
+    assert_contains(clients.ask("get k"), "NOPERM");
+}
+
+#[test]
 fn one_user_cannot_go_on_guessing_at_anothers_password() {
     let mut clients = with_users(USERS);
     clients.ask(&format!(
