@@ -24,6 +24,9 @@ use crate::time::{TrueTime, millis};
 const MAX_STALENESS: Duration = millis(1000);
 const PING_INTERVAL: Duration = millis(400);
 const MAX_PENDING_REQUESTS: usize = 32;
+/// How many keys are picked between two pings. A connection makes no more reads than this in that
+/// time, or reading each evicted key again would evict the next for ever.
+const READS_PER_ROUND: usize = 24;
 
 pub struct CachingClient {
     pub actor: ActorId,
@@ -35,6 +38,7 @@ pub struct CachingClient {
 struct CachingConn {
     stream: BufferedSocket,
     is_opt_in: bool,
+    reads_since_ping: usize,
     pending: VecDeque<PendingReply>,
     cache: BTreeMap<KeyId, CachedValue>,
 }
@@ -76,7 +80,7 @@ impl CachingClient {
         if self.next_round <= network.now && workload.load_level != LoadLevel::Idle {
             self.next_round = network.now + PING_INTERVAL;
             self.conns.values_mut().for_each(|conn| conn.ping(network.now));
-            for _ in 0..8 {
+            for _ in 0..READS_PER_ROUND {
                 self.read_some_key(network, workload, map);
             }
         }
@@ -89,7 +93,7 @@ impl CachingClient {
 
     fn read_some_key(&mut self, network: &mut SimNetwork, workload: &Workload, map: &ClusterMap) {
         let current = workload.current();
-        let id = current[self.rng.magnitude(1, current.len()) - 1];
+        let id = current[self.rng.between(0, current.len() - 1)];
         let key = &workload.keys[id.0];
         if !matches!(key.kind, KeyKind::Plain | KeyKind::Session | KeyKind::Counter) {
             return;
@@ -108,7 +112,8 @@ impl CachingClient {
 impl CachingConn {
     fn new(stream: BufferedSocket, mode: &str) -> Self {
         let (pending, cache) = Default::default();
-        let mut conn = Self { stream, is_opt_in: mode == "OPTIN", pending, cache };
+        let mut conn =
+            Self { stream, is_opt_in: mode == "OPTIN", reads_since_ping: 0, pending, cache };
         conn.send("HELLO 3", PendingReply::Ignored);
         conn.send(&format!("CLIENT TRACKING ON {mode}"), PendingReply::Ignored);
         conn
@@ -120,15 +125,17 @@ impl CachingConn {
     }
 
     fn ping(&mut self, now: TrueTime) {
+        self.reads_since_ping = 0;
         if self.pending.len() < MAX_PENDING_REQUESTS {
             self.send("PING", PendingReply::Pong { sent: now });
         }
     }
 
     fn read(&mut self, id: KeyId, workload: &Workload) {
-        if self.pending.len() >= MAX_PENDING_REQUESTS {
+        if self.pending.len() >= MAX_PENDING_REQUESTS || self.reads_since_ping == READS_PER_ROUND {
             return;
         }
+        self.reads_since_ping += 1;
         if self.is_opt_in {
             self.send("CLIENT CACHING YES", PendingReply::Ignored);
         }
