@@ -64,6 +64,9 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [055 Lanes that outlive their process](055-lanes-in-files.md) | State directories: the undo log, mass restarts, and finding out an old copy. | |
 | [058 State directories, for operators](058-state-directories-for-operators.md) | Counting the files once, when a node is safe to stop, and SIGTERM. | |
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | |
+| [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md) | `CLIENT TRACKING` with unsaved writes, and owners that are cut off or frozen. | |
+| [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md) | ACL files, and changing the cluster secret. | |
+| [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md) | Sampled times in `INFO commandstats`, and what the counters cost. | |
 | [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md) | Where a dictionary lives, how it is trained, and how records follow it. | |
 | [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md) | The index first, and direct decodes from any k holders. | |
 | [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md) | Which lanes a late node can take without a client noticing. | |

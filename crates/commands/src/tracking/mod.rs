@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use self::prefixes::PrefixTable;
 use self::reads::{ReadId, ReadTable, TrackedRead};
 use crate::client_id::ClientId;
-use crate::failure::{CommandResult, fail};
+use crate::failure::CommandResult;
 
 /// The push that tells a client to drop all that it has cached.
 pub const NULL_INVALIDATION: &[u8] = b">2\r\n$10\r\ninvalidate\r\n_\r\n";
@@ -35,8 +35,6 @@ const MAX_PUSHED_BYTES: usize = 2 << 20;
 /// How many reads one call may expire, and how many one call may sweep.
 const EXPIRED_READS_PER_CALL: usize = 512;
 const SWEPT_READS_PER_CALL: usize = 4096;
-const MAX_PREFIXES_PER_CLIENT: usize = 128;
-const MAX_PREFIX_BYTES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TrackingMode {
@@ -144,7 +142,8 @@ impl InvalidationTracker {
         no_loop: bool,
         prefixes: &[&[u8]],
     ) -> CommandResult {
-        self.check_prefixes(id, prefixes)?;
+        let known = self.client(id).map_or(&[][..], |client| &client.prefixes);
+        self.prefixes.check_new(known, prefixes, self.max_bytes / 2)?;
         self.last_cache_epoch += 1;
         let client = self.clients.entry(id).or_insert(TrackingClient {
             mode,
@@ -162,35 +161,6 @@ impl InvalidationTracker {
         }
         self.pushed_bytes = 0;
         self.evict_surplus();
-        Ok(())
-    }
-
-    fn check_prefixes(&self, id: ClientId, new: &[&[u8]]) -> CommandResult {
-        let known = self.client(id).map_or(&[][..], |client| &client.prefixes);
-        if known.len() + new.len() > MAX_PREFIXES_PER_CLIENT
-            || new.iter().any(|prefix| prefix.len() > MAX_PREFIX_BYTES)
-        {
-            return fail(format!(
-                "ERR a connection may track {MAX_PREFIXES_PER_CLIENT} prefixes, of at most \
-                 {MAX_PREFIX_BYTES} bytes each"
-            ));
-        }
-        let new_bytes: usize = new.iter().copied().map(PrefixTable::cost_bytes).sum();
-        if self.prefixes.held_bytes() + new_bytes > self.max_bytes / 2 {
-            return fail("ERR this node tracks as many prefixes as it has memory for");
-        }
-        for (index, &prefix) in new.iter().enumerate() {
-            let others = known.iter().map(|it| &**it).filter(|it| *it != prefix);
-            let mut others = others.chain(new[index + 1..].iter().copied());
-            if let Some(other) = others.find(|it| it.starts_with(prefix) || prefix.starts_with(it))
-            {
-                return fail(format!(
-                    "ERR Prefix '{}' overlaps with '{}'. Prefixes for a single client must not overlap.",
-                    prefix.escape_ascii(),
-                    other.escape_ascii()
-                ));
-            }
-        }
         Ok(())
     }
 

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use crate::client_id::ClientId;
+use crate::failure::{CommandResult, fail};
 
 /// About what one subscription costs, beside the two copies of its prefix.
 const OVERHEAD_BYTES: usize = 192;
+const MAX_PREFIXES_PER_CLIENT: usize = 128;
+const MAX_PREFIX_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct PrefixTable {
@@ -15,7 +18,7 @@ pub struct PrefixTable {
 }
 
 impl PrefixTable {
-    pub fn cost_bytes(prefix: &[u8]) -> usize {
+    fn cost_bytes(prefix: &[u8]) -> usize {
         OVERHEAD_BYTES + 2 * prefix.len()
     }
 
@@ -26,6 +29,35 @@ impl PrefixTable {
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
+    }
+
+    /// Fails unless a client with the `known` prefixes may add the `new` ones.
+    pub fn check_new(&self, known: &[Box<[u8]>], new: &[&[u8]], max_bytes: usize) -> CommandResult {
+        if known.len() + new.len() > MAX_PREFIXES_PER_CLIENT
+            || new.iter().any(|prefix| prefix.len() > MAX_PREFIX_BYTES)
+        {
+            return fail(format!(
+                "ERR a connection may track {MAX_PREFIXES_PER_CLIENT} prefixes, of at most \
+                 {MAX_PREFIX_BYTES} bytes each"
+            ));
+        }
+        let new_bytes: usize = new.iter().copied().map(Self::cost_bytes).sum();
+        if self.held_bytes + new_bytes > max_bytes {
+            return fail("ERR this node tracks as many prefixes as it has memory for");
+        }
+        for (index, &prefix) in new.iter().enumerate() {
+            let others = known.iter().map(|it| &**it).filter(|it| *it != prefix);
+            let mut others = others.chain(new[index + 1..].iter().copied());
+            if let Some(other) = others.find(|it| it.starts_with(prefix) || prefix.starts_with(it))
+            {
+                return fail(format!(
+                    "ERR Prefix '{}' overlaps with '{}'. Prefixes for a single client must not overlap.",
+                    prefix.escape_ascii(),
+                    other.escape_ascii()
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn subscribe(&mut self, client: ClientId, prefix: &[u8]) {

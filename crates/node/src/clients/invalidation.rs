@@ -18,6 +18,7 @@ impl ClientConns {
         tracker.expire_reads(context.txn_options.unix_ms);
         if is_tick {
             tracker.sweep();
+            self.runner.stats.tracking_bytes = tracker.held_bytes();
         }
     }
 

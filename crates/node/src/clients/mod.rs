@@ -116,6 +116,8 @@ impl WakeCondition {
 pub struct ClientStats {
     pub clients: usize,
     pub buffer_bytes: usize,
+    /// The size of the tables of `CLIENT TRACKING`, as of the last tick.
+    pub tracking_bytes: usize,
     pub reads: LatencyHistogram,
     pub writes: LatencyHistogram,
     pub refusals: u64,
