@@ -10,7 +10,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
-use testkit::program::{CapturedRun, expect_failure, redis_cli};
+use testkit::program::{CapturedRun, expect_failure, redis_cli, wait_to_print};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -168,8 +168,10 @@ fn the_certificate_and_its_authority_are_changed_while_a_client_writes() -> Resu
     assert_eq!(new.client(&cluster.address(0))?.call(&["GET", &key])?, count.to_string());
     assert!(old.client(&cluster.address(0))?.call(&["PING"]).is_err());
 
+    // A new node makes new connections, and it knows only the new authority.
+    let newcomer = ProcessId::Node(cluster.add_node(&[])?);
+    wait_to_print(cluster.supervised(newcomer).process(), "joined the cluster")?;
     cluster.kill(ProcessId::Node(1));
-    cluster.restart(ProcessId::Node(1))?;
     cluster.wait_until("protected")?;
     cluster.run(&["scrub"]).map(drop)
 }
