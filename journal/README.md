@@ -67,6 +67,8 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md) | `CLIENT TRACKING` with unsaved writes, and owners that are cut off or frozen. | |
 | [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md) | ACL files, and changing the cluster secret. | |
 | [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md) | Sampled times in `INFO commandstats`, and what the counters cost. | |
+| [078 A fast codec for records](078-a-fast-codec-for-records.md) | LZ4 against a format of our own that packs ids, and Zstandard. | |
 | [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md) | Where a dictionary lives, how it is trained, and how records follow it. | |
+| [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md) | Winning back margin at 4+2 after a drift in size. | |
 | [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md) | The index first, and direct decodes from any k holders. | |
 | [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md) | Which lanes a late node can take without a client noticing. | |

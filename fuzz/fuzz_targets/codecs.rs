@@ -4,7 +4,8 @@
 #[path = "../../crates/compression/tests/codecs/properties.rs"]
 mod properties;
 
-use compression as stripewell_compression;
+extern crate compression as stripewell_compression;
+
 use compression::{Dictionary, MAX_DICTIONARY_BYTES};
 
 libfuzzer_sys::fuzz_target!(|input: (u16, &[u8], &[u8])| {
