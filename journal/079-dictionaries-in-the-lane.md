@@ -37,6 +37,7 @@ the next dictionary, and would swell when its own was retired; and a cluster wit
 on and held out.
 
 A round takes 30 to 200 ms of another thread. So the interval doubles up to about four minutes while nothing wins, and is cut when writes begin to compress 5% differently.
+A round first scores the present dictionary, and trains only if that has changed, or if a dictionary may now be twice as large.
 Noise is found out by one call of the compressor on 100 KB, and never trained on.
 
 **Wrong guess.** That the trainer's memory went when its thread did. Zstandard uses the C library's allocator, which kept 8.6 MB in each node: 0.035x of 2 GB. Fixing

@@ -275,7 +275,7 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         't: 'k,
     {
         self.meter.reserve_for_commit(self.space.transaction_size())?;
-        self.meter.charge(KEY_ACCESS_NS + key.len())?;
+        self.meter.charge(KEY_ACCESS_NS + key.len() + self.space.take_expanded_bytes())?;
         self.meter.charge_memory(KEY_ACCESS_BYTES)?;
         // Comparing addresses is enough to recognize the very word that was hashed.
         let known = self.hashed_key.filter(|known| std::ptr::eq(known.bytes(), key));

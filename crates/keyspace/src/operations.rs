@@ -51,6 +51,7 @@ pub struct Keyspace<'m> {
     compressor: CompressorHandle<'m>,
     /// The bytes of the values that the transaction has put.
     put_bytes: usize,
+    expanded_bytes: usize,
 }
 
 impl<'m> Keyspace<'m> {
@@ -64,6 +65,7 @@ impl<'m> Keyspace<'m> {
             misses: 0,
             compressor: CompressorHandle::Own(None),
             put_bytes: 0,
+            expanded_bytes: 0,
         }
     }
 
@@ -97,7 +99,10 @@ impl<'m> Keyspace<'m> {
     pub(crate) fn value_of(&mut self, record: HeapRecord) -> Result<&[u8], TxnAbort> {
         match record.meta.dictionary() {
             None => self.memory.read(record.value().start, record.meta.value_bytes),
-            Some(_) => self.compressor.get().value_of(self.memory, record),
+            Some(_) => {
+                self.expanded_bytes += record.meta.written_value_bytes() as usize;
+                self.compressor.get().value_of(self.memory, record)
+            }
         }
     }
 
@@ -343,6 +348,13 @@ impl<'m> Keyspace<'m> {
     #[inline]
     pub fn misses(&self) -> u64 {
         self.misses
+    }
+
+    /// The bytes that have been decompressed since the last call, which may be far more than were
+    /// asked for.
+    #[inline]
+    pub fn take_expanded_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.expanded_bytes)
     }
 
     /// How large the transaction has grown.

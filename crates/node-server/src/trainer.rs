@@ -22,7 +22,7 @@ impl TrainingThread {
 
     #[cold]
     fn start(&mut self, job: TrainingJob, node: &mut Node) {
-        let failure = job.failure();
+        let failure = job.without_training();
         match thread::Builder::new().name("trainer".into()).spawn(|| job.run()) {
             Ok(thread) => self.0 = Some(thread),
             Err(error) => {

@@ -66,7 +66,7 @@ pub fn run_seed(
     let crash_before = attacker.random.below(4 * ATTACKS_PER_SEED);
     for index in 0..ATTACKS_PER_SEED {
         if index % 10 == 0 {
-            attacker.prepare_data()?;
+            if seed % 8 >= 6 { attacker.compress() } else { attacker.prepare_data() }?;
         }
         if index == crash_before {
             (attacker.log)("the owner crashes");
@@ -200,6 +200,20 @@ impl Attacker<'_> {
         }
         let pipeline = requests::fixtures(&mut self.random).iter().collect();
         self.send("costly values are set", &pipeline, 1, ReadPolicy::Discards, FILL_CPU_TIME)
+    }
+
+    /// Gives the lane a dictionary, and then sets the costly values, so that they are compressed.
+    fn compress(&mut self) -> anyhow::Result<()> {
+        let set = |key| {
+            Request::of(&format!("SET {TAG}sample{key}"))
+                .with(format!("sample {key}, ").repeat(200))
+        };
+        self.cluster.call(TAG.as_bytes(), &(0..400).map(set).collect::<Vec<_>>())?;
+        self.cluster.compress()?;
+        self.prepare_data()?;
+        let stats = self.cluster.owner(TAG.as_bytes()).map(|node| node.stats());
+        (self.log)(&format!("{:?}", stats.unwrap_or_default().compression));
+        Ok(())
     }
 
     /// Gives the node many keys, in one slot or in many. They may all expire at one moment.

@@ -195,6 +195,15 @@ impl InProcessCluster {
         Ok(())
     }
 
+    /// Lets the nodes train dictionaries on what they hold, and compress it. They train at no other time.
+    pub fn compress(&mut self) -> anyhow::Result<()> {
+        for _ in 0..8 {
+            self.run_for(Duration::from_millis(500))?;
+            self.nodes.iter_mut().for_each(NodeProcess::train);
+        }
+        Ok(())
+    }
+
     fn owner_index(&self, key: &[u8]) -> Option<usize> {
         let owner = self.map().owner(self.map().lane_of(commands::slot_of(key))).node;
         self.nodes.iter().position(|process| process.node.id() == owner)

@@ -158,6 +158,15 @@ impl NodeProcess {
         Ok(cost.cpu_time)
     }
 
+    /// Runs the node's job of training, if it has one. That is no part of a turn.
+    pub fn train(&mut self) {
+        self.heap.count(|| {
+            if let Some(job) = self.node.poll_training() {
+                self.node.handle_training(job.run());
+            }
+        });
+    }
+
     fn has_news(&self, conn: ConnId, socket: &Socket) -> bool {
         socket.has_hung_up() || socket.is_readable() && self.node.wants_input(conn)
     }

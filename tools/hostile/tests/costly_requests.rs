@@ -24,6 +24,24 @@ fn naming_a_large_value_many_times_takes_little_memory() -> anyhow::Result<()> {
 }
 
 #[test]
+fn reading_one_bit_of_a_compressed_value_is_charged_for_all_of_it() -> anyhow::Result<()> {
+    let mut cluster = cluster(1024)?;
+    let text = |first: u64| (first..).flat_map(|it| format!("item {},", it % 1009).into_bytes());
+    let set =
+        |key| Request::of(&format!("SET {{t}}{key}")).with(Vec::from_iter(text(key).take(1 << 20)));
+    (0..40).try_for_each(|key| cluster.call(KEY, &[set(key)]).map(drop))?;
+    cluster.compress()?;
+    cluster.call(KEY, &[set(0)])?;
+    assert!(cluster.owner(KEY).unwrap().stats().compression.saved_bytes > 1 << 19);
+
+    cluster.max_turn = cluster::timeouts::MAX_TURN;
+    let bits = (0..10_000)
+        .fold(Request::of("BITFIELD_RO {t}0"), |bits, _| bits.with("GET").with("u1").with("0"));
+    assert!(cluster.call(KEY, &[bits])?.starts_with(b"-ERR the request needed over 25 ms"));
+    Ok(())
+}
+
+#[test]
 fn a_sweep_that_yields_keeps_its_place_among_its_connections_replies() -> anyhow::Result<()> {
     let mut cluster = cluster(1024)?;
     let pair = |set: Request, key| set.with(format!("{{t}}{key:06}")).with("v");

@@ -24,6 +24,13 @@ fn hostile_requests_crash_stall_and_bloat_no_node_with_a_state_directory() {
 }
 
 #[test]
+fn hostile_requests_crash_stall_and_bloat_no_node_with_compressed_values() {
+    if let Some(complaint) = complaint("--from 6 --seeds 1") {
+        panic!("{complaint}");
+    }
+}
+
+#[test]
 fn the_fuzzer_notices_a_long_turn() {
     assert!(complaint("--seeds 1 --max-turn-ms 5").is_some_and(|it| it.contains("took a turn of")));
 }

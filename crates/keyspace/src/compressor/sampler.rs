@@ -9,6 +9,9 @@ use compression::{MAX_SAMPLE_BYTES, MIN_VALUE_BYTES, Samples};
 
 use crate::index::KeyHash;
 
+/// A long value gives this many samples, or a node with a few dozen such values would never have enough.
+const MAX_SAMPLES_PER_VALUE: usize = 4;
+
 /// A sampler. It takes nothing between one [`Self::finish`] and the next [`Self::begin`].
 #[derive(Default)]
 pub struct ValueSampler {
@@ -56,11 +59,12 @@ impl ValueSampler {
     /// Returns the bytes that were taken.
     #[cold]
     fn add(&mut self, key: KeyHash, value: &[u8]) -> usize {
-        let sample = &value[..value.len().min(MAX_SAMPLE_BYTES)];
-        if sample.len() < MIN_VALUE_BYTES || !self.seen.insert(key.0) {
+        if value.len() < MIN_VALUE_BYTES || !self.seen.insert(key.0) {
             return 0;
         }
-        self.samples.push(sample);
-        sample.len()
+        let before = self.samples.bytes();
+        let stride = MAX_SAMPLE_BYTES.max(value.len().div_ceil(MAX_SAMPLES_PER_VALUE));
+        value.chunks(stride).for_each(|piece| self.samples.push(piece));
+        self.samples.bytes() - before
     }
 }

@@ -19,7 +19,7 @@ use crate::table::HashTable;
 /// A record is rewritten if that saves one part in this many.
 const MIN_GAIN_RATIO: u32 = 16;
 /// The work that a lane may do with nothing gained. Trying a value costs its length.
-const IDLE_WORK_PER_MS: i64 = 20;
+const IDLE_WORK_PER_MS: i64 = 5;
 /// A rewrite earns this many times its cost, so a pass hurries if one record in about 100 gains.
 const WORK_PER_REWRITE: i64 = 8;
 /// The most work that can be earned in advance, by waiting and by rewriting.
@@ -197,7 +197,10 @@ impl HashTable<'_> {
     fn sample_bucket(&mut self, compressor: &mut ValueCompressor) -> Result<(), TxnAbort> {
         let random = SeededHash::of(&self.now_ms.to_le_bytes(), self.seed).value;
         let mut budget = StepBudget(4 * StepBudget::FULL.0);
-        for record in self.records_in(self.heap.bucket_at(random as u32).0)? {
+        let mut records = self.records_in(self.heap.bucket_at(random as u32).0)?;
+        let first = (random >> 32) as usize % records.len().max(1);
+        records.rotate_left(first);
+        for record in records {
             if !budget.is_spent()
                 && record.meta.kind.is_compressible()
                 && let Some(value) = self.copy_of_value(compressor, record)?

@@ -71,6 +71,8 @@ pub struct TrainingJob {
     max_bytes: usize,
     /// The dictionary to beat.
     rival: Option<Dictionary>,
+    /// How it did at the last training. If it still does, no other is trained.
+    last_training: Option<TrainingSummary>,
     /// The raw data that one copy of a dictionary serves.
     lane_bytes: u64,
     sampled_ms: u64,
@@ -80,6 +82,15 @@ pub struct TrainingJob {
 pub struct TrainingOutcome {
     winner: Option<TrainedDictionary>,
     had_rival: bool,
+    /// `None` if nothing was trained.
+    summary: Option<TrainingSummary>,
+}
+
+#[derive(Clone, Copy)]
+struct TrainingSummary {
+    max_bytes: usize,
+    /// The share of memory that the samples took with the better dictionary.
+    best_share: f64,
 }
 
 impl TrainingJob {
@@ -88,9 +99,9 @@ impl TrainingJob {
         self.run_with(compression::train)
     }
 
-    /// The outcome to report if the job cannot be run.
-    pub fn failure(&self) -> TrainingOutcome {
-        TrainingOutcome { winner: None, had_rival: self.rival.is_some() }
+    /// The outcome of a job that trains nothing, or cannot be run.
+    pub fn without_training(&self) -> TrainingOutcome {
+        TrainingOutcome { winner: None, had_rival: self.rival.is_some(), summary: None }
     }
 
     /// The same as [`Self::run`], with a quicker trainer than [`compression::train`], for a simulation.
@@ -102,11 +113,23 @@ impl TrainingJob {
             self.samples.score(self.codec, dictionary).stored_share()
                 + dictionary.bytes().len() as f64 / self.lane_bytes as f64
         };
-        let to_beat = ADOPTION_THRESHOLD * self.rival.as_ref().map_or(1.0, memory_share).min(1.0);
-        let winner = train(&self.samples, self.max_bytes).filter(|it| memory_share(it) < to_beat);
-        let trained_ms = self.sampled_ms;
-        let winner = winner.map(|dictionary| TrainedDictionary { dictionary, trained_ms });
-        TrainingOutcome { winner, ..self.failure() }
+        let (max_bytes, trained_ms) = (self.max_bytes, self.sampled_ms);
+        let rival_share = self.rival.as_ref().map_or(1.0, memory_share).min(1.0);
+        let is_unchanged = |last: TrainingSummary| {
+            max_bytes < 2 * last.max_bytes && !has_drifted(last.best_share, rival_share)
+        };
+        if self.rival.is_some() && self.last_training.is_some_and(is_unchanged) {
+            return self.without_training();
+        }
+        let winner = train(&self.samples, max_bytes)
+            .map(|dictionary| (memory_share(&dictionary), dictionary))
+            .filter(|&(share, _)| share < ADOPTION_THRESHOLD * rival_share);
+        let best_share = winner.as_ref().map_or(rival_share, |&(share, _)| share);
+        TrainingOutcome {
+            winner: winner.map(|(_, dictionary)| TrainedDictionary { dictionary, trained_ms }),
+            summary: Some(TrainingSummary { max_bytes, best_share }),
+            ..self.without_training()
+        }
     }
 }
 
@@ -116,6 +139,10 @@ pub fn codec_of(mode: CompressionMode) -> Option<Codec> {
         CompressionMode::Fast => Some(Codec::Fast),
         CompressionMode::Tight => Some(Codec::Tight),
     }
+}
+
+fn has_drifted(earlier_share: f64, share: f64) -> bool {
+    (share / earlier_share).max(earlier_share / share) > DRIFT_THRESHOLD
 }
 
 enum RoundStage {
@@ -140,6 +167,7 @@ pub struct TrainingScheduler {
     /// The size that a dictionary could have at the last round.
     last_dictionary_bytes: usize,
     has_drifted: bool,
+    last_training: Option<TrainingSummary>,
     pub adopted: u64,
 }
 
@@ -156,6 +184,7 @@ impl TrainingScheduler {
             baseline: None,
             last_dictionary_bytes: 0,
             has_drifted: false,
+            last_training: None,
             adopted: 0,
         }
     }
@@ -215,6 +244,10 @@ impl TrainingScheduler {
                         .as_ref()
                         .filter(is_young)
                         .map(|it| Dictionary::new(it.dictionary.bytes())),
+                    // A change can leave the share as it was, so the rarest rounds train regardless.
+                    last_training: self
+                        .last_training
+                        .filter(|_| self.interval < limits.max_interval),
                     lane_bytes,
                     sampled_ms: unix_ms,
                 }));
@@ -239,6 +272,7 @@ impl TrainingScheduler {
         let RoundStage::Training = std::mem::replace(&mut self.stage, RoundStage::Waiting) else {
             return;
         };
+        self.last_training = outcome.summary.or(self.last_training);
         if outcome.winner.is_some() {
             self.adopted += 1;
             self.interval = self.limits.min_interval;
@@ -270,8 +304,7 @@ impl TrainingScheduler {
         if window.raw_bytes >= self.limits.drift_window_bytes {
             self.window_start = written;
             let share = window.stored_share();
-            let change = share / *self.baseline.get_or_insert(share);
-            self.has_drifted |= change.max(1.0 / change) > DRIFT_THRESHOLD;
+            self.has_drifted |= has_drifted(*self.baseline.get_or_insert(share), share);
         }
     }
 }
