@@ -32,8 +32,10 @@ pub struct ReplyQueue {
     /// The gates of the held replies, in order, and then those of the running request.
     gates: VecDeque<ReplyGate>,
     current_request_gates: usize,
-    /// Whether there may be a push behind a held reply, with no null invalidation sent ahead of it.
-    has_held_pushes: bool,
+    /// How many of the held replies come before the last push.
+    holds_before_push: usize,
+    /// Whether a null invalidation has been sent ahead of those, since the last release or push.
+    is_push_announced: bool,
 }
 
 /// A reply that waits, and the replies after it that wait only for it.
@@ -107,7 +109,7 @@ impl ReplyQueue {
         match self.held.back_mut() {
             Some(last) => {
                 last.following_bytes += pushes.len();
-                self.has_held_pushes = true;
+                (self.holds_before_push, self.is_push_announced) = (self.held.len(), false);
             }
             None => self.release_bytes(pushes.len(), now),
         }
@@ -152,9 +154,13 @@ impl ReplyQueue {
             self.release_bytes(length + following_bytes, since);
             self.gates.drain(..gates);
             self.held.pop_front();
+            if self.holds_before_push > 0 {
+                (self.holds_before_push, self.is_push_announced) =
+                    (self.holds_before_push - 1, false);
+            }
         }
         self.bytes.replace(&errors);
-        if self.has_held_pushes {
+        if self.holds_before_push > 0 && !self.is_push_announced {
             self.overtake_stuck_reply(now);
         }
         awaited
@@ -163,16 +169,12 @@ impl ReplyQueue {
     /// A reply may be held for seconds, and the client must not use stale values for that long. The
     /// pushes stay where they are, since they may concern the held replies too.
     fn overtake_stuck_reply(&mut self, now: MonoTime) {
-        match self.held.front() {
-            Some(hold) if now - hold.since < HELD_INVALIDATION_TIMEOUT => return,
-            Some(_) => {
-                reach(RarePath::InvalidationOvertook);
-                self.bytes.replace(&[(self.released..self.released, NULL_INVALIDATION)]);
-                self.release_bytes(NULL_INVALIDATION.len(), now);
-            }
-            None => {}
+        if now - self.held[0].since >= HELD_INVALIDATION_TIMEOUT {
+            reach(RarePath::InvalidationOvertook);
+            self.bytes.replace(&[(self.released..self.released, NULL_INVALIDATION)]);
+            self.release_bytes(NULL_INVALIDATION.len(), now);
+            self.is_push_announced = true;
         }
-        self.has_held_pushes = false;
     }
 
     /// Until when the released replies should wait for the next one, which arrived with them and
