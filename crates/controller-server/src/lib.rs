@@ -68,6 +68,10 @@ struct BootstrapArgs {
     /// About how many hosts share stripes, and so share a rebuild
     #[arg(long, value_name = "N", default_value_t = 24)]
     pod_hosts: usize,
+    /// The most that a node sends a second for rebuilds [default: 1GiB]. `stripewell set repair-rate`
+    /// changes it later
+    #[arg(long, value_name = "SIZE", value_parser = values::rate)]
+    repair_rate: Option<u64>,
     /// How values are compressed: fast, tight or none. `stripewell set compress` changes it later
     #[arg(long, value_name = "CODEC", default_value = "fast")]
     compress: cluster::CompressionMode,
@@ -93,6 +97,7 @@ impl BootstrapArgs {
             nodes,
             stripes,
             pod_hosts,
+            repair_bytes_per_s: self.repair_rate,
             compression,
             hash_key: process::seed(),
         })

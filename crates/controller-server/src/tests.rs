@@ -36,6 +36,7 @@ fn start_controller(stripes: Option<u16>) -> (SocketAddr, CpuTimeQuery) {
     let (cpu_time, mut questions): (CpuTimeQuery, _) = tokio::sync::mpsc::channel(1);
     let serve = async move {
         let bootstrap = BootstrapConfig {
+            repair_bytes_per_s: None,
             compression: cluster::CompressionMode::Fast,
             code: ErasureCode { k: 4, m: 2 },
             nodes: NODES,
@@ -160,6 +161,7 @@ async fn the_cost_of_a_thousand_nodes() {
 #[test]
 fn each_controller_draws_a_hash_key_of_its_own() {
     let args = BootstrapArgs {
+        repair_rate: None,
         compress: cluster::CompressionMode::Fast,
         code: ErasureCode { k: 4, m: 2 },
         nodes: None,

@@ -15,6 +15,7 @@ mod blame;
 mod change_logger;
 mod congestion;
 mod decide;
+mod departures;
 mod detector;
 mod evidence;
 mod jitter;
@@ -42,6 +43,7 @@ use cluster::{
     ToNode, UnsupportedClusterVersion, VersionRange,
 };
 use decide::PlanTimer;
+use departures::Departures;
 use detector::{FailureDetector, Severity};
 use evidence::Evidence;
 use prober::{IndirectProbe, ProbeScheduler};
@@ -119,6 +121,7 @@ pub struct Controller {
     backup_config: Option<BackupConfig>,
     backup_ledger: BackupLedger,
     change_logger: ChangeLogger,
+    departures: Departures,
     is_store_writable: bool,
     outputs: VecDeque<ControllerOutput>,
 }
@@ -150,6 +153,7 @@ impl Controller {
             backup_config: None,
             backup_ledger: BackupLedger::default(),
             change_logger: ChangeLogger::default(),
+            departures: Departures::default(),
             is_store_writable: true,
             outputs: VecDeque::new(),
         }
@@ -416,6 +420,7 @@ impl Controller {
         let current = map.settings.backup.as_ref();
         self.backup_config.take_if(|it| it.settings(current, map.version()).as_ref() == current);
         self.backup_ledger.follow_map(&map, self.now);
+        self.departures.follow_map(&map, self.now);
         self.is_map_unannounced = true;
         self.plan_timer.note_new_map(self.now, self.batch_delay());
         self.review_at = self.now;

@@ -49,6 +49,7 @@ impl Controller {
             stats: self.nodes.records.get(&node).and_then(|record| record.stats.as_ref()),
         });
         status.add_backup(map, |lane| Some(self.backup_ledger.progress(lane, self.now)));
+        status.departed = self.departures.list(map, self.now);
 
         let has_no_map = |node| relations.get(node) == Some(&MapRelation::NoMap);
         let is_early = self.now - self.awake_since < STARTUP_GRACE_PERIOD

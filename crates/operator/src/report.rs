@@ -7,8 +7,8 @@ use std::fmt::{self, Display, Formatter};
 use cluster::SlotRange;
 use console::{Alignment, Style, measure_text_width, pad_str, style};
 use indicatif::HumanCount;
-use status::format::{self, NodeCondition, amount, bytes, count, micros};
-use status::{ClusterStatus, Health, LatencyPercentiles, NodeStatus};
+use status::format::{self, NodeCondition, RepairProgress, amount, bytes, count, micros};
+use status::{ClusterStatus, DepartedNode, Health, LatencyPercentiles, NodeStatus};
 
 /// In a cluster larger than this, only nodes that need attention are listed.
 const MAX_NODES: usize = 24;
@@ -40,7 +40,9 @@ impl Display for StatusReport<'_> {
             row(out, "Compress", self.status.compression.describe())?;
             self.traffic(out)?;
         }
-        self.nodes(out)
+        self.nodes(out)?;
+        writeln!(out)?;
+        wrap_paragraph(out, " ", &format::explain_terms(self.status), &Style::new().dim())
     }
 }
 
@@ -54,17 +56,22 @@ impl StatusReport<'_> {
             (colour(status.health), format::headline(status))
         };
         writeln!(out, "{} {}\n", colour.reverse().bold().apply_to(badge), style(verdict).bold())?;
-        wrap_paragraph(out, " ", &status.summary)?;
+        wrap_paragraph(out, " ", &status.summary, &Style::new())?;
         if !status.lost_slots.is_empty() {
             let total = count(status.lost_slots.iter().map(SlotRange::count).sum(), "slot");
             let most = if self.all { usize::MAX } else { MAX_SLOT_RANGES };
             let slots = format::slots(&status.lost_slots, most);
             writeln!(out)?;
-            wrap_paragraph(out, style("✗").red().bold(), &format!("{total} refused: {slots}"))?;
+            wrap_paragraph(
+                out,
+                style("✗").red().bold(),
+                &format!("{total} refused: {slots}"),
+                &Style::new(),
+            )?;
         }
         for warning in status.suspended_reason.iter().chain(&status.warnings) {
             writeln!(out)?;
-            wrap_paragraph(out, style("!").yellow().bold(), warning)?;
+            wrap_paragraph(out, style("!").yellow().bold(), warning, &Style::new())?;
         }
         writeln!(out)
     }
@@ -75,10 +82,13 @@ impl StatusReport<'_> {
         for node in nodes {
             *conditions.entry(NodeCondition::of(node)).or_insert(0) += 1;
         }
+        *conditions.entry(NodeCondition::Dead).or_insert(0) += self.status.departed.len();
         let conditions = conditions.iter().rev().map(|(it, &n)| (n, it.name(), tint(*it)));
-        let hosts: BTreeSet<_> = nodes.iter().map(|node| &node.host).collect();
-        let pods: BTreeSet<_> = nodes.iter().map(|node| node.pod).collect();
-        let spread = format!("on {} in {}", count(hosts.len(), "host"), count(pods.len(), "pod"));
+        let hosts: BTreeSet<_> = nodes.iter().filter(|it| it.living).map(|it| &it.host).collect();
+        let spread = match (count(hosts.len(), "host"), self.status.pod_count()) {
+            (hosts, ..=1) => format!("{hosts} up"),
+            (hosts, pods) => format!("{hosts} up, in {pods} pods"),
+        };
         row(out, "Nodes", format!("{}  {}", count_by_condition(conditions), style(spread).dim()))?;
 
         let keepers = nodes.iter().filter(|node| node.living && node.keeps_lanes).count();
@@ -97,53 +107,34 @@ impl StatusReport<'_> {
         let code = code.map(|code| format!("coded {code}")).unwrap_or_default();
         row(out, "Stripes", format!("{healths}  {}", style(code).dim()))?;
         match counts.by_slack.first() {
-            Some(&bare) if bare > 0 && !stripes.is_empty() => {
-                row(out, "", style(format!("{} with no slack left", count(bare, "stripe"))).red())
-            }
+            Some(&bare) if bare > 0 && !stripes.is_empty() => row(
+                out,
+                "",
+                style(format!("{} at risk from one more failure", count(bare, "stripe"))).red(),
+            ),
             _ => Ok(()),
         }
     }
 
     fn repair(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let repair = self.status.repair;
-        let (label, lanes) = match (repair.lanes, repair.moves) {
-            (0, 0) => return Ok(()),
-            (0, moves) => ("Moving", count(moves, "lane")),
-            (lanes, _) => ("Rebuild", count(lanes, "lane")),
+        let Some(RepairProgress { label, percent, time_left, detail }) =
+            RepairProgress::of(self.status)
+        else {
+            return Ok(());
         };
-        let total = repair.done_bytes + repair.pending_bytes;
-        if total == 0 {
-            return row(out, label, lanes);
-        }
-        let filled = (repair.done_bytes * BAR_CELLS / total) as usize;
+        let Some(percent) = percent else { return row(out, label, detail) };
+        let filled = (percent * BAR_CELLS / 100) as usize;
         let done = style("━".repeat(filled)).cyan();
         let rest = style("─".repeat(BAR_CELLS as usize - filled)).dim();
-        let left = repair.seconds_left.map(|it| format!(", about {} left", format::seconds(it)));
-        let percent = repair.done_bytes * 100 / total;
-        row(out, label, format!("{done}{rest} {percent}%{}", left.unwrap_or_default()))?;
-        let [pending, pace, limit] =
-            [repair.pending_bytes, repair.bytes_per_s, repair.limit_bytes_per_s].map(bytes);
-        let detail = format!("{pending} to go in {lanes}, at {pace}/s (limit {limit}/s a node)");
+        let left = time_left.map(|left| format!(", {left}")).unwrap_or_default();
+        row(out, label, format!("{done}{rest} {percent}%{left}"))?;
         row(out, "", style(detail).dim())
     }
 
     fn catch_up(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let ClusterStatus { repair, memory, .. } = self.status;
-        let overflows = repair.replay_log_overflows;
-        let lines = [
-            (repair.catching_up_lanes > 0).then(|| {
-                let lanes = count(repair.catching_up_lanes, "lane");
-                format!("{lanes} being given back, with no rebuild")
-            }),
-            (memory.dormant > 0).then(|| format!("{} of dormant lanes", bytes(memory.dormant))),
-            (memory.replay_logs > 0)
-                .then(|| format!("{} of replay logs for absent nodes", bytes(memory.replay_logs))),
-            (overflows > 0).then(|| {
-                format!("{} dropped for want of room", count(overflows as usize, "replay log"))
-            }),
-        ];
         let labels = ["Catch-up"].into_iter().chain(std::iter::repeat(""));
-        labels.zip(lines.iter().flatten()).try_for_each(|(label, line)| row(out, label, line))
+        let facts = format::catch_up_facts(self.status);
+        labels.zip(facts).try_for_each(|(label, fact)| row(out, label, fact))
     }
 
     fn backup(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -197,17 +188,23 @@ impl StatusReport<'_> {
     }
 
     fn nodes(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let mut shown: Vec<_> = self.status.nodes.iter().collect();
-        if !self.all && shown.len() > MAX_NODES {
+        let ClusterStatus { nodes, departed, .. } = self.status;
+        let mut shown: Vec<_> = nodes.iter().collect();
+        let mut most = usize::MAX;
+        if !self.all && nodes.len() > MAX_NODES {
             shown.retain(|it| NodeCondition::of(it) != NodeCondition::Up || it.unkept_lanes() > 0);
             shown.sort_by_key(|node| NodeCondition::of(node));
-            shown.truncate(MAX_TROUBLED_NODES);
+            most = MAX_TROUBLED_NODES;
+        } else if !self.all {
+            most = MAX_NODES + MAX_TROUBLED_NODES;
         }
-        if !shown.is_empty() {
+        let rows = shown.into_iter().map(cells).chain(departed.iter().map(departed_cells));
+        let rows: Vec<_> = rows.take(most).collect();
+        if !rows.is_empty() {
             writeln!(out)?;
-            table(out, &shown)?;
+            table(out, &rows)?;
         }
-        match self.status.nodes.len() - shown.len() {
+        match nodes.len() + departed.len() - rows.len() {
             0 => Ok(()),
             rest => {
                 let note = format!("{} not listed: --all lists them.", count(rest, "node"));
@@ -217,11 +214,11 @@ impl StatusReport<'_> {
     }
 }
 
-fn table(out: &mut Formatter<'_>, nodes: &[&NodeStatus]) -> fmt::Result {
+fn table(out: &mut Formatter<'_>, rows: &[[String; 8]]) -> fmt::Result {
     const TEXT_COLUMNS: usize = 3;
-    let heads = ["NODE", "HOST", "STATE", "LANES", "KEPT", "KEYS", "MEMORY", "OPS/S"];
+    let heads = ["NODE", "HOST", "STATE", "LANES", "STATE DIR", "KEYS", "MEMORY", "OPS/S"];
     let heads = heads.map(|head| style(head).dim().to_string());
-    let rows: Vec<_> = [heads].into_iter().chain(nodes.iter().map(|node| cells(node))).collect();
+    let rows: Vec<_> = [&heads].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| measure_text_width(&row[column])).max();
     let widths: Vec<_> = (0..rows[0].len()).filter_map(width).collect();
     for row in &rows {
@@ -241,7 +238,7 @@ fn cells(node: &NodeStatus) -> [String; 8] {
     let [keys, memory, requests] = stats.map_or(["-"; 3].map(String::from), |it| {
         [amount(it.keys), bytes(it.memory.resident), amount(requests)]
     });
-    let host = node.rack.iter().fold(node.host.clone(), |host, rack| format!("{rack}/{host}"));
+    let host = format::location(&node.host, node.rack.as_deref());
     let state = tint(condition).apply_to(condition.name()).to_string();
     let kept = match (node.keeps_lanes, node.unkept_lanes()) {
         (false, _) => "no".to_owned(),
@@ -251,12 +248,26 @@ fn cells(node: &NodeStatus) -> [String; 8] {
     [node.address.clone(), host, state, node.lanes().to_string(), kept, keys, memory, requests]
 }
 
+fn departed_cells(node: &DepartedNode) -> [String; 8] {
+    let state = format!("dead for {}", format::seconds(node.away_s));
+    let mut cells = ["-"; 8].map(String::from);
+    cells[0] = node.address.clone();
+    cells[1] = format::location(&node.host, node.rack.as_deref());
+    cells[2] = tint(NodeCondition::Dead).apply_to(state).to_string();
+    cells
+}
+
 fn row(out: &mut Formatter<'_>, label: &str, text: impl Display) -> fmt::Result {
     writeln!(out, "  {}{}", style(format!("{label:9}")).bold(), text.to_string().trim_end())
 }
 
 /// Writes a wrapped paragraph, with a hanging indent after `mark`.
-fn wrap_paragraph(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fmt::Result {
+fn wrap_paragraph(
+    out: &mut Formatter<'_>,
+    mark: impl Display,
+    text: &str,
+    style: &Style,
+) -> fmt::Result {
     write!(out, "{mark}")?;
     let mut column = 0;
     for word in text.split_whitespace() {
@@ -264,7 +275,7 @@ fn wrap_paragraph(out: &mut Formatter<'_>, mark: impl Display, text: &str) -> fm
             write!(out, "\n ")?;
             column = 0;
         }
-        write!(out, " {word}")?;
+        write!(out, " {}", style.apply_to(word))?;
         column += word.len() + 1;
     }
     writeln!(out)
@@ -327,12 +338,37 @@ mod tests {
             "6 up, 1 rebuilding, 1 catching-up",
             "7 nodes with a state directory",
             "Catch-up 40 lanes being given back",
-            "2.00 GiB of dormant lanes",
+            "2.00 GiB held by nodes that have come back",
             "9.00 MiB of replay logs",
             "3 replay logs dropped",
         ] {
             assert!(report.contains(text), "no {text:?} in\n{report}");
         }
+    }
+
+    #[test]
+    fn a_rebuild_that_cannot_go_on_says_why_and_shows_no_rate() {
+        let mut status = ClusterStatus::of_map(&samples::troubled(samples::map(8, 8), 3));
+        status.repair.pending_bytes = 1 << 30;
+        let report = lines(&status, false).join("\n");
+        assert!(
+            report.contains("waits for the missing nodes") && !report.contains("B/s"),
+            "{report}"
+        );
+    }
+
+    #[test]
+    fn departed_nodes_are_listed_and_every_term_is_explained() {
+        let status = samples::with_departed(ClusterStatus::of_map(&samples::map(8, 8)));
+        let report = lines(&status, false).join("\n");
+        for text in
+            ["8 up, 1 dead", "10.9.9.9:7000  host-gone  dead for 10 min", "A lane is a piece"]
+        {
+            assert!(report.contains(text), "no {text:?} in\n{report}");
+        }
+        assert!(!report.contains("whole") && !report.contains("pod"), "{report}");
+        let large = lines(&ClusterStatus::of_map(&samples::map(50, 64)), false).join(" ");
+        assert!(large.contains("in 2 pods") && large.contains("a group of hosts"), "{large}");
     }
 
     #[test]

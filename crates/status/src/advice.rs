@@ -1,5 +1,6 @@
 //! The sentences of a status: the reason for the cluster's health, and what an operator should do.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use cluster::{ErasureCode, MemberState, MemoryUsage, SlotRange};
@@ -18,17 +19,21 @@ const UNEVEN_PARITY_RATIO: f64 = 1.25;
 impl ClusterStatus {
     /// The reason for the cluster's health, and what to do about it.
     pub(crate) fn summarize(&self) -> String {
-        let slack = format!("Every stripe survives {}.", pluralize(self.slack, "more failure"));
+        let slack = match self.slack {
+            ..=0 => "No other host may fail meanwhile.".to_owned(),
+            1 => "Any one host can fail with no loss.".to_owned(),
+            hosts => format!("Any {hosts} hosts can fail with no loss."),
+        };
         let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
         let lost: usize = self.lost_slots.iter().map(SlotRange::count).sum();
         let (catching_up, restartable) = (self.catching_up_nodes(), self.restartable_nodes());
         match self.health {
-            Health::Protected => format!("Every lane is whole. {slack}"),
+            Health::Protected => format!("Every key has all its parity. {slack}"),
             Health::Repairing | Health::Degraded if away == 0 && !catching_up.is_empty() => {
                 format!("Catching {} up, to end the repair early. {slack}", addresses(&catching_up))
             }
             Health::Repairing => {
-                format!("Rebuilding {}. {slack}", pluralize(self.repair.lanes, "lane"))
+                format!("Rebuilding from parity, while every key can be read and written. {slack}")
             }
             Health::Degraded if away > 0 => {
                 format!("Waiting for {} to answer or be replaced. {slack}", pluralize(away, "node"))
@@ -36,7 +41,9 @@ impl ClusterStatus {
             Health::Degraded
                 if self.stripes.iter().any(|it| it.health == Health::Degraded && it.moving) =>
             {
-                format!("Moving lanes off their stand-ins, which refuse writes meanwhile. {slack}")
+                format!(
+                    "Moving data to a host of its own. Its keys refuse writes meanwhile. {slack}"
+                )
             }
             Health::Degraded => format!(
                 "No host with room is free for {}, where writes are refused: add a node, or \
@@ -85,6 +92,26 @@ impl ClusterStatus {
         self.slow_nodes().chunk_by(|one, next| one.host == next.host).filter_map(warn).collect()
     }
 
+    /// Warns if a stripe would find no place for its lane after the loss of one more host. A stripe
+    /// takes a host for each lane, and at most m hosts of a rack.
+    pub(crate) fn warn_of_no_spare_host(&self) -> Option<String> {
+        let code = self.code.filter(|_| self.health <= Health::Repairing)?;
+        let mut racks: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for node in self.nodes.iter().filter(|node| node.living && !node.draining) {
+            racks.entry(node.rack.as_ref().ok_or(&node.host)).or_default().insert(&node.host);
+        }
+        let m = usize::from(code.m);
+        let places: usize = racks.values().map(|hosts| hosts.len().min(m)).sum();
+        let needs_every_host = racks.values().any(|hosts| hosts.len() <= m);
+        (places <= code.width() && needs_every_host).then(|| {
+            format!(
+                "No spare host is left: {code} needs {}. If one fails, nothing is lost, but its data \
+                 has nowhere to be rebuilt, and writes are refused until it is back. Add a host.",
+                code.width()
+            )
+        })
+    }
+
     pub(crate) fn warn_of_unkept_lanes(&self) -> Option<String> {
         let nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.unkept_lanes() > 0));
         let lanes: u64 = nodes.iter().map(|node| node.unkept_lanes()).fold(0, u64::saturating_add);
@@ -109,7 +136,7 @@ impl MemoryStatus {
         (ratio >= PROMISED_RATIO && excess > UNEVEN_PARITY_RATIO).then(|| {
             format!(
                 "A few slots hold much of the data, so parity takes {excess:.1}x its share and the \
-                 whole {ratio:.2}x, over the {PROMISED_RATIO}x promised: use more hash tags, with \
+                 total is {ratio:.2}x, over the {PROMISED_RATIO}x promised: use more hash tags, with \
                  less under each."
             )
         })

@@ -18,6 +18,84 @@ pub fn headline(status: &ClusterStatus) -> &'static str {
     }
 }
 
+/// What the words stripe and lane mean, and pod too if there is more than one.
+pub fn explain_terms(status: &ClusterStatus) -> String {
+    let Some(code) = status.code else { return String::new() };
+    let pods = match status.pod_count() {
+        ..=1 => "",
+        _ => " A pod is a group of hosts that share stripes.",
+    };
+    format!(
+        "A lane is a piece of a node's memory. A stripe is {} of keys and {} of parity, each on \
+         another host, and any {} of them can rebuild the rest.{pods}",
+        count(code.k.into(), "lane"),
+        code.m,
+        code.k
+    )
+}
+
+/// A rebuild or the planned moves, in words.
+#[derive(Debug, serde::Serialize)]
+pub struct RepairProgress {
+    /// Which of the two it is.
+    pub label: &'static str,
+    /// How much is done, unless that is unknown or nothing can be done.
+    pub percent: Option<u64>,
+    /// Such as `about 40 s left`.
+    pub time_left: Option<String>,
+    /// What remains, and the rate.
+    pub detail: String,
+}
+
+impl RepairProgress {
+    /// Returns `None` if nothing is under way.
+    pub fn of(ClusterStatus { repair, health, .. }: &ClusterStatus) -> Option<Self> {
+        let (label, lanes) = match (repair.lanes, repair.moves) {
+            (0, 0) => return None,
+            (0, moves) => ("Moving", count(moves, "lane")),
+            (lanes, _) => ("Rebuild", count(lanes, "lane")),
+        };
+        let without_progress = |detail| Self { label, percent: None, time_left: None, detail };
+        let [pending, rate, limit] =
+            [repair.pending_bytes, repair.bytes_per_s, repair.limit_bytes_per_s].map(bytes);
+        let detail = match (repair.pending_bytes, repair.bytes_per_s) {
+            (_, 0) if *health == Health::Unavailable => {
+                return Some(without_progress(format!("of {lanes} waits for the missing nodes")));
+            }
+            (0, _) => return Some(without_progress(lanes)),
+            (_, 0) => format!("{pending} to go in {lanes}"),
+            _ => format!("{pending} to go in {lanes}, at {rate}/s (limit {limit}/s a node)"),
+        };
+        let percent = Some(repair.done_bytes * 100 / (repair.done_bytes + repair.pending_bytes));
+        // Lanes that wait for missing nodes count as pending, so no end is in sight.
+        let seconds_left = repair.seconds_left.filter(|_| *health != Health::Unavailable);
+        let time_left = seconds_left.map(|left| format!("about {} left", seconds(left)));
+        Some(Self { label, percent, time_left, detail })
+    }
+}
+
+/// What is being done for nodes that are away, or have come back.
+pub fn catch_up_facts(ClusterStatus { repair, memory, .. }: &ClusterStatus) -> Vec<String> {
+    let overflows = repair.replay_log_overflows as usize;
+    let facts = [
+        (repair.catching_up_lanes > 0).then(|| {
+            format!("{} being given back, with no rebuild", count(repair.catching_up_lanes, "lane"))
+        }),
+        (memory.dormant > 0)
+            .then(|| format!("{} held by nodes that have come back", bytes(memory.dormant))),
+        (memory.replay_logs > 0)
+            .then(|| format!("{} of replay logs for absent nodes", bytes(memory.replay_logs))),
+        (overflows > 0)
+            .then(|| format!("{} dropped for want of room", count(overflows, "replay log"))),
+    ];
+    facts.into_iter().flatten().collect()
+}
+
+/// `host`, or `rack/host`.
+pub fn location(host: &str, rack: Option<&str>) -> String {
+    rack.map_or_else(|| host.to_owned(), |rack| format!("{rack}/{host}"))
+}
+
 /// A node's condition in one word. The variants go from the most urgent to the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeCondition {

@@ -82,6 +82,8 @@ pub struct ClusterStatus {
     pub waiting: Vec<String>,
     /// The members, by pod, rack, host and address.
     pub nodes: Vec<NodeStatus>,
+    /// The nodes that have failed and are no longer members, until others take their addresses.
+    pub departed: Vec<DepartedNode>,
     /// How many stripes are in each state.
     pub stripe_counts: StripeCounts,
     /// Every stripe, by [`StripeId`](cluster::StripeId).
@@ -147,6 +149,19 @@ pub struct NodeStatus {
     pub stats: Option<NodeStats>,
 }
 
+/// A node that has failed, and whose lanes have all gone to others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepartedNode {
+    /// Where clients reached the node.
+    pub address: String,
+    /// The node's `--host` label.
+    pub host: String,
+    /// The node's `--rack` label, if it had one.
+    pub rack: Option<String>,
+    /// How long ago it failed.
+    pub away_s: u64,
+}
+
 impl NodeStatus {
     /// How many lanes the node holds or is being given.
     pub fn lanes(&self) -> usize {
@@ -176,6 +191,11 @@ pub struct MemberObservation<'a> {
 }
 
 impl ClusterStatus {
+    /// How many pods the members are in.
+    pub fn pod_count(&self) -> usize {
+        self.nodes.chunk_by(|one, next| one.pod == next.pod).count()
+    }
+
     /// The status from the map alone, which has no stats and trusts the map on who is up.
     pub fn of_map(map: &ClusterMap) -> Self {
         let mut status =
@@ -237,6 +257,7 @@ impl ClusterStatus {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
         status.warnings.extend(status.warn_of_slow_hosts());
+        status.warnings.extend(status.warn_of_no_spare_host());
         status.warnings.extend(status.memory.warning.clone());
         status.warnings.extend(status.compression.warning());
         status.warnings.extend(status.warn_of_unkept_lanes());

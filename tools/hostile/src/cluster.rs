@@ -58,6 +58,7 @@ impl InProcessCluster {
     pub fn form(shape: ClusterShape) -> anyhow::Result<Self> {
         let now = ClockReading { instant: MonoTime(1), unix_us: 1_800_000_000_000_000 };
         let bootstrap = BootstrapConfig {
+            repair_bytes_per_s: None,
             compression: cluster::CompressionMode::Fast,
             code: CODE,
             nodes: NODES,

@@ -173,6 +173,7 @@ impl Scenario {
             stripes: Some(stripes),
             pod_hosts,
             compression: self.compression,
+            repair_bytes_per_s: None,
             hash_key,
         }
     }

@@ -111,3 +111,10 @@ pub fn catching_up(mut status: ClusterStatus) -> ClusterStatus {
     status.repair.replay_log_overflows = 3;
     status
 }
+
+/// Adds a node that died ten minutes ago.
+pub fn with_departed(mut status: ClusterStatus) -> ClusterStatus {
+    let (address, host) = ("10.9.9.9:7000".to_owned(), "host-gone".to_owned());
+    status.departed.push(::status::DepartedNode { address, host, rack: None, away_s: 600 });
+    status
+}

@@ -43,7 +43,7 @@ function drawSquares(parent, cells) {
 /** A sentence with its `commands` set as code. */
 const withCodeSpans = (text) => text.split("`").map((part, index) => (index % 2 ? element("code", "", part) : part));
 const legendKey = (tone, ...children) => element("span", `key ${tone}`, ...children);
-const stateLabel = (state) => (state === "bare" ? "with no slack" : state);
+const stateLabel = (state) => (state === "bare" ? "at risk" : state);
 
 function legend(id, order, states) {
   const counts = order.map((state) => [state, states.filter((it) => it === state).length]);
@@ -75,26 +75,22 @@ function drawAnswer({ health, verdict, summary, warnings, slack, code, cluster, 
   setText("verdict", verdict);
   $("summary").replaceChildren(...withCodeSpans(summary));
   setText("slack", `${Math.max(slack, 0)}`);
-  setText("slack-note", `more ${slack === 1 ? "failure" : "failures"} that every stripe survives`);
+  setText("slack-note", `more ${slack === 1 ? "host" : "hosts"} can fail with no loss`);
   $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", ...withCodeSpans(warning))));
 }
 
-function drawRepair({ lanes, moves, done_bytes, pending_bytes, bytes_per_s, seconds_left }) {
-  $("repair").hidden = lanes + moves === 0;
-  const percent = Math.floor((100 * done_bytes) / (done_bytes + pending_bytes || 1));
-  $("repair-done").style.width = `${percent}%`;
-  setText("repair-share", `${lanes ? "Rebuild" : "Planned moves"} ${percent}%`);
-  setText("repair-detail", `${bytes(pending_bytes)} to go in ${count(lanes || moves, "lane")}, at ${bytes(bytes_per_s)}/s`);
-  setText("repair-left", seconds_left === null ? "" : `about ${duration(seconds_left)} left`);
+function drawRepair(repair) {
+  $("repair").hidden = repair === null;
+  if (repair === null) return;
+  const { label, percent, detail, time_left } = repair;
+  $("repair-bar").hidden = percent === null;
+  $("repair-done").style.width = `${percent ?? 0}%`;
+  setText("repair-share", percent === null ? label : `${label} ${percent}%`);
+  setText("repair-detail", detail);
+  setText("repair-left", time_left ?? "");
 }
 
-function drawCatchUp({ repair, memory }) {
-  const facts = [
-    repair.catching_up_lanes && `${count(repair.catching_up_lanes, "lane")} being given back, with no rebuild`,
-    memory.dormant && `${bytes(memory.dormant)} of dormant lanes`,
-    memory.replay_logs && `${bytes(memory.replay_logs)} of replay logs for absent nodes`,
-    repair.replay_log_overflows && `${count(repair.replay_log_overflows, "replay log")} dropped for want of room`,
-  ].filter(Boolean);
+function drawCatchUp(facts) {
   $("catch-up").hidden = facts.length === 0;
   $("catch-up").replaceChildren(legendKey("catching-up", `Catch-up: ${facts.join(" · ")}`));
 }
@@ -105,34 +101,38 @@ function drawBackup({ backup, code }) {
   $("backup").replaceChildren(legendKey(tone, backup ? `Backup: ${backup.lag}, in ${backup.url}` : "No backup"));
 }
 
-const place = (node) => (node.rack === null ? node.host : `${node.rack}/${node.host}`);
 const load = (node) => (node.resident === null ? "–" : `${bytes(node.resident)} · ${amount(node.requests_per_s)}/s`);
 const lanesConcerned = (node) => ({ rebuilding: node.unfinished_lanes, "catching-up": node.catching_up_lanes })[node.condition] ?? node.lanes;
 const laneSummary = (node) => (lanesConcerned(node) ? count(lanesConcerned(node), "lane") : "");
-const keeping = (node) => (node.unkept_lanes ? `${count(node.unkept_lanes, "lane")} not kept` : node.keeps_lanes ? "keeps its lanes" : "no state directory");
+const keeping = (node) => (node.unkept_lanes ? `${count(node.unkept_lanes, "lane")} not kept` : node.keeps_lanes ? "state directory" : "no state directory");
 
 function card(node) {
   const state = element("span", "", element("em", "", node.condition), ` ${laneSummary(node)}`);
-  const lines = [place(node), state, keeping(node), load(node)].map((line) => element("span", "", line));
+  const lines = [node.location, state, keeping(node), load(node)].map((line) => element("span", "", line));
   return element("div", `card ${node.condition}`, element("b", "", node.address), ...lines);
 }
 
-function drawPods(nodes) {
-  const cell = (node) => [node.condition, `${node.address}\n${place(node)}, pod ${node.pod}\n${node.condition} ${laneSummary(node)}\n${keeping(node)}`];
+function departedCard(node) {
+  const state = element("span", "", element("em", "", node.condition), ` for ${node.away}`);
+  return element("div", "card dead", element("b", "", node.address), element("span", "", node.location), state);
+}
+
+function drawPods(nodes, departed) {
+  const cell = (node) => [node.condition, `${node.address}\n${node.location}, pod ${node.pod}\n${node.condition} ${laneSummary(node)}\n${keeping(node)}`];
   const pods = [...Map.groupBy(nodes, (node) => node.pod).values()];
   resizeChildren($("pods"), pods.length, "div").forEach((block, index) => drawSquares(block, pods[index].map(cell)));
   $("pods").style.setProperty("--cell", `${nodes.length > 500 ? 10 : nodes.length > 120 ? 19 : 26}px`);
 
   const urgency = (node) => NODE_STATES.indexOf(node.condition);
-  const worst = nodes.filter(urgency).sort((a, b) => urgency(b) - urgency(a)).slice(0, MAX_TROUBLED);
-  $("troubled").replaceChildren(...worst.map((node) => legendKey(node.condition, `${node.address} ${node.condition}, ${place(node)}`)));
+  const worst = [...nodes, ...departed].filter(urgency).sort((a, b) => urgency(b) - urgency(a)).slice(0, MAX_TROUBLED);
+  $("troubled").replaceChildren(...worst.map((node) => legendKey(node.condition, `${node.address} ${node.condition}, ${node.location}`)));
 }
 
-function drawNodes(nodes) {
-  legend("node-legend", NODE_STATES, nodes.map((node) => node.condition));
+function drawNodes({ nodes, departed }) {
+  legend("node-legend", NODE_STATES, [...nodes, ...departed].map((node) => node.condition));
   const few = nodes.length <= MAX_CARDS;
-  $("cards").replaceChildren(...(few ? nodes.map(card) : []));
-  drawPods(few ? [] : nodes);
+  $("cards").replaceChildren(...(few ? [...nodes.map(card), ...departed.slice(0, MAX_CARDS).map(departedCard)] : []));
+  drawPods(few ? [] : nodes, few ? [] : departed);
 }
 
 function stripeState([health, slack, moving]) {
@@ -148,7 +148,7 @@ function drawStripes(stripes) {
   const gap = Math.ceil(pitch / 9);
   $("stripes").style.setProperty("--cell", `${pitch - gap}px`);
   $("stripes").style.setProperty("--gap", `${gap}px`);
-  drawSquares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, slack ${stripes[id][1]}`]));
+  drawSquares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, survives ${count(Math.max(stripes[id][1], 0), "more failure")}`]));
 }
 
 function drawMemory(memory) {
@@ -227,10 +227,11 @@ function drawTraffic({ traffic, trend }) {
 function draw(view) {
   drawAnswer(view);
   drawRepair(view.repair);
-  drawCatchUp(view);
+  drawCatchUp(view.catch_up);
   drawBackup(view);
   if (view.health === "forming") return;
-  drawNodes(view.nodes);
+  drawNodes(view);
+  setText("terms", view.terms);
   drawStripes(view.stripes);
   drawMemory(view.memory);
   setText("compression", `Compression: ${view.compression}`);

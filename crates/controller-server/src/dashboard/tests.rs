@@ -50,7 +50,13 @@ fn busy(map: &ClusterMap) -> ClusterStatus {
     let memory = MemoryStatus { raw, records, parity, resident, ..MemoryStatus::default() };
     let memory = MemoryStatus { ratio: Some(1.53), ratio_is_meaningful: true, ..memory };
     let (done_bytes, pending_bytes, seconds_left) = (3 << 30, 1 << 30, Some(7));
-    let repair = RepairStatus { done_bytes, pending_bytes, seconds_left, ..status.repair };
+    let repair = RepairStatus {
+        done_bytes,
+        pending_bytes,
+        seconds_left,
+        bytes_per_s: 150 << 20,
+        ..status.repair
+    };
     ClusterStatus { traffic, memory, repair, ..status }
 }
 
@@ -68,7 +74,7 @@ fn a_thousand_nodes_and_all_their_stripes_are_drawn_by_health() {
     assert_eq!(squares("bare"), counts.by_slack[0]);
     assert_eq!(squares("unavailable"), counts.unavailable);
     for text in
-        ["cannot be reached", "Refused slots: 0-2", "Rebuild 75%", "7 s left", "1.53x", "5.2M"]
+        ["cannot be reached", "Refused slots: 0-2", "Rebuild 75%", "A lane is", "1.53x", "5.2M"]
     {
         assert!(document.contains(text), "the page lacks {text:?}");
     }
@@ -91,16 +97,17 @@ fn hostile_labels_are_shown_as_text() {
 #[test]
 fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
     let status = busy(&samples::troubled(samples::map(8, 64), 0));
-    let document = browse("catching-up", samples::catching_up(status));
+    let document = browse("catching-up", samples::with_departed(samples::catching_up(status)));
     for text in
-        ["card catching-up", "card rebuilding", "40 lanes being given back", "2 GiB of dormant"]
+        ["card catching-up", "card rebuilding", "40 lanes being given back", "2.00 GiB held by"]
     {
         assert!(document.contains(text), "the page lacks {text:?}");
     }
     assert!(
-        document.contains("9 MiB of replay logs") && document.contains("3 replay logs dropped")
+        document.contains("9.00 MiB of replay logs") && document.contains("3 replay logs dropped")
     );
-    assert_eq!(document.matches("keeps its lanes").count(), 7);
+    assert_eq!(document.matches(">state directory<").count(), 7);
+    assert!(document.contains("7 s left") && document.contains("dead</em> for 10 min"));
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use cluster::ClockReading;
 use serde::Serialize;
 use serde_json::{Value, json};
-use status::format::{self, NodeCondition};
-use status::{ClusterStatus, Health, NodeStatus};
+use status::format::{self, NodeCondition, RepairProgress};
+use status::{ClusterStatus, DepartedNode, Health, NodeStatus};
 
 /// One point of the charts.
 #[derive(Clone, Copy, Serialize)]
@@ -50,9 +50,12 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
         "cluster": status.cluster,
         "code": status.code,
         "slack": status.slack,
+        "terms": format::explain_terms(status),
         "nodes": status.nodes.iter().map(tile).collect::<Vec<_>>(),
+        "departed": status.departed.iter().map(departed_tile).collect::<Vec<_>>(),
         "stripes": status.stripes.iter().map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
-        "repair": status.repair,
+        "repair": RepairProgress::of(status),
+        "catch_up": format::catch_up_facts(status),
         "backup": status.backup.as_ref().map(|backup| json!({
             "url": backup.url,
             "lag": backup.describe_lag(),
@@ -66,11 +69,19 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
     view.to_string()
 }
 
+fn departed_tile(node: &DepartedNode) -> Value {
+    json!({
+        "address": node.address,
+        "location": format::location(&node.host, node.rack.as_deref()),
+        "condition": NodeCondition::Dead.name(),
+        "away": format::seconds(node.away_s),
+    })
+}
+
 fn tile(node: &NodeStatus) -> Value {
     json!({
         "address": node.address,
-        "host": node.host,
-        "rack": node.rack,
+        "location": format::location(&node.host, node.rack.as_deref()),
         "pod": node.pod,
         "condition": NodeCondition::of(node).name(),
         "lanes": node.lanes(),

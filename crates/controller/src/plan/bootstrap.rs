@@ -33,6 +33,8 @@ pub struct BootstrapConfig {
     pub stripes: Option<u16>,
     /// About how many hosts make a pod.
     pub pod_hosts: usize,
+    /// The most that a node may send for repairs at first, if not the default.
+    pub repair_bytes_per_s: Option<u64>,
     /// How values are compressed at first.
     pub compression: CompressionMode,
     /// Becomes [`ClusterMap::seed`]. It must be random, and independent of every other seed.
@@ -97,7 +99,7 @@ impl BootstrapConfig {
             code: self.code,
             seed: self.hash_key,
             settings: ClusterSettings {
-                repair_bytes_per_s: REPAIR_BYTES_PER_S,
+                repair_bytes_per_s: self.repair_bytes_per_s.unwrap_or(REPAIR_BYTES_PER_S),
                 scrub_round: 0,
                 cluster_version,
                 compression: self.compression,

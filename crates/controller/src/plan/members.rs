@@ -8,7 +8,7 @@ use cluster::{Member, MemberState, NodeId, NodeProfile, Stripe};
 use super::{AbsenceCause, Liveness, MapBuilder, PlanInput, pods};
 use crate::evidence::exclusive_ports;
 
-/// A dead node is listed this long, and while its pod rebuilds, so that operators see the cause.
+/// A dead node stays in the map this long, and while its pod rebuilds.
 const DEAD_RETENTION: Duration = Duration::from_secs(5);
 /// A silent node stays in the map this long, in case it returns.
 const SILENT_RETENTION: Duration = Duration::from_secs(30);

@@ -24,6 +24,41 @@ fn a_crash_is_never_called_protected_before_it_is_repaired() {
 }
 
 #[test]
+fn a_dead_node_stays_in_view_until_it_is_replaced_but_a_drained_one_does_not() {
+    let mut cluster = TestCluster::of(9);
+    cluster.admin_request(AdminRequest::Drain { address: "n1:7000".to_owned() });
+    cluster.settle();
+    cluster.set([0, 1], Killed);
+    cluster.run(ms(60_000));
+    assert_eq!(cluster.map().members.len(), 7);
+    let departed = cluster.status().departed;
+    assert!(
+        matches!(&departed[..], [it] if it.address == "n0:7000" && it.away_s >= 59),
+        "{departed:?}"
+    );
+
+    cluster.restart(0);
+    cluster.settle();
+    assert_eq!(cluster.status().departed, []);
+}
+
+#[test]
+fn a_cluster_with_no_spare_host_gets_a_warning() {
+    let warns =
+        |cluster: &TestCluster| cluster.status().warnings.concat().contains("No spare host");
+    let mut cluster = TestCluster::of(7);
+    assert!(!warns(&cluster));
+    cluster.set([0], Killed);
+    cluster.settle();
+    assert!(warns(&cluster));
+
+    // In three racks, each must hold two lanes of every stripe.
+    let in_racks =
+        |hosts| TestCluster::formed(FOUR_TWO, (0..hosts).map(|n| profile(n, 1, Some(3))));
+    assert!(warns(&in_racks(8)) && !warns(&in_racks(9)));
+}
+
+#[test]
 fn a_scrub_is_over_when_the_last_node_says_so() {
     let mut cluster = TestCluster::of(8);
     assert_eq!(cluster.admin_request(AdminRequest::Scrub), AdminReply::Scrubbing { round: 1 });

@@ -29,6 +29,13 @@ pub fn memory(text: &str) -> Result<u64, String> {
     enough.ok_or_else(|| "a node needs at least 16MiB: write a size such as 2GiB".into())
 }
 
+/// Bytes a second, which must be more than none.
+pub fn rate(text: &str) -> Result<u64, String> {
+    Some(bytes(text)?)
+        .filter(|&bytes| bytes > 0)
+        .ok_or_else(|| "write a rate such as 200MiB".into())
+}
+
 /// A count of at least one.
 pub fn count(text: &str) -> Result<usize, String> {
     text.parse().ok().filter(|&count| count > 0).ok_or_else(|| "write a number from 1 up".into())

@@ -71,6 +71,7 @@ impl<'a> LocalLayout<'a> {
             ("--nodes", Some(nodes.to_string())),
             ("--stripes", stripes.map(|stripes| stripes.to_string())),
             ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
+            ("--repair-rate", self.args.repair_rate.map(|rate| rate.to_string())),
             ("--compress", compress.map(|mode| mode.to_string())),
         ];
         let mut words = self.words("controller", flags.into_iter().chain(self.args.backup.flags()));
@@ -151,7 +152,8 @@ mod tests {
         let ports = testkit::ReservedPort::reserve_run(3)?;
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
-             --pod-hosts 3 --confirm-reads --verify-reads --secret-file a --password-file b \
+             --pod-hosts 3 --repair-rate 1MiB \
+             --confirm-reads --verify-reads --secret-file a --password-file b \
              --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f --backup i",
             ports[0].number()
         );

@@ -61,6 +61,9 @@ pub struct UpArgs {
     /// About how many hosts make a pod [default: as for `controller`]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pod_hosts: Option<usize>,
+    /// The most that a node sends a second for rebuilds [default: as for `controller`]
+    #[arg(long, value_name = "SIZE", value_parser = values::rate)]
+    repair_rate: Option<u64>,
     /// How values are compressed: fast, tight or none [default: fast]
     #[arg(long, value_name = "CODEC")]
     compress: Option<cluster::CompressionMode>,

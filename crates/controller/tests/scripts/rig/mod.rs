@@ -44,6 +44,7 @@ pub fn bootstrap_config(code: ErasureCode, nodes: usize) -> BootstrapConfig {
         nodes,
         stripes: None,
         pod_hosts: 24,
+        repair_bytes_per_s: None,
         compression: cluster::CompressionMode::Fast,
         hash_key: 1,
     }
