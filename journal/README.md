@@ -74,3 +74,6 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md) | Winning back margin at 4+2 after a drift in size. | |
 | [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md) | The index first, and direct decodes from any k holders. | |
 | [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md) | Which lanes a late node can take without a client noticing. | |
+| [089 Few peers, and a rebuild that stays wide](089-few-peers.md) | A ring at formation and moves that prefer existing links, against small pods, twins and a local search. | |
+| [090 What a large server runs](090-what-a-large-server-runs.md) | Four nodes under one command, and the table for a whole server. | |
+| [091 Profile-guided releases](091-profile-guided-releases.md) | One command, what it trains on, and what it gains. | |

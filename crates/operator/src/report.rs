@@ -86,8 +86,8 @@ impl StatusReport<'_> {
         let conditions = conditions.iter().rev().map(|(it, &n)| (n, it.name(), tint(*it)));
         let hosts: BTreeSet<_> = nodes.iter().filter(|it| it.living).map(|it| &it.host).collect();
         let spread = match (count(hosts.len(), "host"), self.status.pod_count()) {
-            (hosts, ..=1) => format!("{hosts} up"),
-            (hosts, pods) => format!("{hosts} up, in {pods} pods"),
+            (hosts, ..=1) => format!("{hosts} working"),
+            (hosts, pods) => format!("{hosts} working, in {pods} pods"),
         };
         row(out, "Nodes", format!("{}  {}", count_by_condition(conditions), style(spread).dim()))?;
 
@@ -156,7 +156,9 @@ impl StatusReport<'_> {
         let Some(ratio) = memory.ratio.filter(|_| memory.ratio_is_meaningful) else {
             return row(out, "Memory", format!("{sizes}  {}", style("too few for a ratio").dim()));
         };
-        row(out, "Memory", format!("{}  {sizes}", style(format!("{ratio:.2}x")).bold()))?;
+        // The pages that have yet to be rebuilt take no memory.
+        let so_far = if self.status.health == Health::Repairing { " so far" } else { "" };
+        row(out, "Memory", format!("{}{so_far}  {sizes}", style(format!("{ratio:.2}x")).bold()))?;
         let share =
             |(name, size): (&str, u64)| format!("{name} {:.2}", size as f64 / memory.raw as f64);
         let shares = memory.parts().map(share);

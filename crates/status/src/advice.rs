@@ -5,7 +5,7 @@ use std::fmt;
 
 use cluster::{ErasureCode, MemberState, MemoryUsage, SlotRange};
 
-use crate::format::addresses;
+use crate::format::{addresses, count};
 use crate::stats::is_ratio_meaningful;
 use crate::{ClusterStatus, Health, MemoryStatus, NodeStatus};
 
@@ -24,7 +24,9 @@ impl ClusterStatus {
             1 => "Any one host can fail with no loss.".to_owned(),
             hosts => format!("Any {hosts} hosts can fail with no loss."),
         };
-        let away = self.nodes.iter().filter(|node| !node.living && node.lanes() > 0).count();
+        let away_nodes =
+            Vec::from_iter(self.nodes.iter().filter(|node| !node.living && node.lanes() > 0));
+        let away = away_nodes.len();
         let lost: usize = self.lost_slots.iter().map(SlotRange::count).sum();
         let (catching_up, restartable) = (self.catching_up_nodes(), self.restartable_nodes());
         match self.health {
@@ -33,7 +35,7 @@ impl ClusterStatus {
                 format!("Catching {} up, to end the repair early. {slack}", addresses(&catching_up))
             }
             Health::Repairing => {
-                format!("Rebuilding from parity, while every key can be read and written. {slack}")
+                format!("Rebuilding from parity. Every key can be read and written. {slack}")
             }
             Health::Degraded if away > 0 => {
                 format!("Waiting for {} to answer or be replaced. {slack}", pluralize(away, "node"))
@@ -53,16 +55,16 @@ impl ClusterStatus {
             Health::Unavailable if !restartable.is_empty() => format!(
                 "The keys of {} are refused: restart these nodes on their state directories: {}. \
                  Only if those are gone, give the keys up with `stripewell accept-loss`.",
-                pluralize(lost, "slot"),
+                count(lost, "slot"),
                 addresses(&restartable)
             ),
             Health::Unavailable if away > 0 => format!(
                 "The keys of {} are refused: bring back {}, or give them up with \
                  `stripewell accept-loss`.",
-                pluralize(lost, "slot"),
-                pluralize(away, "node")
+                count(lost, "slot"),
+                addresses(&away_nodes)
             ),
-            Health::Unavailable => format!("Keys in {} are refused.", pluralize(lost, "slot")),
+            Health::Unavailable => format!("Keys in {} are refused.", count(lost, "slot")),
             Health::Forming => String::new(),
         }
     }

@@ -143,7 +143,8 @@ function stripeState([health, slack, moving]) {
 function drawStripes(stripes) {
   const states = stripes.map(stripeState);
   legend("stripe-legend", STRIPE_STATES, states);
-  const height = Math.max(stripes.length > 1000 ? 330 : 150, 0.95 * $("cards").clientHeight);
+  const isBesideNodes = $("stripes-card").offsetTop === $("nodes-card").offsetTop;
+  const height = Math.max(stripes.length > 1000 ? 330 : 150, isBesideNodes ? 0.75 * $("cards").clientHeight : 0);
   const pitch = Math.min(44, Math.max(4, Math.floor(Math.sqrt(($("stripes").clientWidth * height) / stripes.length))));
   const gap = Math.ceil(pitch / 9);
   $("stripes").style.setProperty("--cell", `${pitch - gap}px`);
@@ -151,10 +152,10 @@ function drawStripes(stripes) {
   drawSquares($("stripes"), states.map((state, id) => [state, `stripe ${id}: ${stripes[id][0]}, survives ${count(Math.max(stripes[id][1], 0), "more failure")}`]));
 }
 
-function drawMemory(memory) {
+function drawMemory({ memory, health }) {
   const hasRatio = memory.ratio_is_meaningful && memory.ratio !== null;
   setText("ratio", hasRatio ? `${memory.ratio.toFixed(2)}x` : bytes(memory.resident));
-  setText("sizes", hasRatio ? `${bytes(memory.resident)} for ${bytes(memory.raw)}` : "too little data for a ratio");
+  setText("sizes", hasRatio ? `${bytes(memory.resident)} for ${bytes(memory.raw)}${health === "repairing" ? ", so far" : ""}` : "too little data for a ratio");
 
   const full = Math.max(1, memory.resident, 2 * memory.raw);
   const share = (part) => (hasRatio ? (memory[part] / memory.raw).toFixed(2) : bytes(memory[part]));
@@ -233,7 +234,7 @@ function draw(view) {
   drawNodes(view);
   setText("terms", view.terms);
   drawStripes(view.stripes);
-  drawMemory(view.memory);
+  drawMemory(view);
   setText("compression", `Compression: ${view.compression}`);
   drawTraffic(view);
 }

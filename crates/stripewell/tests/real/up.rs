@@ -95,6 +95,13 @@ fn wait_to_forget(survivor: &ReservedPort, dead: [&ReservedPort; 2]) -> Result<(
 }
 
 #[test]
+fn the_repair_rate_can_be_given_at_the_start() -> Result<()> {
+    let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
+    let _up = Up::start(&ports, dir.path(), &format!("{SMALL} --repair-rate 50MiB"))?;
+    wait_for_status(&ports[0], |status| status["repair"]["limit_bytes_per_s"] == 50 << 20)
+}
+
+#[test]
 fn scripts_are_turned_off_on_every_node_by_one_line_of_the_file() -> Result<()> {
     let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
     let file = tempfile::NamedTempFile::new()?;
