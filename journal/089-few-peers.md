@@ -23,7 +23,7 @@ A fatal triple is a set of three hosts that share a stripe. The timings are thre
 with 24 nodes on 16 cores and 0.5 GB raw each for the rebuild. Without pipelining, two runs gave 19.8k (19.5–21.0) against 18.3k (18.2–19.9).
 
 So two runs gain 15% and 8%. Twins and groups gain more, but make one node needed for the whole of another's rebuild: a slow twin would set its pace.
-The rebuilds above were all bound by the limit of 300 MiB/s that a node then had, and so follow the busiest node's share. REBUILD_NOW
+The rebuilds above were all bound by the limit of 300 MiB/s that a node then had, and so follow the busiest node's share.
 
 The pattern is searched for, since racks rule some out: the fewest peers, among those that need no node for over two thirds of a rebuild.
 Where hosts have several nodes, each plane is a ring with its own order of hosts. With four, a node still has 8 peers, the busiest host is in 47% of the lost
