@@ -16,7 +16,7 @@ use crate::member::{Member, pack, packed_members};
 use crate::memory::TransactionSize;
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::pairs::{Pair, is_same_name, placed_pairs};
+use crate::pairs::{Pair, pairs};
 
 /// What is to become of a member.
 #[derive(Clone, Debug, PartialEq)]
@@ -112,6 +112,12 @@ impl Keyspace<'_> {
         let new_members = changes.iter().map(|(name, it)| (it, it.update.applied(name, None)));
         let soonest_ms = new_members.clone().filter_map(|(_, new)| new?.expires_at_ms).min();
         let write = match view.content {
+            Content::Packed(stored @ (RecordKind::Hash | RecordKind::Set), run)
+                if soonest_ms.is_none()
+                    && let Some(run) = patched_run(stored, run, &changes) =>
+            {
+                CollectionWrite::Packed(stored, run)
+            }
             Content::Packed(stored, run) => {
                 let members = merged_members(packed_members(stored, run), &changes);
                 plan_whole(kind, members, seed, meter)?
@@ -143,21 +149,15 @@ impl Keyspace<'_> {
         let Content::Packed(RecordKind::Hash, run @ [_, ..]) = view.content else {
             return self.update_one(key, name, meter, update);
         };
-        let mut passed = 0;
-        let found = placed_pairs(run).find(|(_, pair)| {
-            passed += 1;
-            is_same_name(pair.key, name)
-        });
-        let old = found.as_ref().map(|(_, it)| Member::decode(RecordKind::Hash, name, it.value));
-        let place = found.map_or(run.len()..run.len(), |(place, _)| place);
+        let FoundMember { member: old, place: (start, end), .. } = view.find(name)?;
         match update(old)? {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
-                if (old.is_some() || passed < MAX_PACKED_MEMBERS)
+                if (old.is_some() || view.len() < MAX_PACKED_MEMBERS)
                     && let pair = (Pair { key: name, value }).encode()
-                    && run.len() - place.len() + pair.len() <= MAX_PACKED_BYTES =>
+                    && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
-                let range = ByteRange { start: place.start as u32, end: place.end as u32 };
+                let range = ByteRange { start: start as u32, end: end as u32 };
                 self.splice(key, range, &pair)?;
                 Ok(true)
             }
@@ -246,6 +246,34 @@ fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {
         () if value.len() > MAX_VALUE_BYTES => Err(ValueError::ValueTooLong),
         () => Ok(()),
     }
+}
+
+/// A packed run after `changes`, unless it would be too large. The other members are copied without
+/// being decoded, so none of them may have to move or to change its form.
+fn patched_run(
+    kind: RecordKind,
+    run: &[u8],
+    changes: &BTreeMap<&[u8], PendingChange<'_, '_>>,
+) -> Option<Vec<u8>> {
+    if changes.len() > MAX_PACKED_MEMBERS {
+        return None;
+    }
+    let mut changes = Vec::from_iter(changes);
+    changes.sort_unstable_by_key(|(_, change)| (change.found.place, change.sequence));
+    let (mut patched, mut copied, mut has_grown) = (Vec::with_capacity(run.len() + 256), 0, false);
+    for (name, PendingChange { found, update, .. }) in changes {
+        patched.extend_from_slice(&run[copied..found.place.0]);
+        copied = found.place.1;
+        if let Some(new) = update.applied(name, None) {
+            new.write_to(&mut patched, kind, name);
+            has_grown |= found.member.is_none();
+        }
+        if patched.len() + run.len() - copied > MAX_PACKED_BYTES {
+            return None;
+        }
+    }
+    patched.extend_from_slice(&run[copied..]);
+    (!has_grown || pairs(&patched).count() <= MAX_PACKED_MEMBERS).then_some(patched)
 }
 
 /// The `stored` members after `changes`. New ones come last, in the order of their first update.

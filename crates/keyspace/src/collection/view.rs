@@ -12,7 +12,7 @@ use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::pairs::{is_same_name, pairs};
+use crate::pairs::{is_same_name, pairs, placed_pairs};
 use crate::tree::FullKeys;
 
 /// About what it takes to pass one member to the caller.
@@ -232,12 +232,14 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     }
 
     #[inline]
-    fn find(&self, name: &[u8]) -> Result<FoundMember<'a>, TxnAbort> {
+    pub(super) fn find(&self, name: &[u8]) -> Result<FoundMember<'a>, TxnAbort> {
         match &self.content {
             Content::Packed(kind, run) => {
-                let pair = pairs(run).find(|pair| is_same_name(pair.key, name));
-                let member = pair.map(|pair| Member::decode(*kind, pair.key, pair.value));
-                Ok(FoundMember { member, ..FoundMember::default() })
+                let found = placed_pairs(run).find(|(_, pair)| is_same_name(pair.key, name));
+                let place =
+                    found.as_ref().map_or((run.len(), run.len()), |(it, _)| (it.start, it.end));
+                let member = found.map(|(_, pair)| Member::decode(*kind, pair.key, pair.value));
+                Ok(FoundMember { member, place, ..FoundMember::default() })
             }
             Content::Large(large, memory) => large.find(*memory, name),
         }

@@ -60,6 +60,8 @@ pub struct FoundMember<'m> {
     pub hash: NameHash,
     /// Whether a member with another name has the same hash.
     pub has_twin: bool,
+    /// In a packed collection, where the member starts and ends. A missing one is at the end.
+    pub place: (usize, usize),
 }
 
 /// Changes to members, worked out as edits of the trees. They borrow nothing from the lane.

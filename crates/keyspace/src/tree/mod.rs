@@ -39,6 +39,8 @@ const MAX_BRANCH_BYTES: usize = 1536;
 /// Keeps a leaf of short entries quick to search, and the delta of a change to it small.
 pub const MAX_LEAF_ENTRIES: usize = 32;
 
+const CACHE_LINE_BYTES: usize = 64;
+
 /// What a parent knows of a child.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
@@ -64,9 +66,15 @@ impl NodeRef {
         ByteRange::starting_at(self.start, self.capacity() + NODE_TRAILER_BYTES)
     }
 
+    /// A search of a node would miss the processor's cache once for each step, one after another.
+    /// Loading a byte of every cache line first makes those misses overlap.
     #[inline]
     fn contents(self, memory: &dyn TxnMemory) -> Result<&[u8], TxnAbort> {
-        memory.read(self.start, self.length() as u32)
+        let contents = memory.read(self.start, self.length() as u32)?;
+        let lines =
+            contents[..contents.len().min(MAX_BRANCH_BYTES)].as_chunks::<CACHE_LINE_BYTES>().0;
+        std::hint::black_box(lines.iter().fold(0, |sum, line| sum ^ line[CACHE_LINE_BYTES - 1]));
+        Ok(contents)
     }
 }
 
