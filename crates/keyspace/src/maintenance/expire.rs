@@ -23,8 +23,6 @@ const MAX_CALLS_PER_PASS: u32 = 1024;
 /// The longest that the scan stays idle. A rolled-back deletion may restore a key that the last
 /// pass did not see.
 const MAX_IDLE_MS: u64 = 3_600_000;
-/// The most fields of one large hash that a step removes.
-const FIELDS_PER_STEP: u32 = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExpiryScan {
@@ -132,8 +130,7 @@ impl HashTable<'_> {
         if self.expire_fields(hash, found)?.is_none() || !record.meta.kind.is_large() {
             return Ok(true);
         }
-        let count = self.reclaim_fields(hash, record, FIELDS_PER_STEP)?;
-        budget.spend(count * StepBudget::CHANGE_COST);
-        Ok(count < FIELDS_PER_STEP)
+        budget.spend(StepBudget::FULL.0 / 2);
+        Ok(self.reclaim_fields(hash, record)? == 0)
     }
 }

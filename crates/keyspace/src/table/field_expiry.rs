@@ -12,6 +12,11 @@ use crate::large::{LargeCollection, WeightKeys};
 use crate::member::{Member, pack, packed_members};
 use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
 
+/// How much of a large hash one step of maintenance reclaims. Long names make for large branches,
+/// which each removal may rewrite.
+const FIELDS_PER_STEP: u32 = 16;
+const NAME_BYTES_PER_STEP: usize = 4096;
+
 impl HashTable<'_> {
     /// Expires the due fields of a hash that has expiring fields. Returns where the hash then is, or
     /// `None` if it had no other field. This never fails for lack of space.
@@ -51,20 +56,18 @@ impl HashTable<'_> {
         Ok(expiries.min().unwrap_or(u64::MAX))
     }
 
-    /// Removes up to `most` of the fields of a large hash that are gone, and returns how many. No
+    /// Removes a few of the fields of a large hash that are gone, and returns how many are left. No
     /// client can tell.
-    pub fn reclaim_fields(
-        &mut self,
-        hash: KeyHash,
-        record: HeapRecord,
-        most: u32,
-    ) -> Result<u32, TxnAbort> {
+    pub fn reclaim_fields(&mut self, hash: KeyHash, record: HeapRecord) -> Result<u32, TxnAbort> {
         let mut large = self.heap.large_collection(record)?;
-        let (memory, count) = (&*self.heap.memory, large.anchor.expired.min(most));
-        let mut removals = Vec::new();
-        for rank in 0..count as usize {
+        let (memory, mut removals, mut name_bytes) = (&*self.heap.memory, Vec::new(), 0);
+        for rank in 0..large.anchor.expired.min(FIELDS_PER_STEP) as usize {
+            if name_bytes > NAME_BYTES_PER_STEP {
+                break;
+            }
             let entry = large.anchor.by_weight.entry_at(memory, rank)?;
             let name = WeightKeys(large.anchor.by_name).name(memory, entry)?;
+            name_bytes += name.len();
             removals.push((large.find(memory, name)?, None));
         }
         let edits = large.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
@@ -76,7 +79,7 @@ impl HashTable<'_> {
             self.is_expiring_fields = false;
             changed?;
         }
-        Ok(count)
+        Ok(large.anchor.expired)
     }
 
     fn packed_fields(

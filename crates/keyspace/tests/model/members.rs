@@ -196,6 +196,19 @@ impl DifferentialPair {
     }
 }
 
+#[test]
+fn twins_share_a_hash_and_so_are_scanned_together() {
+    let mut pair = DifferentialPair::default();
+    let names: Vec<_> = MemberRun { first: 0, count: 200, stride: 1 }.each().collect();
+    let (mut keyspace, items) =
+        (pair.keyspace(), names.iter().map(|name| (&name[..], MemberUpdate::ADD)));
+    keyspace.update_members(b"k", ValueKind::Set, items, &Unmetered, |_, it| Ok(it)).unwrap();
+    let view = keyspace.collection(b"k", ValueKind::Set, &Unmetered).unwrap();
+    let step =
+        |&cursor: &u64| Some(view.scan(cursor, 1, 0, |_| Ok(())).unwrap()).filter(|&it| it != 0);
+    assert_eq!(std::iter::successors(Some(0), step).count(), names.len() - 2 * TWINS.len());
+}
+
 fn push_to<T>(items: &mut Vec<T>) -> impl FnMut(T) -> Result<(), ValueError> {
     |item| {
         items.push(item);

@@ -106,6 +106,19 @@ fn store(
     txn.keys.update_members(key, kind, items, |_, score| Ok(MemberUpdate::score(score)))
 }
 
+/// Removes `members`, which have just been read from a collection that has `length` in all.
+fn remove_read(
+    txn: &mut CommandTxn,
+    (key, kind): (&[u8], ValueKind),
+    members: &[OwnedMember],
+    length: usize,
+) -> CommandResult {
+    if members.len() == length {
+        return txn.keys.remove(key).map(drop);
+    }
+    txn.keys.remove_members(key, kind, members.iter().map(|member| &*member.name)).map(drop)
+}
+
 /// `HLEN`, `SCARD` and `ZCARD`.
 fn count(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
     txn.reply.count(txn.keys.collection(&args[1], kind)?.len());

@@ -6,7 +6,7 @@ use resp::RequestArgs;
 
 use super::{
     MemberFormat, OwnedMember, SCAN_NOTE, contains, count, parse_pop_count, random_members, remove,
-    reply_for_each, scan,
+    remove_read, reply_for_each, scan,
 };
 use crate::failure::CommandResult;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
@@ -66,7 +66,8 @@ fn smove(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 fn spop(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (wanted, mut drawn) = (parse_pop_count(args)?, Vec::new());
     let set = txn.keys.collection(&args[1], Set)?;
-    let (count, below) = (wanted.unwrap_or(1).min(set.len()), |bound| txn.random.below(bound));
+    let length = set.len();
+    let (count, below) = (wanted.unwrap_or(1).min(length), |bound| txn.random.below(bound));
     set.sample(count, false, below, OwnedMember::collector(&mut drawn, txn.meter))?;
     match wanted {
         Some(_) => txn.reply.set(count),
@@ -76,7 +77,7 @@ fn spop(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     for member in &drawn {
         MemberFormat::Name.write(&mut txn.reply, member.borrowed(), txn.meter)?;
     }
-    txn.keys.remove_members(&args[1], Set, drawn.iter().map(|member| &*member.name)).map(drop)
+    remove_read(txn, (&args[1], Set), &drawn, length)
 }
 
 fn smismember(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {

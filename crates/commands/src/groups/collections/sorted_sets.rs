@@ -6,7 +6,7 @@ use resp::RequestArgs;
 
 use super::{
     MemberFormat, OwnedMember, SCAN_NOTE, count, parse_at_least, parse_key_count, parse_pop_count,
-    random_members, remove, reply_for_each, scan,
+    random_members, remove, remove_read, reply_for_each, scan,
 };
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, SYNTAX, fail, wrong_arity};
@@ -162,12 +162,13 @@ fn take_from_end(
     direction: Direction,
 ) -> CommandResult<Vec<OwnedMember>> {
     let (set, mut taken) = (txn.keys.collection(key, SortedSet)?, Vec::new());
+    let length = set.len();
     let ranks = match direction {
         Direction::Ascending => 0..count,
-        Direction::Descending => set.len().saturating_sub(count)..set.len(),
+        Direction::Descending => length.saturating_sub(count)..length,
     };
     set.for_each_in(ranks, direction, OwnedMember::collector(&mut taken, txn.meter))?;
-    txn.keys.remove_members(key, SortedSet, taken.iter().map(|member| &*member.name))?;
+    remove_read(txn, (key, SortedSet), &taken, length)?;
     Ok(taken)
 }
 

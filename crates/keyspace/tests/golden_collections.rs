@@ -1,0 +1,62 @@
+//! Pins how collections are stored, packed and large. See `golden.rs` before changing it.
+
+use stripewell_keyspace::{
+    HashField, Keyspace, PlainMemory, Superblock, TxnMemory, Unmetered, Value,
+};
+
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-1.lane");
+
+/// Every kind of collection, with short names and with long ones, in the order of their names.
+fn contents() -> Vec<(String, Value)> {
+    let of_size = |count: u8| {
+        let names = (0..count).map(|number| vec![number; if number % 8 == 1 { 30 } else { 1 }]);
+        let field =
+            |name: Vec<u8>, expires_at_ms| HashField { name, value: b"v".into(), expires_at_ms };
+        let expiry = |name: &[u8]| (name[0] < 9).then(|| 1_800_000_000_000 + u64::from(name[0]));
+        let score = |name: Vec<u8>| (name.clone(), f64::from(name[0]) / 3.0 - 0.5);
+        [
+            ("hash", Value::Hash(names.clone().map(|name| field(name, None)).collect())),
+            (
+                "timed",
+                Value::Hash(names.clone().map(|it| field(it.clone(), expiry(&it))).collect()),
+            ),
+            ("set", Value::Set(names.clone().collect())),
+            ("sorted", Value::SortedSet(names.map(score).collect())),
+        ]
+        .map(|(kind, value)| (format!("{kind}{count}"), value))
+    };
+    [of_size(3), of_size(129)].concat()
+}
+
+#[test]
+fn the_same_writes_give_the_golden_bytes() {
+    let mut memory = PlainMemory::default();
+    let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 1), 0);
+    for (key, value) in contents() {
+        keys.write_piece(&key, &value, None, &Unmetered).unwrap();
+    }
+    if memory.bytes() != GOLDEN_LANE {
+        let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/collections.lane");
+        std::fs::write(path, memory.bytes()).unwrap();
+        panic!("the lane differs from the golden one; it is in {path}");
+    }
+}
+
+#[test]
+fn the_golden_lane_is_read_as_its_members() {
+    let mut memory = PlainMemory::default();
+    memory.resize(GOLDEN_LANE.len() as u32).unwrap();
+    memory.write(0, GOLDEN_LANE).unwrap();
+    let mut keys = Keyspace::new(&mut memory, Superblock::read(GOLDEN_LANE).unwrap(), 0);
+    keys.check().unwrap();
+    for (key, expected) in contents() {
+        let (mut value, _) = keys.read_value(&key, &Unmetered).unwrap().unwrap();
+        match &mut value {
+            Value::Hash(fields) => fields.sort_by_key(|field| field.name[0]),
+            Value::Set(members) => members.sort(),
+            Value::SortedSet(members) => members.sort_by_key(|(name, _)| name[0]),
+            Value::String(_) => {}
+        }
+        assert_eq!(value, expected, "{key}");
+    }
+}
