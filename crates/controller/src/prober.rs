@@ -68,6 +68,12 @@ impl ProbeScheduler {
                 );
             }
         }
+        // A link may be in use one way only, and is not taken for slow until both its ends say so.
+        for (&reporter, record) in &evidence.heard {
+            let reported = record.latency.slow_peers.iter().map(|&(peer, _)| peer);
+            let due = reported.filter(|peer| self.probed_at.get(peer) == Some(&evidence.now));
+            probes.extend(due.map(|peer| IndirectProbe { prober: peer, peer: reporter }));
+        }
         probes
     }
 }

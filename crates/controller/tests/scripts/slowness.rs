@@ -195,11 +195,12 @@ fn slowness_that_follows_the_lanes_is_chased_ever_more_slowly() {
 #[test]
 fn one_peers_word_is_not_enough_but_a_slow_link_costs_one_end() {
     let mut cluster = TestCluster::of(8);
-    cluster.report_slow([2], 6);
+    cluster.report_slow([4], 6);
     cluster.run(ms(5000));
     assert_eq!(cluster.slow_nodes(), [0; 0]);
+    assert!(cluster.nodes[6].probed.contains(&NodeId(4)), "the other end is never asked");
 
-    cluster.report_slow([6], 2);
+    cluster.report_slow([6], 4);
     cluster.run(ms(30_000));
     assert_eq!((cluster.slow_nodes(), cluster.lanes(6)), (vec![6], 0));
 }

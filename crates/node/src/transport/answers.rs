@@ -1,8 +1,8 @@
 //! Times how long peers take to answer, and finds those that are far slower than the rest.
 //!
 //! Most frames are acknowledged only when something goes the other way, so their timing says little
-//! of a peer. A lease request or a ping is answered at once, and a node with clients sends each peer
-//! some fifty lease requests a second. So those *questions* are timed, at no cost in messages.
+//! of a peer. A lease request or a ping is answered at once, and a node with clients sends each of its
+//! parities some fifty lease requests a second. So those *questions* are timed, at no cost in messages.
 //!
 //! A peer is *late* in a tick if its longest wait was several times that of the median peer. So when
 //! this node or the whole network is slow, no peer is late. A peer that is late in half of its recent

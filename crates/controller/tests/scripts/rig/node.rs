@@ -1,6 +1,6 @@
 //! A fake node, which holds no data but sends the controller all that a real one would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::timeouts::{ANSWER_TIMEOUT, HEARTBEAT_INTERVAL};
@@ -38,6 +38,8 @@ pub struct FakeNode {
     /// The lanes whose pages the node has kept, until the map gives it their places.
     pub kept: Vec<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
+    /// The peers that a controller has had the node probe.
+    pub probed: BTreeSet<NodeId>,
     pub is_stopping: bool,
     pub cpu_percent: u8,
     pub tick_lateness: Duration,
@@ -60,6 +62,7 @@ impl FakeNode {
             rebuilds: true,
             kept: Vec::new(),
             slow_peers: Vec::new(),
+            probed: BTreeSet::new(),
             is_stopping: false,
             cpu_percent: 0,
             tick_lateness: Duration::ZERO,
@@ -83,7 +86,10 @@ impl FakeNode {
                     self.find_unfinished();
                 }
             }
-            ToNode::Probe(peer) => self.send_to(peer, now),
+            ToNode::Probe(peer) => {
+                self.probed.insert(peer);
+                self.send_to(peer, now);
+            }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
             ToNode::RequestMap => {}
         }
