@@ -70,7 +70,7 @@ fn resident_memory_counts_the_files_once_whether_or_not_they_have_been_touched()
         let full_bytes = await_true_count(cluster)?;
         ensure!(full_bytes > 45 << 20, "the files take only {full_bytes} bytes");
 
-        // With no controller, the restarted node's lanes stay dormant, and it touches no page.
+        // With no controller, the restarted node's lanes stay dormant.
         cluster.pause(ProcessId::Controller(0));
         cluster.restart(ProcessId::Node(0))?;
         await_true_count(cluster)?;
