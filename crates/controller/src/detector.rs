@@ -40,9 +40,7 @@
 //!
 //! The timeout also follows the pod's `jitter`, in both directions (`journal/083`). It is at least a
 //! multiple of the hiccups that have lately been widespread. And where even the longest hiccup has
-//! been short, a node is silent *early*, once it has missed a heartbeat and kept two peers waiting
-//! for [`EARLY_EVICTION_TIMEOUT`]. That is allowed only where a mistake would be cheap: see
-//! [`FailureDetector::early_timeout`].
+//! been short, `early_silence` may find a node silent well before the timeout.
 //!
 //! # Example
 //!
@@ -66,12 +64,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{EARLY_EVICTION_TIMEOUT, EVICTION_TIMEOUT};
+use cluster::timeouts::EVICTION_TIMEOUT;
 use cluster::{ClusterMap, ErasureCode, MemberState, MonoTime, NodeId};
 use probes::RarePath;
 use rustc_hash::FxHashSet;
 
 use crate::congestion::CongestionDetector;
+use crate::early_silence::EarlySilence;
 use crate::evidence::Evidence;
 use crate::jitter::JitterHistory;
 use crate::plan::{AbsenceCause, Liveness};
@@ -79,12 +78,8 @@ use crate::slowness::SlownessDetector;
 
 /// The most by which signs of overload can multiply [`EVICTION_TIMEOUT`] (`journal/011`).
 const MAX_TIMEOUT_FACTOR: usize = 6;
-/// An early eviction waits for this many times the pod's longest hiccup (`journal/083`).
-const LONGEST_HICCUP_FACTOR: u32 = 3;
-/// Any eviction waits for this many times the pod's widespread hiccups.
+/// An eviction waits for this many times the pod's widespread hiccups (`journal/083`).
 const WIDESPREAD_HICCUP_FACTOR: u32 = 8;
-/// A pod is not known to be calm until a controller has watched it this long, and been punctual itself.
-const MIN_CALM_WATCH: Duration = Duration::from_secs(10);
 /// How long silence or a stall must last to count in a congested pod (`journal/030`).
 const CONGESTED_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the links of an evicted node must stay clear before it is given lanes again.
@@ -173,7 +168,6 @@ struct FailureFindings {
     blamed: BTreeSet<NodeId>,
     /// See [`Evidence::lingering_stalls`].
     lingering: BTreeMap<NodeId, Duration>,
-    early_eviction_at: Option<MonoTime>,
 }
 
 #[derive(Debug, Default)]
@@ -181,10 +175,7 @@ pub(crate) struct FailureDetector {
     pub congestion: CongestionDetector,
     pub jitter: JitterHistory,
     pub slowness: SlownessDetector,
-    /// Since when the controller has had a map, and has not been late itself.
-    calm_since: MonoTime,
-    /// When a node that is now unanswering will have been so for long enough.
-    early_eviction_at: Option<MonoTime>,
+    pub early_silence: EarlySilence,
     members: BTreeMap<NodeId, MemberHealth>,
     /// How many lanes each member holds, if any.
     lanes: BTreeMap<NodeId, usize>,
@@ -212,20 +203,10 @@ impl FailureDetector {
 
     /// Forgets how long members have been down or healthy, after a gap in the controller's watch.
     pub fn restart(&mut self, now: MonoTime) {
-        self.restart_calm(now);
+        self.early_silence.restart(now);
         for health in self.members.values_mut() {
             (health.down_since, health.healthy_since) = (None, None);
         }
-    }
-
-    /// Puts early evictions off, since whatever delayed the controller may have delayed the nodes.
-    pub fn restart_calm(&mut self, now: MonoTime) {
-        self.calm_since = now;
-    }
-
-    /// When a verdict will change, if nothing more is heard.
-    pub fn deadline(&self) -> Option<MonoTime> {
-        self.early_eviction_at
     }
 
     /// Counts flaps in a new map, and notices if it contradicts this controller's verdicts.
@@ -238,7 +219,7 @@ impl FailureDetector {
         now: MonoTime,
     ) {
         if old.is_none() {
-            self.restart_calm(now);
+            self.early_silence.restart(now);
         }
         self.slowness.handle_new_map(old, new, now);
         self.lanes = new.lane_counts();
@@ -273,8 +254,9 @@ impl FailureDetector {
         let hears_most = 2 * quorum.heard > quorum.needed;
         self.overruled_at.take_if(|at| hears_most || evidence.now - *at > OVERRULED_TIMEOUT);
 
-        let findings = self.find_failures(evidence, dead);
-        self.early_eviction_at = findings.early_eviction_at;
+        let holds_lanes = |node| self.lanes.contains_key(&node);
+        let early = self.early_silence.find(evidence, &self.jitter, holds_lanes);
+        let findings = self.find_failures(evidence, dead, early);
         let mut severity =
             if was == (quorum, self.overruled_at) { Severity::None } else { Severity::Minor };
         if self
@@ -324,7 +306,12 @@ impl FailureDetector {
         quorum
     }
 
-    fn find_failures(&self, evidence: &Evidence, dead: BTreeSet<NodeId>) -> FailureFindings {
+    fn find_failures(
+        &self,
+        evidence: &Evidence,
+        dead: BTreeSet<NodeId>,
+        early: BTreeSet<NodeId>,
+    ) -> FailureFindings {
         // Evicting a node that is merely slow adds a rebuild to the load that slowed it.
         let (late, is_minority) = (evidence.late_neighbours(), self.quorum.is_minority());
         let is_congested = |node| self.congestion.affects(evidence.pod(node));
@@ -343,20 +330,8 @@ impl FailureDetector {
         let is_silent =
             |&node: &NodeId| evidence.silence(node) >= timeout(node) && is_unreachable(node);
         let unheard = evidence.map.members.keys().filter(|it| !evidence.heard.contains_key(it));
-        let mut silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).collect();
-        let mut early_eviction_at = None;
-        for (node, waited) in evidence.unanswering() {
-            let is_usual =
-                !is_minority && timeout(node) == EVICTION_TIMEOUT && !dead.contains(&node);
-            match is_usual.then(|| self.early_timeout(node, evidence)).flatten() {
-                Some(early) if waited < early => {
-                    let due = evidence.now + (early - waited);
-                    early_eviction_at = early_eviction_at.into_iter().chain([due]).min();
-                }
-                Some(_) if silent.insert(node) => probes::reach(RarePath::SilenceFoundEarly),
-                Some(_) | None => {}
-            }
-        }
+        let early = early.into_iter().filter(|&it| !is_minority && timeout(it) == EVICTION_TIMEOUT);
+        let silent: BTreeSet<NodeId> = unheard.copied().filter(is_silent).chain(early).collect();
 
         let members = evidence.map.members.iter().filter(|(_, it)| it.state == MemberState::Up);
         let is_out = |node| [&dead, &silent, &evidence.forked].iter().any(|it| it.contains(node));
@@ -375,33 +350,7 @@ impl FailureDetector {
         // Under congestion some link is always stalled, and a node that is away would never return.
         let mut lingering = evidence.lingering_stalls(|node| in_play.contains(&node));
         lingering.retain(|&node, age| !is_congested(node) || *age >= CONGESTED_TIMEOUT);
-        FailureFindings { dead, silent, blamed, lingering, early_eviction_at }
-    }
-
-    /// How long a node may stay unanswering, if its pod allows an early eviction.
-    ///
-    /// A mistake must cost no more than a catching up. So every other host of the pod must be
-    /// punctual or hold nothing, or stripes could be halted; and there must be a spare host and a
-    /// second parity, or writes would be refused.
-    fn early_timeout(&self, node: NodeId, evidence: &Evidence) -> Option<Duration> {
-        let (map, now) = (evidence.map, evidence.now);
-        let suspect = &map.members[&node];
-        let longest = self.jitter.longest(suspect.pod, now);
-        let timeout = EARLY_EVICTION_TIMEOUT.max(longest * LONGEST_HICCUP_FACTOR);
-        if now - self.calm_since < MIN_CALM_WATCH || timeout >= EVICTION_TIMEOUT || map.code.m < 2 {
-            return None;
-        }
-        let mut others = map.members.iter().filter(|&(&other, member)| {
-            member.pod == suspect.pod
-                && member.profile.host != suspect.profile.host
-                && self.holds_lanes(other)
-        });
-        let is_punctual = |other| evidence.is_up(other) && evidence.silence(other) < timeout;
-        let has_spare_host = || {
-            let others = map.up_host_count(suspect.pod) - usize::from(evidence.is_up(node));
-            others >= map.code.width()
-        };
-        (others.all(|(&other, _)| is_punctual(other)) && has_spare_host()).then_some(timeout)
+        FailureFindings { dead, silent, blamed, lingering }
     }
 }
 

@@ -17,6 +17,7 @@ mod congestion;
 mod decide;
 mod departures;
 mod detector;
+mod early_silence;
 mod evidence;
 mod jitter;
 mod messages;
@@ -294,7 +295,7 @@ impl Controller {
         let gap = now.instant - self.now;
         self.now = now.instant;
         if gap >= 2 * CONTROLLER_REVIEW_INTERVAL {
-            self.detector.restart_calm(self.now);
+            self.detector.early_silence.restart(self.now);
         }
         if gap >= CONTROLLER_PAUSE_THRESHOLD {
             probes::reach(RarePath::ControllerResumedFromPause);
@@ -458,8 +459,11 @@ impl Controller {
             Severity::Minor => self.plan_timer.plan_soon(self.batch_delay()),
             Severity::None => {}
         }
-        self.review_at =
-            self.detector.deadline().map_or(self.review_at, |at| at.min(self.review_at));
+        self.review_at = self
+            .detector
+            .early_silence
+            .deadline()
+            .map_or(self.review_at, |at| at.min(self.review_at));
         if self.detector.quorum().has_majority(map.code)
             && self.store.is_in_sync()
             && self.timeline.is_unchallenged()
