@@ -72,6 +72,10 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [078 A fast codec for records](078-a-fast-codec-for-records.md) | LZ4 against a format of our own that packs ids, and Zstandard. | |
 | [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md) | Where a dictionary lives, how it is trained, and how records follow it. | |
 | [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md) | Winning back margin at 4+2 after a drift in size. | |
+| [082 Slow nodes](082-slow-nodes.md) | What to time, evicting against draining, and when to leave a node alone. | |
+| [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md) | Sooner evictions where it is calm, and fewer where it is crowded. | |
+| [084 A restart with no takeover](084-a-restart-with-no-takeover.md) | Where a rolling upgrade's outage went, and how a stopped node resumes. | |
+| [085 The benchmark's own queue](085-the-benchmarks-own-queue.md) | Why `bench` saw seconds where a stock client saw 139 ms. | |
 | [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md) | The index first, and direct decodes from any k holders. | |
 | [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md) | Which lanes a late node can take without a client noticing. | |
 | [089 Few peers, and a rebuild that stays wide](089-few-peers.md) | A ring at formation and moves that prefer existing links, against small pods, twins and a local search. | |
