@@ -71,6 +71,7 @@ pub const EPISODES: &[Episode] = &[
     episode("bit-flip",           2, ANY,          |it| it.bit_flip()),
     episode("recompress",         2, ANY,          |it| it.recompress()),
     episode("pause-and-return",   3, STATE_DIRS,   |it| it.pause_and_return()),
+    episode("stop-and-start",     4, STATE_DIRS,   |it| it.stop_and_start()),
     episode("restart-few",        6, STATE_DIRS,   |it| it.restart_few()),
     episode("restart-many",       5, STATE_DIRS,   |it| it.restart_many()),
     episode("restart-all",        5, STATE_DIRS,   |it| it.restart_all()),
