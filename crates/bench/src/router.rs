@@ -44,8 +44,11 @@ impl<'a> RequestRouter<'a> {
         self.pools[self.pool_for(request)].stalled
     }
 
+    /// The nodes that answer nothing. One whose writes wait for a frozen parity still answers reads.
     pub fn stalled_nodes(&self) -> Vec<NodeAddress> {
-        self.pools.iter().filter(|pool| pool.stalled).map(|pool| pool.address().clone()).collect()
+        let nodes = self.pools.chunks(self.plan.pools_per_node());
+        let stalled = nodes.filter(|pools| pools.iter().all(|pool| pool.stalled));
+        stalled.map(|pools| pools[0].address().clone()).collect()
     }
 
     pub fn enqueue(&mut self, request: BenchRequest) {
