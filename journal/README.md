@@ -10,7 +10,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 |---|---|---|
 | [001 The main job and the target](001-main-job-and-target.md) | The workload, and the first number to optimise: memory over raw data. | |
 | [002 Code the keys and the index too](002-code-the-index-too.md) | Why whole lanes are coded, keys and index included, rather than values alone. | |
-| [003 Takeover and decode](003-takeover-and-decode.md) | The fence, the cut and the decode without locks, as they were modelled. | |
+| [003 Takeover and decode](003-takeover-and-decode.md) | The fence, the cut and the decode without locks, as they were modelled. | The decode is now the fallback of 086 |
 | [004 Leases, the control plane and placement](004-control-plane-and-placement.md) | Leases from controllers, the map, and pods. | The leases, by 045 |
 | [005 Speak Redis Cluster](005-stock-clients.md) | Why the protocol is Redis Cluster's, and how stock clients behave in a failure. | |
 | [006 A heap that reads backwards](006-a-heap-that-reads-backwards.md) | The layout of records, and compaction. | The free lists, by 027 |
@@ -62,6 +62,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [052 240 machines, and nodes of a real size](052-240-machines-and-large-nodes.md) | Kestrel's whole load, false evictions, and slow rebuilds of large nodes. | |
 | [054 Catching up](054-catching-up.md) | A replay of deltas against a record of written pages. | |
 | [055 Lanes that outlive their process](055-lanes-in-files.md) | State directories: the undo log, mass restarts, and finding out an old copy. | |
+| [056 Large nodes on separate machines](056-large-nodes-on-separate-machines.md) | A pause, a restart and a death at 20 GiB a node, and the rebuild that is abandoned. | |
 | [058 State directories, for operators](058-state-directories-for-operators.md) | Counting the files once, when a node is safe to stop, and SIGTERM. | |
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | The log, by 060 |
 | [060 A delta that is written once](060-a-delta-written-once.md) | A lane's log as its only copy of unsaved deltas, with no checkpoints. | |
@@ -77,6 +78,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [084 A restart with no takeover](084-a-restart-with-no-takeover.md) | Where a rolling upgrade's outage went, and how a stopped node resumes. | |
 | [085 The benchmark's own queue](085-the-benchmarks-own-queue.md) | Why `bench` saw seconds where a stock client saw 139 ms. | |
 | [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md) | The index first, and direct decodes from any k holders. | |
+| [087 What a rebuild costs](087-what-a-rebuild-costs.md) | Where its CPU goes, larger batches, and what can leave the event loop. | |
 | [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md) | Which lanes a late node can take without a client noticing. | |
 | [089 Few peers, and a rebuild that stays wide](089-few-peers.md) | A ring at formation and moves that prefer existing links, against small pods, twins and a local search. | |
 | [090 What a large server runs](090-what-a-large-server-runs.md) | Four nodes under one command, and the table for a whole server. | |
