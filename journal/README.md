@@ -67,6 +67,8 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | The log, by 060 |
 | [060 A delta that is written once](060-a-delta-written-once.md) | A lane's log as its only copy of unsaved deltas, with no checkpoints. | |
 | [061 Leases from the parities](061-leases-from-the-parities.md) | Asking fewer peers for grants, and a stale read on a fork that this uncovered. | |
+| [069 Redis's formats, in and out](069-redis-formats-in-and-out.md) | The RDB parser, staging an import by slot, and parts of strings. | |
+| [070 An estimate from a sample](070-an-estimate-from-a-sample.md) | How `estimate` works, against really loading the data. | |
 | [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md) | `CLIENT TRACKING` with unsaved writes, and owners that are cut off or frozen. | |
 | [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md) | ACL files, and changing the cluster secret. | |
 | [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md) | Sampled times in `INFO commandstats`, and what the counters cost. | |

@@ -3,8 +3,8 @@
 use cluster::ErasureCode;
 use serde::Serialize;
 
-/// A node's memory beside its lanes, at rest.
-const NODE_BASE_BYTES: u64 = 12 << 20;
+/// A node's memory beside its lanes, at rest (journal 070).
+const NODE_BASE_BYTES: u64 = 28 << 20;
 /// A stripe's parities are as long as its longest lane, and each page has a checksum.
 const PARITY_EXCESS: f64 = 1.03;
 const CHECKSUM_SHARE: f64 = 1.0 / 256.0;

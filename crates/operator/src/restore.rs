@@ -135,15 +135,21 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let cluster = (args.cluster)
         .or(earlier_source.filter(|_| scope == RestoreScope::Unfinished).map(|it| it.cluster))
         .or(own_cluster.filter(|_| args.lost || args.from.is_none()));
-    let source = match rdb_files {
-        Some(files) => {
+    let source = match (rdb_files, earlier_source.filter(|_| scope == RestoreScope::Unfinished)) {
+        (Some(_), Some(staged)) => {
+            print_line(
+                "These files are being restored already. This run counts only what is left.",
+            );
+            staged.clone()
+        }
+        (Some(files), None) => {
             files.check(args.skip_unsupported)?;
             if args.dry_run {
                 return Ok(ExitCode::SUCCESS);
             }
             files.stage(url).await?
         }
-        None => announce(url, cluster, slots, &args).await?,
+        (None, _) => announce(url, cluster, slots, &args).await?,
     };
     let unfinished =
         earlier.filter(|job| scope == RestoreScope::Lost && !job.closed_slots.is_empty());
