@@ -8,7 +8,7 @@ use serde::Serialize;
 use status::format::{amount, bytes, count, key};
 
 use crate::footprint::StoredBytes;
-use crate::sizing::ClusterSize;
+use crate::sizing::{ClusterSize, NODE_BASE_BYTES};
 use crate::survey::{SampledKey, Survey};
 
 const CODES: [ErasureCode; 4] = [
@@ -128,6 +128,9 @@ impl Estimate {
             let remark = if *is_minimum { " (the fewest for this code)" } else { "" };
             writeln!(out, "{code:<6} {memory:>19} {ratio:>9.2}x   {servers}{remark}")?;
         }
+        if fast < self.clusters[0].servers * NODE_BASE_BYTES {
+            writeln!(out, "\nThe data is so small that much of this is what an empty node takes.")?;
+        }
         writeln!(
             out,
             "\nEach code survives any two failures at once, and needs no replicas. The servers have"
@@ -170,5 +173,41 @@ impl fmt::Display for Estimate {
             0 => Ok(()),
             keys => write!(out, "\n  {} in databases other than 0", count(keys, "key")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyspace::Value;
+
+    use super::*;
+
+    /// A million keys that Redis holds in 100 MB, on servers whose data takes `dataset_bytes`.
+    fn report_on(dataset_bytes: u64) -> String {
+        let sample = |number: u32| SampledKey {
+            name: number.to_string().into(),
+            kind: "string".to_owned(),
+            has_expiry: false,
+            used_bytes: 100,
+            weight: 10_000.0,
+            value: Ok(Value::String(vec![0; 20])),
+            scale: 1.0,
+        };
+        let (samples, keys) = ((0..100).map(sample).collect(), 1_000_000);
+        let survey = Survey {
+            masters: 1,
+            keys,
+            dataset_bytes,
+            samples,
+            is_random: true,
+            ..Survey::default()
+        };
+        Estimate::new(&survey, 64 << 30).to_string()
+    }
+
+    #[test]
+    fn memory_that_the_sample_does_not_explain_gets_a_warning() {
+        assert!(!report_on(110_000_000).contains("may be too low"));
+        assert!(report_on(200_000_000).contains("may be too low"));
     }
 }

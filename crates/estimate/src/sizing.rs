@@ -4,7 +4,7 @@ use cluster::ErasureCode;
 use serde::Serialize;
 
 /// A node's memory beside its lanes, at rest (journal 070).
-const NODE_BASE_BYTES: u64 = 28 << 20;
+pub const NODE_BASE_BYTES: u64 = 28 << 20;
 /// A stripe's parities are as long as its longest lane, and each page has a checksum.
 const PARITY_EXCESS: f64 = 1.03;
 const CHECKSUM_SHARE: f64 = 1.0 / 256.0;
@@ -43,5 +43,19 @@ impl ClusterSize {
             servers,
             is_minimum: servers == minimum,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// docs/operations.md says that a server of 64 GiB holds about 30 GiB at 1.4x.
+    #[test]
+    fn servers_are_as_many_as_the_advice_on_sizing_gives() {
+        let servers = |gib: u64| {
+            ClusterSize::new((gib << 30) as f64, ErasureCode { k: 6, m: 2 }, 64 << 30).servers
+        };
+        assert_eq!([1, 300, 6_000].map(servers), [9, 12, 200]);
     }
 }

@@ -31,7 +31,7 @@ const EXAMPLE_KEYS: usize = 3;
 pub struct RdbFiles {
     files: Vec<(PathBuf, File)>,
     size_bytes: u64,
-    /// The same for as long as the files are, so that a second run finds the job of the first.
+    /// The same for the same files and cluster, so that a second run finds the job of the first.
     pub staged: StagedKeys,
 }
 
@@ -41,7 +41,7 @@ type FileKeyVisitor<'a> =
 
 impl RdbFiles {
     /// The file at `url`, or the `*.rdb` files of a directory, unless it has a backup too.
-    pub fn find(url: &StoreUrl) -> anyhow::Result<Option<Self>> {
+    pub fn find(url: &StoreUrl, target_cluster: Option<&str>) -> anyhow::Result<Option<Self>> {
         let is_rdb = |path: &Path| path.extension().is_some_and(|it| it == "rdb");
         let mut paths = match url {
             StoreUrl::Bucket { prefix, .. } if is_rdb(prefix.as_ref()) => {
@@ -58,6 +58,7 @@ impl RdbFiles {
         };
         paths.sort();
         let (mut files, mut size_bytes, mut id) = (Vec::new(), 0, XxHash3_64::new());
+        id.write(target_cluster.unwrap_or_default().as_bytes());
         for path in paths {
             let file =
                 File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;

@@ -75,7 +75,7 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
         return cancel(&mut client, &status, args.wait).await;
     }
     let mut url = args.from.clone().map_or_else(|| backup_source::url_of(&status), Ok)?;
-    let rdb_files = RdbFiles::find(&url)?;
+    let rdb_files = RdbFiles::find(&url, status.cluster.as_deref())?;
     if let Some(files) = &rdb_files {
         ensure!(
             args.cluster.is_none() && args.until.is_none() && !args.lost && !args.skip_damaged,
