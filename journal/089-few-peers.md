@@ -24,6 +24,7 @@ with 24 nodes on 16 cores and 0.5 GB raw each for the rebuild. Without pipelinin
 
 So two runs gain 15% and 8%. Twins and groups gain more, but make one node needed for the whole of another's rebuild: a slow twin would set its pace.
 The rebuilds above were all bound by the limit of 300 MiB/s that a node then had, and so follow the busiest node's share.
+That limit has since become 1 GiB/s, and these layouts were not timed again: [the table of speed](../docs/results/speed.md) has the present time beside the baseline's.
 
 The pattern is searched for, since racks rule some out: the fewest peers, among those that need no node for over two thirds of a rebuild.
 Where hosts have several nodes, each plane is a ring with its own order of hosts. With four, a node still has 8 peers, the busiest host is in 47% of the lost
@@ -44,12 +45,13 @@ A link that few lanes use is seldom in a turn. So these are the peers that a tur
 | 24 nodes, as formed | 17.1 | 7.7 |
 | after a death | 16.7 | 8.9 |
 | after all 24 have been replaced, one at a time | 17.1 | 9.2 |
-| then two drains | 16.3 | 10.3 |
-| then eight joins | 16.4 | 11.3 |
+| then two drains | 16.3 | 10.2 |
+| then eight joins | 16.4 | 11.5 |
 | formed with 10 nodes, and grown to 24 | 16.0 | 11.6 |
 | 24 hosts of four nodes, as formed | 26.2 | 7.8 |
 
 The price is 13% more moves in growing from 8 nodes to 64 one at a time: 3,393 against 3,008. Fatal triples creep up too, to 78% once every node has been replaced.
+Forming 1,000 nodes at 20 to a host took 0.95 s instead of 0.40, on a busy machine.
 
 ## Wrong guesses
 

@@ -14,5 +14,13 @@ A plain build still needs only Rust and a C compiler. `--version` tells the two 
 `SET` faster. Two clusters, one with state directories, take six loads of strings and seventeen commands on sessions, counters, hashes, sets, sorted sets and a script, and lose a node. No load has the
 benchmark's settings, nor either cluster its shape. TLS, transactions and backups are not trained.
 
+**The gain**, at `0a0db12`, on the benchmark's usual mix. Eight nodes at 4+2 of each build ran side by side, with state directories, on a machine that other work was
+overloading. These are medians of seven paired rounds, with the least and the greatest:
+
+| the plain build's CPU for each operation, over the profile-guided one's | 16 deep | unpipelined |
+|---|---|---|
+| in our own code | 1.18 (1.12–1.31) | 1.21 (1.17–1.35) |
+| with the kernel's | 1.12 (1.08–1.28) | 1.14 (1.05–1.19) |
+
 **What failed.** A process writes its counts only when it exits by itself. `up` kills its children, so the training starts its own. The controller had no handler for `SIGTERM`, and so would have been
 compiled as dead code; it now exits with 0. Debian's `llvm-profdata` is years older than the compiler's LLVM, so the toolchain's own is used.

@@ -189,7 +189,9 @@ impl MovePlanner<'_> {
         movable: &BTreeMap<NodeId, Vec<LaneId>>,
     ) {
         for kind in [LaneKind::Parity, LaneKind::Data] {
-            self.rebalance_kind(pod, kind, scope, movable);
+            if self.may_start() {
+                self.rebalance_kind(pod, kind, scope, movable);
+            }
         }
     }
 
@@ -214,7 +216,8 @@ impl MovePlanner<'_> {
         moves.sort_by_key(|&(priority, _)| priority);
         // Each move changes the loads, so the later ones are worked out again.
         for (_, LaneMove { lane, from, .. }) in moves {
-            if let Some((_, next)) = self.best_move(&loads, from, lane).filter(|_| self.may_start())
+            if self.may_start()
+                && let Some((_, next)) = self.best_move(&loads, from, lane)
             {
                 self.start(next);
                 loads = PodLoads::of(&self.placement, pod, kind, scope);

@@ -17,13 +17,12 @@
 use std::collections::BTreeMap;
 
 use cluster::{ClusterMap, ErasureCode, NodeId, NodeProfile, PodId};
-
 use itertools::Itertools;
 
 use super::domains::{RackId, lanes_per_rack};
 use super::stable_hash;
 
-/// No data lane is further than this from the parities, which bounds the search for a pattern.
+/// About the furthest that a data lane is from the parities, which bounds the search for a pattern.
 const MAX_GAP: usize = 12;
 
 type PlaneMember<'a> = (NodeId, &'a NodeProfile);

@@ -75,6 +75,20 @@ fn every_code_is_even_with_and_without_spare_nodes() {
 }
 
 #[test]
+fn every_code_is_even_in_the_narrowest_rings_and_planes() {
+    for (k, m) in (2..=10).flat_map(|k| (1..=3).map(move |m| (k, m))) {
+        let code = ErasureCode { k, m };
+        for (extra, per_host) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
+            println!("{code} with {extra} extra, {per_host} to a host");
+            let nodes = 2 * code.width() + extra;
+            let map = form_with(bootstrap_config(code, nodes), per_host, None).unwrap();
+            assert_even(&map);
+            assert_spread(&map, 1);
+        }
+    }
+}
+
+#[test]
 fn pods_have_about_the_hosts_that_were_asked_for() {
     let mut pods: BTreeMap<PodId, BTreeSet<_>> = BTreeMap::new();
     for member in form(1000, 4, Some(10)).members.into_values() {
