@@ -96,11 +96,9 @@ fn strlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 }
 
 fn append(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let old = txn.keys.get_as(ValueKind::String, &args[1])?;
-    let expiry = old.and_then(|entry| entry.expires_at_ms);
-    let value = [old.map_or(&[][..], |entry| entry.value), &args[2]].concat();
-    txn.reply.count(value.len());
-    txn.keys.put_string(&args[1], &value, expiry)
+    let end = txn.keys.string_length(&args[1])?.unwrap_or(0);
+    txn.reply.count(txn.keys.write_string_part(&args[1], end, &args[2])?);
+    Ok(())
 }
 
 fn getrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
