@@ -162,7 +162,8 @@ pub struct TrainingScheduler {
     interval: Duration,
     /// The compressor's totals when the present window of writes began.
     window_start: SampleScore,
-    /// How the first window since the last round compressed.
+    /// How the last whole window compressed, and how the last one before the last round did.
+    latest_share: Option<f64>,
     baseline: Option<f64>,
     /// The size that a dictionary could have at the last round.
     last_dictionary_bytes: usize,
@@ -181,6 +182,7 @@ impl TrainingScheduler {
             began: now,
             interval: limits.min_interval,
             window_start: SampleScore::default(),
+            latest_share: None,
             baseline: None,
             last_dictionary_bytes: 0,
             has_drifted: false,
@@ -224,7 +226,7 @@ impl TrainingScheduler {
                     };
                     compressor.sampler.begin(ample_bytes.max(limits.first_sample_bytes));
                     (self.stage, self.began) = (RoundStage::Sampling, now);
-                    (self.baseline, self.has_drifted) = (None, false);
+                    (self.baseline, self.has_drifted) = (self.latest_share, false);
                     self.last_dictionary_bytes = dictionary_bytes;
                 }
             }
@@ -304,7 +306,44 @@ impl TrainingScheduler {
         if window.raw_bytes >= self.limits.drift_window_bytes {
             self.window_start = written;
             let share = window.stored_share();
+            self.latest_share = Some(share);
             self.has_drifted |= has_drifted(*self.baseline.get_or_insert(share), share);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_compress_worse_after_a_lull_bring_the_next_round_forward() {
+        let mut compressor = ValueCompressor::default();
+        let mut scheduler =
+            TrainingScheduler::new(TrainingLimits::REAL, &mut compressor, MonoTime(0));
+        // Runs ticks, in each of which a mebibyte is written at `percent` if that is given. Returns
+        // how many rounds there were.
+        let mut now_us = 0;
+        let mut run = |ticks, percent: Option<u64>| {
+            let mut rounds = 0;
+            for _ in 0..ticks {
+                now_us += 100_000;
+                compressor.written.raw_bytes += percent.map_or(0, |_| 1 << 20);
+                compressor.written.stored_bytes += percent.map_or(0, |it| (it << 20) / 100);
+                let clocks = ClockReading { instant: MonoTime(now_us), unix_us: now_us };
+                scheduler.tick(&mut compressor, 1 << 30, clocks);
+                if scheduler.poll_job().is_some() {
+                    let outcome = TrainingOutcome { winner: None, had_rival: true, summary: None };
+                    scheduler.handle_outcome(&mut compressor, outcome);
+                    rounds += 1;
+                }
+            }
+            rounds
+        };
+        run(100, Some(30));
+        run(1300, None);
+        assert_eq!(run(200, Some(30)), 0);
+        run(1100, None);
+        assert_eq!(run(200, Some(60)), 1);
     }
 }
