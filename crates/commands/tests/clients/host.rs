@@ -24,6 +24,7 @@ pub const SETTINGS: CommandSettings = CommandSettings {
 pub struct TestHost {
     pub map: Option<ClusterMap>,
     pub lanes: BTreeMap<LaneId, PlainMemory>,
+    pub compressor: keyspace::ValueCompressor,
     pub generation: u64,
     pub unix_us: u64,
     /// The faults for the coming transactions, with the next one last.
@@ -110,6 +111,7 @@ fn member(node: u64) -> Member {
 impl Default for TestHost {
     fn default() -> Self {
         Self {
+            compressor: keyspace::ValueCompressor::default(),
             map: Some(map()),
             lanes: BTreeMap::new(),
             generation: 1,
@@ -146,11 +148,10 @@ impl CommandHost for TestHost {
             accesses_left: Cell::new(Some(accesses)),
             read_bytes: Cell::new(0),
         };
-        let outcome = work(&mut Keyspace::new(
-            &mut faulty,
-            Superblock::new(0..=0, map.seed),
-            self.unix_us / 1000,
-        ));
+        let outcome = work(
+            &mut Keyspace::new(&mut faulty, Superblock::new(0..=0, map.seed), self.unix_us / 1000)
+                .with_compressor(&mut self.compressor),
+        );
         self.read_bytes = faulty.read_bytes.get();
         assert!(
             faulty.accesses_left.get().is_some() || outcome == Err(TxnAbort::Absent),

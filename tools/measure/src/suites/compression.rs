@@ -97,7 +97,7 @@ pub fn suite() -> Suite {
         cpu(Values::Json, "tight", None),
         cpu(Values::Noise, "fast", Some([1.03, 1.03])),
     ];
-    experiments.extend(["4+2", "6+2", "8+2", "10+2"].map(|code| {
+    experiments.extend(["6+2", "8+2", "10+2"].map(|code| {
         let case = |values: Values| code_case(code, values);
         Experiment::new(code, OURS, move |trial| wide_code(trial, code))
             .row(Figure::MemoryRatio, &case(Values::Noise), &[])
