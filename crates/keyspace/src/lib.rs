@@ -10,11 +10,11 @@
 //! 2. `check`, `maintenance` and `scan`: audits, expiry, compaction, repacking, and walks over all keys.
 //! 3. `table`: keeps the records, the index and the counts in step.
 //! 4. `large`: keeps the trees of a large collection in step.
-//! 5. `index` finds a record by linear hashing, and `tree` keeps members in order. `compressor` and
-//!    `dictionaries` compress values.
+//! 5. `compressor` and `dictionaries` compress values, `index` finds a record by linear hashing, and
+//!    `tree` keeps members in order.
 //! 6. `heap`: allocates blocks within the bytes.
 //! 7. `meter`, `plain`, `memory` and `free_map`: the transactional bytes, and which of them are free.
-//! 8. `member`, `pairs`, `block`, `header`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
+//! 8. `member`, `pairs`, `header`, `block`, `index_layout`, `superblock` and `entry`, `key`: the format of a lane.
 
 mod block;
 mod check;
