@@ -207,10 +207,11 @@ impl TestCluster {
         if let (Some(network), Some(gate)) = (&mut self.network, &supervised.gate) {
             network.open_gate(part, gate.address(), supervised.peer.address())?;
         }
-        let process = ChildProcess::spawn(command, &log)?;
-        if let Some(network) = &self.network {
-            network.admit(part, process.id());
-        }
+        let spawn = || ChildProcess::spawn(command, &log);
+        let process = match &self.network {
+            Some(network) => network.admit(part, spawn, ChildProcess::id)?,
+            None => spawn()?,
+        };
         (supervised.process, supervised.state) = (Some(process), ProcessState::Running);
         supervised.starts += 1;
         Ok(())

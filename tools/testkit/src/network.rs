@@ -101,9 +101,16 @@ impl FaultProxy {
         Ok(())
     }
 
-    /// Records the operating system's id for `process`.
-    pub(crate) fn admit(&self, process: ProcessId, pid: u32) {
-        self.state.pids.lock().unwrap().insert(process, pid);
+    /// Starts `process`, and records its id. No caller is looked up meanwhile, or a connection that the
+    /// process made at once would be taken for a stranger's, and would never get a fault.
+    pub(crate) fn admit<T>(
+        &self,
+        process: ProcessId,
+        start: impl FnOnce() -> Result<T>,
+        pid_of: fn(&T) -> u32,
+    ) -> Result<T> {
+        let mut pids = self.state.pids.lock().unwrap();
+        start().inspect(|started| _ = pids.insert(process, pid_of(started)))
     }
 
     /// Closes the gate of a process that has died. What it sent before may still arrive.
@@ -236,7 +243,7 @@ mod tests {
     fn connected() -> (FaultProxy, ReservedPort, TcpStream, TcpStream) {
         let (mut network, gate) = (FaultProxy::new().unwrap(), ReservedPort::reserve().unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        network.admit(CALLER, std::process::id());
+        network.admit(CALLER, || Ok(()), |()| std::process::id()).unwrap();
         network.open_gate(CALLEE, gate.address(), listener.local_addr().unwrap()).unwrap();
         let caller = TcpStream::connect(gate.address()).unwrap();
         (network, gate, caller, listener.accept().unwrap().0)
