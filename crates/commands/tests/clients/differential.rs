@@ -1,6 +1,8 @@
 //! The same requests go to a real Redis and to us, and the replies must be the same bytes, though
 //! our transactions keep being aborted, rolled back and offered again.
 
+mod collections;
+
 use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
@@ -13,10 +15,7 @@ use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
 use crate::fixture::{TestClients, invalidated_keys};
 use crate::host::HostFault;
-use crate::requests::{
-    BULK_TEMPLATES, NAME_RANGE_TEMPLATES, RequestGenerator, UNORDERED_TEMPLATES, VALKEY_TEMPLATES,
-    Words,
-};
+use crate::requests::{RequestGenerator, Words};
 
 const ROUNDS: usize = 30_000;
 
@@ -157,16 +156,6 @@ impl DifferentialPair {
         self.compare_times(&words, times);
     }
 
-    /// Sets an expiry from now, and compares what is left of it.
-    fn compare_field_lifetimes(&mut self) {
-        self.compare_shape("hsetex {a}timed ex|px $t fields 1 f $v");
-        self.compare_shape("hexpire|hpexpire {a}timed $t [xx] fields 1 f");
-        let words = self.requests.fill("httl|hpttl {a}timed fields 1 f");
-        let time = |reply: Vec<u8>| parse(&reply).as_array().unwrap()[0].as_integer().unwrap();
-        let times = self.both(0, &words).map(time);
-        self.compare_times(&words, times);
-    }
-
     fn compare_times(&mut self, words: &Words, [ours, theirs]: [i64; 2]) {
         let unit_us = if words[0][..2].contains(&b'p') { 1000 } else { 1_000_000 };
         let slack = if ours < 0 {
@@ -206,17 +195,6 @@ impl DifferentialPair {
             words[3][0] ^= 1;
         }
         self.compare(0, &words);
-    }
-
-    /// Compares what cannot be queued or scripted, because its order or its key is special.
-    fn compare_collections(&mut self) {
-        let templates = self.requests.pick(&[UNORDERED_TEMPLATES, NAME_RANGE_TEMPLATES]);
-        match self.requests.pick(templates) {
-            shape if templates == UNORDERED_TEMPLATES || shape.starts_with("zscan") => {
-                self.compare_unordered(shape)
-            }
-            shape => self.compare_shape(shape),
-        }
     }
 
     fn compare_transaction(&mut self) {
@@ -352,59 +330,6 @@ fn replies_match_redis_in_resp2() {
 #[test]
 fn replies_match_redis_in_resp3() {
     replies_match(3);
-}
-
-#[test]
-fn replies_match_redis_for_large_collections() {
-    let mut pair = DifferentialPair::new(3);
-    pair.requests.1 = 600;
-    for _ in 0..ROUNDS / 2 {
-        match pair.requests.0.u8(..100) {
-            0..20 => {
-                let words = pair.requests.one_of(BULK_TEMPLATES);
-                pair.compare(0, &words);
-            }
-            20 => pair.compare_shape(&format!("zadd {{a}}names {}", "7 $m ".repeat(200))),
-            21 => pair.compare_dump(),
-            22..40 => pair.compare_collections(),
-            _ => {
-                // Most commands on strings would only replace the collections.
-                let is_wanted = |words: &Words| {
-                    let name = str::from_utf8(&words[0]).unwrap();
-                    let is_unordered = ["hkeys", "hvals", "hgetall", "hscan"].contains(&name);
-                    let others = ["del", "rename", "copy", "type", "expire", "get"];
-                    name.starts_with(['h', 's', 'z']) && !name.starts_with("set") && !is_unordered
-                        || others.contains(&name)
-                };
-                let words =
-                    std::iter::repeat_with(|| pair.requests.data()).find(is_wanted).unwrap();
-                pair.compare(0, &words);
-            }
-        }
-    }
-    pair.ours.check_lanes();
-}
-
-#[test]
-fn the_expiry_of_fields_matches_valkey() {
-    for (protocol, names) in [(2, 6), (3, 6), (2, 200)] {
-        let valkey = RedisServer::of(Command::new(redis_server::valkey_program()));
-        let mut pair = DifferentialPair::with(valkey, protocol);
-        pair.requests.1 = names;
-        for _ in 0..ROUNDS / 3 {
-            match pair.requests.0.u8(..100) {
-                0..5 if names > 6 => pair.compare_shape("hset $k $H $H"),
-                5..10 => pair.compare_unordered("hgetall $k"),
-                10..14 => pair.compare_field_lifetimes(),
-                14..18 => pair.compare_dump(),
-                _ => {
-                    let words = pair.requests.one_of(VALKEY_TEMPLATES);
-                    pair.compare(0, &words);
-                }
-            }
-        }
-        pair.ours.check_lanes();
-    }
 }
 
 #[test]
