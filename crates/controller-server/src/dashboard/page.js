@@ -248,7 +248,10 @@ async function refresh() {
   const view = await fetchView().catch(() => null);
   setTimeout(refresh, 1000);
   $("stale").hidden = view !== null;
-  if (view) draw(view);
+  if (view === null) return;
+  draw(view);
+  // The charts and the squares are drawn to fit.
+  window.onresize = () => draw(view);
 }
 
 refresh();
