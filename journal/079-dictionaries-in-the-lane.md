@@ -43,6 +43,9 @@ Noise is found out by one call of the compressor on 100 KB, and never trained on
 **Wrong guess.** That the trainer's memory went when its thread did. Zstandard uses the C library's allocator, which kept 8.6 MB in each node: 0.035x of 2 GB. Fixing
 its threshold for `mmap` gave that back.
 
+**Wrong guess.** That the first writes after a round were the ones to compare later writes with. If the fields were renamed during a lull, those were already the
+new ones, and no drift was seen: memory stood at 1.8 times its best when it was measured. A slow machine had hidden that. The comparison is now with the last writes before the round.
+
 ## Writes to part of a value
 
 051 proposed to leave a value raw after a partial write, and to pack it again once it is idle. A record has no room for a time, and hashes whose counters are all
