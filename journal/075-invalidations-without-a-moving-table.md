@@ -35,7 +35,10 @@ the lane in question, but a client that has read a few hundred keys from a node 
 
 Redis invalidates when it reclaims a key, and samples only among the keys that expire. A lane here goes over all its keys, in up to
 1,024 steps 0.1 s apart. So each tracked read carries the time at which its key or its first field expires, and is invalidated then.
-Subscribers to a prefix have no such entry, and hear when the key is reclaimed.
+
+At first, subscribers to a prefix heard only when the key was reclaimed. The simulator then found an expired value that stayed cached for 1.5 s,
+while its lane was being rebuilt and so reclaimed nothing. A subscriber can cache only what some connection has read. So any read
+of an expiring key that has subscribers now leaves one entry for them all.
 
 ## Bounds
 

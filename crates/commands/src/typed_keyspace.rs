@@ -261,10 +261,12 @@ impl<'t, 'm> TypedKeyspace<'t, 'm> {
         self.space.misses()
     }
 
-    /// Notes that the client may cache what it has read of `key`.
+    /// Tells the tracker of a read of `key`, if a client may cache it.
     pub fn track_read(&mut self, key: &[u8]) -> CommandResult {
-        let expires_at_ms = self.next_expiry(key)?.flatten();
-        self.observers.tracker.record_read(key, expires_at_ms);
+        if self.observers.tracker.may_be_cached(key) {
+            let expires_at_ms = self.next_expiry(key)?.flatten();
+            self.observers.tracker.record_read(key, expires_at_ms);
+        }
         Ok(())
     }
 

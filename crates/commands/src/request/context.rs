@@ -106,7 +106,7 @@ impl CommandTxn<'_, '_> {
             };
             let misses = keys.min(self.keys.misses() - misses_before);
             self.keys.observers.stats.record_lookups(keys, misses);
-            if self.keys.observers.tracker.tracks_reads() {
+            if self.keys.observers.tracker.is_active() {
                 self.track_reads(command, args)?;
             }
         }

@@ -24,6 +24,10 @@ use crate::failure::CommandResult;
 /// The push that tells a client to drop all that it has cached.
 pub const NULL_INVALIDATION: &[u8] = b">2\r\n$10\r\ninvalidate\r\n_\r\n";
 
+/// Stands in the table for the subscribers to a key that expires, since whoever read the key may have
+/// cached it for them. No open client has this id.
+const SUBSCRIBERS: ClientId = ClientId(0);
+
 /// The work of noting or pushing a key, beside its length, in bytes that take as long to copy.
 const KEY_WORK_BYTES: usize = 128;
 /// The same for a read, which goes into the table and may evict another.
@@ -60,7 +64,7 @@ pub struct TrackingClient {
 
 /// What the running transaction has done to a key.
 enum KeyEvent {
-    Read { key: Box<[u8]>, expires_at_ms: Option<u64> },
+    Read { reader: ClientId, key: Box<[u8]>, expires_at_ms: Option<u64> },
     Write { key: Box<[u8]> },
 }
 
@@ -78,12 +82,13 @@ pub struct InvalidationTracker {
     unswept_reads: usize,
     /// The client of the running request, if it is a tracking one.
     requester: Option<ClientId>,
+    /// Whether that client is to hear of the keys that it reads now.
     tracks_reads: bool,
     uncommitted: Vec<KeyEvent>,
     /// Above [`MAX_NOTED_BYTES`], events are missing from `uncommitted`.
     noted_bytes: usize,
-    /// Whether one of the missing events is a write, which concerns other clients too.
-    has_unnoted_write: bool,
+    /// Whether one of the missing events concerns other clients than the requester.
+    has_unnoted_shared_event: bool,
     /// What the present commit or expiry has pushed.
     pushed_bytes: usize,
     pub(crate) evictions: u64,
@@ -103,7 +108,7 @@ impl InvalidationTracker {
             tracks_reads: false,
             uncommitted: Vec::new(),
             noted_bytes: 0,
-            has_unnoted_write: false,
+            has_unnoted_shared_event: false,
             pushed_bytes: 0,
             evictions: 0,
         }
@@ -161,6 +166,7 @@ impl InvalidationTracker {
         }
         self.pushed_bytes = 0;
         self.evict_surplus();
+        self.check_pushed_bytes();
         Ok(())
     }
 
@@ -188,16 +194,22 @@ impl InvalidationTracker {
         !may_be_cached || !follows_rule(Rule::CachedReadWaits)
     }
 
-    /// Whether the running request's reads must be recorded.
-    #[inline]
-    pub(crate) fn tracks_reads(&self) -> bool {
-        self.tracks_reads
+    /// Whether the running request's read of `key` may be cached, and so must be recorded.
+    pub(crate) fn may_be_cached(&self, key: &[u8]) -> bool {
+        self.tracks_reads || self.prefixes.subscribers_of(key).next().is_some()
     }
 
     pub(crate) fn record_read(&mut self, key: &[u8], expires_at_ms: Option<u64>) {
-        self.noted_bytes += READ_WORK_BYTES + key.len();
-        if self.noted_bytes <= MAX_NOTED_BYTES {
-            self.uncommitted.push(KeyEvent::Read { key: key.into(), expires_at_ms });
+        let is_broadcast =
+            expires_at_ms.is_some() && self.prefixes.subscribers_of(key).next().is_some();
+        let readers = self.requester.filter(|_| self.tracks_reads);
+        for reader in readers.into_iter().chain(is_broadcast.then_some(SUBSCRIBERS)) {
+            self.noted_bytes += READ_WORK_BYTES + key.len();
+            if self.noted_bytes <= MAX_NOTED_BYTES {
+                self.uncommitted.push(KeyEvent::Read { reader, key: key.into(), expires_at_ms });
+            } else {
+                self.has_unnoted_shared_event |= reader == SUBSCRIBERS;
+            }
         }
     }
 
@@ -217,8 +229,8 @@ impl InvalidationTracker {
             return;
         }
         self.noted_bytes += KEY_WORK_BYTES + key.len();
-        self.has_unnoted_write = self.noted_bytes > MAX_NOTED_BYTES;
-        if !self.has_unnoted_write {
+        self.has_unnoted_shared_event = self.noted_bytes > MAX_NOTED_BYTES;
+        if !self.has_unnoted_shared_event {
             self.uncommitted.push(KeyEvent::Write { key: key.into() });
         }
     }
@@ -226,7 +238,8 @@ impl InvalidationTracker {
     #[inline]
     pub(crate) fn roll_back(&mut self) {
         if self.noted_bytes > 0 {
-            (self.uncommitted, self.noted_bytes, self.has_unnoted_write) = (Vec::new(), 0, false);
+            (self.uncommitted, self.noted_bytes, self.has_unnoted_shared_event) =
+                (Vec::new(), 0, false);
         }
     }
 
@@ -240,17 +253,19 @@ impl InvalidationTracker {
     fn apply_uncommitted(&mut self) {
         let events = std::mem::take(&mut self.uncommitted);
         let is_complete = std::mem::take(&mut self.noted_bytes) <= MAX_NOTED_BYTES;
-        if std::mem::take(&mut self.has_unnoted_write) {
+        if std::mem::take(&mut self.has_unnoted_shared_event) {
             return self.invalidate_all();
         }
         self.pushed_bytes = 0;
         for event in events {
             match event {
-                KeyEvent::Read { key, expires_at_ms } => self.track(key, expires_at_ms),
+                KeyEvent::Read { reader, key, expires_at_ms } => {
+                    self.track(reader, key, expires_at_ms)
+                }
                 KeyEvent::Write { key } => self.invalidate(&key, self.requester),
             }
-            if self.pushed_bytes > MAX_PUSHED_BYTES {
-                return self.invalidate_all();
+            if !self.check_pushed_bytes() {
+                return;
             }
         }
         if !is_complete {
@@ -259,11 +274,27 @@ impl InvalidationTracker {
         }
     }
 
-    fn track(&mut self, key: Box<[u8]>, expires_at_ms: Option<u64>) {
-        let id = self.requester.expect("only a tracking client's reads are recorded");
-        let read = TrackedRead { key, cache_epoch: self.clients[&id].cache_epoch, expires_at_ms };
-        if let Some(displaced) = self.reads.insert(id, read) {
-            self.push(id, &displaced.key);
+    /// Returns whether every push that was due has been made. If not, all caches are dropped.
+    fn check_pushed_bytes(&mut self) -> bool {
+        let is_within_bound = self.pushed_bytes <= MAX_PUSHED_BYTES;
+        if !is_within_bound {
+            self.invalidate_all();
+        }
+        is_within_bound
+    }
+
+    fn cache_epoch_of(&self, reader: ClientId) -> Option<u64> {
+        match reader {
+            SUBSCRIBERS => (self.prefixes.len() > 0).then_some(0),
+            _ => self.client(reader).map(|client| client.cache_epoch),
+        }
+    }
+
+    fn track(&mut self, reader: ClientId, key: Box<[u8]>, expires_at_ms: Option<u64>) {
+        let cache_epoch = self.cache_epoch_of(reader).expect("no client leaves in mid-request");
+        let read = TrackedRead { key, cache_epoch, expires_at_ms };
+        if let Some(displaced) = self.reads.insert(reader, read) {
+            self.push(reader, &displaced.key);
         }
         self.evict_surplus();
     }
@@ -284,13 +315,21 @@ impl InvalidationTracker {
     fn invalidate(&mut self, key: &[u8], writer: Option<ClientId>) {
         // A spared writer may cache what it wrote, so its read stays in the table.
         let spared = writer.filter(|writer| self.clients[writer].no_loop);
-        let most = MAX_PUSHED_BYTES / (KEY_WORK_BYTES + key.len()) + 1;
         let reads = self.reads.reads_of(key).filter(|(_, reader)| Some(*reader) != spared);
-        for id in reads.take(most).collect::<Vec<_>>() {
-            self.end_read(id);
+        for id in reads.take(self.pushes_left(key)).collect::<Vec<_>>() {
+            if id.1 == SUBSCRIBERS { drop(self.reads.remove(id)) } else { self.end_read(id) }
         }
+        self.push_to_subscribers(key, spared);
+    }
+
+    /// How many more pushes of `key` it takes to pass [`MAX_PUSHED_BYTES`].
+    fn pushes_left(&self, key: &[u8]) -> usize {
+        MAX_PUSHED_BYTES.saturating_sub(self.pushed_bytes) / (KEY_WORK_BYTES + key.len()) + 1
+    }
+
+    fn push_to_subscribers(&mut self, key: &[u8], spared: Option<ClientId>) {
         let subscribers = self.prefixes.subscribers_of(key).filter(|id| Some(*id) != spared);
-        for id in subscribers.take(most).collect::<Vec<_>>() {
+        for id in subscribers.take(self.pushes_left(key)).collect::<Vec<_>>() {
             self.push(id, key);
         }
     }
@@ -298,7 +337,7 @@ impl InvalidationTracker {
     /// Takes a read out of the table, and tells its client unless the read was garbage.
     fn end_read(&mut self, id: ReadId) {
         let (read, (_, reader)) = (self.reads.remove(id).expect("it has just been found"), id);
-        if self.client(reader).is_some_and(|client| client.cache_epoch == read.cache_epoch) {
+        if self.cache_epoch_of(reader) == Some(read.cache_epoch) {
             self.push(reader, &read.key);
         } else {
             self.pushed_bytes += KEY_WORK_BYTES + read.key.len();
@@ -306,6 +345,9 @@ impl InvalidationTracker {
     }
 
     fn push(&mut self, id: ClientId, key: &[u8]) {
+        if id == SUBSCRIBERS {
+            return self.push_to_subscribers(key, None);
+        }
         self.pushed_bytes += KEY_WORK_BYTES + key.len();
         let mut push = ReplyWriter::new(self.outbox.entry(id).or_default(), RespVersion::Resp3);
         push.push(2);
@@ -317,8 +359,8 @@ impl InvalidationTracker {
         self.pushed_bytes = 0;
         for key in keys {
             self.invalidate(key, None);
-            if self.pushed_bytes > MAX_PUSHED_BYTES {
-                return self.invalidate_all();
+            if !self.check_pushed_bytes() {
+                return;
             }
         }
     }
@@ -343,11 +385,13 @@ impl InvalidationTracker {
     /// Invalidates some of the reads whose keys have expired. A large lane could take a minute to
     /// notice that by itself.
     pub fn expire_reads(&mut self, now_ms: u64) {
+        self.pushed_bytes = 0;
         for _ in 0..EXPIRED_READS_PER_CALL {
             let Some(id) = self.reads.next_expired(now_ms) else { break };
             reach(RarePath::TrackedReadExpired);
             self.end_read(id);
         }
+        self.check_pushed_bytes();
     }
 
     /// Drops some of the reads that are garbage.
@@ -355,7 +399,7 @@ impl InvalidationTracker {
         for _ in 0..self.unswept_reads.min(SWEPT_READS_PER_CALL) {
             self.unswept_reads -= 1;
             let Some((id, read)) = self.reads.next_in_rotation() else { continue };
-            if self.clients.get(&id.1).is_none_or(|it| it.cache_epoch != read.cache_epoch) {
+            if Some(read.cache_epoch) != self.cache_epoch_of(id.1) {
                 self.reads.remove(id);
             }
         }

@@ -62,6 +62,15 @@ fn a_read_is_invalidated_when_its_key_or_a_field_is_due_to_expire() {
 }
 
 #[test]
+fn a_subscriber_hears_on_time_of_the_expiry_of_a_key_that_any_connection_has_read() {
+    let mut clients = tracking("bcast prefix k");
+    clients.other_asks("set k 1 px 100; set other 1 px 100; get k; get other");
+    assert_eq!(clients.invalidated(), ["[k]"]);
+    clients.clients.tracker_mut().expire_reads(clients.host.unix_us / 1000 + 101);
+    assert_eq!(clients.invalidated(), ["[k]"]);
+}
+
+#[test]
 fn only_reads_that_may_be_cached_refuse_to_look_back() {
     for (options, requests, is_own, is_forbidden) in [
         ("", "get k", true, true),
