@@ -27,6 +27,8 @@ the lane in question, but a client that has read a few hundred keys from a node 
 - **An owner that is cut off** hears of nothing, and cached reads send it no requests that would renew its leases. So it renews them at
   every tick while any client tracks, and gives up after 250 ms. The simulator catches the lack of this in only 5 of 2,000 seeds, since
   an owner usually hears of its replacement within a second. A test of real processes catches it every time.
+  We first told the clients only once for each lapse, guessing that nothing could be read meanwhile. But a grant that arrives late still
+  covers the requests that were waiting for it, and 2 of 3,750 seeds cached such a reply for good. Now any request that runs causes another.
 - **An owner that is frozen** can send nothing, so its heirs send the null invalidation too. That serves clients with one cache for all
   nodes, such as node-redis. The price is that one death empties the caches at most nodes of a pod. A client with a cache for each
   connection has to notice by itself: valkey-go, with its defaults, took 15.7 s to leave a frozen node.

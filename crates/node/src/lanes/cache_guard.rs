@@ -23,6 +23,8 @@ pub struct CacheGuard {
     served: Vec<ServedLane>,
     /// The table's last generation then. It shows a lane that has come and gone since.
     last_generation: u64,
+    /// Whether any lane had lapsed at the last tick.
+    has_lapses: bool,
 }
 
 struct ServedLane {
@@ -30,7 +32,7 @@ struct ServedLane {
     generation: u64,
     /// The lease has yet to be seen to hold at or after this time.
     unconfirmed_since: MonoTime,
-    /// Whether the clients have been told of that. They can cache nothing more until it holds again.
+    /// Whether the clients have been told of that, and no request has run on the lane since.
     has_lapsed: bool,
 }
 
@@ -77,7 +79,19 @@ impl CacheGuard {
                 leases.covers(lane.id, now, now);
             }
         }
+        self.has_lapses = self.served.iter().any(|lane| lane.has_lapsed);
         has_new_lapse && follows_rule(Rule::LapseInvalidates)
+    }
+
+    /// A request may run long after it arrived, under the lease that held then. If the lease has lapsed
+    /// since, its reply may be cached after the clients were told, so they must be told again.
+    #[inline]
+    pub fn handle_request(&mut self, id: LaneId) {
+        if self.has_lapses
+            && let Ok(index) = self.served.binary_search_by_key(&id, |lane| lane.id)
+        {
+            self.served[index].has_lapsed = false;
+        }
     }
 
     /// No client has anything cached now, so no lease need have held until now.

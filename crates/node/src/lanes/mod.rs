@@ -215,6 +215,7 @@ impl Lanes {
                 TxnDenial::NotServing
             });
         }
+        self.cache_guard.handle_request(id);
         self.table.transact(id, options, work)
     }
 
