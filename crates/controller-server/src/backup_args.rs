@@ -27,11 +27,13 @@ impl BackupArgs {
     /// What to put in the map, if anything. A directory is created here, and never by a node, where
     /// its absence may mean that a shared file system is not mounted.
     pub(crate) fn config(&self) -> Option<BackupConfig> {
-        if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = &self.backup
-            && let Err(error) = std::fs::create_dir_all(path)
-        {
-            // Failovers must not wait for the backup's store.
-            tracing::warn!("cannot create {} for the backup: {error}", path.display());
+        if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = self.backup.clone() {
+            // Failovers must not wait for a mount that hangs.
+            std::thread::spawn(move || {
+                if let Err(error) = std::fs::create_dir_all(&path) {
+                    tracing::warn!("cannot create {} for the backup: {error}", path.display());
+                }
+            });
         }
         self.backup.as_ref().map(|target| match target {
             BackupTarget::Off => BackupConfig::Off,

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use cluster::ClusterMap;
-use status::{LatencyPercentiles, MemoryStatus, RepairStatus, TrafficStatus};
+use status::{BackupStatus, LatencyPercentiles, MemoryStatus, RepairStatus, TrafficStatus};
 use testkit::samples;
 
 use super::*;
@@ -108,6 +108,14 @@ fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
     );
     assert_eq!(document.matches(">state directory<").count(), 7);
     assert!(document.contains("7 s left") && document.contains("dead</em> for 10 min"));
+}
+
+#[test]
+fn the_page_says_how_far_behind_the_backup_is() {
+    let backup =
+        BackupStatus { url: "s3://b".into(), lag_ms: Some(700), ..BackupStatus::default() };
+    let status = ClusterStatus { backup: Some(backup), ..busy(&samples::map(8, 64)) };
+    assert!(browse("backup", status).contains("Backup: 0.7 s behind, in s3://b"));
 }
 
 #[test]

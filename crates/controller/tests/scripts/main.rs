@@ -1,6 +1,7 @@
 //! The controller's decisions, as short scripts on a fake cluster.
 
 mod announcements;
+mod backups;
 mod congestion;
 mod detection;
 mod growth;

@@ -174,6 +174,30 @@ fn a_merge_keeps_a_round_of_scrubbing_that_only_the_lost_timeline_had() {
 }
 
 #[test]
+fn a_lane_that_either_timeline_has_opened_is_not_restored_again_after_a_merge() {
+    let lane = |place| LaneId { stripe: StripeId(2), place };
+    for (lost_places, merged_places) in [(Some(&[1, 2][..]), Some(&[1][..])), (None, None)] {
+        let mut cluster = fork(0..3, (0, &[5]), (1, &[5]));
+        let began = cluster.map().history.first();
+        let job = |places: &[u8]| {
+            let (phase, closed) =
+                (RestorePhase::Loading, places.iter().copied().map(lane).collect());
+            RestoreJob { id: 1, began, source: None, phase, closed }
+        };
+        let (mut lost, mut kept) =
+            ((**cluster.nodes[0].log.map().unwrap()).clone(), (*cluster.map()).clone());
+        (lost.settings.restore, kept.settings.restore) = (lost_places.map(job), Some(job(&[0, 1])));
+        for node in &mut cluster.nodes[..3] {
+            node.log = MapLog::default();
+            node.log.apply(MapUpdate::Snapshot(lost.clone().into())).unwrap();
+        }
+        cluster.store = Some(kept.into());
+        cluster.until("they are merged", |cluster| cluster.map().descends_from(&lost));
+        assert_eq!(cluster.map().settings.restore, merged_places.map(job));
+    }
+}
+
+#[test]
 fn a_node_on_a_true_fork_is_replaced() {
     let mut cluster = fork(0..1, (0, &[4, 5]), (0, &[3]));
     let stranded = cluster.nodes[0].version();

@@ -60,6 +60,8 @@ pub struct TestController {
 }
 
 pub struct TestCluster {
+    /// What controllers are started with from now on.
+    pub backup_config: Option<stripewell_controller::BackupConfig>,
     pub now: ClockReading,
     pub nodes: Vec<FakeNode>,
     pub controllers: Vec<TestController>,
@@ -105,6 +107,7 @@ impl TestCluster {
             bootstrap_config,
             cuts: BTreeSet::new(),
             replies: Vec::new(),
+            backup_config: None,
         };
         cluster.add_controller();
         cluster
@@ -112,7 +115,8 @@ impl TestCluster {
 
     pub fn add_controller(&mut self) {
         let seed = self.now.unix_us + self.controllers.len() as u64;
-        let controller = Controller::new(self.bootstrap_config.clone(), seed, self.now);
+        let controller = Controller::new(self.bootstrap_config.clone(), seed, self.now)
+            .with_backup(self.backup_config.clone());
         let (deaf_to, greeted) = Default::default();
         self.controllers.push(TestController {
             controller,

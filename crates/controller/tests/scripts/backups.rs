@@ -1,0 +1,113 @@
+//! The backup's setting and its lag, and a restore's steps in the map.
+
+use cluster::*;
+use stripewell_controller::*;
+
+use crate::rig::ProcessState::Killed;
+use crate::rig::*;
+
+fn to(url: &str) -> Option<BackupConfig> {
+    Some(BackupConfig::To { url: url.to_owned(), retention_s: 60 })
+}
+
+fn url_in(cluster: &TestCluster) -> Option<String> {
+    Some(cluster.map().settings.backup.clone()?.url)
+}
+
+/// The data lanes of a node, with their incarnations.
+fn owned(cluster: &TestCluster, node: usize) -> Vec<(LaneId, MapVersion)> {
+    let map = cluster.map();
+    let owners = map.slots.iter().map(|range| (range.lane, map.owner(range.lane)));
+    let own = owners.filter(|(_, owner)| owner.node == cluster.nodes[node].id);
+    own.map(|(lane, owner)| (lane, owner.incarnation)).collect()
+}
+
+fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {
+    let source = RestoreSource {
+        url: "there".to_owned(),
+        cluster: ClusterId(1),
+        until_us: None,
+        skips_damage: false,
+        is_import: false,
+    };
+    assert_eq!(
+        cluster.admin_request(AdminRequest::Restore { id, source, scope }),
+        AdminReply::Done
+    );
+}
+
+fn report_loaded(cluster: &mut TestCluster, node: usize, job: u64, lanes: &[(LaneId, MapVersion)]) {
+    let lanes =
+        lanes.iter().map(|&(lane, incarnation)| (lane, incarnation, LaneRestoreState::Loaded));
+    cluster.nodes[node].stats.restore =
+        Some(RestoreStats { job, lanes: lanes.collect(), ..RestoreStats::default() });
+}
+
+#[test]
+fn the_controller_that_started_last_sets_the_backup_and_one_without_the_flag_leaves_it() {
+    let mut cluster = TestCluster::of(8);
+    for (config, expected) in [
+        (to("a"), Some("a")),
+        (to("b"), Some("b")),
+        (None, Some("b")),
+        (Some(BackupConfig::Off), None),
+    ] {
+        cluster.backup_config = config;
+        cluster.add_controller();
+        cluster.run(ms(3000));
+        let version = cluster.map().version();
+        cluster.run(ms(3000));
+        assert_eq!((url_in(&cluster).as_deref(), cluster.map().version()), (expected, version));
+    }
+}
+
+#[test]
+fn a_failover_does_not_hide_how_far_behind_the_backup_is() {
+    let mut cluster = TestCluster::of(8);
+    cluster.backup_config = to("a");
+    cluster.restart_controllers();
+    cluster.until("the backup is set", |it| url_in(it).is_some());
+    let began = cluster.map().settings.backup.as_ref().map(|it| it.began);
+    for node in 0..8 {
+        let lag_ms = if node == 0 { 90_000 } else { 500 };
+        let lanes = owned(&cluster, node).into_iter().map(|(lane, _)| LaneBackupStats {
+            lane,
+            lag_ms,
+            round: 0,
+        });
+        cluster.nodes[node].stats.backup =
+            Some(BackupStats { began, lanes: lanes.collect(), ..BackupStats::default() });
+    }
+    cluster.run(ms(500));
+    let lag_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lag_ms.unwrap();
+    assert_eq!(lag_ms(&cluster), 90_000);
+
+    cluster.set([0], Killed);
+    cluster.run(ms(11_000));
+    assert_eq!(cluster.lanes(0), 0);
+    assert!((99_000..102_000).contains(&lag_ms(&cluster)), "{}", lag_ms(&cluster));
+    assert!(cluster.status().warnings.concat().contains("The backup is 10"));
+}
+
+#[test]
+fn a_lane_is_opened_only_on_its_present_owners_word_about_the_present_job() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lanes = owned(&cluster, 0);
+    let (lane, incarnation) = lanes[0];
+    let is_closed = |cluster: &TestCluster| {
+        cluster.map().settings.restore.as_ref().unwrap().closed.contains(lane)
+    };
+    for (node, job, incarnation) in
+        [(0, 6, incarnation), (1, 7, incarnation), (0, 7, MapVersion(1))]
+    {
+        report_loaded(&mut cluster, node, job, &[(lane, incarnation)]);
+        cluster.run(ms(1500));
+        assert!(is_closed(&cluster));
+    }
+    assert_eq!(cluster.admin_request(AdminRequest::EndRestore { id: 7 }), AdminReply::Done);
+    assert!(is_closed(&cluster));
+
+    report_loaded(&mut cluster, 0, 7, &lanes);
+    cluster.until("the lane is opened", |it| !is_closed(it));
+}
