@@ -73,7 +73,7 @@ impl World {
         let (key, skew) = (&self.workload.keys[id.0], self.scenario.skew + millis(2));
         let oracle = &self.backup_oracle;
         let reached = oracle.reached.get(&key.slot).copied().max(oracle.all_reached);
-        let StoredKey { moment, value, expires } = match self.read_backup(id, until) {
+        let StoredKey { moment, value, .. } = match self.read_backup(id, until) {
             Err(SlotsError { error: BackupError::NoCheckpoint, .. }) if reached.is_none() => {
                 return Ok(());
             }
@@ -84,7 +84,6 @@ impl World {
             .saturating_sub(skew)
             .max(reached.filter(|_| until.is_none()).unwrap_or_default());
         let cut = until.map_or(TrueTime::MAX, |until| until + skew).min(self.network.now);
-        let value = value.filter(|_| expires.is_none_or(|at| at + skew >= made));
 
         let mut calls = Vec::from_iter(key.calls.iter().take_while(|it| it.made <= cut).cloned());
         for call in &mut calls {
@@ -93,7 +92,8 @@ impl World {
             }
         }
         let outcome = CallOutcome::Answered(ModelAnswer::Value(value), cut);
-        let read = RecordedCall { op: Op::Get, connection: usize::MAX - 1, made, outcome };
+        let read =
+            RecordedCall { op: Op::Get, connection: RecordedCall::FROM_BACKUP, made, outcome };
         calls.insert(calls.partition_point(|call| call.made < made), read.clone());
         if linearize(&calls, skew).is_err() {
             // The fault may be the cluster's rather than the backup's.

@@ -22,6 +22,12 @@ pub struct RecordedCall {
     pub outcome: CallOutcome,
 }
 
+impl RecordedCall {
+    /// The connection of a read from a backup. That shows a record until its deletion is saved, whether
+    /// or not it has expired.
+    pub const FROM_BACKUP: usize = usize::MAX - 1;
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum CallOutcome {
     Pending,
@@ -160,7 +166,8 @@ impl<'a> OrderSearch<'a> {
         call: &RecordedCall,
         prefix: &OrderPrefix,
     ) -> Option<(Option<ModelRecord>, ModelAnswer)> {
-        if prefix.expires().is_some_and(|expires| expires + self.skew < call.made) {
+        let has_expired = prefix.expires().is_some_and(|expires| expires + self.skew < call.made);
+        if has_expired && call.connection != RecordedCall::FROM_BACKUP {
             return None;
         }
         let mut record = prefix.record.clone();
