@@ -99,37 +99,18 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let earlier_source = earlier.and_then(|it| it.source.as_ref()).filter(|source| {
         source.url == url.to_string() && args.cluster.is_none_or(|it| it == source.cluster)
     });
-    let is_same_moment = earlier_source.is_some_and(|it| it.until_us == args.until);
-
-    let (scope, slots) = match earlier {
-        _ if args.lost && !status.lost_slots.is_empty() => {
-            loss::check_silent_nodes(&status, args.silent_nodes_are_stopped || args.dry_run)?;
-            let unfinished = earlier.iter().flat_map(|it| &it.closed_slots);
-            (RestoreScope::Lost, spans(status.lost_slots.iter().chain(unfinished)))
-        }
-        Some(job) if job.closed_slots.is_empty() && is_same_moment && !args.dry_run => {
-            print_line("This restore was started earlier, and has finished meanwhile.");
-            return finish(&mut client, job, None).await;
-        }
-        Some(job) if !job.closed_slots.is_empty() && (is_same_moment || !args.replace) => {
-            ensure!(
-                earlier_source.is_some(),
-                "a restore from another source is unfinished: run it again, end it with \
-                 `stripewell restore --cancel`, or add --replace to start over"
-            );
-            (RestoreScope::Unfinished, spans(&job.closed_slots))
-        }
-        _ if args.lost => bail!("nothing was changed, because no slot is lost. {}", status.summary),
-        _ if !status.lost_slots.is_empty() => {
-            bail!(
-                "some slots of this cluster are lost: restore them with --lost first. {}",
-                status.summary
-            )
-        }
-        _ if args.replace => (RestoreScope::Everything, vec![SlotSpan::ALL]),
-        _ if status.traffic.keys > 0 && !args.dry_run => bail!(NOT_EMPTY_ADVICE),
-        _ => (RestoreScope::EverythingIfEmpty, vec![SlotSpan::ALL]),
-    };
+    let is_repeated = earlier_source.is_some_and(|it| it.until_us == args.until);
+    let has_finished =
+        |job: &&RestoreStatus| job.closed_slots.is_empty() && status.traffic.keys > 0;
+    if let Some(job) = earlier
+        .filter(has_finished)
+        .filter(|_| is_repeated && status.lost_slots.is_empty() && !args.dry_run)
+    {
+        print_line("This restore was started earlier, and has finished meanwhile.");
+        return finish(&mut client, job, None).await;
+    }
+    let unfinished = earlier.filter(|job| !job.closed_slots.is_empty());
+    let (scope, slots) = choose_scope(&args, &status, unfinished.map(|job| (job, earlier_source)))?;
     let own_cluster =
         status.cluster.as_deref().and_then(|it| backup_source::parse_cluster(it).ok());
     let cluster = (args.cluster)
@@ -151,10 +132,9 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
         }
         (None, _) => announce(url, cluster, slots, &args).await?,
     };
-    let unfinished =
-        earlier.filter(|job| scope == RestoreScope::Lost && !job.closed_slots.is_empty());
     ensure!(
         unfinished
+            .filter(|_| scope == RestoreScope::Lost)
             .is_none_or(|job| job.source.as_ref().is_some_and(|it| it.cluster == source.cluster)),
         "nothing was changed, because a restore from another source is unfinished: run \
          `stripewell accept-loss`, and then that restore again with --replace"
@@ -172,6 +152,50 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     }
     let job = follow(&mut client, id, args.wait).await?;
     finish(&mut client, &job, Some(start)).await
+}
+
+/// Which lanes to restore, and their slots. An `unfinished` job comes with its source, if that is the
+/// backup that `args` name.
+fn choose_scope(
+    args: &RestoreArgs,
+    status: &ClusterStatus,
+    unfinished: Option<(&RestoreStatus, Option<&RestoreSource>)>,
+) -> anyhow::Result<(RestoreScope, Vec<SlotSpan>)> {
+    let closed_slots = unfinished.iter().flat_map(|(job, _)| &job.closed_slots);
+    let is_repeated = unfinished.and_then(|it| it.1).is_some_and(|it| it.until_us == args.until);
+    match unfinished {
+        _ if args.lost && !status.lost_slots.is_empty() => {
+            loss::check_silent_nodes(status, args.silent_nodes_are_stopped || args.dry_run)?;
+            Ok((RestoreScope::Lost, spans(status.lost_slots.iter().chain(closed_slots))))
+        }
+        Some((_, source)) if is_repeated || !args.replace => {
+            let source = source.context(
+                "a restore from another source is unfinished: run it again, end it with \
+                 `stripewell restore --cancel`, or add --replace to start over",
+            )?;
+            // A time such as "10m ago" has moved on since the first run, perhaps past the mistake.
+            if let Some(until_us) =
+                source.until_us.filter(|&at| args.until.is_none_or(|it| it > at))
+            {
+                bail!(
+                    "a restore to an earlier moment is unfinished: go on with --until {}, or add \
+                     --replace to start over",
+                    format_time(until_us)
+                );
+            }
+            Ok((RestoreScope::Unfinished, spans(closed_slots)))
+        }
+        _ if args.lost => bail!("nothing was changed, because no slot is lost. {}", status.summary),
+        _ if !status.lost_slots.is_empty() => {
+            bail!(
+                "some slots of this cluster are lost: restore them with --lost first. {}",
+                status.summary
+            )
+        }
+        _ if args.replace => Ok((RestoreScope::Everything, vec![SlotSpan::ALL])),
+        _ if status.traffic.keys > 0 && !args.dry_run => bail!(NOT_EMPTY_ADVICE),
+        _ => Ok((RestoreScope::EverythingIfEmpty, vec![SlotSpan::ALL])),
+    }
 }
 
 fn spans<'a>(ranges: impl IntoIterator<Item = &'a SlotRange>) -> Vec<SlotSpan> {

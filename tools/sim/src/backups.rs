@@ -179,7 +179,8 @@ impl World {
         self.check_backup()
     }
 
-    /// Checks throughout a second of writes that the backup keeps up. A lane that changes owner, or whose log overflows, ends the calm.
+    /// Checks throughout a second of writes that the backup keeps up. A lane that changes owner, or
+    /// whose log overflows, ends the calm.
     fn check_lag_in_calm(&mut self) -> Result<(), Violation> {
         let Some(profile) = self.scenario.backup else { return Ok(()) };
         let most_lag = MAX_CALM_LAG + 2 * profile.latency + 2 * self.scenario.network.latency;

@@ -20,6 +20,7 @@ mod migration;
 mod monitoring;
 mod operator;
 mod program;
+mod restores;
 mod returns;
 mod safe_to_stop;
 mod scripts;

@@ -86,7 +86,10 @@ impl CheckpointWriter {
 
     /// Whether a checkpoint waits for the open segment, and if so whether one of those is urgent.
     pub fn awaited_segment_is_urgent(&self, open_segment: u64) -> Option<bool> {
-        let is_waiting = |it: &&Checkpoint| matches!(it.stage, CheckpointStage::Copied { last_segment, .. } if last_segment == open_segment);
+        let is_waiting = |it: &&Checkpoint| match it.stage {
+            CheckpointStage::Copied { last_segment, .. } => last_segment == open_segment,
+            _ => false,
+        };
         self.unfinished.iter().filter(is_waiting).map(|it| it.is_urgent).max()
     }
 

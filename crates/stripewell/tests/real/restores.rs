@@ -1,0 +1,302 @@
+//! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use backup::{BackupKeys, BackupSurvey, KeySource, MemoryStore, SlotSpan};
+use redis::cmd;
+use status::{ClusterStatus, Health};
+use testkit::program::CapturedRun;
+use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
+
+use crate::backup_load::{RecordedLoad, ask, client_of};
+use crate::backups::{backup_dir, expect_refusal, files_in, findings, plan, start};
+use crate::fixture::{await_status, lose};
+use crate::key_oracle::{self, KeyOracle};
+
+fn unix_seconds(time: SystemTime) -> String {
+    time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64().to_string()
+}
+
+fn await_keys(cluster: &TestCluster, keys: usize) -> Result<ClusterStatus> {
+    await_status(cluster, "the keys to be counted", |status| status.traffic.keys == keys as u64)
+}
+
+#[test]
+fn a_restore_goes_back_to_before_a_mistake_and_overwrites_nothing_unasked() {
+    let (_dir, url) = backup_dir();
+    let cluster = start(plan(4, (2, 1), &["--backup", &url]));
+    let scene = || {
+        cluster.run(&["backup"])?;
+        let load = RecordedLoad::start(&cluster);
+        load.await_writes()?;
+        let mut client = client_of(&cluster);
+        ask::<()>(&mut client, "brief", cmd("SET").arg("brief").arg(1).arg("PX").arg(500))?;
+        let before_mistake = SystemTime::now();
+        load.await_writes()?;
+        let record = load.stop();
+        for address in cluster.addresses() {
+            wait_for(
+                "a flush",
+                TEST_TIMEOUT,
+                || Ok(client.send_to(&address, &[cmd("FLUSHALL")])?),
+            )?;
+        }
+        ask::<()>(&mut client, "later", cmd("SET").arg("later").arg(1))?;
+        cluster.run(&["backup"])?;
+
+        let until = unix_seconds(before_mistake);
+        expect_refusal(&cluster, &["restore", "--until", &until], "--replace")?;
+        expect_refusal(
+            &cluster,
+            &["restore", "--replace", "--until", "1h ago"],
+            "The earliest moment",
+        )?;
+        ensure!(
+            cluster.run(&["restore", "--until", &until, "--dry-run"])?.contains("would restore")
+        );
+        ensure!(ask::<bool>(&mut client, "later", cmd("EXISTS").arg("later"))?);
+
+        cluster.run(&["restore", "--until", &until, "--replace"])?;
+        record.check(&cluster, before_mistake, before_mistake)?;
+        for gone in ["later", "brief"] {
+            ensure!(!ask::<bool>(&mut client, gone, cmd("EXISTS").arg(gone))?, "{gone} is there");
+        }
+        cluster.run(&["backup"])?;
+        findings(&cluster, "verify", &url).map(drop)
+    };
+    scene().unwrap();
+}
+
+#[test]
+fn lost_lanes_are_restored_and_so_is_a_whole_cluster_against_its_old_map() {
+    let (_dir, url) = backup_dir();
+    let mut cluster = start(plan(5, (3, 1), &["--backup", &url]));
+    let mut scene = || {
+        let mut oracle = KeyOracle::fill(&cluster)?;
+        expect_refusal(&cluster, &["restore", "--lost"], "no slot is lost")?;
+        for victims in [&[1, 2][..], &[0, 1, 2, 3, 4]] {
+            cluster.run(&["backup"])?;
+            let victims: Vec<_> = victims.iter().map(|&node| ProcessId::Node(node)).collect();
+            cluster.kill_at_once(&victims);
+            victims.iter().try_for_each(|&node| cluster.restart(node))?;
+            oracle.disconnect();
+            let status = await_status(&cluster, "the loss to be settled", |status| {
+                let living = status.nodes.iter().filter(|node| node.living).count();
+                let is_settled = living == 5 && status.stripes.iter().all(|it| it.slack != 0);
+                is_settled && status.health == Health::Unavailable
+            })?;
+            ensure!(
+                status.summary.contains("restore --lost`, which loses at most"),
+                status.summary
+            );
+            expect_refusal(&cluster, &["restore", "--replace"], "--lost")?;
+
+            cluster.run(&["restore", "--lost"])?;
+            cluster.wait_until("protected")?;
+            oracle.churn()?;
+        }
+        anyhow::Ok(())
+    };
+    scene().unwrap();
+}
+
+/// Fills a cluster, backs it up, and stops it.
+fn backed_up_keys(plan: ClusterPlan) -> Result<KeyOracle> {
+    let cluster = start(plan);
+    let mut oracle = KeyOracle::fill(&cluster)?;
+    cluster.run(&["backup"])?;
+    oracle.rewrite()?;
+    cluster.run(&["backup"])?;
+    Ok(oracle)
+}
+
+#[test]
+fn a_restore_outlasts_its_command_and_a_node_and_serves_no_slot_meanwhile() {
+    let s3 = S3Server::start().unwrap();
+    let (url, env) = (s3.url(), s3.env());
+    let source = ClusterPlan { env: env.clone(), ..plan(3, (2, 1), &["--backup", &url]) };
+    let mut oracle = backed_up_keys(source).unwrap();
+    let mut cluster = start(ClusterPlan { env, ..plan(5, (3, 1), &[]) });
+    let mut scene = || {
+        oracle.move_to(&cluster);
+        let mut command = cluster.operator().command(&["restore", "--from", &url]);
+        command.args(["--at", &cluster.address(0)]);
+        // Two nodes cannot read the bucket, which holds the restore up.
+        cluster.set_env("AWS_SECRET_ACCESS_KEY", "wrong");
+        for node in [1, 2] {
+            lose(&mut cluster, node)?;
+            cluster.restart(ProcessId::Node(node))?;
+            await_status(&cluster, "the node to get lanes", |status| {
+                status.health == Health::Protected
+                    && status.repair.moves == 0
+                    && status.nodes.iter().filter(|it| it.living && it.data_lanes > 0).count() == 5
+            })?;
+        }
+        s3.env().iter().for_each(|(name, value)| cluster.set_env(name, value));
+        let mut first_run = CapturedRun::start(command)?;
+        let status = await_status(&cluster, "the restore to be held up", |status| {
+            status.restore.as_ref().is_some_and(|it| !it.errors.is_empty())
+        })?;
+        first_run.process.kill();
+        ensure!(status.warnings.concat().contains("A restore is under way"));
+
+        let replies =
+            (0..key_oracle::KEYS).map(|key| oracle.call(&["GET", &key_oracle::name(key)]));
+        let replies = replies.collect::<Result<Vec<_>>>()?;
+        ensure!(replies.iter().any(|reply| reply.starts_with("-LOADING")));
+        for (key, _) in replies.iter().enumerate().filter(|(_, reply)| !reply.starts_with('-')) {
+            oracle.check_key(key)?;
+        }
+
+        for node in [1, 2] {
+            lose(&mut cluster, node)?;
+            cluster.restart(ProcessId::Node(node))?;
+        }
+        oracle.disconnect();
+        cluster.run(&["restore", "--from", &url])?;
+        expect_refusal(&cluster, &["restore", "--from", &url], "--replace")?;
+        oracle.churn()
+    };
+    scene().unwrap();
+}
+
+#[test]
+fn a_damaged_object_is_an_error_that_names_its_slots_and_the_rest_can_be_restored() {
+    let (_dir, url) = backup_dir();
+    let mut oracle = backed_up_keys(plan(3, (2, 1), &["--backup", &url])).unwrap();
+    let cluster = start(plan(4, (3, 1), &[]));
+    let mut scene = || {
+        oracle.move_to(&cluster);
+        let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
+        let part = files_in(Path::new(&url)).into_iter().find(is_first_part).context("no part")?;
+        let sound = fs::read(&part)?;
+        fs::write(&part, &sound[..sound.len() - 1])?;
+        let printed =
+            expect_refusal(&cluster, &["backup", "verify", "--from", &url], "is truncated")?;
+        ensure!(printed.contains("slots 0-"), printed);
+
+        let restore = ["restore", "--from", &url];
+        let printed = expect_refusal(&cluster, &restore, "is truncated")?;
+        ensure!(printed.contains("slots 0-"), printed);
+        let slot_of = |key: &usize| commands::slot_of(key_oracle::name(*key).as_bytes());
+        let [first, last] =
+            [(0..key_oracle::KEYS).min_by_key(slot_of), (0..key_oracle::KEYS).max_by_key(slot_of)]
+                .map(Option::unwrap);
+        let get_first = ["GET", &key_oracle::name(first)];
+        ensure!(oracle.call(&get_first)?.starts_with("-LOADING"));
+        oracle.check_key(last)?;
+
+        let mut client = client_of(&cluster);
+        let mut first_exists =
+            || ask::<bool>(&mut client, get_first[1], cmd("EXISTS").arg(get_first[1]));
+        cluster.run(&["restore", "--cancel"])?;
+        ensure!(!first_exists()?);
+        let printed = cluster.run(&["restore", "--from", &url, "--replace", "--skip-damaged"])?;
+        ensure!(printed.contains("left empty:\n    slots 0-") && !first_exists()?, printed);
+        oracle.check_key(last)?;
+
+        expect_refusal(&cluster, &["restore", "--from", &url, "--replace"], "is truncated")?;
+        fs::write(&part, sound)?;
+        cluster.run(&restore)?;
+        oracle.check()
+    };
+    scene().unwrap();
+}
+
+#[test]
+fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
+    let (_dir, url) = backup_dir();
+    backed_up_keys(plan(3, (2, 1), &["--backup", &url])).unwrap();
+    let object = |path: &PathBuf| {
+        let name = path.strip_prefix(&url).unwrap().to_str().unwrap().to_owned();
+        (name, fs::read(path).unwrap().into())
+    };
+    let files = files_in(Path::new(&url));
+    let sound =
+        MemoryStore { objects: files.iter().map(object).collect::<BTreeMap<_, _>>().into() };
+    let cluster = backup::clusters(&sound).unwrap()[0];
+    let restore = |store: &MemoryStore| {
+        let plan =
+            BackupSurvey::read(store, cluster).unwrap().plan(&[SlotSpan::ALL], None).unwrap();
+        plan.errors.into_iter().next().map_or(Ok(()), Err)?;
+        let source = cluster::RestoreSource {
+            url: url.clone(),
+            cluster,
+            until_us: None,
+            skips_damage: false,
+            is_import: false,
+        };
+        let mut keys = Vec::new();
+        let visit = &mut |key: &[u8], _, value: &keyspace::Value, _| {
+            keys.push((key.to_vec(), value.clone()));
+            Ok(())
+        };
+        BackupKeys::new(source, stripe::Geometry::REAL).read(store, SlotSpan::ALL, visit)?;
+        Ok::<_, backup::SlotsError>(keys)
+    };
+    let keys = restore(&sound).unwrap();
+    assert_eq!(keys.len(), key_oracle::KEYS);
+
+    let objects = sound.objects.borrow().clone();
+    let mut noticed = BTreeSet::new();
+    for ((name, bytes), other) in objects.iter().zip(objects.values().cycle().skip(1)) {
+        let flip = |at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat().into();
+        let size = bytes.len();
+        let flawed =
+            [bytes.slice(..0), bytes.slice(..size - 1), flip(33), flip(size - 1), other.clone()];
+        for flawed in flawed.into_iter().map(Some).chain([None]) {
+            let store = sound.clone();
+            store.objects.borrow_mut().remove(name);
+            store.objects.borrow_mut().extend(flawed.map(|it| (name.clone(), it)));
+            match restore(&store) {
+                Ok(restored) => assert!(restored == keys, "a flaw in {name} changes the keys"),
+                Err(error) => {
+                    let message = error.to_string();
+                    assert!(message.starts_with("slots "), "{message}");
+                    noticed.extend(message.split(" is ").nth(1).map(|it| it[..7].to_owned()));
+                }
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(noticed), ["damaged", "foreign", "missing", "truncat"]);
+}
+
+#[test]
+fn compressed_data_takes_no_more_memory_once_it_is_restored() {
+    const KEYS: usize = 20_000;
+    let (_dir, url) = backup_dir();
+    let bench = |cluster: &TestCluster, phase| {
+        cluster.run(&[
+            "bench",
+            "--phases",
+            phase,
+            "--values",
+            "json",
+            "--keys",
+            &KEYS.to_string(),
+            "--loaded",
+        ])
+    };
+    let scene = || {
+        let source = start(plan(3, (2, 1), &["--backup", &url]));
+        bench(&source, "load")?;
+        source.run(&["backup"])?;
+        let raw_bytes = await_keys(&source, KEYS)?.memory.raw;
+        drop(source);
+
+        let cluster = start(plan(4, (3, 1), &[]));
+        let printed = cluster.run(&["restore", "--from", &url])?;
+        let mib = printed
+            .split("keys, ")
+            .nth(1)
+            .and_then(|it| it.split(" MiB").next()?.parse::<f64>().ok());
+        let written_bytes = mib.context(printed.clone())? * f64::from(1 << 20);
+        ensure!(written_bytes < 0.7 * raw_bytes as f64, "{printed} of {raw_bytes} bytes");
+        bench(&cluster, "verify").map(drop)
+    };
+    scene().unwrap();
+}
