@@ -89,7 +89,7 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
             .unwrap_or(files.directory());
     }
     // The count of keys may be a second old, as after a flush. The nodes have the last word anyway.
-    let status = if status.traffic.keys > 0 {
+    let status = if status.traffic.keys > 0 || status.restore.is_some() {
         progress::refreshed(&mut client, status).await
     } else {
         status

@@ -168,8 +168,8 @@ impl RestoreStatus {
                 .collect(),
             loaded_bytes: sum(|it| it.loaded_bytes),
             loaded_keys: sum(|it| it.loaded_keys),
-            errors: reports().flat_map(|it| it.errors.clone()).collect(),
-            skipped: reports().flat_map(|it| it.skipped.clone()).collect(),
+            errors: in_order_of_slots(reports().flat_map(|it| &it.errors)),
+            skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
         })
     }
 
@@ -191,6 +191,15 @@ impl RestoreStatus {
         );
         (!self.closed_slots.is_empty()).then_some(warning)
     }
+}
+
+/// Sorts the nodes' errors, each of which begins with its slots.
+fn in_order_of_slots<'a>(errors: impl Iterator<Item = &'a String>) -> Vec<String> {
+    let mut errors: Vec<_> = errors.cloned().collect();
+    errors.sort_by_cached_key(|it| {
+        it.split(|c: char| !c.is_ascii_digit()).find_map(|it| it.parse::<u16>().ok())
+    });
+    errors
 }
 
 fn living(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
