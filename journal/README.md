@@ -67,7 +67,12 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | The log, by 060 |
 | [060 A delta that is written once](060-a-delta-written-once.md) | A lane's log as its only copy of unsaved deltas, with no checkpoints. | |
 | [061 Leases from the parities](061-leases-from-the-parities.md) | Asking fewer peers for grants, and a stale read on a fork that this uncovered. | |
+| [065 A backup with no fork](065-a-log-for-each-node.md) | Checkpoints whose spans have positions, a log for each node, and why a replaced owner needs no fence. | |
+| [066 Removing old backups](066-retention-without-a-leader.md) | Retention with no lock and no trusted clock, and how the simulator checks a backup. | |
+| [067 A restore is a job in the map](067-restoring-through-the-map.md) | Closed lanes, building them on other threads, and keeping them compressed. | |
+| [068 What a backup costs](068-what-a-backup-costs.md) | CPU, memory and latency, the speed of a restore, and real power loss. | |
 | [069 Redis's formats, in and out](069-redis-formats-in-and-out.md) | The RDB parser, staging an import by slot, and parts of strings. | |
+| [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | |
 | [070 An estimate from a sample](070-an-estimate-from-a-sample.md) | How `estimate` works, against really loading the data. | |
 | [071 One tree for three types](071-one-tree-for-three-types.md) | How large hashes, sets and sorted sets are stored, and why a sorted set has its names only once. | |
 | [072 The price of a large collection](072-the-price-of-a-large-collection.md) | The size of a leaf, and where a change's CPU time goes. | |
