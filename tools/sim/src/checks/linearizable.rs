@@ -25,7 +25,7 @@ pub struct RecordedCall {
 impl RecordedCall {
     /// The connection of a read from a backup. That shows a record until its deletion is saved, whether
     /// or not it has expired.
-    pub const FROM_BACKUP: usize = usize::MAX - 1;
+    pub const FROM_BACKUP: usize = usize::MAX / 2;
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -18,7 +18,7 @@ pub struct LeasedMoment {
 #[derive(Default)]
 pub struct LaneBackup {
     /// A moment that the lease has yet to be shown to cover.
-    pub unleased: Option<LeasedMoment>,
+    unleased: Option<LeasedMoment>,
     pub leased: Option<LeasedMoment>,
     pub chain: Option<Chain>,
     /// The latest moment that the lane could be restored to.
@@ -101,6 +101,32 @@ impl DataLane {
 }
 
 impl LaneBackup {
+    /// Raises [`Self::leased`] to `moment`, or else to an earlier moment that was still awaited, as far
+    /// as the lease `covers` them. Returns whether it has risen.
+    ///
+    /// The earlier one is kept because on a slow link each grant may come too late for the newest.
+    pub fn renew(
+        &mut self,
+        moment: LeasedMoment,
+        mut covers: impl FnMut(MonoTime) -> bool,
+    ) -> bool {
+        let before = self.leased.map(|it| (it.instant, it.round));
+        if before == Some((moment.instant, moment.round)) {
+            return false;
+        }
+        if covers(moment.instant) {
+            (self.leased, self.unleased) = (Some(moment), None);
+        } else {
+            self.leased = self.unleased.take_if(|it| covers(it.instant)).or(self.leased);
+            self.unleased.get_or_insert(moment);
+        }
+        self.leased.map(|it| (it.instant, it.round)) != before
+    }
+
+    pub fn awaits_lease(&self) -> bool {
+        self.unleased.is_some()
+    }
+
     pub fn has_chain(&self, id: u64) -> bool {
         self.chain.as_ref().is_some_and(|chain| chain.id == id)
     }

@@ -35,8 +35,10 @@ pub struct LogWriter {
     is_due: bool,
     /// Whether the next segment is worth storing even if it has no deltas.
     pub has_news: bool,
-    interval_began: Option<MonoTime>,
-    /// When to look again for the leases that this interval waits for.
+    /// The start of this interval, which every lane's lease is asked to cover.
+    moment: Option<LeasedMoment>,
+    is_awaiting_leases: bool,
+    /// When to look again for the leases that have yet to cover `moment`.
     poll_leases_at: Option<MonoTime>,
     pub overflows: u64,
 }
@@ -53,7 +55,7 @@ impl LogWriter {
 
     /// Begins the next interval at once.
     pub fn hurry(&mut self) {
-        self.interval_began = None;
+        self.moment = None;
     }
 
     /// Once in each interval, asks for a lease on every lane, and then makes a segment due. Returns
@@ -65,34 +67,30 @@ impl LogWriter {
         context: &mut BackupContext<'_>,
     ) -> MonoTime {
         let (now, interval) = (context.now.instant, context.table.limits.backup_interval);
-        if self.interval_began.is_none_or(|began| began + interval <= now) {
-            (self.interval_began, self.poll_leases_at) = (Some(now), Some(now));
-            let moment = LeasedMoment { instant: now, unix_us: context.now.unix_us, round };
-            for (_, data) in context.table.data_lanes_mut() {
-                if data.owner.is_serving() && !data.is_closed() {
-                    // A slow link's grant may come too late for its interval, and still be of use.
-                    data.backup.unleased.get_or_insert(moment);
-                }
-            }
-        }
-        let began = self.interval_began.unwrap_or(now);
+        let moment = self.moment.filter(|it| now < it.instant + interval).unwrap_or_else(|| {
+            (self.poll_leases_at, self.is_awaiting_leases) = (Some(now), true);
+            LeasedMoment { instant: now, unix_us: context.now.unix_us, round }
+        });
+        self.moment = Some(moment);
         if self.poll_leases_at.is_some_and(|at| at <= now) {
-            let mut is_waiting = false;
-            for (lane, data) in context.table.data_lanes_mut() {
-                let is_covered = |moment: &mut LeasedMoment| {
-                    leases.covers(lane, moment.instant, now)
-                        || !follows_rule(Rule::BackupUnderLease)
-                };
-                let backup = &mut data.backup;
-                backup.leased = backup.unleased.take_if(is_covered).or(backup.leased);
-                is_waiting |= backup.unleased.is_some();
+            let (mut is_any_late, mut has_any_risen) = (false, false);
+            let lanes = context.table.data_lanes_mut();
+            for (lane, data) in lanes.filter(|(_, it)| it.owner.is_serving() && !it.is_closed()) {
+                has_any_risen |= data.backup.renew(moment, |instant| {
+                    leases.covers(lane, instant, now) || !follows_rule(Rule::BackupUnderLease)
+                });
+                is_any_late |= data.backup.awaits_lease();
             }
+            // A lane whose lease comes after the wait gets one more segment, or it would fall a whole
+            // interval behind.
             let wait = interval / LEASE_WAIT_DIVISOR;
-            is_waiting &= now - began < wait;
-            self.poll_leases_at = is_waiting.then(|| now + wait / LEASE_POLLS);
-            self.is_due |= !is_waiting;
+            let is_waiting = is_any_late && now - moment.instant < wait;
+            let was_waiting = std::mem::replace(&mut self.is_awaiting_leases, is_waiting);
+            self.is_due |= !is_waiting && (was_waiting || has_any_risen);
+            let gap = if is_waiting { wait / LEASE_POLLS } else { wait };
+            self.poll_leases_at = is_any_late.then(|| now + gap);
         }
-        self.poll_leases_at.unwrap_or(began + interval)
+        self.poll_leases_at.into_iter().fold(moment.instant + interval, MonoTime::min)
     }
 
     /// The size of the open segment at which [`Self::run`] has something to do.
@@ -112,7 +110,7 @@ impl LogWriter {
         let lanes = || context.table.data_lanes().map(|(_, data)| data);
         let is_urgent = awaited == Some(true)
             || self.open_bytes >= context.target.object_bytes
-            || self.poll_leases_at.is_none() && lanes().any(|it| it.backup.is_finishing_round());
+            || !self.is_awaiting_leases && lanes().any(|it| it.backup.is_finishing_round());
         if !std::mem::take(&mut self.is_due) && !is_urgent {
             return;
         }
