@@ -3,6 +3,9 @@
 //! Both hold only saved writes, which no cut can undo. So whatever an owner has copied is a true
 //! state of its lane, even if it was replaced long ago. [backup-only-saved]
 //!
+//! Writes that have been retracted are saved in the end, just before the delta that undoes them. No
+//! client saw the states in between, so to a backup all those deltas are empty.
+//!
 //! `image` describes the two formats, and puts a lane together from them.
 
 use probes::{RarePath, Rule, follows_rule, reach};
@@ -61,19 +64,20 @@ impl Owner {
         io: &mut dyn LaneIo,
     ) -> CopyProgress {
         let (geometry, stable) = (*self.pages.geometry(), self.stable());
-        let length = self.unstable().length_at(stable);
+        let shown = stable.max(self.retracted);
+        let length = self.unstable().length_at(shown);
         let left = geometry.page_count(length).saturating_sub(first);
         let span = PageSpan { first, count: left.min(geometry.background_span_pages) };
         if !self.is_serving() || !span.pages().all(|page| self.verify(page, io)) {
             return CopyProgress::Absent;
         }
         self.pages.allocate(span);
-        if stable == self.position() || !follows_rule(Rule::BackupOnlySaved) {
+        if shown == self.position() || !follows_rule(Rule::BackupOnlySaved) {
             image::write_span(out, stable, length, self.pages.slice(span));
         } else {
             reach(RarePath::UnsavedLeftOutOfBackup);
             let mut copy = PageBuf::new(geometry, span, self.pages.slice(span));
-            let unsaved = self.unstable().above(stable).flat_map(delta::extents);
+            let unsaved = self.unstable().above(shown).flat_map(delta::extents);
             unsaved.for_each(|extent| copy.add(1, extent));
             image::write_span(out, stable, length, copy.slice(span));
         }
@@ -87,7 +91,8 @@ impl Owner {
         let unstable = self.log.stream(self.place);
         let saved = (unstable.stable.0 + 1..=stable.0).map(Position);
         for (position, delta) in saved.zip(unstable.above(unstable.stable)) {
-            log.push(position, delta, unstable.length_at(position));
+            let delta = if position <= self.retracted { &[] } else { delta };
+            log.push(position, delta, unstable.length_at(position.max(self.retracted)));
         }
     }
 }
