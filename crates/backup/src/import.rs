@@ -164,7 +164,7 @@ impl StagingWriter<'_> {
     /// Stores the last run, and the manifest.
     pub fn finish(mut self) -> Result<(), StoreError> {
         self.store_run()?;
-        let manifest = NewObject::new(self.staged.manifest(), &self.runs, Vec::new());
+        let manifest = NewObject::new(self.staged.manifest(), &self.runs, Vec::<Vec<u8>>::new());
         self.store.put(manifest.name(), manifest.encode())
     }
 

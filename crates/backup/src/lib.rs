@@ -15,7 +15,7 @@
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
 //! 4. `object`, `names` and `error`: the format.
-//! 5. `store`: the interface to a directory or a bucket.
+//! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
 mod builder;
 mod catalog;
@@ -27,6 +27,7 @@ mod object;
 mod plan;
 mod reader;
 mod retention;
+mod spare_buffer;
 mod store;
 mod task;
 mod verify;
@@ -38,6 +39,7 @@ pub use load::{BackupKeys, KeySource, KeyVisitor, LaneLoader, LoadedLane};
 pub use names::{CheckpointName, CheckpointRank, LogName, SegmentName, SlotSpan};
 pub use object::{ChainEntry, Manifest, NewObject};
 pub use plan::{BackupSurvey, RestorePlan};
+pub use spare_buffer::SpareBuffer;
 pub use store::{MemoryStore, ObjectInfo, ObjectRead, ObjectStore, StoreError};
 pub use task::{StoreOutcome, StoreRequest, StoreTask};
 pub use verify::{VerifyStep, verify_steps};

@@ -89,25 +89,29 @@ impl NewObject {
     pub fn segment(
         cluster: ClusterId,
         name: SegmentName,
-        lanes: impl IntoIterator<Item = (ChainEntry, Vec<u8>)>,
+        lanes: impl IntoIterator<Item = (ChainEntry, Bytes)>,
     ) -> Self {
-        let (entries, logs): (Vec<_>, _) = lanes.into_iter().unzip();
+        let (entries, logs): (Vec<_>, Vec<_>) = lanes.into_iter().unzip();
         Self::new(name.object(cluster), &entries, logs)
     }
 
     /// One part of a checkpoint's pages.
-    pub fn part(cluster: ClusterId, name: CheckpointName, number: u32, spans: Vec<u8>) -> Self {
+    pub fn part(cluster: ClusterId, name: CheckpointName, number: u32, spans: Bytes) -> Self {
         Self::new(name.part(cluster, number), &(), vec![spans])
     }
 
     /// A manifest, under a name from [`CheckpointName::manifest`].
     pub fn manifest(name: String, manifest: Manifest) -> Self {
-        Self::new(name, &manifest, Vec::new())
+        Self::new(name, &manifest, Vec::<Bytes>::new())
     }
 
-    pub(crate) fn new(name: String, description: &impl Serialize, sections: Vec<Vec<u8>>) -> Self {
+    pub(crate) fn new(
+        name: String,
+        description: &impl Serialize,
+        sections: Vec<impl Into<Bytes>>,
+    ) -> Self {
         let description = postcard::to_stdvec(description).expect("it is plain data").into();
-        Self { name, description, sections: sections.into_iter().map(Bytes::from).collect() }
+        Self { name, description, sections: sections.into_iter().map(Into::into).collect() }
     }
 
     /// The object's whole name.
@@ -215,8 +219,8 @@ mod tests {
         let segment = SegmentName { log, number: 4, closed_at_us: 81 };
         let manifest = Manifest { chain: 1, place: 2, parts: 3, last_segment: 4 };
         let objects = [
-            NewObject::segment(cluster, segment, [(entry, b"deltas".to_vec())]),
-            NewObject::part(cluster, name, 2, b"spans".to_vec()),
+            NewObject::segment(cluster, segment, [(entry, "deltas".into())]),
+            NewObject::part(cluster, name, 2, "spans".into()),
             NewObject::manifest(name.manifest(cluster, 77), manifest),
         ];
         let line =

@@ -60,9 +60,10 @@ impl DeltaLog {
         self.bytes.len()
     }
 
-    pub fn take(&mut self, label: u64) -> Vec<u8> {
+    pub fn take(&mut self, label: u64, buffer: Vec<u8>) -> Vec<u8> {
+        assert!(buffer.is_empty(), "a log begins in an empty buffer");
         self.end_batch(label);
-        std::mem::take(self).bytes
+        std::mem::replace(self, Self { bytes: buffer, open_batch: 0 }).bytes
     }
 }
 

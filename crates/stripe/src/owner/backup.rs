@@ -51,8 +51,9 @@ impl Owner {
     }
 
     /// Takes what has been logged since the last call, for [`LaneImage::replay`](crate::LaneImage).
-    pub fn take_backup_log(&mut self, label: u64) -> Vec<u8> {
-        self.backup_log.as_mut().map(|log| log.take(label)).unwrap_or_default()
+    /// The log goes on in `buffer`, which must be empty.
+    pub fn take_backup_log(&mut self, label: u64, buffer: Vec<u8>) -> Vec<u8> {
+        self.backup_log.as_mut().map(|log| log.take(label, buffer)).unwrap_or_default()
     }
 
     /// Appends a span of pages from `first`, as of the stable mark, to `out`. The spans of one copy

@@ -28,7 +28,7 @@ fn a_copy_and_its_log_give_the_lane_though_every_span_is_of_another_position() {
         stripe.deliver();
     });
     assert_eq!(image.verified_bytes(0), Err(MalformedImage), "the log is needed");
-    assert_eq!(image.replay(&stripe.owner(0).take_backup_log(7), 0), Ok(false));
+    assert_eq!(image.replay(&stripe.owner(0).take_backup_log(7, Vec::new()), 0), Ok(false));
     assert_eq!(image.verified_bytes(0), Ok(stripe.owner(0).bytes()));
 }
 
@@ -44,7 +44,7 @@ fn a_copy_leaves_out_unsaved_writes_even_if_they_emptied_the_lane() {
 
     stripe.heal();
     stripe.deliver();
-    image.replay(&stripe.owner(0).take_backup_log(0), 0).unwrap();
+    image.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
     assert_eq!(image.verified_bytes(0), Ok(&[][..]));
 }
 
@@ -55,7 +55,7 @@ fn a_replay_stops_at_a_label_and_refuses_a_gap() {
     let logs = [5, 6, 7].map(|label| {
         stripe.write(0, 0, &[label]).unwrap();
         stripe.deliver();
-        stripe.owner(0).take_backup_log(label.into())
+        stripe.owner(0).take_backup_log(label.into(), Vec::new())
     });
     assert_eq!(early.replay(&logs.concat(), 6), Ok(true));
     assert_eq!(early.verified_bytes(0).unwrap()[0], 6);
@@ -76,12 +76,12 @@ fn a_write_that_is_retracted_is_never_in_a_backup_though_it_is_saved_first() {
         stripe.deliver();
     }
     assert_eq!(stripe.owner(0).stable(), position);
-    early.replay(&stripe.owner(0).take_backup_log(0), 0).unwrap();
+    early.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
     let mut late = copy(&mut stripe, |_| {});
     assert_eq!([&mut early, &mut late].map(|it| it.verified_bytes(0).unwrap()[10]), [1, 1]);
 
     stripe.heal();
     stripe.deliver();
-    late.replay(&stripe.owner(0).take_backup_log(0), 0).unwrap();
+    late.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
     assert_eq!(late.verified_bytes(0), Ok(stripe.owner(0).bytes()));
 }

@@ -1,6 +1,7 @@
 //! One data lane's part of the backup. It ends with the lane's owner.
 
-use backup::{ChainEntry, CheckpointName};
+use backup::{ChainEntry, CheckpointName, SpareBuffer};
+use bytes::Bytes;
 use cluster::{LaneBackupStats, LaneId, MonoTime};
 
 use crate::lanes::data::DataLane;
@@ -36,6 +37,7 @@ pub struct Chain {
     pub log_bytes: u64,
     /// The moment that the chain's stored segments reach.
     logged: Option<LeasedMoment>,
+    spare: SpareBuffer,
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +62,13 @@ impl DataLane {
     pub fn chain_or_start(&mut self, id: u64) -> &mut Chain {
         self.backup.chain.get_or_insert_with(|| {
             self.owner.start_backup_log();
-            Chain { id, checkpoint: None, log_bytes: 0, logged: None }
+            Chain {
+                id,
+                checkpoint: None,
+                log_bytes: 0,
+                logged: None,
+                spare: SpareBuffer::default(),
+            }
         })
     }
 
@@ -82,9 +90,9 @@ impl DataLane {
         lane: LaneId,
         pending: Option<CheckpointName>,
         unix_us: u64,
-    ) -> Option<(SentEntry, (ChainEntry, Vec<u8>))> {
+    ) -> Option<(SentEntry, (ChainEntry, Bytes))> {
         let (chain, moment) = (self.backup.chain.as_mut()?, self.backup.leased?);
-        let log = self.owner.take_backup_log(unix_us);
+        let log = chain.spare.lend(self.owner.take_backup_log(unix_us, chain.spare.take()));
         chain.log_bytes += log.len() as u64;
         let entry = ChainEntry {
             chain: chain.id,

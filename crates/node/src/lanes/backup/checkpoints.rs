@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use backup::{CheckpointName, CheckpointRank, Manifest, NewObject, StoreTask};
+use backup::{CheckpointName, CheckpointRank, Manifest, NewObject, SpareBuffer, StoreTask};
 use cluster::{LaneId, MonoTime};
 use stripe::CopyProgress;
 
@@ -53,6 +53,7 @@ pub struct CheckpointWriter {
     /// Only the last may still be being copied.
     unfinished: Vec<Checkpoint>,
     begun: u64,
+    spare: SpareBuffer,
     /// When to copy more. It is `None` while that waits for the store or for a lane to be due.
     next_step_at: Option<MonoTime>,
 }
@@ -136,6 +137,9 @@ impl CheckpointWriter {
         if has_work {
             self.copy(log, context);
         }
+        if self.unfinished.is_empty() {
+            self.spare = SpareBuffer::default();
+        }
         self.next_step_at = has_work.then(|| context.now.instant + STEP_INTERVAL);
     }
 
@@ -189,6 +193,7 @@ impl CheckpointWriter {
         let part_bytes = context.target.object_bytes;
         let (data, mut io) = context.table.data_mut(checkpoint.lane).expect("it has a chain");
         if spans.is_empty() {
+            *spans = self.spare.take();
             spans.reserve(part_bytes.min(data.owner.length() as usize) / 4 * 5);
         }
         let mut progress = CopyProgress::Next(*next_page);
@@ -204,7 +209,7 @@ impl CheckpointWriter {
             CopyProgress::Finished => {}
         }
         if progress == CopyProgress::Finished || spans.len() >= part_bytes {
-            let (name, spans) = (checkpoint.name, std::mem::take(spans));
+            let (name, spans) = (checkpoint.name, self.spare.lend(std::mem::take(spans)));
             let part = NewObject::part(context.target.cluster, name, checkpoint.parts, spans);
             context.send(RequestPurpose::Part(name), StoreTask::Put(part));
             checkpoint.parts += 1;
