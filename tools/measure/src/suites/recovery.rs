@@ -130,6 +130,8 @@ fn kill_under_load(mut cluster: LoadedCluster, client_trip: Duration) -> anyhow:
 fn mget(trial: &Trial) -> anyhow::Result<RunResult> {
     let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(trial.stripewell) };
     let mut cluster = TestCluster::start(plan)?;
+    // The values would shrink to almost nothing. An earlier build has no such setting.
+    _ = cluster.run(&["set", "compress", "none"]);
     let mut client = RawClient::connect(cluster.address(VICTIM))?;
     let (tag, value) = (client.own_key()?, "v".repeat(1000));
     let keys = Vec::from_iter((0..MGET_KEYS * MGET_KEY_SPACING).map(|it| format!("{{{tag}}}{it}")));
