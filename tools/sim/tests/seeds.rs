@@ -15,7 +15,7 @@ const MAX_SEARCH_SEEDS: u64 = 20_000;
 const CAUGHT_BY: &[(Rule, u64)] = &[
     (Rule::CutConfirmed, 67),
     (Rule::AnswerInStream, 319),
-    (Rule::OneEpoch, 1828),
+    (Rule::OneEpoch, 578),
     (Rule::VerifyRestored, 405),
     (Rule::LeaseSameEpoch, 1057),
     (Rule::LapseInvalidates, 870),
