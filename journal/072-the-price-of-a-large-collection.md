@@ -18,6 +18,10 @@ Doubling the leaf wins 2% of memory for 70% more bytes to every parity, and as m
 
 Scores lose their trailing zeros in both trees. That is the whole difference between the two kinds of sorted set: a whole number under a million takes 4 bytes twice, and a fraction 8 twice.
 
+**The budget was too generous.** The plan allowed the processes and uneven lanes a few hundredths. On eight nodes with state directories and 2 GB of members they took about 0.1, so a hash came to
+1.63x and a sorted set with whole scores to 1.70x, which misses. Leaves of 2,048 B should win 0.03 of that, but would add to the CPU time of sorted sets, which misses its goal too. Not storing each name's
+hash would win 4 B a member, for hashing several names at every search. That is untried.
+
 ## CPU time
 
 The first branches were runs of pairs, like the leaves, and were searched from the start (`365ed2d`). On a machine at a load average of about 100, with 16 requests in flight, a change
