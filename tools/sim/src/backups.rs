@@ -192,6 +192,8 @@ impl World {
         };
         let (before, mut worst) = (disturbances(self), Duration::ZERO);
         self.set_load_level(LoadLevel::Trickle);
+        // Nodes report once a second, so the lag that is shown at first may be from the storm.
+        self.run_until(self.network.now + millis(1000))?;
         for _ in 0..10 {
             self.run_until(self.network.now + millis(100))?;
             let backup = self.processes.controllers[&0].controller.status().backup;

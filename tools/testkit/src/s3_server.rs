@@ -30,7 +30,7 @@ impl S3Server {
         std::fs::create_dir(&metadata)?;
         let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/clients/s3");
         let mut command = Command::new(home.join("versitygw"));
-        command.args(["--quiet", "--access", ACCESS_KEY, "--secret", SECRET_KEY]);
+        command.args(["--quiet", "--keep-alive", "--access", ACCESS_KEY, "--secret", SECRET_KEY]);
         // Not every file system has the extended attributes that the server would otherwise use.
         command
             .args(["--port", &port.to_string(), "posix", "--sidecar"])
