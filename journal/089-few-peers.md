@@ -24,7 +24,7 @@ with 24 nodes on 16 cores and 0.5 GB raw each for the rebuild. Without pipelinin
 
 So two runs gain 15% and 8%. Twins and groups gain more, but make one node needed for the whole of another's rebuild: a slow twin would set its pace.
 The rebuilds above were all bound by the limit of 300 MiB/s that a node then had, and so follow the busiest node's share.
-That limit has since become 1 GiB/s, and these layouts were not timed again: [the table of speed](../docs/results/speed.md) has the present time beside the baseline's.
+That limit has since become 1 GiB/s. The chosen layout then took 0.65 s, in one run of `0a0db12` on an overloaded machine, and the others were not timed again.
 
 The pattern is searched for, since racks rule some out: the fewest peers, among those that need no node for over two thirds of a rebuild.
 Where hosts have several nodes, each plane is a ring with its own order of hosts. With four, a node still has 8 peers, the busiest host is in 47% of the lost
