@@ -78,6 +78,14 @@ impl CheckpointWriter {
         self.unfinished.iter().rfind(|it| it.lane == lane).map(|it| it.name)
     }
 
+    /// Whether a manifest is still on its way although its chain has ended. No segment would name it
+    /// as pending, so the log that it needs could be removed before it is listed.
+    pub fn has_orphaned_manifest(&mut self, context: &BackupContext<'_>) -> bool {
+        self.drop_orphans(context);
+        let is_orphan = |name| self.unfinished.iter().all(|it| it.name != name);
+        context.requests.count(|it| matches!(it, RequestPurpose::Manifest(it) if is_orphan(it))) > 0
+    }
+
     pub fn buffer_bytes(&self) -> usize {
         match self.unfinished.last().map(|it| &it.stage) {
             Some(CheckpointStage::Copying { spans, .. }) => spans.len(),

@@ -103,7 +103,7 @@ impl LogWriter {
 
     /// Closes the open segment if it is due or full, and keeps it within its limit otherwise.
     pub fn run(&mut self, checkpoints: &mut CheckpointWriter, context: &mut BackupContext<'_>) {
-        if self.in_flight.is_some() {
+        if self.in_flight.is_some() || checkpoints.has_orphaned_manifest(context) {
             return self.bound(context);
         }
         let awaited = checkpoints.awaited_segment_is_urgent(self.open_segment);
