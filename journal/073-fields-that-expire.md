@@ -16,4 +16,8 @@ a few words of the anchor. Maintenance removes the fields 16 at a time, and no c
 **A wrong first guess.** A new owner with a slower clock may be asked to set an expiry that is before the saved time. The first version raised the expiry to that time, so that no
 field is born expired. But that lets a field outlive its expiry by twice the clocks' error, where the promise is once. Some owner's clock has passed the expiry, so the field is now gone at once.
 
+**A second wrong guess** was that maintenance would keep up. It has a share of the node's time, and a client has the rest. In 5 s, one connection that set fields of 1 KB to expire
+in 1 ms grew its lane by 139 MiB, and `HGETALL` of the 200 fields that stayed ran out of time. One that repeated `COPY ... REPLACE` of a 500 KB hash grew it by 397 MiB. So a write
+now frees as much garbage as it allocates. Giving maintenance more time would only have moved the rate at which it loses.
+
 `WATCH` used to notice expiry as a key that existed and no longer does, which misses a field. It now compares the key's next expiry, of itself or of any field. `CLIENT TRACKING` uses the same time.

@@ -13,7 +13,7 @@
 //! ```
 //!
 //! So renaming a large collection moves four bytes, and deleting one only puts its anchor on a
-//! list, from which maintenance frees it.
+//! list, from which maintenance and later writes free it.
 
 mod update;
 mod view;

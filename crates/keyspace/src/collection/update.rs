@@ -18,6 +18,9 @@ use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::pairs::{Pair, pairs};
 
+/// About what it takes to reclaim a few fields, or to free a branch with its leaves.
+const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;
+
 /// What is to become of a member.
 #[derive(Clone, Debug, PartialEq)]
 pub enum MemberUpdate<'v> {
@@ -211,6 +214,8 @@ impl Keyspace<'_> {
             }
             CollectionWrite::Large(large, edits) => (large, edits),
         };
+        let (bytes_before, edited_members) =
+            (self.open()?.heap.header.used_bytes(), edits.members());
         let mut large = match large {
             Some(large) => *large,
             None => {
@@ -223,10 +228,8 @@ impl Keyspace<'_> {
             }
         };
         let mut table = self.open()?;
-        large.apply(&mut table.heap, edits, |heap: &Heap<'_>| {
-            meter.check_transaction(heap.memory.transaction_size())?;
-            meter.charge(2 * SEARCH_NS)
-        })?;
+        large.apply(&mut table.heap, edits, |heap| charge_step(heap, 2 * SEARCH_NS, meter))?;
+        free_garbage(&mut table.heap, &mut large, bytes_before, edited_members, meter)?;
         table.heap.store_anchor(&large.anchor)?;
         let (hash, found) = table.look_up(key)?;
         let found = found.expect("the key has just been read or written");
@@ -238,6 +241,37 @@ impl Keyspace<'_> {
         }
         Ok(table.heap.store_header()?)
     }
+}
+
+/// Frees expired fields of `large`, and then deleted collections, until the lane uses no more than
+/// `bytes_before`, or has no such garbage.
+///
+/// Garbage is made in constant time, and maintenance has only a share of the node's time to free it.
+/// So the writes that allocate must free as much, or a client could fill the lane with it. A write
+/// reclaims about as many fields as it has edited, at most, since one long value may weigh as much as
+/// more short fields than a request has time for.
+fn free_garbage<M: WorkMeter>(
+    heap: &mut Heap<'_>,
+    large: &mut LargeCollection,
+    bytes_before: u32,
+    edited_members: u32,
+    meter: &M,
+) -> Result<(), M::Error> {
+    let spared_fields = large.anchor.expired.saturating_sub(edited_members);
+    while heap.header.used_bytes() > bytes_before {
+        if large.anchor.expired > spared_fields {
+            large.reclaim_fields(heap, large.anchor.expired - spared_fields)?;
+        } else if heap.free_deleted_blocks()? == 0 {
+            break;
+        }
+        charge_step(heap, GARBAGE_STEP_NS, meter)?;
+    }
+    Ok(())
+}
+
+fn charge_step<M: WorkMeter>(heap: &Heap<'_>, work_ns: usize, meter: &M) -> Result<(), M::Error> {
+    meter.check_transaction(heap.memory.transaction_size())?;
+    meter.charge(work_ns)
 }
 
 fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {

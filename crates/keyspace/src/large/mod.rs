@@ -41,6 +41,10 @@ const MAX_UNABBREVIATED_BYTES: usize = 24;
 pub const READ_AHEAD_MEMBERS: usize = 256;
 /// About what one pending edit of a tree takes, besides its bytes.
 const EDIT_BYTES: usize = 96;
+/// How much of a large hash is reclaimed in one step. Long names make for large branches,
+/// which each removal may rewrite.
+const FIELDS_PER_STEP: u32 = 16;
+const NAME_BYTES_PER_STEP: usize = 4096;
 
 pub type NameHash = [u8; 4];
 
@@ -78,6 +82,13 @@ pub struct CollectionEdits {
     removed_bytes: u32,
     /// How many of the members that are replaced or removed had expired.
     reclaimed: u32,
+}
+
+impl CollectionEdits {
+    /// How many members are added, replaced or removed.
+    pub fn members(&self) -> u32 {
+        self.names.len() as u32
+    }
 }
 
 impl LargeCollection {
@@ -276,6 +287,23 @@ impl LargeCollection {
             anchor.soonest_expiry_ms = anchor.first_live_expiry(heap.memory)?;
         }
         Ok(())
+    }
+
+    /// Removes a few of the fields that are gone, and no more than `most`. The caller must store the
+    /// anchor.
+    pub fn reclaim_fields(&mut self, heap: &mut Heap<'_>, most: u32) -> Result<(), TxnAbort> {
+        let (memory, mut removals, mut name_bytes) = (&*heap.memory, Vec::new(), 0);
+        for rank in 0..self.anchor.expired.min(most).min(FIELDS_PER_STEP) as usize {
+            if name_bytes > NAME_BYTES_PER_STEP {
+                break;
+            }
+            let entry = self.anchor.by_weight.entry_at(memory, rank)?;
+            let name = WeightKeys(self.anchor.by_name).name(memory, entry)?;
+            name_bytes += name.len();
+            removals.push((self.find(memory, name)?, None));
+        }
+        let edits = self.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
+        self.apply(heap, edits, |_| Ok(()))
     }
 }
 

@@ -8,14 +8,9 @@ use super::HashTable;
 use crate::block::{HeapRecord, RecordKind, RecordMeta};
 use crate::entry::ValueKind;
 use crate::index::{KeyHash, KeyLocation};
-use crate::large::{LargeCollection, WeightKeys};
+use crate::large::LargeCollection;
 use crate::member::{Member, pack, packed_members};
 use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
-
-/// How much of a large hash one step of maintenance reclaims. Long names make for large branches,
-/// which each removal may rewrite.
-const FIELDS_PER_STEP: u32 = 16;
-const NAME_BYTES_PER_STEP: usize = 4096;
 
 impl HashTable<'_> {
     /// Expires the due fields of a hash that has expiring fields. Returns where the hash then is, or
@@ -60,18 +55,7 @@ impl HashTable<'_> {
     /// client can tell.
     pub fn reclaim_fields(&mut self, hash: KeyHash, record: HeapRecord) -> Result<u32, TxnAbort> {
         let mut large = self.heap.large_collection(record)?;
-        let (memory, mut removals, mut name_bytes) = (&*self.heap.memory, Vec::new(), 0);
-        for rank in 0..large.anchor.expired.min(FIELDS_PER_STEP) as usize {
-            if name_bytes > NAME_BYTES_PER_STEP {
-                break;
-            }
-            let entry = large.anchor.by_weight.entry_at(memory, rank)?;
-            let name = WeightKeys(large.anchor.by_name).name(memory, entry)?;
-            name_bytes += name.len();
-            removals.push((large.find(memory, name)?, None));
-        }
-        let edits = large.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
-        large.apply(&mut self.heap, edits, |_| Ok::<_, TxnAbort>(()))?;
+        large.reclaim_fields(&mut self.heap, u32::MAX)?;
         self.heap.store_anchor(&large.anchor)?;
         if large.anchor.by_weight.is_empty() {
             self.is_expiring_fields = true;

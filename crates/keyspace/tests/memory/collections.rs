@@ -2,7 +2,8 @@
 
 use stripewell_keyspace::ValueKind::{Hash, Set, SortedSet};
 use stripewell_keyspace::{
-    Direction, FreeMap, KeyEntry, MemberUpdate, TxnMemory, Unmetered, ValueKind,
+    Direction, FreeMap, KeyEntry, Keyspace, MemberUpdate, PlainMemory, Superblock, TxnMemory,
+    Unmetered, ValueKind,
 };
 
 use crate::members::{CollectionLane, KEY, MemberShape};
@@ -73,6 +74,33 @@ fn fields_that_expire_together_are_gone_at_once_and_are_freed_in_short_steps() {
     assert!(length == kept && read.requests.largest_delta < 64, "{length}, {:?}", read.requests);
     assert_is_freed_in_short_steps(read);
     assert_is_freed_in_short_steps(lane.fork());
+}
+
+#[test]
+fn writes_free_as_much_garbage_as_they_make_though_maintenance_never_runs() {
+    for (deletes, lifetime_ms) in [(true, None), (false, Some(1))] {
+        let (mut memory, mut lengths) = (PlainMemory::default(), Vec::new());
+        for round in 1..=50 {
+            let now_ms = 10 * round;
+            let mut keyspace = Keyspace::new(&mut memory, Superblock::new(0..=0, 0), now_ms);
+            let stays = [(&b"stays"[..], MemberUpdate::field(&b""[..], None))];
+            for key in [b"other", KEY] {
+                let items = stays.iter().cloned();
+                keyspace.update_members(key, Hash, items, &Unmetered, |_, it| Ok(it)).unwrap();
+            }
+            let names: Vec<_> = (0..300).map(|number| format!("{round}:{number}")).collect();
+            let update = MemberUpdate::field(&[7; 100][..], lifetime_ms.map(|it| now_ms + it));
+            let items = names.iter().map(|name| (name.as_bytes(), update.clone()));
+            keyspace.update_members(KEY, Hash, items, &Unmetered, |_, it| Ok(it)).unwrap();
+            if deletes {
+                keyspace.remove(KEY).unwrap();
+            }
+            keyspace.check().unwrap();
+            memory.commit();
+            lengths.push(memory.length());
+        }
+        assert!(lengths[49] < 4 * lengths[0], "{lengths:?}");
+    }
 }
 
 #[test]
