@@ -18,11 +18,18 @@ const MAX_RESERVED_BYTES: usize = 64 << 10;
 pub struct Input<R> {
     pub source: R,
     max_string_bytes: usize,
+    /// What the compressed strings that are yet to come may expand to, in all.
+    expandable_bytes: usize,
 }
 
 impl<R: Read> Input<R> {
     pub fn new(source: R, max_string_bytes: usize) -> Self {
-        Self { source, max_string_bytes }
+        Self { source, max_string_bytes, expandable_bytes: usize::MAX }
+    }
+
+    /// Bounds the time that expanding takes, which the length of the input hardly does.
+    pub fn expanding_to_at_most(self, expandable_bytes: usize) -> Self {
+        Self { expandable_bytes, ..self }
     }
 
     pub fn array<const N: usize>(&mut self) -> RdbResult<[u8; N]> {
@@ -53,6 +60,9 @@ impl<R: Read> Input<R> {
             0xc3 => {
                 let (compressed_length, length) = (self.length()?, self.length()?);
                 let length = self.checked_length(length)?;
+                let left = self.expandable_bytes.checked_sub(length);
+                self.expandable_bytes =
+                    left.ok_or(RdbError::StringTooLong(self.max_string_bytes))?;
                 return lzf::expand(&self.bytes(compressed_length)?, length)
                     .ok_or(RdbError::Malformed("a compressed string does not expand"));
             }

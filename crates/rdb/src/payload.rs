@@ -31,8 +31,8 @@ pub struct PayloadReader<'a> {
 }
 
 impl<'a> PayloadReader<'a> {
-    /// Checks the payload's version and checksum. No string in it, and no packed collection, may
-    /// expand to over `max_string_bytes`.
+    /// Checks the payload's version and checksum. No string in it may take over `max_string_bytes`,
+    /// and nor may all its compressed strings together, once they are expanded.
     pub fn new(payload: &'a [u8], max_string_bytes: usize) -> RdbResult<Self> {
         let (checked, checksum) = payload.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
         let (body, version) = checked.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
@@ -40,7 +40,7 @@ impl<'a> PayloadReader<'a> {
             return Err(RdbError::WrongChecksum);
         }
         let dialect = Dialect::of_version(u16::from_le_bytes(*version))?;
-        let mut input = Input::new(body, max_string_bytes);
+        let mut input = Input::new(body, max_string_bytes).expanding_to_at_most(max_string_bytes);
         let encoding = Encoding::of(input.byte()?, dialect)?;
         Ok(Self { decoder: ValueDecoder::begin(encoding, &mut input)?, input })
     }

@@ -126,6 +126,15 @@ fn a_string_cannot_expand_beyond_the_limit() {
     assert!(matches!(read(0x50, 2640), Err(RdbError::Malformed(_))));
 }
 
+#[test]
+fn the_limit_is_on_all_the_compressed_strings_of_a_payload() {
+    let string = [&[0xc3, 5, 0x41, 0x09, 0, b'x'][..], &[0xe0, 0xff, 0]].concat();
+    let payload = any_input::sealed(&[&[4, 1], &string[..], &string].concat(), 9);
+    let read = |limit| PayloadReader::new(&payload, limit)?.into_value();
+    assert_eq!(read(2 * 265).unwrap().unwrap().raw_bytes(), 2 * 265);
+    assert!(matches!(read(2 * 265 - 1), Err(RdbError::StringTooLong(_))));
+}
+
 fn any_value() -> impl Strategy<Value = Value> {
     let bytes = || prop_oneof![20 => vec(any::<u8>(), 0..70), 1 => vec(Just(7), 16380..16390)];
     let field = (bytes(), bytes(), prop::option::of(0..1u64 << 48))
