@@ -16,7 +16,8 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("bitcount", -2, &[Read], bitcount, "Counts the bits that are set."),
     data("bitpos", -3, &[Read], bitpos, "Finds the first bit that is set, or that is clear."),
     data("bitop", -4, &[Write, Grows], bitop, "Stores the AND, OR, XOR or NOT of strings.")
-        .keys(KeySpec::From(2)),
+        .keys(KeySpec::From(2))
+        .destination(0),
 ];
 
 /// Redis's strings have fewer bits than this. Ours have far fewer, but reading beyond them gives zeros.

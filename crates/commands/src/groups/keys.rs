@@ -29,6 +29,7 @@ pub const COMMANDS: &[CommandSpec] = &[
         .keys(KeySpec::Two),
     data("copy", -3, &[Write, Grows], copy, "Copies a key.")
         .keys(KeySpec::Two)
+        .destination(1)
         .with_difference("A collection must be small enough to write in one request."),
 ];
 

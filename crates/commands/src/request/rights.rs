@@ -22,8 +22,9 @@ pub fn missing_right(
     }
     let writes = command.has_flag(CommandFlag::Write)
         || command.categories.contains(Category::Scripting) && !command.has_flag(CommandFlag::Read);
-    for key in command.keys_in(args) {
-        if !user.may_access(key, writes, meter)? {
+    for (index, key) in command.keys_in(args).enumerate() {
+        let is_source = command.destination.is_some_and(|it| usize::from(it) != index);
+        if !user.may_access(key, writes && !is_source, meter)? {
             return Ok(Some((DenialReason::Key, key.excerpt().into_owned())));
         }
     }

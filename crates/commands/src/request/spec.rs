@@ -23,6 +23,8 @@ pub struct CommandSpec {
     pub arity: i8,
     flags: u16,
     pub keys: KeySpec,
+    /// If the command writes only one of its keys and reads the others, which one, counted from 0.
+    pub destination: Option<u8>,
     pub handler: CommandHandler,
     /// The subcommands. If there are any, the request's second word picks one.
     pub subcommands: &'static [CommandSpec],
@@ -169,6 +171,7 @@ const fn declare(
             arity,
             flags: 0,
             keys: KeySpec::None,
+            destination: None,
             handler,
             subcommands: &[],
             summary,
@@ -187,6 +190,10 @@ impl CommandSpec {
 
     pub const fn keys(self, keys: KeySpec) -> Self {
         Self { keys, ..self }
+    }
+
+    pub const fn destination(self, index: u8) -> Self {
+        Self { destination: Some(index), ..self }
     }
 
     pub const fn keyless(self) -> Self {

@@ -82,6 +82,28 @@ fn a_script_has_its_callers_rights_even_to_keys_that_it_does_not_declare() {
 }
 
 #[test]
+fn a_command_that_stores_needs_to_write_its_destination_and_only_to_read_its_sources() {
+    let mut clients = with_users("user default on nopass ~{k}mine %R~{k}shared +@all");
+    for request in [
+        "copy FROM TO",
+        "bitop or TO FROM",
+        "zrangestore TO FROM 0 -1",
+        "sunionstore TO FROM",
+        "sinterstore TO FROM",
+        "sdiffstore TO FROM",
+        "zunionstore TO 1 FROM",
+        "zinterstore TO 1 FROM",
+        "zdiffstore TO 1 FROM",
+    ] {
+        let mut ask = |from, to| clients.ask(&request.replace("FROM", from).replace("TO", to));
+        assert_eq!(ask("{k}shared", "{k}mine"), "0");
+        assert_contains(ask("{k}mine", "{k}shared"), "NOPERM");
+        assert_contains(ask("{k}hidden", "{k}mine"), "NOPERM");
+    }
+    assert_contains(clients.ask("rename {k}shared {k}mine"), "NOPERM");
+}
+
+#[test]
 fn new_rights_apply_to_open_connections_and_to_what_they_have_queued() {
     let mut clients = with_users(USERS);
     clients.ask("auth shop old; multi; set {cart}a 1; set {cart}b 1");

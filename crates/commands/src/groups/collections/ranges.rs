@@ -31,7 +31,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("zrevrangebylex", -4, &[Read], |txn, args| list(txn, args, Some((Name, Descending))),
         "`ZRANGE` with `BYLEX` and `REV`."),
     data("zrangestore", -5, &[Write, Grows], zrangestore, "Stores a range in another key.")
-        .keys(KeySpec::Two),
+        .keys(KeySpec::Two).destination(0),
     data("zcount", 4, &[Read, Fast], |txn, args| count(txn, args, Score),
         "Counts the members in a range of scores."),
     data("zlexcount", 4, &[Read, Fast], |txn, args| count(txn, args, Name),
