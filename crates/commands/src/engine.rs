@@ -56,7 +56,12 @@ impl CommandEngine {
     /// The next client whose connection the node must close. It may have been closed already.
     #[inline]
     pub fn poll_killed(&mut self) -> Option<ClientId> {
-        self.shared.killed.pop()
+        self.shared.killed.pop_first()
+    }
+
+    /// Whether [`Self::poll_killed`] has any more clients.
+    pub fn has_killed(&self) -> bool {
+        !self.shared.killed.is_empty()
     }
 
     /// Admits a client that connected from `address`.
@@ -114,10 +119,11 @@ impl CommandEngine {
         }
     }
 
-    /// Whether the last request took only microseconds, by what it was charged.
+    /// Whether the last request took only microseconds, by what it was charged. Pushes are not
+    /// charged, and one write may make thousands.
     #[inline]
     pub fn was_quick(&self) -> bool {
-        self.meter.is_unclocked()
+        self.meter.is_unclocked() && !self.tracker().has_pushes()
     }
 
     /// Whether a client's first request is a scan over many keys that has begun and not ended.

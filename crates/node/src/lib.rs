@@ -243,7 +243,7 @@ impl Node {
         let busy = busy + clients.resume(&mut context, actions);
         context.lanes.run_background_work(context.txn_options, load, busy);
         clients.close_killed(actions);
-        clients.deliver_pushes(&mut context);
+        clients.wake_for_pushes(&mut context);
         // A slow request and a large delta do not share a turn. The next turn runs no request.
         let has_time = !self.clients.has_overrun();
         self.lanes.run_backup(now);

@@ -38,7 +38,7 @@ fn node_with_memory(memory_bytes: Option<u64>) -> Node {
         seed: 0,
         confirm_reads: false,
         verify_reads: false,
-        max_clients: 10,
+        max_clients: 2000,
         commands: commands::CommandSettings {
             limits: commands::RequestLimits::MAX,
             scripts_enabled: true,
@@ -125,6 +125,21 @@ fn spare_buffers_are_freed_over_several_turns() {
     }
     assert!(buffer_bytes[0] >= 80 << 20 && buffer_bytes[99] < 1 << 20, "{buffer_bytes:?}");
     assert!(buffer_bytes.windows(2).all(|pair| pair[0] < pair[1] + (50 << 20)), "{buffer_bytes:?}");
+}
+
+#[test]
+fn killed_clients_are_closed_over_several_turns() {
+    let mut node = node();
+    let clients = [(); 1001].map(|()| node.handle_accept(ConnKind::Client, "somewhere:1", NOW));
+    node.handle_bytes(clients[0], b"CLIENT KILL TYPE normal\r\n", NOW);
+    let mut closed = Vec::new();
+    while node.deadline() <= NOW.instant {
+        node.handle_turn(NOW);
+        let actions = std::iter::from_fn(|| node.poll_action());
+        closed.push(actions.filter(|action| matches!(action, IoAction::Close(_))).count());
+    }
+    assert_eq!(closed.iter().sum::<usize>(), 1000);
+    assert!(closed.iter().all(|&count| count < 500), "{closed:?}");
 }
 
 fn clients_take_turns(request_us: u64) {

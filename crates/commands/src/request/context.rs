@@ -2,6 +2,7 @@
 //! command.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use cluster::{HashSlot, LaneId};
 use keyspace::{Keyspace, LookupKey, PlainMemory, Superblock, TxnAbort};
@@ -34,7 +35,7 @@ pub struct SharedState {
     pub sessions: FxHashMap<ClientId, ClientSession>,
     pub access: AccessControl,
     /// The clients whose connections the node has yet to close.
-    pub killed: Vec<ClientId>,
+    pub killed: BTreeSet<ClientId>,
     pub observers: TxnObservers,
     pub scripts: RefCell<ScriptCache>,
     pub topology: TopologyCache,
@@ -130,7 +131,7 @@ impl SharedState {
         Self {
             sessions: FxHashMap::default(),
             access: AccessControl { users, restricted_caller: None, denials: RefCell::default() },
-            killed: Vec::new(),
+            killed: BTreeSet::new(),
             observers: TxnObservers {
                 watches: WatchTable::new(settings.seed),
                 tracker: InvalidationTracker::new(settings.seed, settings.limits.tracking_bytes),
@@ -149,10 +150,10 @@ impl SharedState {
         }
     }
 
-    /// Logs a client out at once, and has the node close its connection in this turn.
+    /// Logs a client out at once, and has the node close its connection.
     pub fn kill(&mut self, client: ClientId) {
         self.sessions.get_mut(&client).expect("only open clients are killed").user = None;
-        self.killed.push(client);
+        self.killed.insert(client);
     }
 
     /// Drops a client's queue and its watches.

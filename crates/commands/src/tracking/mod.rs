@@ -9,13 +9,14 @@
 //! A needless invalidation costs only a read. So whenever naming the keys is impossible or too much
 //! work, clients are sent the null invalidation, which drops their whole caches.
 
+mod outbox;
 mod prefixes;
 mod reads;
 
 use probes::{RarePath, Rule, follows_rule, reach};
-use resp::{ReplyWriter, RespVersion};
 use rustc_hash::FxHashMap;
 
+use self::outbox::PushOutbox;
 use self::prefixes::PrefixTable;
 use self::reads::{ReadId, ReadTable, TrackedRead};
 use crate::client_id::ClientId;
@@ -75,8 +76,7 @@ pub struct InvalidationTracker {
     prefixes: PrefixTable,
     /// The bound on the two tables together. Prefixes may take half of it.
     max_bytes: usize,
-    /// The encoded pushes that the node has yet to take.
-    outbox: FxHashMap<ClientId, Vec<u8>>,
+    outbox: PushOutbox,
     last_cache_epoch: u64,
     /// How many more reads to look at, so that none of an old cache epoch is left.
     unswept_reads: usize,
@@ -101,7 +101,7 @@ impl InvalidationTracker {
             reads: ReadTable::new(seed),
             prefixes: PrefixTable::default(),
             max_bytes,
-            outbox: FxHashMap::default(),
+            outbox: PushOutbox::default(),
             last_cache_epoch: 0,
             unswept_reads: 0,
             requester: None,
@@ -173,7 +173,7 @@ impl InvalidationTracker {
     pub(crate) fn disable(&mut self, id: ClientId) {
         let Some(client) = self.clients.remove(&id) else { return };
         client.prefixes.iter().for_each(|prefix| self.prefixes.unsubscribe(id, prefix));
-        self.outbox.remove(&id);
+        self.outbox.take(id);
         self.unswept_reads = self.reads.len();
         (self.requester, self.tracks_reads) = (None, false);
     }
@@ -270,13 +270,13 @@ impl InvalidationTracker {
         }
         if !is_complete {
             let reader = self.requester.expect("the missing events are its reads");
-            self.outbox.insert(reader, NULL_INVALIDATION.to_vec());
+            self.outbox.invalidate_all(reader);
         }
     }
 
     /// Returns whether every push that was due has been made. If not, all caches are dropped.
     fn check_pushed_bytes(&mut self) -> bool {
-        let is_within_bound = self.pushed_bytes <= MAX_PUSHED_BYTES;
+        let is_within_bound = self.pushed_bytes <= MAX_PUSHED_BYTES && !self.outbox.is_overfull();
         if !is_within_bound {
             self.invalidate_all();
         }
@@ -349,9 +349,7 @@ impl InvalidationTracker {
             return self.push_to_subscribers(key, None);
         }
         self.pushed_bytes += KEY_WORK_BYTES + key.len();
-        let mut push = ReplyWriter::new(self.outbox.entry(id).or_default(), RespVersion::Resp3);
-        push.push(2);
-        push.key("invalidate").bulks(&[key]);
+        self.outbox.invalidate(id, key);
     }
 
     /// The node has reclaimed these keys, or fields of them, because they had expired.
@@ -372,7 +370,7 @@ impl InvalidationTracker {
         self.unswept_reads = self.reads.len();
         for (&id, client) in &mut self.clients {
             client.cache_epoch = self.last_cache_epoch;
-            self.outbox.insert(id, NULL_INVALIDATION.to_vec());
+            self.outbox.invalidate_all(id);
         }
     }
 
@@ -413,11 +411,11 @@ impl InvalidationTracker {
 
     /// A client's pushes. They must be queued ahead of its next reply.
     pub fn take_pushes_for(&mut self, id: ClientId) -> Option<Vec<u8>> {
-        self.outbox.remove(&id)
+        self.outbox.take(id)
     }
 
-    /// Every client's pushes.
-    pub fn take_all_pushes(&mut self) -> impl Iterator<Item = (ClientId, Vec<u8>)> + use<> {
-        std::mem::take(&mut self.outbox).into_iter()
+    /// The clients that have pushes due.
+    pub fn clients_with_pushes(&self) -> impl Iterator<Item = ClientId> {
+        self.outbox.clients()
     }
 }

@@ -138,3 +138,23 @@ fn a_subscriber_hears_of_exactly_the_keys_with_its_prefix_among_those_of_others(
         "at most",
     );
 }
+
+#[test]
+fn a_write_that_makes_pushes_does_not_count_as_quick() {
+    let mut clients = tracking("bcast prefix a");
+    for (key, is_quick) in [("b", true), ("a", false)] {
+        clients.other_asks(&format!("set {key} 1"));
+        assert_eq!(clients.clients.was_quick(), is_quick);
+    }
+}
+
+#[test]
+fn pushes_that_pile_up_are_replaced_by_the_null_invalidation() {
+    let mut clients = tracking("bcast");
+    let write = format!("set {} 1", "k".repeat(1000));
+    (0..5000).for_each(|_| _ = clients.other_asks(&write));
+    assert_eq!(clients.invalidated().len(), 5000);
+    (0..10_000).for_each(|_| _ = clients.other_asks(&write));
+    let invalidated = clients.invalidated();
+    assert!(invalidated[0] == "nil" && invalidated.len() < 5000, "{}", invalidated.len());
+}

@@ -28,17 +28,17 @@ impl ClientConns {
         self.runner.engine.tracker_mut().invalidate_all();
     }
 
-    /// Queues every push that is due, and wakes its connection so that it is sent.
+    /// Wakes every connection that has pushes due. Each takes its own when it runs, so that copying
+    /// them counts against a slice.
     #[inline]
-    pub fn deliver_pushes(&mut self, context: &mut NodeContext<'_>) {
+    pub fn wake_for_pushes(&mut self, context: &mut NodeContext<'_>) {
         self.runner.invalidate_expired(context);
         if !self.runner.engine.tracker().has_pushes() {
             return;
         }
-        for (client, pushes) in self.runner.engine.tracker_mut().take_all_pushes() {
+        for client in self.runner.engine.tracker().clients_with_pushes() {
             let conn = self.conn_ids[&client];
             let client_conn = self.conns.get_mut(&conn).expect("a closed client gets no pushes");
-            client_conn.pipeline.replies.add_pushes(&pushes, context.txn_options.now);
             client_conn.wake(conn, &mut self.woken);
         }
     }

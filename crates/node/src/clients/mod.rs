@@ -34,6 +34,8 @@ const MAX_CREDIT_US: u64 = MAX_REQUEST_CPU_TIME.as_micros() as u64;
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How much of the clients' spare buffers is freed at once. The system takes milliseconds to unmap it.
 const MAX_SHRUNK_BYTES: usize = 32 << 20;
+/// Closing a socket takes about 10 µs, and one request may kill thousands of clients.
+const MAX_KILLED_PER_TURN: usize = 256;
 const TOO_MANY_CLIENTS_ERROR: &[u8] = b"-ERR max number of clients reached\r\n";
 
 pub struct ClientConns {
@@ -218,10 +220,11 @@ impl ClientConns {
         self.runner.engine.requires_login()
     }
 
-    /// Closes the connections that `CLIENT KILL` has named, and those whose user is gone.
+    /// Closes some of the connections that `CLIENT KILL` has named, or whose user is gone.
     #[inline]
     pub fn close_killed(&mut self, actions: &mut ActionQueue) {
-        while let Some(client) = self.runner.engine.poll_killed() {
+        for _ in 0..MAX_KILLED_PER_TURN {
+            let Some(client) = self.runner.engine.poll_killed() else { break };
             if let Some(&conn) = self.conn_ids.get(&client) {
                 self.close(conn, actions);
             }
@@ -349,7 +352,7 @@ impl ClientConns {
         if self.wake_all_at.take_if(|wake_at| *wake_at <= context.txn_options.now).is_some() {
             self.wake_all();
         }
-        self.deliver_pushes(context);
+        self.wake_for_pushes(context);
         // The memory of closed clients is no longer counted, so no request may add more until it is
         // freed.
         self.runner.engine.release_closed();
@@ -428,6 +431,7 @@ impl ClientConns {
             let Some(conn) = self.woken.pop_front() else { break };
             let Some(client_conn) = self.conns.get_mut(&conn) else { continue };
             client_conn.is_woken = false;
+            client_conn.pipeline.queue_own_pushes(&mut self.runner, context);
             client_conn.pipeline.replies.release(
                 context.lanes,
                 context.txn_options.now,
@@ -453,6 +457,7 @@ impl ClientConns {
         let engine = &self.runner.engine;
         let is_idle = !self.has_runnable()
             && !engine.has_closed()
+            && !engine.has_killed()
             && !engine.tracker().has_expired_reads(now.unix_us / 1000);
         if is_idle { self.wake_all_at } else { Some(now.instant) }
     }

@@ -174,7 +174,11 @@ impl RequestPipeline {
     }
 
     /// Queues the invalidations of earlier changes, ahead of a reply that could show them.
-    fn queue_own_pushes(&mut self, runner: &mut RequestRunner, node: &mut NodeContext<'_>) {
+    #[inline]
+    pub fn queue_own_pushes(&mut self, runner: &mut RequestRunner, node: &mut NodeContext<'_>) {
+        if !runner.engine.tracker().is_active() {
+            return;
+        }
         runner.invalidate_expired(node);
         if let Some(pushes) = runner.engine.tracker_mut().take_pushes_for(self.client) {
             self.replies.add_pushes(&pushes, node.txn_options.now);
@@ -234,9 +238,7 @@ impl RequestPipeline {
             return None;
         }
 
-        if runner.engine.tracker().is_active() {
-            self.queue_own_pushes(runner, node);
-        }
+        self.queue_own_pushes(runner, node);
         let mut attempt = RequestAttempt {
             node,
             stats: &mut runner.stats,
