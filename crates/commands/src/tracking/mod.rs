@@ -317,7 +317,13 @@ impl InvalidationTracker {
         let spared = writer.filter(|writer| self.clients[writer].no_loop);
         let reads = self.reads.reads_of(key).filter(|(_, reader)| Some(*reader) != spared);
         for id in reads.take(self.pushes_left(key)).collect::<Vec<_>>() {
-            if id.1 == SUBSCRIBERS { drop(self.reads.remove(id)) } else { self.end_read(id) }
+            if id.1 == SUBSCRIBERS {
+                // They are told below. Each read must count, or stopping early would go unnoticed.
+                self.reads.remove(id);
+                self.pushed_bytes += KEY_WORK_BYTES + key.len();
+            } else {
+                self.end_read(id);
+            }
         }
         self.push_to_subscribers(key, spared);
     }

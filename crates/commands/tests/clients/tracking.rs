@@ -149,6 +149,20 @@ fn a_write_that_makes_pushes_does_not_count_as_quick() {
 }
 
 #[test]
+fn the_last_of_more_readers_than_one_write_may_tell_is_told_too() {
+    let (mut clients, key) = (tracking("bcast noloop"), "k".repeat(1000));
+    clients.ask(&format!("set {key} 1 ex 100"));
+    let writer = clients.ids[0];
+    for _ in 0..2000 {
+        clients.ids[0] = clients.clients.open("10.1.1.3:3", clients.host.unix_us);
+        clients.ask(&format!("hello 3; client tracking on; get {key}"));
+    }
+    clients.ids[1] = writer;
+    clients.other_asks(&format!("set {key} 2"));
+    assert_eq!(clients.invalidated(), ["nil"]);
+}
+
+#[test]
 fn pushes_that_pile_up_are_replaced_by_the_null_invalidation() {
     let mut clients = tracking("bcast");
     let write = format!("set {} 1", "k".repeat(1000));
