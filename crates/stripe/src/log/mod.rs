@@ -240,7 +240,8 @@ impl LaneLog {
     /// Commits the change that is under way, with the label and the state of every stream.
     pub fn checkpoint(&mut self, pages: &mut LanePages) {
         if !self.is_restorable(pages) {
-            return;
+            // The change itself may have spilled, and must not be left open.
+            return self.abandon();
         }
         let lengths = self.streams.iter().map(|stream| stream.length_at(stream.applied));
         pages.grow_to(lengths.max().unwrap_or(0));

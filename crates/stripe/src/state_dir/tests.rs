@@ -474,3 +474,41 @@ fn a_lane_whose_log_spills_is_given_up_and_keeps_its_deltas() {
     assert!(!log.is_restorable(&pages) && matches!(read_back(), Err(LogError::Incomplete)));
     assert_eq!(log.stream(0_u8).get(Position(1)), Some(&[1; 200 << 10][..]));
 }
+
+#[test]
+fn a_parity_whose_pages_spill_in_a_cut_is_given_up_and_goes_on() {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
+    let (path, mut dir) = new_dir();
+    let stem = path.path().join("parity");
+    let ([_, sums], mut log, file_id) = dir.map_files(&stem, true).unwrap();
+    let file = File::from(memfd_create("pages", MemfdFlags::ALLOW_SEALING).unwrap());
+    let capacity = LanePages::capacities(&GEOMETRY)[0];
+    let bytes = FileRegion::open(file.try_clone().unwrap(), capacity, Default::default()).unwrap();
+    let header = LogHeader::create(&mut log, label(PARITY), file_id).unwrap();
+    let pages = LanePages::in_files(GEOMETRY, [bytes, sums], LaneFiles(stem));
+    let parity = EmptyLane { pages, log: LaneLog::in_file(log, header, Vec::new()) };
+    let mut lane = MirroredLane::on([dir.create_lane(label(OWNER)).unwrap(), parity], &mut dir);
+    lane.change(10_000, 9_000, &[1], || true);
+    lane.deliver();
+
+    // The parity frees its pages for a delta that is never saved, and cannot have them back.
+    let cut = lane.owner.position();
+    lane.change(1, 0, &[1], || true);
+    let claim = LaneMessage::ToFollower(ToFollower::Claim { bytes: 0 });
+    lane.io.send(PARITY, &claim);
+    for bytes in std::mem::take(&mut lane.io.sent[1]) {
+        lane.parity.handle_message(OWNER, postcard::from_bytes(&bytes).unwrap(), &mut lane.io);
+    }
+    lane.parity.tick(&mut lane.io);
+    fcntl_add_seals(&file, SealFlags::GROW).unwrap();
+
+    let heir = HolderId { node: 2, incarnation: Incarnation(7), ..OWNER };
+    lane.parity.handle_config(config(heir));
+    for message in
+        [ToFollower::Cut { epoch: Epoch(0), cut }, ToFollower::StableMark { stable: cut }]
+    {
+        lane.parity.handle_message(heir, LaneMessage::ToFollower(message), &mut lane.io);
+    }
+    assert!(!lane.parity.is_restorable() && lane.parity.bytes()[9_000] == 1);
+}
