@@ -245,6 +245,9 @@ fn killed_in_a_transaction(lane: &mut MirroredLane, steps: u32, dir: &Path) -> S
 }
 
 proptest! {
+    // Each of the two files gets the usual number of cases.
+    #![proptest_config(ProptestConfig::with_cases(2 * ProptestConfig::default().cases))]
+
     #[test]
     fn a_damaged_log_never_panics_and_never_vouches_for_a_wrong_page(
         steps in 1_u32..8,

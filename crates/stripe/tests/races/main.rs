@@ -12,6 +12,14 @@ use stripewell_stripe::{RepairScope, TxnError};
 const NODE_P: u64 = P as u64;
 const NODE_Q: u64 = Q as u64;
 
+/// Runs a script with direct decodes, and again with the residuals that they fall back on.
+fn with_each_kind_of_decode(script: impl Fn()) {
+    for avoids_shortcuts in [false, true] {
+        probes::avoid_shortcuts(avoids_shortcuts);
+        script();
+    }
+}
+
 #[test]
 fn a_write_is_saved_only_when_every_parity_holds_it() {
     let mut stripe = TestStripe::new();
@@ -27,16 +35,18 @@ fn a_write_is_saved_only_when_every_parity_holds_it() {
 
 #[test]
 fn a_delta_at_only_one_parity_does_not_spoil_another_lanes_rebuild() {
-    let mut stripe = TestStripe::new();
-    stripe.stall(0, NODE_Q);
-    stripe.write(0, 10, &[9]).unwrap();
-    stripe.deliver();
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        stripe.stall(0, NODE_Q);
+        stripe.write(0, 10, &[9]).unwrap();
+        stripe.deliver();
 
-    stripe.replace(&[0, 1]);
-    assert_eq!([stripe.read(0, 10), stripe.read(1, 10)], [1, 2]);
-    stripe.heal();
-    stripe.repair();
-    stripe.assert_coded();
+        stripe.replace(&[0, 1]);
+        assert_eq!([stripe.read(0, 10), stripe.read(1, 10)], [1, 2]);
+        stripe.heal();
+        stripe.repair();
+        stripe.assert_coded();
+    });
 }
 
 #[test]
@@ -86,23 +96,24 @@ fn an_owner_that_was_taken_for_dead_saves_nothing() {
 
 #[test]
 fn a_page_decodes_while_the_other_lanes_write_to_theirs() {
-    probes::avoid_shortcuts(true);
-    let mut stripe = TestStripe::new();
-    stripe.replace(&[0]);
-    let successor = stripe.at(0);
-    for parity in [NODE_P, NODE_Q] {
-        stripe.stall(parity, 2);
-    }
-    assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
-    stripe.deliver();
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        stripe.replace(&[0]);
+        let successor = stripe.at(0);
+        for parity in [NODE_P, NODE_Q] {
+            stripe.stall(parity, 2);
+        }
+        assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
+        stripe.deliver();
 
-    // Lane 1 has sent its pages, and the request to lane 2 is still stalled.
-    stripe.write(1, 10, &[7]).unwrap();
-    stripe.write(2, 10, &[8]).unwrap();
-    stripe.deliver();
-    stripe.heal();
-    stripe.deliver();
-    assert_eq!(stripe.try_read(successor, 10), Ok(1));
+        // Lane 1 has sent its pages, and the request to lane 2 is still stalled.
+        stripe.write(1, 10, &[7]).unwrap();
+        stripe.write(2, 10, &[8]).unwrap();
+        stripe.deliver();
+        stripe.heal();
+        stripe.deliver();
+        assert_eq!(stripe.try_read(successor, 10), Ok(1));
+    });
 }
 
 #[test]
@@ -137,37 +148,43 @@ fn a_retraction_shows_what_is_saved_and_keeps_the_stripe_whole() {
 
 #[test]
 fn a_write_over_a_flipped_bit_waits_for_the_page_to_be_decoded() {
-    let mut stripe = TestStripe::new();
-    assert!(stripe.owner(0).flip_bit(10 * 8));
-    assert_eq!(stripe.write(0, 10, &[9]), Err(TxnError::Pending));
-    stripe.deliver();
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        assert!(stripe.owner(0).flip_bit(10 * 8));
+        assert_eq!(stripe.write(0, 10, &[9]), Err(TxnError::Pending));
+        stripe.deliver();
 
-    stripe.write(0, 10, &[9]).unwrap();
-    stripe.repair();
-    stripe.assert_coded();
+        stripe.write(0, 10, &[9]).unwrap();
+        stripe.repair();
+        stripe.assert_coded();
+    });
 }
 
 #[test]
 fn a_damaged_parity_page_is_passed_over_for_the_other_parity() {
-    for damaged in [NODE_P, NODE_Q] {
-        let mut stripe = TestStripe::new();
-        assert!(stripe.parity(damaged).flip_bit(10 * 8));
-        stripe.replace(&[0]);
-        assert_eq!(stripe.read(0, 10), 1);
-    }
+    with_each_kind_of_decode(|| {
+        for damaged in [NODE_P, NODE_Q] {
+            let mut stripe = TestStripe::new();
+            assert!(stripe.parity(damaged).flip_bit(10 * 8));
+            stripe.replace(&[0]);
+            assert_eq!(stripe.read(0, 10), 1);
+        }
+    });
 }
 
 #[test]
 fn a_page_that_no_parities_can_give_back_is_never_used() {
-    let mut stripe = TestStripe::new();
-    assert!(stripe.parity(NODE_P).flip_bit(10 * 8));
-    stripe.replace(&[0, 1]);
-    stripe.repair();
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        assert!(stripe.parity(NODE_P).flip_bit(10 * 8));
+        stripe.replace(&[0, 1]);
+        stripe.repair();
 
-    let successor = stripe.at(0);
-    assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
-    assert!(stripe.owner(successor).is_undecodable());
-    assert_eq!(stripe.read(0, 900), 1);
+        let successor = stripe.at(0);
+        assert_eq!(stripe.try_read(successor, 10), Err(TxnError::Pending));
+        assert!(stripe.owner(successor).is_undecodable());
+        assert_eq!(stripe.read(0, 900), 1);
+    });
 }
 
 #[test]
@@ -233,33 +250,40 @@ fn of_two_lost_lanes_the_older_successor_is_the_next_to_be_whole() {
 
 #[test]
 fn a_stalled_rebuild_does_not_use_up_the_nodes_limit_on_decodes() {
-    let mut stripe = TestStripe::new();
-    stripe.replace(&[0]);
-    let successor = stripe.at(0);
-    assert!(
-        stripe.start_rebuild(successor, RepairScope::All)
-            && stripe.start_rebuild(successor, RepairScope::All)
-    );
-    assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 2);
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        stripe.replace(&[0]);
+        let successor = stripe.at(0);
+        assert!(
+            stripe.start_rebuild(successor, RepairScope::All)
+                && stripe.start_rebuild(successor, RepairScope::All)
+        );
+        assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 2);
 
-    assert!(!stripe.start_rebuild(successor, RepairScope::All));
-    assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 0);
-    stripe.repair();
-    stripe.assert_coded();
+        assert!(!stripe.start_rebuild(successor, RepairScope::All));
+        assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 0);
+        stripe.repair();
+        stripe.assert_coded();
+    });
 }
 
 #[test]
 fn a_lane_that_lacks_pages_can_look_back() {
-    let mut stripe = TestStripe::new();
-    stripe.replace(&[0]);
-    let successor = stripe.at(0);
-    stripe.read(0, 10);
-    stripe.write(successor, 10, &[9]).unwrap();
-    assert_eq!((stripe.look_back(successor, 10), stripe.owner(successor).is_whole()), (1, false));
+    with_each_kind_of_decode(|| {
+        let mut stripe = TestStripe::new();
+        stripe.replace(&[0]);
+        let successor = stripe.at(0);
+        stripe.read(0, 10);
+        stripe.write(successor, 10, &[9]).unwrap();
+        assert_eq!(
+            (stripe.look_back(successor, 10), stripe.owner(successor).is_whole()),
+            (1, false)
+        );
 
-    stripe.repair();
-    assert_eq!(stripe.read(0, 10), 9);
-    stripe.assert_coded();
+        stripe.repair();
+        assert_eq!(stripe.read(0, 10), 9);
+        stripe.assert_coded();
+    });
 }
 
 #[test]
