@@ -53,12 +53,6 @@ impl MapBuilder {
         self.map.members[&node].slowness.is_some()
     }
 
-    /// Whether `node` should not be given `lane`, because it is slow and the lane's stripe takes writes
-    /// without it.
-    pub fn is_too_slow_for(&self, node: NodeId, lane: LaneId) -> bool {
-        self.is_slow(node) && self.map.holder(lane).is_some_and(|holder| !holder.stand_in)
-    }
-
     /// Gives a place to another holder, or to none. That ends any planned move in the stripe.
     pub fn assign(&mut self, lane: LaneId, holder: Option<Holder>) {
         let (k, version) = (usize::from(self.map.code.k), self.version);

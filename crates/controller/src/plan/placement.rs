@@ -59,7 +59,8 @@ pub(crate) struct Placement {
     weights: Vec<u32>,
     /// The longest lane reported of each stripe. Lanes of a stripe are of about one length.
     lane_bytes: Vec<u64>,
-    /// The stripes that each node has kept a lane of. Any other lane there would cost it that one.
+    /// The stripes in which each node has kept a lane that it may take back. Any other lane there
+    /// would cost it that one.
     kept: FxHashSet<(NodeId, StripeId)>,
 }
 
@@ -106,9 +107,9 @@ impl Placement {
             weights: stripe_weights(map),
             lane_bytes: vec![0; map.stripes.len()],
             kept: (input.reports.iter())
-                .flat_map(|(&node, report)| {
-                    report.kept.iter().map(move |(lane, _)| (node, lane.stripe))
-                })
+                .flat_map(|(&node, report)| report.kept.iter().map(move |&(lane, _)| (node, lane)))
+                .filter(|&(node, lane)| !is_too_slow_for(map, node, lane))
+                .map(|(node, lane)| (node, lane.stripe))
                 .collect(),
         };
         for (id, stripe) in map.stripes_with_ids() {
@@ -367,6 +368,12 @@ impl Placement {
             }
         }
     }
+}
+
+/// Whether `node` should not be given `lane`, because it is slow and the lane has a proper holder.
+pub(super) fn is_too_slow_for(map: &ClusterMap, node: NodeId, lane: LaneId) -> bool {
+    map.members.get(&node).is_some_and(|member| member.slowness.is_some())
+        && map.holder(lane).is_some_and(|holder| !holder.stand_in)
 }
 
 /// A number that looks random, and is the same on every controller.

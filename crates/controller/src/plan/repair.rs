@@ -3,6 +3,7 @@
 use cluster::{Holder, LaneId, MapVersion, Stripe, StripeId};
 use probes::{RarePath, Rule};
 
+use super::placement::is_too_slow_for;
 use super::{EvictionTimers, Liveness, MapBuilder, Placement, PlanInput};
 
 /// Repairs every stripe according to the liveness of its holders.
@@ -100,7 +101,9 @@ impl RepairPlanner<'_> {
             self.input.is_living(it.node)
                 || place == lane.place && !self.is_data(lane) && self.input.was_stopped(it.node)
         };
-        if self.builder.is_away(holder.node) || self.builder.is_too_slow_for(holder.node, lane) {
+        if self.builder.is_away(holder.node)
+            || is_too_slow_for(&self.builder.map, holder.node, lane)
+        {
             probes::reach(RarePath::MoveCancelled);
             self.builder.stripe_mut(id).incoming = None;
         } else if self.reports_whole(lane, holder) && self.stripe(id).holders().all(is_ready) {
@@ -173,14 +176,15 @@ impl RepairPlanner<'_> {
 
     /// Replaces a slow holder at once, if the stripe keeps some slack and a better node can have the
     /// lane. Otherwise it is left to a planned move, which costs no protection but keeps the slow node
-    /// in the writes' path until it ends. [slow-keeps-slack]
+    /// in the writes' path until it ends. A stripe that has just been reopened does not yet know its
+    /// slack. [slow-keeps-slack]
     fn evict_slow(&mut self, lane: LaneId) {
         let others = self.stripe(lane.stripe).placed().filter(|&(place, _)| place != lane.place);
         let sound =
             others.filter(|(_, it)| it.whole && !it.stand_in && self.input.is_living(it.node));
         let least = usize::from(self.builder.map.code.k)
             + usize::from(probes::follows_rule(Rule::SlowKeepsSlack));
-        if sound.count() < least {
+        if sound.count() < least || self.timers.is_checking_pages(lane.stripe, self.input.now) {
             return;
         }
         let (placement, builder) = self.placement();

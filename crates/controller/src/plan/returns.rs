@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use cluster::{Holder, LaneId, MapVersion, NodeId, PlannedMove, StripeId};
 use probes::RarePath;
 
+use super::placement::is_too_slow_for;
 use super::{EvictionTimers, MapBuilder, Placement, PlanInput};
 
 /// The lanes that living nodes have kept, by stripe.
@@ -170,7 +171,7 @@ pub(crate) fn start_returns(builder: &mut MapBuilder, input: &PlanInput) {
         let may_return = |&KeptCopy { place, node, .. }: &KeptCopy| {
             usize::from(place) < stripe.places.len()
                 && stripe.placed().all(|(_, holder)| holder.node != node)
-                && !builder.is_too_slow_for(node, LaneId { stripe: id, place })
+                && !is_too_slow_for(&builder.map, node, LaneId { stripe: id, place })
                 && placement.may_return(node, LaneId { stripe: id, place }, stripe)
         };
         if let Some(KeptCopy { place, node, .. }) = kept.in_stripe(id).filter(may_return).max() {

@@ -231,6 +231,42 @@ fn a_late_holder_is_not_replaced_before_the_reopened_ones_could_find_old_pages()
     cluster.until("it has its lanes again", |cluster| whole_lanes(cluster, late) == held);
 }
 
+/// Has two peers wait 100 ms for node 0.
+fn slow_down_first(cluster: &mut TestCluster, reporters: [usize; 2]) {
+    let slow = (cluster.nodes[0].id, ms(100));
+    reporters.into_iter().for_each(|node| cluster.nodes[node].slow_peers.push(slow));
+}
+
+#[test]
+fn a_slow_holder_is_not_replaced_before_the_reopened_ones_could_find_old_pages() {
+    let mut cluster = keeping_lanes(6);
+    slow_down_first(&mut cluster, [1, 2]);
+    cluster.run(ms(1000));
+    kill(&mut cluster, 3..6);
+    cluster.run(ms(1000));
+    cluster.join();
+    (3..6).for_each(|node| _ = restart(&mut cluster, node));
+    cluster.until("a stripe is reopened", |cluster| reopened(cluster) > 0);
+    cluster.run(ms(2900));
+    assert!(cluster.stored.iter().all(|(_, map)| being_rebuilt(map) == 0));
+    cluster.until("it is empty", |cluster| cluster.lanes(0) == 0);
+}
+
+#[test]
+fn the_lanes_that_a_slow_node_has_kept_do_not_stop_it_from_replacing_a_dead_one() {
+    let mut cluster = keeping_lanes(7);
+    let held = whole_lanes(&cluster, 0);
+    slow_down_first(&mut cluster, [1, 2]);
+    cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0);
+    cluster.nodes[0].kept = held;
+    cluster.hold_rebuilds(false);
+    cluster.run(ms(1000));
+
+    kill(&mut cluster, [6]);
+    cluster.run(ms(500));
+    assert_eq!(cluster.lanes(0), cluster.map().stripes.len());
+}
+
 #[test]
 fn restarted_nodes_confirm_a_restarted_controllers_map_beside_one_survivor_and_two_silent_hosts() {
     let mut cluster = keeping_lanes(8);
