@@ -151,7 +151,8 @@ pub const HELD_INVALIDATION_TIMEOUT: Duration = Duration::from_millis(100);
 const SHORTEST_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 // A lease is renewed at one tick and looked at in the next, which may be late. A busy node must not
-// take that for a lapse, and one that is cut off must notice before it can be replaced.
+// take that for a lapse, and one that is cut off must notice before it is replaced, or
+// soon after an early eviction.
 assert_fits!([HEARTBEAT_INTERVAL, MAX_TURN, MAX_TURN] within CACHE_LAPSE_TIMEOUT);
 assert_fits!([HEARTBEAT_INTERVAL, CACHE_LAPSE_TIMEOUT, HEARTBEAT_INTERVAL] within EVICTION_TIMEOUT);
 // A former owner must be there for as long as its heir waits for it. Both check at their ticks.
