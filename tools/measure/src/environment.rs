@@ -46,10 +46,12 @@ impl TestEnvironment {
             .split(args.server_cores.unwrap_or(cores.count() / 2))
             .context("the servers and the load each need a core: change --server-cores")?;
         let bench = binaries::current()?;
+        let profile_guided =
+            args.profile_guided.clone().map(|file| file.map_or_else(binaries::profile_guided, Ok));
         Ok(Self {
             setting: setting(args, &cores, &server_cores)?,
             stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
-            profile_guided: args.profile_guided.then(binaries::profile_guided).transpose()?,
+            profile_guided: profile_guided.transpose()?,
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
             only: args.only.clone(),
             quick: args.quick,

@@ -49,9 +49,9 @@ struct Args {
     /// The `stripewell` to measure [default: this checkout's release build]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// Also measure the build that `cargo xtask release` makes
-    #[arg(long)]
-    profile_guided: bool,
+    /// Also measure a profile-guided `stripewell` [default: one that `cargo xtask release` makes now]
+    #[arg(long, value_name = "FILE")]
+    profile_guided: Option<Option<PathBuf>>,
     /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: bcef162]
     #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = BASELINE_COMMIT)]
     baseline: Option<String>,

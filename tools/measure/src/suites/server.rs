@@ -66,8 +66,10 @@ fn busy_cores_if_within_limits(
         duration,
         &format!("--loaded --rate {rate} --threads {threads}"),
     ))?;
-    let holds = run.total.reads.percentiles().p99_us <= MAX_READ_P99_US
-        && run.total.writes.percentiles().p99_us <= MAX_WRITE_P99_US;
+    let read_us = run.total.reads.percentiles().p99_us;
+    let write_us = run.total.writes.percentiles().p99_us;
+    eprintln!("    {rate} a second: p99 {read_us:.0} µs for reads, {write_us:.0} µs for writes");
+    let holds = read_us <= MAX_READ_P99_US && write_us <= MAX_WRITE_P99_US;
     Ok(holds.then(|| (servers.process_group.cpu_seconds() - cpu_before) / run.seconds))
 }
 
