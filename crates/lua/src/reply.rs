@@ -1,5 +1,7 @@
 //! Converts command replies to Lua values, and a script's result to a reply, by Redis's rules.
 
+use std::str::FromStr;
+
 use resp::{ReplyWriter, RespVersion};
 
 use crate::budget::StopReason;
@@ -16,46 +18,55 @@ const FRAMING_BYTES: usize = 16;
 
 /// Takes one of the host's replies off the front of `bytes`. The reply is converted as it is read,
 /// rather than parsed first, so that a long one can be stopped at any element.
+///
+/// Every type that a [`ReplyWriter`] can write is known here, whether or not any command that a script
+/// may call uses it yet.
 pub fn read(heap: &mut TableHeap<'_>, bytes: &mut &[u8]) -> Result<Value, StopReason> {
     heap.budget.spend(STEPS_PER_VALUE)?;
     let end = memchr::memchr(b'\r', bytes).expect("the host writes whole replies");
     let (kind, line) = (bytes[0], &bytes[1..end]);
     *bytes = &bytes[end + 2..];
-    let number = || -> i64 {
-        let number = str::from_utf8(line).ok().and_then(|digits| digits.parse().ok());
-        number.expect("the host writes sound replies")
-    };
+    let number = || parse_line::<i64>(line);
     match kind {
         b':' => Ok(number().into()),
+        b',' => heap.single_field("double", parse_line::<f64>(line)),
+        b'#' => Ok((line == b"t").into()),
         b'+' | b'-' => {
             let text = heap.budget.string(line)?;
             heap.single_field(if kind == b'+' { "ok" } else { "err" }, text)
         }
         b'_' => Ok(Value::Nil),
         b'$' | b'*' if number() < 0 => Ok(false.into()),
-        b'$' => {
+        b'$' | b'=' => {
             let (text, rest) = bytes.split_at(number() as usize);
             *bytes = &rest[2..];
-            heap.budget.string(text).map(Value::String)
+            let format_bytes = if kind == b'=' { "txt:".len() } else { 0 };
+            heap.budget.string(&text[format_bytes..]).map(Value::String)
         }
-        b'*' => {
+        b'*' | b'>' => {
             let mut table = Table::default();
             for _ in 0..number() {
                 table.push(read(heap, bytes)?, &mut heap.budget)?;
             }
             heap.add_table(table).map(Value::Table)
         }
-        b'%' => {
+        b'%' | b'~' => {
             let mut table = Table::default();
             for _ in 0..number() {
-                let (key, value) = (read(heap, bytes)?, read(heap, bytes)?);
+                let key = read(heap, bytes)?;
+                let value = if kind == b'%' { read(heap, bytes)? } else { true.into() };
                 table.set(key, value, &mut heap.budget)?;
             }
             let table = heap.add_table(table)?;
-            heap.single_field("map", table)
+            heap.single_field(if kind == b'%' { "map" } else { "set" }, table)
         }
-        _ => unreachable!("no command of a script replies with '{}'", char::from(kind)),
+        _ => unreachable!("no type of reply starts with '{}'", char::from(kind)),
     }
+}
+
+fn parse_line<T: FromStr>(line: &[u8]) -> T {
+    let number = str::from_utf8(line).ok().and_then(|text| text.parse().ok());
+    number.expect("the host writes sound replies")
 }
 
 /// Writes what a script returned to the host's reply.

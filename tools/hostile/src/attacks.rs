@@ -123,6 +123,9 @@ impl Attacker<'_> {
         let request = make(self, most_bytes);
         let mut pipeline = self.opening();
         pipeline.push(&request, 1);
+        if self.only.is_none() && !request.0[0].starts_with(b"EVAL") {
+            pipeline.push(&request.in_script(), 1);
+        }
         self.send(&request.to_string(), &pipeline, 1, ReadPolicy::Discards, ATTACK_CPU_TIME)
     }
 

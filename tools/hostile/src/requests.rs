@@ -43,6 +43,12 @@ impl Request {
         self
     }
 
+    /// The same command, called by a script that takes its reply in RESP3.
+    pub fn in_script(&self) -> Self {
+        let script = Self::of("EVAL").with("redis.setresp(3) return redis.pcall(unpack(ARGV))");
+        self.0.iter().cloned().fold(script.with("1").with(TAG), Self::with)
+    }
+
     /// The request's approximate size on the wire.
     pub fn size_bytes(&self) -> usize {
         self.0.iter().map(|word| word.len() + 8).sum()

@@ -15,7 +15,7 @@ use testkit::{ChildProcess, ReservedPort, TEST_TIMEOUT, redis_server, wait_for};
 
 use crate::fixture::{TestClients, invalidated_keys};
 use crate::host::HostFault;
-use crate::requests::{RequestGenerator, Words};
+use crate::requests::{DATA_TEMPLATES, RequestGenerator, UNORDERED_TEMPLATES, Words};
 
 const ROUNDS: usize = 30_000;
 
@@ -330,6 +330,26 @@ fn replies_match_redis_in_resp2() {
 #[test]
 fn replies_match_redis_in_resp3() {
     replies_match(3);
+}
+
+/// A script's tables have no order, and its errors are worded differently.
+#[test]
+fn a_script_gets_the_reply_of_every_command_in_either_protocol() {
+    let mut pair = DifferentialPair::new(3);
+    for _ in 0..ROUNDS / 3 {
+        let protocol = pair.requests.pick(&[2, 3]);
+        // Without the first line, Redis would let the script use keys of other slots.
+        let script = format!("#!lua\nredis.setresp({protocol}) return redis.pcall(unpack(ARGV))");
+        let templates = pair.requests.pick(&[DATA_TEMPLATES, DATA_TEMPLATES, UNORDERED_TEMPLATES]);
+        let command = pair.requests.one_of(templates);
+        let words = [["eval", &script, "1", "{a}0"].map(Vec::from).into(), command].concat();
+        let replies = pair.both(0, &words).map(without_negative_zeros);
+        let [ours, theirs] = replies.each_ref().map(|reply| match parse(reply) {
+            RespReply::Error(_) => None,
+            other => Some((reply[0], sorted(other))),
+        });
+        assert_eq!(ours, theirs, "{}", pair.recent.join("\n"));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ pub type Words = Vec<Vec<u8>>;
 
 /// In a shape, `$x` is drawn by [`RequestGenerator::draw`], `a|b` is a choice, and `[...]` comes 0 to 3 times.
 #[rustfmt::skip]
-const DATA_TEMPLATES: &[&str] = &[
+pub const DATA_TEMPLATES: &[&str] = &[
     "get $k", "set $k $v", "set $k $v", "SET $k $v [nx|xx|get|keepttl|persist|GET]",
     "set $k $v [NX|xx|get] ex|px $t [keepttl|get]", "set $k $v exat|pxat $t [ex|exat $t]",
     "setnx $k $v", "setex|psetex $k $t $v", "getset $k $v", "getdel $k", "getex $k [persist|nx]",

@@ -41,6 +41,8 @@ redis.call('set', KEYS[1], -1e21) return redis.call('get', KEYS[1])
 redis.call('del', KEYS[1]) return {type(redis.call('get', KEYS[1])), redis.call('set', KEYS[1], 'v').ok}
 redis.setresp(3) redis.call('del', KEYS[1]) return {type(redis.call('get', KEYS[1])), true, false}
 redis.setresp(3) redis.call('hset', KEYS[1], 'f', 'v') return redis.call('hgetall', KEYS[1])
+redis.setresp(3) redis.call('del', KEYS[1]) redis.call('sadd', KEYS[1], 'a') local all = redis.call('smembers', KEYS[1]) return {all, all.set.a}
+redis.setresp(3) redis.call('del', KEYS[1]) return {redis.call('zincrby', KEYS[1], 0.1, 'a'), redis.call('zincrby', KEYS[1], '-inf', 'b'), redis.call('zscore', KEYS[1], 'a').double * 100, redis.call('zrange', KEYS[1], 0, -1, 'withscores')}
 return cjson.encode({1, 'two', {three = 3.25}, true, cjson.null, {}, 1e20, 1/3})
 return cjson.encode('a"b\\c/d\n\t\r\b\f\1\11\127\200')
 return cjson.encode({[1] = 1, [3] = 3})
