@@ -59,6 +59,16 @@ fn the_golden_bytes_are_read_as_their_fields() {
     assert_eq!(expected.next(), None);
 }
 
+/// Only a large hash can hold a value this long. A zero before the value says that it has no expiry.
+#[test]
+fn a_length_of_three_bytes_is_written_as_it_always_was() {
+    let mut memory = PlainMemory::default();
+    let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 1), 0);
+    set_fields(&mut keys, b"h", &[(b"long", &[3; 16_383])]);
+    let golden = [&b"\x04long\x80\x80\x01\x00"[..], &[3; 16_383]].concat();
+    assert!(memory.bytes().windows(golden.len()).any(|bytes| bytes == golden));
+}
+
 /// Setting one field splices the record, whereas setting several rewrites it whole.
 #[test]
 fn a_splice_leaves_the_same_lane_as_a_rewrite() {
@@ -74,7 +84,12 @@ fn a_splice_leaves_the_same_lane_as_a_rewrite() {
         keys.check().unwrap();
         set_fields(&mut Keyspace::new(&mut rewritten, superblock, 0), &key, &[(&field, &value)]);
         assert!(spliced.bytes() == rewritten.bytes(), "the lanes differ after step {step}");
-        assert_eq!(spliced.accesses().last(), rewritten.accesses().last());
+        let [of_splice, of_rewrite] = [&spliced, &rewritten].map(|memory| {
+            let mut accesses = memory.accesses().to_vec();
+            accesses.dedup();
+            accesses
+        });
+        assert_eq!(of_splice, of_rewrite);
         spliced.commit();
         rewritten.commit();
     }

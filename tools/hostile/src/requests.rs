@@ -96,7 +96,7 @@ pub fn fixtures(random: &mut Random) -> Vec<Request> {
     requests.push(members("SADD {t}long-members", &long_names, |name| vec![name]));
     requests.push(members("ZADD {t}long-ties", &long_names, |name| vec!["0", name]));
 
-    let (padding, life_ms) = ("a".repeat(random.pick(&[0, 0, 40])), random.size(5000));
+    let (padding, life_ms) = ("a".repeat(random.pick(&[0, 0, 70])), random.size(5000));
     let score = random.word("0 1e300 4.9e-324");
     for batch in 0..random.size(60) {
         let numbers = batch * BATCH_MEMBERS..(batch + 1) * BATCH_MEMBERS;
@@ -179,8 +179,9 @@ fn argument(random: &mut Random, kind: ArgKind, most_bytes: usize) -> Vec<u8> {
         (ArgKind::Payload, _) => payload(random, most_bytes),
         (ArgKind::Collection(_), 0) => random.word(KEYS).into(),
         // Once `repeat` has added a number, these are the names of the fixtures' members.
-        (ArgKind::Member, 0..6) => vec![b'a'; random.pick(&[0, 0, 40]).min(most_bytes)],
+        (ArgKind::Member, 0..6) => vec![b'a'; random.pick(&[0, 0, 70]).min(most_bytes)],
         (ArgKind::Member, 6..8) => format!("{:x}", random.below(1000)).into(),
+        (ArgKind::Member, 8) => vec![b'a'; length],
         (ArgKind::Member, _) => vec![b'a'; length.min(MAX_MEMBER_BYTES - 8)],
         (ArgKind::Keyword(words) | ArgKind::Collection(words), _) => random.word(words).into(),
         (ArgKind::Key, 0) => [TAG.as_bytes(), &vec![b'a'; length.min(MAX_KEY_BYTES - 8)]].concat(),

@@ -127,9 +127,9 @@ struct Model {
     unscanned: BTreeSet<Vec<u8>>,
     /// The keys that the scan has shown.
     scanned: BTreeSet<Vec<u8>>,
-    /// The keys that have been hashes. One whose fields have all expired is listed until it is
-    /// looked up or reclaimed.
-    hashes: BTreeSet<Vec<u8>>,
+    /// The hashes whose last field has expired, with their own expiries. Each may be listed until
+    /// it is looked up or replaced.
+    emptied_hashes: BTreeMap<Vec<u8>, Option<u64>>,
 }
 
 #[derive(Default)]
@@ -221,11 +221,15 @@ impl DifferentialPair {
             Operation::Clear => {
                 self.keyspace().clear()?;
                 self.model.live.clear();
+                self.model.emptied_hashes.clear();
             }
             Operation::Scan { count } => self.scan(count.into())?,
             Operation::RandomKey(random) => match self.keyspace().random_key(random)? {
                 Some(key) => {
-                    assert!(self.model.live.contains_key(&key) || self.model.hashes.contains(&key))
+                    assert!(
+                        self.model.live.contains_key(&key)
+                            || self.model.emptied_hashes.contains_key(&key)
+                    )
                 }
                 None => assert!(self.model.live.is_empty()),
             },
@@ -246,11 +250,17 @@ impl DifferentialPair {
             }
             Operation::Wait { ms } => self.model.now_ms += u64::from(ms),
         }
-        let Model { live, now_ms, unscanned, hashes, .. } = &mut self.model;
-        live.retain(|_, held| held.expire(*now_ms));
-        hashes.extend(
-            live.iter().filter(|(_, it)| it.kind == ValueKind::Hash).map(|(key, _)| key.clone()),
-        );
+        let Model { live, now_ms, unscanned, emptied_hashes, .. } = &mut self.model;
+        operation.looked_up_keys().iter().for_each(|key| _ = emptied_hashes.remove(key));
+        live.retain(|key, held| {
+            let (had_members, is_live) = (!held.members.is_empty(), held.expire(*now_ms));
+            emptied_hashes.remove(key);
+            if had_members && held.members.is_empty() {
+                emptied_hashes.insert(key.clone(), held.expires_at_ms);
+            }
+            is_live
+        });
+        emptied_hashes.retain(|_, expiry| expiry.is_none_or(|at_ms| at_ms >= *now_ms));
         unscanned.retain(|key| live.contains_key(key));
         Ok(())
     }
@@ -329,7 +339,7 @@ impl DifferentialPair {
         let mut keyspace =
             Keyspace::new(&mut self.memory, Superblock::new(0..=0, self.seed), model.now_ms);
         model.scan_cursor = keyspace.scan(model.scan_cursor, count, &mut |key, kind| {
-            let lingering = model.hashes.contains(key).then_some(ValueKind::Hash);
+            let lingering = model.emptied_hashes.contains_key(key).then_some(ValueKind::Hash);
             assert_eq!(model.live.get(key).map(|held| held.kind).or(lingering), Some(kind));
             model.unscanned.remove(key);
             assert!(model.scanned.insert(key.to_vec()), "the scan showed a key twice");
@@ -357,6 +367,21 @@ impl DifferentialPair {
         assert_eq!(usage.keys == 0, length == 0);
         for key in self.model.live.keys().cloned().collect::<Vec<_>>() {
             self.get(&key).unwrap();
+        }
+    }
+}
+
+impl Operation {
+    fn looked_up_keys(self) -> Vec<Vec<u8>> {
+        match self {
+            Self::Get(keys) | Self::SetExpiry(keys, _) | Self::Remove(keys) => {
+                keys.each().collect()
+            }
+            Self::Members(key, _) => vec![few_keys(key)],
+            Self::Rename(from, to) | Self::Copy(from, to) if few_keys(from) != few_keys(to) => {
+                vec![few_keys(from)]
+            }
+            _ => Vec::new(),
         }
     }
 }
