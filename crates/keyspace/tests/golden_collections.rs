@@ -9,7 +9,10 @@ const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-1.lane");
 /// Every kind of collection, with short names and with long ones, in the order of their names.
 fn contents() -> Vec<(String, Value)> {
     let of_size = |count: u8| {
-        let names = (0..count).map(|number| vec![number; if number % 8 == 1 { 30 } else { 1 }]);
+        // These lengths give every form of entry in both trees.
+        let length =
+            |number: u8| [1, 30, 70, 300][if number < 12 { number as usize % 4 } else { 0 }];
+        let names = (0..count).map(move |number| vec![number; length(number)]);
         let field =
             |name: Vec<u8>, expires_at_ms| HashField { name, value: b"v".into(), expires_at_ms };
         let expiry = |name: &[u8]| (name[0] < 9).then(|| 1_800_000_000_000 + u64::from(name[0]));

@@ -11,7 +11,7 @@ use crate::block::{ByteRange, RecordKind};
 use crate::entry::{MAX_VALUE_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::key::LookupKey;
-use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection};
+use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
 use crate::member::{Member, pack, packed_members};
 use crate::memory::TransactionSize;
 use crate::meter::{ValueError, WorkMeter};
@@ -221,10 +221,10 @@ impl Keyspace<'_> {
             None => {
                 // An anchor needs a key in the lane, so the record comes first, and its number after.
                 self.put_record(key, RecordKind::String, &0u32.to_le_bytes(), expires_at_ms)?;
-                let anchor = self.with_table(|table| table.heap.add_anchor())?;
+                let anchor = self.with_table(|table| table.heap.add_anchor(kind))?;
                 let kind = RecordKind::large(kind, false);
                 self.put_record(key, kind, &anchor.number.to_le_bytes(), expires_at_ms)?;
-                LargeCollection { kind, anchor, seed: self.hash_seed() }
+                LargeCollection { kind, anchor, names: NameKeys { seed: self.hash_seed() } }
             }
         };
         let mut table = self.open()?;
@@ -344,10 +344,10 @@ fn plan_whole<M: WorkMeter>(
         return Ok(CollectionWrite::Packed(kind, run));
     }
     meter.check_transaction(TransactionSize { changed_bytes, ..TransactionSize::default() })?;
-    let empty =
-        LargeCollection { kind: RecordKind::large(kind, false), anchor: Anchor::empty(0), seed };
+    let (anchor, names) = (Anchor::empty(0, kind), NameKeys { seed });
+    let empty = LargeCollection { kind: RecordKind::large(kind, false), anchor, names };
     let additions = members.into_iter().map(|member| {
-        (FoundMember { hash: empty.hash_of(member.name), ..FoundMember::default() }, Some(member))
+        (FoundMember { hash: names.hash_of(member.name), ..FoundMember::default() }, Some(member))
     });
     let edits = empty.prepare(additions, |bytes| meter.charge_memory(bytes))?;
     Ok(CollectionWrite::Large(None, edits))

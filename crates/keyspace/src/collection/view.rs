@@ -7,13 +7,12 @@ use super::SEARCH_NS;
 use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
-use crate::large::{FoundMember, LargeCollection, NameHash, READ_AHEAD_MEMBERS};
+use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS};
 use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::pairs::{is_same_name, pairs, placed_pairs};
-use crate::tree::FullKeys;
 
 /// About what it takes to pass one member to the caller.
 const VISIT_NS: usize = 50;
@@ -166,15 +165,17 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         };
         let Ok(from) = u32::try_from(cursor) else { return Ok(0) };
         let tree = &large.anchor.by_name;
-        let first = tree.rank_of(*memory, &from.to_be_bytes(), &FullKeys)?;
-        let (mut rank, mut bytes, mut last_hash) = (first, 0, None);
+        let first = tree.rank_of(*memory, &from.to_be_bytes(), &large.names)?;
+        let (mut rank, mut bytes, mut last_entry) = (first, 0, None);
         while rank < tree.len() {
             let leaf = tree.leaf_at(*memory, rank)?;
             for entry in leaf.entries(*memory)?.skip(rank - leaf.ranks().start) {
                 // A cursor is a hash, so it cannot fall between twins.
-                let hash: NameHash = *entry.key.first_chunk().expect("a key starts with a hash");
-                let is_enough = rank - first >= count || bytes >= max_bytes;
-                if last_hash.replace(hash).is_some_and(|last| last != hash) && is_enough {
+                if let Some(last) = last_entry.replace(entry)
+                    && (rank - first >= count || bytes >= max_bytes)
+                    && let hash = large.names.hash_in(entry)
+                    && hash != large.names.hash_in(last)
+                {
                     return Ok(u32::from_be_bytes(hash).into());
                 }
                 self.meter.charge(VISIT_NS + entry.key.len() + entry.value.len())?;

@@ -8,13 +8,19 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{LargeCollection, WeightKeys};
+use super::{LargeCollection, NameKeys, WeightKeys};
 use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta, TreeId, TreeRole};
+use crate::entry::ValueKind;
 use crate::heap::{Heap, HoleSide};
 use crate::index::{KeyHash, KeyLocation};
 use crate::member::read_weight;
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::tree::{FullKeys, Tree};
+use crate::tree::Tree;
+
+/// The most bytes in a leaf. Journal 072 compares other sizes.
+const LEAF_BYTES: u16 = 1024;
+/// A sorted set pays for its second tree by having fewer leaves in the first (journal/074).
+const SORTED_NAME_LEAF_BYTES: u16 = 2560;
 
 /// The fields that most writes change are adjacent, so that they make one short extent in a delta.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
@@ -38,8 +44,11 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    pub fn empty(number: u32) -> Self {
-        let [by_name, by_weight] = TreeRole::ALL.map(|role| Tree::empty(TreeId::new(number, role)));
+    pub fn empty(number: u32, kind: ValueKind) -> Self {
+        let name_leaf_bytes =
+            if kind == ValueKind::SortedSet { SORTED_NAME_LEAF_BYTES } else { LEAF_BYTES };
+        let by_name = Tree::empty(TreeId::new(number, TreeRole::ByName), name_leaf_bytes);
+        let by_weight = Tree::empty(TreeId::new(number, TreeRole::ByWeight), LEAF_BYTES);
         Self {
             expired_before_ms: 0,
             soonest_expiry_ms: u64::MAX,
@@ -52,6 +61,10 @@ impl Anchor {
         }
     }
 
+    pub fn weight_keys(&self, names: NameKeys) -> WeightKeys {
+        WeightKeys { by_name: self.by_name, names }
+    }
+
     /// What [`Self::soonest_expiry_ms`] should be, in a hash.
     pub fn first_live_expiry(&self, memory: &dyn TxnMemory) -> Result<u64, TxnAbort> {
         if self.expired as usize == self.by_weight.len() {
@@ -62,10 +75,14 @@ impl Anchor {
 }
 
 impl Heap<'_> {
+    pub fn name_keys(&self) -> NameKeys {
+        NameKeys { seed: self.hash_seed() }
+    }
+
     /// The large collection that a key's record names.
     pub fn large_collection(&self, record: HeapRecord) -> Result<LargeCollection, TxnAbort> {
         let anchor = self.anchor(self.word(record.value().start)?)?;
-        Ok(LargeCollection { kind: record.meta.kind, anchor, seed: self.hash_seed() })
+        Ok(LargeCollection { kind: record.meta.kind, anchor, names: self.name_keys() })
     }
 
     /// The bytes of the blocks of the large collection that a key's record names.
@@ -76,7 +93,7 @@ impl Heap<'_> {
 
     /// Adds the anchor of a new collection. The lane must have a key, or its heap would count as
     /// free. Any entry of the index may move.
-    pub fn add_anchor(&mut self) -> Result<Anchor, TxnAbort> {
+    pub fn add_anchor(&mut self, kind: ValueKind) -> Result<Anchor, TxnAbort> {
         let (number, hash) = loop {
             let number = self.header.last_collection % TreeId::MAX_COLLECTION + 1;
             self.header.last_collection = number;
@@ -84,7 +101,7 @@ impl Heap<'_> {
                 break (number, hash);
             }
         };
-        let (anchor, key) = (Anchor::empty(number), number.to_le_bytes());
+        let (anchor, key) = (Anchor::empty(number, kind), number.to_le_bytes());
         let meta = RecordMeta::of(RecordKind::Anchor, &key, anchor.as_bytes(), None);
         let span = self.allocate(meta.size())?.ok_or(TxnAbort::Full)?;
         self.memory.write(span.start, &[anchor.as_bytes(), &meta.encode(&key)].concat())?;
@@ -147,9 +164,9 @@ impl Heap<'_> {
         to: (ByteRange, HoleSide),
     ) -> Result<(), TxnAbort> {
         let mut anchor = self.anchor(tree.collection())?;
-        let keys = WeightKeys(anchor.by_name);
+        let keys = anchor.weight_keys(self.name_keys());
         match tree.role() {
-            TreeRole::ByName => anchor.by_name.move_node(self, span, to, &FullKeys)?,
+            TreeRole::ByName => anchor.by_name.move_node(self, span, to, &keys.names)?,
             TreeRole::ByWeight => anchor.by_weight.move_node(self, span, to, &keys)?,
         }
         self.store_anchor(&anchor)

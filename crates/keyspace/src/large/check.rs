@@ -1,13 +1,10 @@
 //! The audit of large collections.
 
-use super::WeightKeys;
 use crate::block::{ByteRange, HeapRecord, RecordKind};
 use crate::entry::ValueKind;
 use crate::header::KeyspaceHeader;
 use crate::heap::Heap;
-use crate::member::read_weight;
 use crate::memory::TxnAbort;
-use crate::tree::FullKeys;
 
 impl Heap<'_> {
     /// Checks the large collections among `records`, which are all of the lane's. Adds their nodes
@@ -21,8 +18,8 @@ impl Heap<'_> {
         let (first_node, mut owned) = (blocks.len(), self.deleted_collections()?);
         for &number in &owned {
             let anchor = self.anchor(number)?;
-            anchor.by_name.check(self, &FullKeys, blocks)?;
-            anchor.by_weight.check(self, &WeightKeys(anchor.by_name), blocks)?;
+            anchor.by_name.check(self, &self.name_keys(), blocks)?;
+            anchor.by_weight.check(self, &anchor.weight_keys(self.name_keys()), blocks)?;
         }
         let mut anchored = Vec::new();
         for &record in records {
@@ -52,18 +49,18 @@ impl Heap<'_> {
         assert_eq!(large.kind, RecordKind::large(kind, !anchor.by_weight.is_empty()));
 
         let (mut weights, mut raw_bytes, mut expired) = (Vec::new(), 0, 0);
-        for entry in anchor.by_name.check(self, &FullKeys, blocks)? {
+        for entry in anchor.by_name.check(self, &large.names, blocks)? {
             let member = large.member_by_name(entry);
-            assert!(entry.key.starts_with(&large.hash_of(member.name)));
+            assert_eq!(large.names.hash_in(entry), large.names.hash_of(member.name));
             weights.extend(member.weight(kind).map(|weight| (weight, member.name)));
             raw_bytes += member.raw_bytes(kind);
             expired += u32::from(!large.is_live(&member));
         }
         assert_eq!((raw_bytes, expired), (anchor.raw_bytes, anchor.expired));
 
-        let keys = WeightKeys(anchor.by_name);
+        let keys = large.weight_keys();
         let entries = anchor.by_weight.check(self, &keys, blocks)?.into_iter();
-        let stored = entries.map(|it| Ok((read_weight(it.key), keys.name(self.memory, it)?)));
+        let stored = entries.map(|entry| keys.resolve(self.memory, entry));
         weights.sort_unstable();
         assert!(stored.collect::<Result<Vec<_>, _>>()? == weights, "the two trees agree");
         if kind == ValueKind::Hash {

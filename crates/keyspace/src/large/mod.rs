@@ -1,41 +1,27 @@
 //! A large collection: its two trees, and how they are kept in step.
 //!
-//! ```text
-//! tree        key                    value
-//! by name     name's hash: 4 | name  the member's payload
-//! by weight   weight: 8 | name       nothing
-//!   or        weight, trimmed        name's hash: 4          an abbreviated entry
-//! ```
-//!
-//! The order of hashes never changes, so a hash is a cursor that no write can invalidate.
-//!
-//! Storing a long name in both trees would double its memory. So its entry by weight is
-//! *abbreviated*, and the name is fetched from the other tree when it is needed: to return the
-//! member, or to order it among those of equal weight. That works only while one member has the
-//! hash. Members that share a hash are *twins*, and their entries are never abbreviated.
+//! The tree by name has every member, in the order of its name's hash. That order never changes, so
+//! a hash is a cursor that no write can invalidate. The tree by weight has the members with a score
+//! or an expiry. [`entries`] has the forms that they take.
 
 mod anchor;
 mod check;
+mod entries;
 
-use std::borrow::Cow;
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
 pub use self::anchor::Anchor;
+pub use self::entries::{NameHash, NameKeys, WeightKeys};
 use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::heap::Heap;
-use crate::key::SeededHash;
-use crate::member::{Direction, Member, WEIGHT_BYTES, read_weight, score_of, trimmed};
+use crate::member::{Direction, Member, score_of};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::pairs::{Pair, compare_keys, is_same_name};
-use crate::tree::{FullKeys, LeafKeys, MAX_LEAF_ENTRIES, Tree, TreeEdits};
+use crate::pairs::{Pair, is_same_name};
+use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Tree, TreeEdits};
 
-/// A name up to this long is stored in both trees, so that a range of a leaderboard is read from
-/// one or two leaves. Journal 072 has the prices of both forms.
-const MAX_UNABBREVIATED_BYTES: usize = 24;
 /// When a read meets an absent page, it touches the pages of up to this many more members, so that
 /// they are decoded together instead of one after another.
 pub const READ_AHEAD_MEMBERS: usize = 256;
@@ -46,14 +32,12 @@ const EDIT_BYTES: usize = 96;
 const FIELDS_PER_STEP: u32 = 16;
 const NAME_BYTES_PER_STEP: usize = 4096;
 
-pub type NameHash = [u8; 4];
-
 /// A large collection, as of when its anchor was read.
 #[derive(Clone, Copy)]
 pub struct LargeCollection {
     pub kind: RecordKind,
     pub anchor: Anchor,
-    pub seed: u64,
+    pub names: NameKeys,
 }
 
 /// What a search by name found.
@@ -101,8 +85,8 @@ impl LargeCollection {
         member.expires_at_ms.is_none_or(|at_ms| at_ms >= self.anchor.expired_before_ms)
     }
 
-    pub fn hash_of(&self, name: &[u8]) -> NameHash {
-        (SeededHash::of(name, self.seed).value as u32).to_be_bytes()
+    pub fn weight_keys(&self) -> WeightKeys {
+        self.anchor.weight_keys(self.names)
     }
 
     pub fn find<'m>(
@@ -110,9 +94,8 @@ impl LargeCollection {
         memory: &'m dyn TxnMemory,
         name: &[u8],
     ) -> Result<FoundMember<'m>, TxnAbort> {
-        let mut found = FoundMember { hash: self.hash_of(name), ..FoundMember::default() };
-        self.anchor.by_name.for_each_with_prefix(memory, &found.hash, |entry| {
-            let member = self.member_by_name(entry);
+        let mut found = FoundMember { hash: self.names.hash_of(name), ..FoundMember::default() };
+        self.for_each_with_hash(memory, found.hash, |member| {
             if is_same_name(member.name, name) {
                 found.member = Some(member);
             } else {
@@ -122,8 +105,20 @@ impl LargeCollection {
         Ok(found)
     }
 
+    #[inline]
+    fn for_each_with_hash<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        hash: NameHash,
+        mut visit: impl FnMut(Member<'m>),
+    ) -> Result<(), TxnAbort> {
+        let hash_in = |entry: Pair<'_>| self.names.hash_in(entry);
+        let visit = |entry| visit(self.member_by_name(entry));
+        self.anchor.by_name.for_each_with_prefix(memory, &hash, hash_in, visit)
+    }
+
     pub fn member_by_name<'m>(&self, entry: Pair<'m>) -> Member<'m> {
-        Member::decode(self.kind, &entry.key[size_of::<NameHash>()..], entry.value)
+        Member::decode(self.kind, NameKeys::name_in(entry), entry.value)
     }
 
     /// The number of members that come before this weight and name.
@@ -133,8 +128,8 @@ impl LargeCollection {
         weight: u64,
         name: &[u8],
     ) -> Result<usize, TxnAbort> {
-        let keys = WeightKeys(self.anchor.by_name);
-        self.anchor.by_weight.rank_of(memory, &weight_key(weight, name), &keys)
+        let keys = self.weight_keys();
+        self.anchor.by_weight.rank_of(memory, &WeightKeys::full_key(weight, name), &keys)
     }
 
     /// Takes one leaf's worth of ranks off one end of `ranks`, and returns their members in
@@ -177,9 +172,10 @@ impl LargeCollection {
                 members.push(self.member_by_name(entry));
                 continue;
             }
-            let score = score_of(read_weight(entry.key));
-            match WeightKeys(self.anchor.by_name).name(memory, entry) {
-                Ok(name) => members.push(Member { name, score, ..Member::default() }),
+            match self.weight_keys().resolve(memory, entry) {
+                Ok((weight, name)) => {
+                    members.push(Member { name, score: score_of(weight), ..Member::default() });
+                }
                 Err(abort) => outcome = Err(abort),
             }
         }
@@ -203,7 +199,7 @@ impl LargeCollection {
             let (key, mut pair) = ([&found.hash, name].concat(), Vec::new());
             if let Some(new) = new {
                 pair.reserve(key.len() + value.len() + 16);
-                new.write_to(&mut pair, self.kind, &key);
+                new.write_to(&mut pair, self.kind, NameKeys::stored_key(&key));
                 edits.added_bytes += new.raw_bytes(kind);
             }
             edits.names.insert(key, pair);
@@ -215,7 +211,8 @@ impl LargeCollection {
             }
             let [old_weight, new_weight] = [found.member, new].map(|member| member?.weight(kind));
             if old_weight != new_weight {
-                let removal = old_weight.map(|weight| (weight_key(weight, name), Vec::new()));
+                let removal =
+                    old_weight.map(|weight| (WeightKeys::full_key(weight, name), Vec::new()));
                 edits.weights_before.extend(removal);
                 weighted.extend(new_weight.map(|weight| (weight, name, found)));
             }
@@ -223,14 +220,10 @@ impl LargeCollection {
         for (weight, name, FoundMember { hash, has_twin, .. }) in weighted {
             charge(EDIT_BYTES + name.len())?;
             let second = || edits.names.range(hash.to_vec()..).nth(1);
-            let is_abbreviated = name.len() > MAX_UNABBREVIATED_BYTES
-                && !has_twin
-                && second().is_none_or(|(key, _)| !key.starts_with(&hash));
-            let key = weight_key(weight, name);
-            let pair = match is_abbreviated {
-                true => Pair { key: trimmed(&weight.to_be_bytes()), value: &hash }.encode(),
-                false => Pair { key: &key, value: &[] }.encode(),
-            };
+            let key = WeightKeys::full_key(weight, name);
+            let pair = WeightKeys::abbreviated_entry(kind, weight, name, hash)
+                .filter(|_| !has_twin && second().is_none_or(|(key, _)| !key.starts_with(&hash)))
+                .unwrap_or_else(|| Pair { key: &key, value: &[] }.encode());
             edits.weights_after.insert(key, pair);
         }
         Ok(edits)
@@ -244,11 +237,10 @@ impl LargeCollection {
         hash: NameHash,
         edits: &mut TreeEdits,
     ) -> Result<(), TxnAbort> {
-        self.anchor.by_name.for_each_with_prefix(memory, &hash, |entry| {
-            let twin = self.member_by_name(entry);
+        self.for_each_with_hash(memory, hash, |twin| {
             if let Some(weight) = twin.weight(self.kind.value_kind()) {
                 let full_entry = |key: &Vec<u8>| Pair { key, value: &[] }.encode();
-                edits.entry(weight_key(weight, twin.name)).or_insert_with_key(full_entry);
+                edits.entry(WeightKeys::full_key(weight, twin.name)).or_insert_with_key(full_entry);
             }
         })
     }
@@ -263,7 +255,7 @@ impl LargeCollection {
         for hash in edits.new_twins {
             self.spell_out_twins(heap.memory, hash, &mut edits.weights_before)?;
         }
-        let anchor = &mut self.anchor;
+        let (anchor, names) = (&mut self.anchor, self.names);
         let changes_weights = !edits.weights_before.is_empty() || !edits.weights_after.is_empty();
         let mut edit_tree = |tree: &mut Tree, mut edits: TreeEdits, keys: &dyn LeafKeys| {
             while !edits.is_empty() {
@@ -272,9 +264,11 @@ impl LargeCollection {
             }
             Ok::<_, E>(())
         };
-        edit_tree(&mut anchor.by_weight, edits.weights_before, &WeightKeys(anchor.by_name))?;
-        edit_tree(&mut anchor.by_name, edits.names, &FullKeys)?;
-        edit_tree(&mut anchor.by_weight, edits.weights_after, &WeightKeys(anchor.by_name))?;
+        let keys = anchor.weight_keys(names);
+        edit_tree(&mut anchor.by_weight, edits.weights_before, &keys)?;
+        edit_tree(&mut anchor.by_name, edits.names, &names)?;
+        let keys = anchor.weight_keys(names);
+        edit_tree(&mut anchor.by_weight, edits.weights_after, &keys)?;
 
         for count in [&mut anchor.raw_bytes, &mut heap.header.raw_bytes] {
             *count = *count - edits.removed_bytes + edits.added_bytes;
@@ -298,56 +292,11 @@ impl LargeCollection {
                 break;
             }
             let entry = self.anchor.by_weight.entry_at(memory, rank)?;
-            let name = WeightKeys(self.anchor.by_name).name(memory, entry)?;
+            let (_, name) = self.weight_keys().resolve(memory, entry)?;
             name_bytes += name.len();
             removals.push((self.find(memory, name)?, None));
         }
         let edits = self.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
         self.apply(heap, edits, |_| Ok(()))
-    }
-}
-
-fn weight_key(weight: u64, name: &[u8]) -> Vec<u8> {
-    [&weight.to_be_bytes(), name].concat()
-}
-
-/// The keys of a tree by weight, given the tree by name.
-pub struct WeightKeys(pub Tree);
-
-impl WeightKeys {
-    pub fn name<'m>(
-        &self,
-        memory: &'m dyn TxnMemory,
-        entry: Pair<'m>,
-    ) -> Result<&'m [u8], TxnAbort> {
-        let Some(hash) = entry.value.first_chunk() else { return Ok(&entry.key[WEIGHT_BYTES..]) };
-        let mut name = None;
-        self.0.for_each_with_prefix(memory, hash, |entry| {
-            let earlier = name.replace(&entry.key[hash.len()..]);
-            assert!(earlier.is_none(), "a twin's entry is not abbreviated");
-        })?;
-        Ok(name.expect("a member is in the tree by name"))
-    }
-}
-
-impl LeafKeys for WeightKeys {
-    fn key<'a>(
-        &self,
-        memory: &'a dyn TxnMemory,
-        entry: Pair<'a>,
-    ) -> Result<Cow<'a, [u8]>, TxnAbort> {
-        Ok(weight_key(read_weight(entry.key), self.name(memory, entry)?).into())
-    }
-
-    fn compare(
-        &self,
-        memory: &dyn TxnMemory,
-        entry: Pair<'_>,
-        key: &[u8],
-    ) -> Result<Ordering, TxnAbort> {
-        match read_weight(entry.key).cmp(&read_weight(key)) {
-            Ordering::Equal => Ok(compare_keys(self.name(memory, entry)?, &key[WEIGHT_BYTES..])),
-            order => Ok(order),
-        }
     }
 }

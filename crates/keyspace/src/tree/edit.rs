@@ -12,7 +12,8 @@ use zerocopy::IntoBytes;
 use super::blocks::LeafRun;
 use super::branch::{Branch, Child};
 use super::{
-    LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, Tree, search,
+    LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, TINY_ENTRY_BYTES, Tree,
+    USUAL_LEAF_ENTRIES, search,
 };
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
@@ -170,7 +171,7 @@ impl Tree {
             self.free_node(heap, old);
             return Ok(Vec::new());
         }
-        if fits_leaf(run.bytes.len(), run.count) {
+        if self.fits_leaf(run.bytes.len(), run.count) {
             let node = self.write_leaf(heap, old, run)?.ok_or(TxnAbort::Full)?;
             return Ok(vec![Child::without_key(node)]);
         }
@@ -181,7 +182,7 @@ impl Tree {
             let Range { start, end } = place_of(ranks);
             let middle =
                 entries.partition_point(|(place, _)| place.start + place.end < start + end);
-            (!fits_leaf(end - start, ranks.len()))
+            (!self.fits_leaf(end - start, ranks.len()))
                 .then(|| middle.clamp(ranks.start + 1, ranks.end - 1))
         };
         let mut children = Vec::new();
@@ -232,8 +233,10 @@ impl Tree {
             return Ok(None);
         };
         let fits = |other: NodeRef| {
-            is_well_under(run.len() + other.length(), MAX_LEAF_BYTES)
-                && is_well_under(count + other.entries as usize, MAX_LEAF_ENTRIES)
+            self.fits_leaf(
+                with_slack(run.len() + other.length()),
+                with_slack(count + other.entries as usize),
+            )
         };
         let parent = Branch::new(step.branch.contents(heap.memory)?);
         let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
@@ -258,7 +261,7 @@ impl Tree {
         let Some(step) = step.filter(|_| (1..old.length()).contains(&bytes)) else {
             return Ok(None);
         };
-        let fits = |other: NodeRef| is_well_under(bytes + other.length(), MAX_BRANCH_BYTES);
+        let fits = |other: NodeRef| with_slack(bytes + other.length()) <= MAX_BRANCH_BYTES;
         let parent = Branch::new(step.branch.contents(heap.memory)?);
         let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
             return Ok(None);
@@ -274,6 +277,12 @@ impl Tree {
         }
         let node = self.write_branch(heap, NodeRef::default(), &merged)?;
         Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
+    }
+
+    pub(super) fn fits_leaf(&self, bytes: usize, entries: usize) -> bool {
+        let are_tiny = bytes <= MAX_LEAF_ENTRIES * TINY_ENTRY_BYTES;
+        let max_entries = if are_tiny { MAX_LEAF_ENTRIES } else { USUAL_LEAF_ENTRIES };
+        entries == 1 || bytes <= self.max_leaf_bytes.into() && entries <= max_entries
     }
 
     fn finish_merge(
@@ -296,17 +305,13 @@ impl Replacement {
     }
 }
 
-pub(super) fn fits_leaf(bytes: usize, entries: usize) -> bool {
-    entries == 1 || bytes <= MAX_LEAF_BYTES && entries <= MAX_LEAF_ENTRIES
-}
-
 pub(super) fn fits_branch(children: &[Child<'_>]) -> bool {
     children.len() < MIN_CHILDREN_TO_SPLIT || Branch::encoded_bytes(children) <= MAX_BRANCH_BYTES
 }
 
-/// A merged node leaves a quarter of each limit free, so that it is not split again at once.
-fn is_well_under(amount: usize, limit: usize) -> bool {
-    4 * amount <= 3 * limit
+/// A merged node must have room to grow to this, so that it is not split again at once.
+fn with_slack(amount: usize) -> usize {
+    amount + amount.div_ceil(7)
 }
 
 /// A neighbour of the child at `index` that `fits` accepts, and the indexes of both.

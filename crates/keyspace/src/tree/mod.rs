@@ -18,7 +18,6 @@ mod branch;
 mod edit;
 mod upkeep;
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -29,15 +28,15 @@ use self::branch::Branch;
 pub use self::edit::TreeEdits;
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::pairs::{Pair, compare_keys, pairs};
+use crate::pairs::{Pair, pairs};
 
-/// A larger leaf is split, unless it has one entry. A change rewrites one leaf at most, so this
-/// bounds its delta. Journal 072 compares other sizes.
-const MAX_LEAF_BYTES: usize = 1024;
 /// Three levels of branches this large reach a million members of 100 B.
 const MAX_BRANCH_BYTES: usize = 1536;
-/// Keeps a leaf of short entries quick to search, and the delta of a change to it small.
-pub const MAX_LEAF_ENTRIES: usize = 32;
+/// A leaf with more entries is split, so that it is quick to search, and the delta of a change to
+/// it is small. If they are tiny it may have twice as many, or its overhead would outweigh them.
+const USUAL_LEAF_ENTRIES: usize = 32;
+const TINY_ENTRY_BYTES: usize = 10;
+pub const MAX_LEAF_ENTRIES: usize = 2 * USUAL_LEAF_ENTRIES;
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -86,17 +85,16 @@ pub struct Tree {
     /// The bytes of all the tree's blocks.
     pub block_bytes: u32,
     /// The number of levels of branches.
-    height: u32,
+    height: u16,
+    /// A larger leaf is split, unless it has one entry. A change rewrites one leaf at most, so this
+    /// bounds its delta.
+    max_leaf_bytes: u16,
     id: TreeId,
 }
 
 /// Gives the keys of a leaf's entries, which the tree's owner may have stored in a shorter form.
 pub trait LeafKeys {
-    fn key<'a>(
-        &self,
-        memory: &'a dyn TxnMemory,
-        entry: Pair<'a>,
-    ) -> Result<Cow<'a, [u8]>, TxnAbort>;
+    fn key(&self, memory: &dyn TxnMemory, entry: Pair<'_>) -> Result<Vec<u8>, TxnAbort>;
 
     /// How the key of `entry` compares with `key`.
     fn compare(
@@ -105,19 +103,6 @@ pub trait LeafKeys {
         entry: Pair<'_>,
         key: &[u8],
     ) -> Result<Ordering, TxnAbort>;
-}
-
-/// The keys of a tree that stores them in full.
-pub struct FullKeys;
-
-impl LeafKeys for FullKeys {
-    fn key<'a>(&self, _: &dyn TxnMemory, entry: Pair<'a>) -> Result<Cow<'a, [u8]>, TxnAbort> {
-        Ok(entry.key.into())
-    }
-
-    fn compare(&self, _: &dyn TxnMemory, entry: Pair, key: &[u8]) -> Result<Ordering, TxnAbort> {
-        Ok(compare_keys(entry.key, key))
-    }
 }
 
 /// A branch on the way to a leaf, and the child that was taken.
@@ -149,8 +134,8 @@ impl FoundLeaf {
 }
 
 impl Tree {
-    pub fn empty(id: TreeId) -> Self {
-        Self { root: NodeRef::default(), block_bytes: 0, height: 0, id }
+    pub fn empty(id: TreeId, max_leaf_bytes: u16) -> Self {
+        Self { root: NodeRef::default(), block_bytes: 0, height: 0, max_leaf_bytes, id }
     }
 
     pub fn len(&self) -> usize {
@@ -199,23 +184,25 @@ impl Tree {
         Ok(first_rank + rank)
     }
 
-    /// Shows each entry whose key starts with `prefix`. The tree must store its keys in full.
+    /// Shows each entry whose key starts with `prefix`. `prefix_of` gives the start of an entry's key.
     #[inline]
     pub fn for_each_with_prefix<'m>(
         &self,
         memory: &'m dyn TxnMemory,
         prefix: &[u8; 4],
+        prefix_of: impl Fn(Pair<'_>) -> [u8; 4],
         mut visit: impl FnMut(Pair<'m>),
     ) -> Result<(), TxnAbort> {
         let mut from = Some(&prefix[..]);
         while let Some(key) = from {
             let (leaf, next_key) = self.leaf_for(memory, key, |_, _| {})?;
-            for entry in pairs(leaf.contents(memory)?) {
-                match entry.key.first_chunk().map(|head| u32::from_be_bytes(*head)) {
-                    head if head < Some(u32::from_be_bytes(*prefix)) => {}
-                    _ if entry.key.starts_with(prefix) => visit(entry),
-                    _ => return Ok(()),
-                }
+            let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
+            let compare = |rank: usize| prefix_of(entries[rank]).cmp(prefix);
+            if let (hit, true) = search(0..entries.len(), |rank| Ok(compare(rank)))? {
+                let is_match = |rank: &usize| compare(*rank).is_eq();
+                let first = (0..hit).rev().take_while(is_match).last().unwrap_or(hit);
+                let last = (hit + 1..entries.len()).take_while(is_match).last().unwrap_or(hit);
+                entries[first..=last].iter().copied().for_each(&mut visit);
             }
             from = next_key.filter(|next| next.starts_with(prefix));
         }

@@ -4,7 +4,7 @@
 //! reads no leaf.
 
 use super::branch::Branch;
-use super::edit::{fits_branch, fits_leaf};
+use super::edit::fits_branch;
 use super::{LeafKeys, NodeRef, Tree};
 use crate::block::{BlockContent, ByteRange, NodeMeta};
 use crate::heap::{Heap, HoleSide};
@@ -100,10 +100,10 @@ impl Tree {
                 stack.extend((0..branch.len()).rev().map(child));
                 continue;
             }
-            assert!(fits_leaf(run.len(), node.entries as usize), "no leaf is too large");
+            assert!(self.fits_leaf(run.len(), node.entries as usize), "no leaf is too large");
             assert_eq!(pairs(run).count(), node.entries as usize);
             for entry in pairs(run) {
-                let key = keys.key(heap.memory, entry)?.into_owned();
+                let key = keys.key(heap.memory, entry)?;
                 assert!(reached < key || !is_entry && reached == key, "keys are in order");
                 (reached, is_entry) = (key, true);
                 entries.push(entry);

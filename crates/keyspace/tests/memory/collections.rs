@@ -31,8 +31,15 @@ fn assert_is_freed_in_short_steps(mut lane: TestLane) {
 
 #[test]
 fn members_of_100_bytes_keep_their_overhead_and_their_deltas_small_through_churn() {
-    for (kind, bound) in [(Hash, 1.17), (Set, 1.17), (SortedSet, 1.28)] {
-        let mut collection = loaded(kind);
+    // A lane of over 1.185 times its data would break the promise of 1.7x at 6+2 (journal/074).
+    for (kind, scores, bound, mean_delta) in [
+        (Hash, 0, 1.12, 900),
+        (Set, 0, 1.12, 900),
+        (SortedSet, 1 << 20, 1.16, 1500),
+        (SortedSet, 0, 1.185, 1500),
+    ] {
+        let shape = MemberShape { kind, bytes: 100, scores };
+        let mut collection = CollectionLane::loaded(shape, MEMBERS).fork();
         collection.churn(MEMBERS);
         (0..MEMBERS / 2).for_each(|_| collection.remove());
         (0..MEMBERS / 2).for_each(|_| collection.change());
@@ -40,7 +47,7 @@ fn members_of_100_bytes_keep_their_overhead_and_their_deltas_small_through_churn
         lane.tick();
         assert!(lane.ratio() < bound, "{kind:?}: {:.3}", lane.ratio());
         let requests = lane.requests;
-        assert!(requests.total.changed_bytes < 900 * requests.transactions, "{requests:?}");
+        assert!(requests.total.changed_bytes < mean_delta * requests.transactions, "{requests:?}");
         assert!(requests.largest_delta < 8 * 1024, "{requests:?}");
         lane.request(|keyspace| keyspace.check());
     }

@@ -18,6 +18,9 @@ const TWINS: [[u32; 3]; 4] = [
     [9_809_458, 10_103_147, 12_351_423],
 ];
 
+/// Scores from here on are alike in their leading bytes, as times are.
+const CLOSE_SCORES: f64 = 1.8e9;
+
 pub type ModelMembers = BTreeMap<Vec<u8>, ModelMember>;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -59,6 +62,7 @@ impl MemberRun {
                 0 => String::new(),
                 1..=12 => format!("{:032}", TWINS.as_flattened()[number - 1]),
                 _ if number % 128 < 3 => format!("{number:01500}"),
+                _ if number % 128 < 11 => format!("{number:0length$}", length = 251 + number % 128),
                 _ if number % 2 == 0 => format!("{number:0100}"),
                 _ => number.to_string(),
             }
@@ -111,7 +115,8 @@ impl DifferentialPair {
                         score: 0.0,
                     },
                     ValueKind::SortedSet => ModelMember {
-                        score: ((rank + salt) % usize::from(scores.max(1))) as f64 / 3.0 - 5.0,
+                        score: ((rank + salt) % usize::from(scores.max(1))) as f64 / 3.0
+                            + if scores % 5 == 3 { CLOSE_SCORES } else { -5.0 },
                         ..ModelMember::default()
                     },
                     _ => ModelMember::default(),

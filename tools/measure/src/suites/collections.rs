@@ -86,7 +86,7 @@ pub fn suite() -> Suite {
         title: "Large collections",
         note: "Eight nodes at 6+2, with state directories. Members take 100 B unless said, and a score \
                counts as 8 B more. For CPU time, ten clients change one key, with one request or 16 in \
-               flight each, and every process counts. For memory, 16,384 keys hold 1,250 members each.",
+               flight each, and every process counts. For memory, 16,384 keys hold 2,500 members each.",
         pinning: CorePinning::Pinned,
         experiments: timed.chain(weighed).collect(),
     }
@@ -245,11 +245,14 @@ fn time_changes(
 
 fn memory(trial: &Trial, workload: Workload) -> anyhow::Result<RunResult> {
     let (servers, mut run) = (RunningCluster::start(trial, SHAPE)?, RunResult::default());
-    let (batches, batch_members) = (5, trial.keys(BATCH_MEMBERS).max(50) / 2 * 2);
+    // As in the `memory` suite, 2 GB are left once half is removed.
+    let (batches, batch_members) = (10, trial.keys(BATCH_MEMBERS).max(50) / 2 * 2);
     let batch = |index: u64| index * batch_members..(index + 1) * batch_members;
     let for_each_key = |command: &(dyn Fn(&str) -> Cmd + Sync)| {
         in_each_client(&servers, |client, number| {
-            let slots = (number as u16..Slot::COUNT).step_by(CLIENTS as usize).map(Slot);
+            // Each client has a run of slots, so that the clients do not queue at one lane.
+            let start_of = |number| (number * u64::from(Slot::COUNT) / CLIENTS) as u16;
+            let slots = (start_of(number)..start_of(number + 1)).map(Slot);
             slots.map(|slot| count(client, slot, &command(&slot.key("members")))).sum()
         })
     };

@@ -1,0 +1,154 @@
+//! How a member is written in each tree, and how its full key is recovered.
+//!
+//! ```text
+//! tree        ordered by          entry's key            entry's value
+//! by name     name's hash, name   name                   the member's payload
+//!                                 hash: 4 | name         the same                   a very long name
+//! by weight   weight, name        weight: 8 | name       nothing
+//!                                 weight, trimmed        hash: 4                    abbreviated
+//!                                 nothing                hash: 4 | weight's top: 4  a score too
+//! ```
+//!
+//! Storing a long name in both trees would double its memory. So its entry by weight is
+//! *abbreviated*, and the rest is fetched from the other tree when it is needed: to return the
+//! member, or to order it among those whose entries tie. That works only while one member has the
+//! hash. Members that share a hash are *twins*, and their entries are never abbreviated.
+
+use std::cmp::Ordering;
+
+use crate::entry::ValueKind;
+use crate::key::SeededHash;
+use crate::member::{WEIGHT_BYTES, read_weight, trimmed};
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::pairs::{Pair, compare_keys};
+use crate::tree::{LeafKeys, Tree};
+
+/// A name up to this long is stored in both trees, so that a range of a leaderboard is read from
+/// one or two leaves. Journal 072 has the prices of both forms.
+const MAX_UNABBREVIATED_BYTES: usize = 24;
+/// A member up to this long has its whole score in its entry by weight. Scores that are close, as
+/// times are, are then ordered without fetches (journal/074).
+const MAX_BYTES_WITH_WHOLE_SCORE: usize = 64;
+/// A name up to this long is hashed again whenever a search meets it. For a longer one that would
+/// be slow, and storing the hash costs little.
+const MAX_REHASHED_BYTES: usize = 256;
+
+const HASH_BYTES: usize = 4;
+const WEIGHT_TOP_BYTES: usize = 4;
+
+pub type NameHash = [u8; HASH_BYTES];
+
+/// The keys of a tree by name.
+#[derive(Clone, Copy)]
+pub struct NameKeys {
+    pub seed: u64,
+}
+
+impl NameKeys {
+    #[inline]
+    pub fn hash_of(self, name: &[u8]) -> NameHash {
+        (SeededHash::of(name, self.seed).value as u32).to_be_bytes()
+    }
+
+    /// The part of `key`, which is a hash and a name, that an entry stores.
+    pub fn stored_key(key: &[u8]) -> &[u8] {
+        if key.len() - HASH_BYTES > MAX_REHASHED_BYTES { key } else { &key[HASH_BYTES..] }
+    }
+
+    #[inline]
+    pub fn name_in(entry: Pair<'_>) -> &[u8] {
+        if entry.key.len() > MAX_REHASHED_BYTES { &entry.key[HASH_BYTES..] } else { entry.key }
+    }
+
+    #[inline]
+    pub fn hash_in(self, entry: Pair<'_>) -> NameHash {
+        match entry.key.first_chunk() {
+            Some(hash) if entry.key.len() > MAX_REHASHED_BYTES => *hash,
+            _ => self.hash_of(entry.key),
+        }
+    }
+}
+
+impl LeafKeys for NameKeys {
+    fn key(&self, _: &dyn TxnMemory, entry: Pair<'_>) -> Result<Vec<u8>, TxnAbort> {
+        Ok([&self.hash_in(entry), Self::name_in(entry)].concat())
+    }
+
+    fn compare(&self, _: &dyn TxnMemory, entry: Pair, key: &[u8]) -> Result<Ordering, TxnAbort> {
+        let (hash, name) = key.split_first_chunk().expect("a key starts with a hash");
+        Ok(self.hash_in(entry).cmp(hash).then_with(|| Self::name_in(entry).cmp(name)))
+    }
+}
+
+/// The keys of a tree by weight.
+pub struct WeightKeys {
+    pub by_name: Tree,
+    pub names: NameKeys,
+}
+
+impl WeightKeys {
+    pub fn full_key(weight: u64, name: &[u8]) -> Vec<u8> {
+        [&weight.to_be_bytes(), name].concat()
+    }
+
+    /// The shortest entry for a member that has no twin, unless its name is too short to abbreviate.
+    pub fn abbreviated_entry(
+        kind: ValueKind,
+        weight: u64,
+        name: &[u8],
+        hash: NameHash,
+    ) -> Option<Vec<u8>> {
+        let weight = weight.to_be_bytes();
+        if kind == ValueKind::SortedSet
+            && name.len() > MAX_BYTES_WITH_WHOLE_SCORE
+            && trimmed(&weight).len() > WEIGHT_TOP_BYTES
+        {
+            let value = [&hash, &weight[..WEIGHT_TOP_BYTES]].concat();
+            return Some(Pair { key: &[], value: &value }.encode());
+        }
+        (name.len() > MAX_UNABBREVIATED_BYTES)
+            .then(|| Pair { key: trimmed(&weight), value: &hash }.encode())
+    }
+
+    /// The weight and the name of an entry's member.
+    pub fn resolve<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        entry: Pair<'m>,
+    ) -> Result<(u64, &'m [u8]), TxnAbort> {
+        let Some((hash, weight_top)) = entry.value.split_first_chunk() else {
+            return Ok((read_weight(entry.key), &entry.key[WEIGHT_BYTES..]));
+        };
+        let mut found = None;
+        let hash_in = |entry: Pair<'_>| self.names.hash_in(entry);
+        self.by_name.for_each_with_prefix(memory, hash, hash_in, |entry| {
+            assert!(found.replace(entry).is_none(), "a twin's entry is not abbreviated");
+        })?;
+        let found = found.expect("a member is in the tree by name");
+        let weight = if weight_top.is_empty() { entry.key } else { found.value };
+        Ok((read_weight(weight), NameKeys::name_in(found)))
+    }
+}
+
+impl LeafKeys for WeightKeys {
+    fn key(&self, memory: &dyn TxnMemory, entry: Pair<'_>) -> Result<Vec<u8>, TxnAbort> {
+        self.resolve(memory, entry).map(|(weight, name)| Self::full_key(weight, name))
+    }
+
+    fn compare(
+        &self,
+        memory: &dyn TxnMemory,
+        entry: Pair<'_>,
+        key: &[u8],
+    ) -> Result<Ordering, TxnAbort> {
+        let order = match entry.value.get(HASH_BYTES..) {
+            Some(weight_top @ [_, ..]) => compare_keys(weight_top, &key[..WEIGHT_TOP_BYTES]),
+            _ => read_weight(entry.key).cmp(&read_weight(key)),
+        };
+        if order.is_ne() {
+            return Ok(order);
+        }
+        let (weight, name) = self.resolve(memory, entry)?;
+        Ok(weight.cmp(&read_weight(key)).then_with(|| compare_keys(name, &key[WEIGHT_BYTES..])))
+    }
+}
