@@ -19,6 +19,8 @@ const SMALL: u64 = 10;
 const LARGE: u64 = 1_000_000;
 /// Each client changes only its own share of a collection's members.
 const CLIENTS: u64 = 10;
+/// The runs for memory have enough clients to keep every node busy.
+const LOADING_CLIENTS: u64 = 64;
 const DEPTHS: [(usize, &str); 2] = [(1, "unpipelined"), (16, "pipelined")];
 const BATCH_MEMBERS: u64 = 250;
 const FIELD_BYTES: usize = 16;
@@ -163,9 +165,10 @@ impl Workload {
     }
 }
 
-/// Runs `work` in each of the clients, with its number, and adds up what they return.
+/// Runs `work` in each of this many clients, with its number, and adds up what they return.
 fn in_each_client(
     servers: &RunningCluster,
+    clients: u64,
     work: impl Fn(&mut ClusterClient, u64) -> anyhow::Result<u64> + Sync,
 ) -> anyhow::Result<u64> {
     let (target, work) = (&ClusterTarget::at(vec![servers.address()]), &work);
@@ -173,7 +176,7 @@ fn in_each_client(
         let start = |number| {
             scope.spawn(move || work(&mut ClusterClient::new(target, REPLY_TIMEOUT), number))
         };
-        let clients: Vec<_> = (0..CLIENTS).map(start).collect();
+        let clients: Vec<_> = (0..clients).map(start).collect();
         clients.into_iter().map(|client| client.join().expect("a client panicked")).sum()
     })
 }
@@ -208,7 +211,7 @@ fn time_changes(
 ) -> anyhow::Result<f64> {
     let key = &slot.key(&format!("members:{members}"));
     let share = |client: u64| (client..members).step_by(CLIENTS as usize).collect::<Vec<_>>();
-    in_each_client(servers, |client, number| {
+    in_each_client(servers, CLIENTS, |client, number| {
         let write = |batch: &[u64]| count(client, slot, &workload.write(key, batch.to_vec(), 0));
         share(number).chunks(BATCH_MEMBERS as usize).map(write).sum()
     })?;
@@ -217,7 +220,7 @@ fn time_changes(
 
     let end = Instant::now() + servers.trial.seconds(2);
     let start_seconds = servers.process_group.cpu_seconds();
-    let changes = in_each_client(servers, |client, number| {
+    let changes = in_each_client(servers, CLIENTS, |client, number| {
         let (mut own, mut sent, mut queue) = (share(number), 0, Vec::new());
         while Instant::now() < end {
             while queue.len() < depth.max(2) {
@@ -238,7 +241,7 @@ fn time_changes(
     })?;
     let seconds = servers.process_group.cpu_seconds() - start_seconds;
     let length = workload.command(["HLEN", "SCARD", "ZCARD"], key);
-    let counted = in_each_client(servers, |client, _| count(client, slot, &length))?;
+    let counted = in_each_client(servers, CLIENTS, |client, _| count(client, slot, &length))?;
     ensure!(counted == CLIENTS * members, "{key} has {} members", counted / CLIENTS);
     Ok(seconds * 1e6 / changes as f64)
 }
@@ -249,9 +252,9 @@ fn memory(trial: &Trial, workload: Workload) -> anyhow::Result<RunResult> {
     let (batches, batch_members) = (10, trial.keys(BATCH_MEMBERS).max(50) / 2 * 2);
     let batch = |index: u64| index * batch_members..(index + 1) * batch_members;
     let for_each_key = |command: &(dyn Fn(&str) -> Cmd + Sync)| {
-        in_each_client(&servers, |client, number| {
+        in_each_client(&servers, LOADING_CLIENTS, |client, number| {
             // Each client has a run of slots, so that the clients do not queue at one lane.
-            let start_of = |number| (number * u64::from(Slot::COUNT) / CLIENTS) as u16;
+            let start_of = |number| (number * u64::from(Slot::COUNT) / LOADING_CLIENTS) as u16;
             let slots = (start_of(number)..start_of(number + 1)).map(Slot);
             slots.map(|slot| count(client, slot, &command(&slot.key("members")))).sum()
         })
