@@ -58,6 +58,8 @@ pub struct NodeStats {
     pub replay_log_overflows: u64,
     /// The data lanes with a page that no choice of parities can decode.
     pub undecodable_lanes: Vec<LaneId>,
+    /// The data lanes that are intact here, but cannot be served until their halted stripes resume.
+    pub stranded_lanes: Vec<LaneId>,
     /// The node's part of the backup, if there is one.
     pub backup: Option<BackupStats>,
     /// The node's part of the restore, if there is one.

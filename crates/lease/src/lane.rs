@@ -203,19 +203,28 @@ impl LaneLease {
     /// Recomputes the end of the lease from the peers' grants. Returns whether the lease got
     /// longer.
     pub fn count_grants(&mut self, held_until: impl Fn(NodeId) -> MonoTime) -> bool {
-        let Some(ownership) = &self.ownership else { return false };
-        let mut ends = self.quorum_ends(&self.stripe, &held_until);
-        match &ownership.confirmed {
-            _ if !follows_rule(Rule::LeaseConfirmedEpoch) => {}
-            Some(confirmed) if confirmed.epoch == self.stripe.epoch => {}
-            Some(confirmed) => ends = ends.min(self.quorum_ends(confirmed, &held_until)),
-            None => return false,
-        }
+        let ends = self.lease_from(held_until);
         self.ownership.as_mut().is_some_and(|ownership| {
             let was = ownership.lease_ends;
             ownership.lease_ends = was.max(ends);
             was < ends
         })
+    }
+
+    /// Whether the grants of the nodes that are `present` would be enough for a lease.
+    pub fn has_quorum(&self, present: impl Fn(NodeId) -> bool) -> bool {
+        self.lease_from(|node| if present(node) { FOREVER } else { MonoTime::default() }) == FOREVER
+    }
+
+    /// The end of the lease that some grants give.
+    fn lease_from(&self, held_until: impl Fn(NodeId) -> MonoTime) -> MonoTime {
+        let ends = self.quorum_ends(&self.stripe, &held_until);
+        match self.ownership.as_ref().and_then(|ownership| ownership.confirmed.as_ref()) {
+            _ if !follows_rule(Rule::LeaseConfirmedEpoch) => ends,
+            Some(confirmed) if confirmed.epoch == self.stripe.epoch => ends,
+            Some(confirmed) => ends.min(self.quorum_ends(confirmed, &held_until)),
+            None => MonoTime::default(),
+        }
     }
 
     /// The time until which a quorum of the places in `voters` grants the lease. Only nodes that

@@ -137,6 +137,12 @@ impl LeaseTable {
         self.lanes.get(&lane).is_some_and(LaneLease::is_established)
     }
 
+    /// Whether this node is the lane's established owner, and the nodes that are `present` are enough
+    /// to grant it a lease.
+    pub fn has_quorum(&self, lane: LaneId, present: impl Fn(NodeId) -> bool) -> bool {
+        self.lanes.get(&lane).is_some_and(|held| held.is_established() && held.has_quorum(present))
+    }
+
     /// Whether this node owns the lane, and knows that k whole holders are in its present epoch.
     #[inline]
     pub fn is_epoch_confirmed(&self, lane: LaneId) -> bool {

@@ -5,12 +5,19 @@ use cluster::NodeStats;
 use crate::clients::{ClientStats, NodeContext};
 
 pub fn gather(context: &mut NodeContext<'_>, clients: &ClientStats) -> NodeStats {
-    let NodeContext { settings, controllers, lanes, transport, txn_options, started, .. } = context;
+    let NodeContext {
+        id, map, settings, controllers, lanes, transport, txn_options, started, ..
+    } = context;
     let mut stats = lanes.stats(*txn_options);
     stats.memory.buffers += (transport.buffer_bytes(lanes.outbox())
         + clients.buffer_bytes
         + clients.tracking_bytes) as u64;
     stats.memory.resident = (settings.resident_bytes)() + stats.memory.state_files;
+    if let Some(map) = map.filter(|map| map.stripes.iter().any(|stripe| stripe.halted)) {
+        let owned =
+            map.slots.iter().map(|range| range.lane).filter(|&it| map.owner(it).node == *id);
+        stats.stranded_lanes = owned.filter(|&lane| lanes.is_stranded(lane, map)).collect();
+    }
     NodeStats {
         uptime_s: (txn_options.now - *started).as_secs(),
         clients: clients.clients as u64,

@@ -17,6 +17,17 @@ const MIN_OVERHEAD_RATIO: f64 = 1.02;
 const UNEVEN_PARITY_RATIO: f64 = 1.25;
 
 impl ClusterStatus {
+    pub(crate) fn warn_of_stranded_slots(&self) -> Option<String> {
+        let slots: usize = self.stranded_slots.iter().map(SlotRange::count).sum();
+        (slots > 0).then(|| {
+            format!(
+                "The keys of {} on living nodes are refused too. They are intact, and are served \
+                 again once the missing nodes are back or their loss is accepted.",
+                count(slots, "slot")
+            )
+        })
+    }
+
     /// The reason for the cluster's health, and what to do about it.
     pub(crate) fn summarize(&self) -> String {
         let slack = match self.slack {

@@ -11,7 +11,7 @@ mod restart;
 mod stats;
 mod stripes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 pub use advice::{memory_warning, pluralize};
@@ -78,6 +78,8 @@ pub struct ClusterStatus {
     pub slack: i8,
     /// The slots whose keys are refused, in order.
     pub lost_slots: Vec<SlotRange>,
+    /// Further slots that are refused while their stripes are halted, although their keys are intact.
+    pub stranded_slots: Vec<SlotRange>,
     /// The client addresses of nodes that have connected, but are not members.
     pub waiting: Vec<String>,
     /// The members, by pod, rack, host and address.
@@ -235,6 +237,13 @@ impl ClusterStatus {
 
         let summary =
             stripes::summarize_stripes(map, |node| nodes[&node].living, &scrub.undecodable_lanes);
+        let stranded = BTreeSet::from_iter(samples.iter().flat_map(|it| &it.stats.stranded_lanes));
+        let is_stranded = |range: &&SlotRange| {
+            stranded.contains(&range.lane)
+                && map.stripe(range.lane.stripe).halted
+                && !summary.lost_slots.contains(range)
+        };
+        let stranded_slots = map.slots.iter().filter(is_stranded).copied().collect();
         let counts = StripeCounts::of(&summary.stripes, map.code);
         let mut status = Self {
             health: summary.stripes.iter().map(|it| it.health).max().unwrap_or_default(),
@@ -243,6 +252,7 @@ impl ClusterStatus {
             code: Some(map.code),
             slack: summary.stripes.iter().map(|it| it.slack).min().unwrap_or(0),
             lost_slots: summary.lost_slots,
+            stranded_slots,
             stripe_counts: counts,
             stripes: summary.stripes,
             repair: RepairStatus::of(map, nodes.values(), &samples),
@@ -256,6 +266,7 @@ impl ClusterStatus {
         status.nodes.sort_by_cached_key(|it| {
             (it.pod, it.rack.clone(), it.host.clone(), it.address.clone())
         });
+        status.warnings.extend(status.warn_of_stranded_slots());
         status.warnings.extend(status.warn_of_slow_hosts());
         status.warnings.extend(status.warn_of_no_spare_host());
         status.warnings.extend(status.memory.warning.clone());

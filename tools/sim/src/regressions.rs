@@ -1,6 +1,8 @@
 //! Bugs that seeds have found, as short scripts. The seed itself would stop showing its bug at the
 //! next change to the code.
 
+use std::collections::BTreeSet;
+
 use cluster::{ErasureCode, LaneId, StripeId};
 use controller::AdminRequest;
 
@@ -74,6 +76,28 @@ fn an_owner_with_fewer_than_m_living_peers_refuses_reads() {
     let reads = reads_of_a_halted_stripe(2);
     let is_refused = |it: &CallOutcome| matches!(it, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"));
     assert!(!reads.is_empty() && reads.iter().all(is_refused));
+}
+
+#[test]
+fn status_names_the_slots_of_a_lane_whose_move_a_halt_has_caught() {
+    let mut world = cluster(7, |it| it.layout.code.k = 4);
+    let former = world.holder(0);
+    let address = world.map().members[&world.map().stripes[0].places[0].unwrap().node]
+        .profile
+        .client_address
+        .clone();
+    world.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
+    while world.holder(0) == former {
+        world.run_until(world.network.now + std::time::Duration::from_micros(10)).unwrap();
+    }
+    world.kill(&[3, 4, 5]);
+    world.wait(5000);
+
+    let status = world.processes.controllers.values().next().unwrap().controller.status();
+    let places =
+        |slots: &[cluster::SlotRange]| BTreeSet::from_iter(slots.iter().map(|it| it.lane.place));
+    assert_eq!(places(&status.lost_slots), [3].into(), "{}", status.summary);
+    assert!(places(&status.stranded_slots).contains(&0), "{:?}", status.stranded_slots);
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct StatusJson {
     pub stripes: Vec<StripeJson>,
     repair: RepairJson,
     lost_slots: Vec<SlotRange>,
+    #[serde(default)]
+    stranded_slots: Vec<SlotRange>,
 }
 
 /// A node in the map.
@@ -85,6 +87,25 @@ impl StatusJson {
     /// The slots whose keys are refused.
     pub fn lost_slots(&self) -> SlotSet {
         SlotSet(self.lost_slots.iter().map(|range| range.first..=range.last).collect())
+    }
+
+    /// The slots that are refused although their owners are alive.
+    pub fn stranded_slots(&self) -> SlotSet {
+        SlotSet(self.stranded_slots.iter().map(|range| range.first..=range.last).collect())
+    }
+
+    /// The slots of the stripes in which a lane was moving in this status, or has moved by a `later` one.
+    pub fn slots_disturbed_by_moves(&self, later: &Self) -> SlotSet {
+        let has_moved = |(was, is): (&Option<LaneJson>, &Option<LaneJson>)| {
+            was.as_ref()
+                .zip(is.as_ref())
+                .is_some_and(|(was, is)| is.whole && was.address != is.address)
+        };
+        let pairs = self.stripes.iter().zip(&later.stripes);
+        let moved = pairs
+            .filter(|(was, is)| was.moving || was.places.iter().zip(&is.places).any(has_moved));
+        let lanes = moved.flat_map(|(was, _)| was.places.iter().flatten());
+        SlotSet(lanes.flat_map(|lane| &lane.slots).map(|&(first, last)| first..=last).collect())
     }
 
     /// The most that one node may send for repair, in bytes a second.

@@ -84,7 +84,10 @@ fn test() -> anyhow::Result<()> {
     lint()?;
     // The tests would build torture themselves, but while other tests are timing real processes.
     cargo("build --locked --package stripewell-torture")?;
-    cargo("test --workspace --locked --no-fail-fast")?;
+    // A test of real processes runs a whole cluster. One for each core would starve their nodes for
+    // longer than the failure detector waits.
+    let threads = std::thread::available_parallelism()?.get().div_ceil(3).max(2);
+    cargo(&format!("test --workspace --locked --no-fail-fast -- --test-threads {threads}"))?;
     eprintln!("\nEvery check passed.");
     Ok(())
 }

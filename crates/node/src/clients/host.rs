@@ -93,7 +93,7 @@ impl RequestAttempt<'_, '_> {
             TxnDenial::Aborted(TxnAbort::Absent) if can_never_decode() => {
                 HostError::Refused(SLOT_LOST_ERROR)
             }
-            TxnDenial::NoLease if lacks_lease_quorum(map, lane) => {
+            TxnDenial::NoLease if self.node.lanes.is_stranded(lane, map) => {
                 HostError::Refused(SLOT_LOST_ERROR)
             }
             TxnDenial::NoLease if map.stripe(lane.stripe).halted => self
@@ -130,13 +130,6 @@ impl RequestAttempt<'_, '_> {
             moved
         }
     }
-}
-
-/// Whether a stripe has halted with so many holders away that the rest cannot grant a lease.
-fn lacks_lease_quorum(map: &ClusterMap, lane: LaneId) -> bool {
-    let stripe = map.stripe(lane.stripe);
-    let up = stripe.placed().filter(|(_, it)| map.members[&it.node].state == MemberState::Up);
-    stripe.halted && up.count() < map.code.lease_quorum(stripe.placed().count())
 }
 
 impl CommandHost for RequestAttempt<'_, '_> {

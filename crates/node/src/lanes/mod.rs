@@ -273,6 +273,14 @@ impl Lanes {
         self.table.txn_buffers.expiries.key_count
     }
 
+    /// Whether a lane that this node owns cannot be served until its halted stripe resumes. Either too
+    /// few holders are left for a lease, or the halt caught the stripe in a change of holders.
+    pub fn is_stranded(&self, id: LaneId, map: &ClusterMap) -> bool {
+        let is_up = |node| map.members[&node].state == cluster::MemberState::Up;
+        map.stripe(id.stripe).halted
+            && !(self.generation(id).is_some() && self.leases.has_quorum(id, is_up))
+    }
+
     /// Whether a lane serves here while it is still being rebuilt.
     pub fn lacks_pages(&self, id: LaneId) -> bool {
         self.table.data(id).is_some_and(DataLane::lacks_pages)

@@ -46,9 +46,16 @@ impl FaultInjector<'_> {
     ) -> Result<SlotSet> {
         // A planned move may bring them a lane at any moment, so ask both before and after.
         let before = self.slots_of(victims)?;
+        let status_before = self.cluster.statuses()?;
         strike(self, victims);
         let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
         self.await_refusals(&theirs)?;
+        // The promises excuse a living owner only if a holder of its stripe was being moved.
+        let status = self.cluster.statuses()?;
+        let excused = status_before.slots_disturbed_by_moves(&status);
+        if let Some(slot) = status.stranded_slots().iter().find(|&slot| !excused.contains(slot)) {
+            bail!("slot {} is refused, although its owner did not fail", slot.0);
+        }
         Ok(theirs)
     }
 
@@ -71,12 +78,13 @@ impl FaultInjector<'_> {
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
         let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
-            let lost = status.lost_slots();
+            let (lost, stranded) = (status.lost_slots(), status.stranded_slots());
             // A planned move may have taken a lane from a victim just before the fault.
             let is_decided = !lost.0.is_empty() || status.health == "protected";
             ensure!(is_decided, "it is {}. {}", status.health, status.summary);
             while let Some(&batch) = unread.last() {
-                sample(cold_data, &mut self.client, batch, lost.contains(batch.slot()))?;
+                let is_refused = lost.contains(batch.slot()) || stranded.contains(batch.slot());
+                sample(cold_data, &mut self.client, batch, is_refused)?;
                 unread.pop();
             }
             Ok(lost)
