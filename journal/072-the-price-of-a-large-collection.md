@@ -20,7 +20,7 @@ Scores lose their trailing zeros in both trees. That is the whole difference bet
 
 **The budget was too generous.** The plan allowed the processes and uneven lanes a few hundredths. On eight nodes with state directories and 2 GB of members they took about 0.1, so a hash came to
 1.63x and a sorted set with whole scores to 1.70x, which misses. Leaves of 2,048 B should win 0.03 of that, but would add to the CPU time of sorted sets, which misses its goal too. Not storing each name's
-hash would win 4 B a member, for hashing several names at every search. That is untried.
+hash would win 4 B a member, for hashing several names at every search. [074](074-sorted-sets-under-the-promise.md) later did both.
 
 ## CPU time
 

@@ -77,6 +77,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [071 One tree for three types](071-one-tree-for-three-types.md) | How large hashes, sets and sorted sets are stored, and why a sorted set has its names only once. | |
 | [072 The price of a large collection](072-the-price-of-a-large-collection.md) | The size of a leaf, and where a change's CPU time goes. | |
 | [073 Fields that expire](073-fields-that-expire.md) | Saving the expiry of any number of fields in one small write. | |
+| [074 Sorted sets under the promise of memory](074-sorted-sets-under-the-promise.md) | Where their bytes went, shorter entries, larger leaves, and the price in CPU time. | |
 | [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md) | `CLIENT TRACKING` with unsaved writes, and owners that are cut off or frozen. | |
 | [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md) | ACL files, and changing the cluster secret. | |
 | [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md) | Sampled times in `INFO commandstats`, and what the counters cost. | |
