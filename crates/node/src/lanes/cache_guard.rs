@@ -15,6 +15,7 @@ use cluster::{LaneId, MonoTime};
 use lease::LeaseTable;
 use probes::{Rule, follows_rule};
 
+use super::held::{HeldLane, LaneState};
 use super::table::LaneTable;
 
 #[derive(Default)]
@@ -23,6 +24,9 @@ pub struct CacheGuard {
     served: Vec<ServedLane>,
     /// The table's last generation then. It shows a lane that has come and gone since.
     last_generation: u64,
+    /// How many data lanes the node owned then. It shows a lane that was still being taken over, and has
+    /// served and gone since.
+    owned_count: usize,
     /// Whether any lane had lapsed at the last tick.
     has_lapses: bool,
 }
@@ -46,11 +50,15 @@ impl CacheGuard {
         let has_new_generation =
             std::mem::replace(&mut self.last_generation, table.last_generation)
                 != table.last_generation;
+        let is_owned = |it: &&HeldLane| it.data().is_some() && it.state != LaneState::Retiring;
+        let owned_count = table.held.values().map(Box::as_ref).filter(is_owned).count();
+        let has_new_count = std::mem::replace(&mut self.owned_count, owned_count) != owned_count;
         let is_known = |id, generation| {
             let index = self.served.binary_search_by_key(&id, |lane| lane.id);
             index.is_ok_and(|index| self.served[index].generation == generation)
         };
         if !has_new_generation
+            && !has_new_count
             && serving().count() == self.served.len()
             && serving().all(|(id, data)| is_known(id, data.generation))
         {
@@ -98,6 +106,59 @@ impl CacheGuard {
     pub fn forget_lapses(&mut self, now: MonoTime) {
         for lane in &mut self.served {
             (lane.unconfirmed_since, lane.has_lapsed) = (now, false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{Holder, MapVersion};
+    use lease::LeaseMode;
+    use testkit::samples;
+
+    use super::*;
+    use crate::lanes::reconcile::apply_map;
+    use crate::limits::NodeLimits;
+    use crate::{NodeSettings, SizeProfile};
+
+    fn limits() -> NodeLimits {
+        NodeLimits::of(&NodeSettings {
+            profile: samples::member(0).profile,
+            controllers: Vec::new(),
+            seed: 0,
+            confirm_reads: false,
+            verify_reads: false,
+            max_clients: 1,
+            commands: commands::CommandSettings {
+                limits: commands::RequestLimits::MAX,
+                scripts_enabled: false,
+                process_id: 0,
+                seed: 0,
+            },
+            clocks: cluster::WorkClocks { stopwatch_us: || 0, cpu_time_us: || 0 },
+            resident_bytes: || 0,
+            cpu_times: Default::default,
+            size_profile: SizeProfile::Real,
+        })
+    }
+
+    /// Between two looks, the takeover may have ended and a client may have cached a value.
+    #[test]
+    fn the_loss_of_a_lane_that_was_never_seen_to_serve_drops_the_caches() {
+        let (node, now, mut map) = (samples::node_id(6), MonoTime(0), samples::map(8, 1));
+        let mut table = LaneTable::new(node, limits(), now);
+        let (mut guard, leases) = (CacheGuard::default(), LeaseTable::new(node, LeaseMode::Timed));
+        for owner in [node, samples::node_id(7)] {
+            let stripe = &mut map.stripes[0];
+            stripe.epoch = MapVersion(stripe.epoch.0 + 1);
+            stripe.places[0] = stripe.places[0].map(|it| Holder {
+                node: owner,
+                incarnation: stripe.epoch,
+                whole: false,
+                ..it
+            });
+            apply_map(&mut table, node, &map, None, now);
+            assert_eq!([(); 2].map(|()| guard.check_lanes(&table, &leases, now)), [true, false]);
         }
     }
 }
