@@ -18,7 +18,7 @@ const CAUGHT_BY: &[(Rule, u64)] = &[
     (Rule::OneEpoch, 578),
     (Rule::VerifyRestored, 405),
     (Rule::LeaseSameEpoch, 1057),
-    (Rule::LapseInvalidates, 102),
+    (Rule::LapseInvalidates, 1170),
 ];
 
 /// While a lane has data, rebuilding it waits for the same nodes that these rules wait for, so
