@@ -22,6 +22,9 @@ The cost is that a lane's backup stands still during its rebuild.
 It could claim that its stale lane was current, so each claim is made under the lane's lease. And its late checkpoint could be taken for the newest, so checkpoints are ranked by map version. With either rule planted as a bug,
 the simulator failed within 140 and 220 seeds.
 
+Ranking by the owner's *present* map was a wrong guess, which the seeds had missed and a review found. A controller whose store has been restored jumps to a far higher version, and can give that to an owner
+which another has replaced. Its stale checkpoints then outranked its successor's, so a restore would have lacked all later writes while `status` showed no lag. The rank is now the owner's incarnation, which fences it everywhere else too.
+
 **A missing last segment** looks just like an earlier power cut. So a segment with deltas is always followed by another, and `stripewell backup` waits for that one too. A missing manifest could likewise send a slot back to an earlier owner's chain with no error,
 so each segment names its chains' latest manifests. `no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key` tries six flaws on every object of a backup.
 

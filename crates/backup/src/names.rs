@@ -5,7 +5,7 @@
 //! CLUSTER/pages/CHECKPOINT/NUMBER      a part of that checkpoint's pages
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
 //!
-//! CHECKPOINT = FIRST_SLOT-LAST_SLOT-MAP_VERSION-NUMBER-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
+//! CHECKPOINT = FIRST_SLOT-LAST_SLOT-INCARNATION-NUMBER-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
 //! LOG        = NODE-MAP_VERSION
 //! ```
 //!
@@ -40,13 +40,14 @@ pub struct LogName {
 
 /// Orders the checkpoints of a slot, whatever the clocks say.
 ///
-/// An owner's map is always older than its successor's. So a replaced owner's checkpoints rank below
-/// its successor's, however late it writes them. [backup-ranks-by-map]
+/// An owner's incarnation is always older than its successor's. So a replaced owner's checkpoints rank
+/// below its successor's, however late it writes them. [backup-ranks-by-map] The version of its present
+/// map would not do, since a restored store may give it one that is above its successor's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointRank {
-    /// The version of the owner's map when it began the checkpoint.
+    /// The owner's incarnation: the version of the map that gave it the lane.
     pub version: MapVersion,
-    /// How many checkpoints had been begun in the log before.
+    /// How many checkpoints the node had begun before.
     pub number: u64,
 }
 

@@ -42,6 +42,8 @@ pub struct LaneTable {
     pub deferred_free: DeferredFree,
     /// The source of [`DataLane::generation`]. No value is used twice on a node.
     pub last_generation: u64,
+    /// It outlives any one backup, since it ranks the checkpoints of one incarnation.
+    pub checkpoints_begun: u64,
     pub txn_buffers: TxnBuffers,
     pub store_queue: StoreQueue,
 }
@@ -86,6 +88,7 @@ impl LaneTable {
             dirty: Vec::new(),
             deferred_free: DeferredFree::default(),
             last_generation: 0,
+            checkpoints_begun: 0,
             store_queue: StoreQueue::default(),
             txn_buffers: TxnBuffers::default(),
         }

@@ -52,7 +52,6 @@ enum CheckpointStage {
 pub struct CheckpointWriter {
     /// Only the last may still be being copied.
     unfinished: Vec<Checkpoint>,
-    begun: u64,
     spare: SpareBuffer,
     /// When to copy more. It is `None` while that waits for the store or for a lane to be due.
     next_step_at: Option<MonoTime>,
@@ -166,14 +165,15 @@ impl CheckpointWriter {
                 && self.pending(lane).is_none()
                 && needs_checkpoint(data, log.open_segment, context)
         };
-        let rank_of = |data: &DataLane| data.backup.checkpoint().map(|it| it.name.rank);
+        let latest = |data: &DataLane| data.backup.checkpoint().map(|it| it.name.rank.number);
         let due =
-            context.table.data_lanes().filter(is_due).map(|(lane, data)| (rank_of(data), lane));
+            context.table.data_lanes().filter(is_due).map(|(lane, data)| (latest(data), lane));
         let Some((earlier, lane)) = due.min().filter(|_| log.is_healthy) else { return false };
-        let (data, _) = context.table.data_mut(lane).expect("it has just been found");
 
-        let rank = CheckpointRank { version: context.target.map_version, number: self.begun };
-        self.begun += 1;
+        let version = context.table.held[&lane].incarnation();
+        let rank = CheckpointRank { version, number: context.table.checkpoints_begun };
+        context.table.checkpoints_begun += 1;
+        let (data, _) = context.table.data_mut(lane).expect("it has just been found");
         let slots = data.superblock.slots().into();
         let chain = data.chain_or_start(rank.number);
         chain.log_bytes = 0;

@@ -16,8 +16,7 @@ use std::time::Duration;
 
 use backup::{CheckpointName, LogName, StoreOutcome, StoreTask};
 use cluster::{
-    BackupSettings, BackupStats, ClockReading, ClusterId, ClusterMap, HashSlot, MapVersion,
-    MonoTime, NodeId,
+    BackupSettings, BackupStats, ClockReading, ClusterId, ClusterMap, HashSlot, MonoTime, NodeId,
 };
 use lease::LeaseTable;
 use probes::{RarePath, reach};
@@ -59,7 +58,6 @@ struct BackupTarget {
     settings: BackupSettings,
     cluster: ClusterId,
     log: LogName,
-    map_version: MapVersion,
     data_bytes: u64,
     /// A segment or a part is sent once it is this large.
     object_bytes: usize,
@@ -100,7 +98,6 @@ impl BackupWriter {
                 settings: settings.clone(),
                 cluster: map.cluster,
                 log: LogName { node, began: map.version() },
-                map_version: map.version(),
                 data_bytes: 0,
                 object_bytes: table.limits.backup_object_bytes,
             },
@@ -115,7 +112,7 @@ impl BackupWriter {
             wake_bytes: 0,
         });
         writer.target.settings.clone_from(settings);
-        (writer.target.map_version, writer.wake_at) = (map.version(), now);
+        writer.wake_at = now;
     }
 
     /// Counts deltas that a lane has logged.
@@ -211,7 +208,7 @@ impl BackupWriter {
         (self.checked_at, self.checks) = (now, self.checks + 1);
         let serving = table.data_lanes().filter(|(_, data)| data.owner.is_serving());
         let mut stored: Vec<_> = serving.filter_map(|(_, data)| data.backup.checkpoint()).collect();
-        stored.sort_unstable_by_key(|it| it.name.rank);
+        stored.sort_unstable_by_key(|it| it.name.rank.number);
         let index = if round > self.checked_round { 0 } else { self.checks % stored.len().max(1) };
         let Some(&StoredCheckpoint { name, taken_at_us, first_closed_at_us, .. }) =
             stored.get(index)
