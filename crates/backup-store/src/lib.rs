@@ -1,5 +1,7 @@
 //! A backup's directory or S3-compatible bucket, behind `backup`'s blocking interface.
 
+#[cfg(test)]
+mod tests;
 mod url;
 
 use std::error::Error;
@@ -15,13 +17,20 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, GetOptions, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, ObjectStoreExt, RetryConfig, WriteMultipart};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::url::StoreUrl;
 
 /// A request to a bucket is retried for this long. The caller then shows the error, and tries again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request fails once the server has been silent for this long, or has not taken an upload by then.
+const SILENCE_TIMEOUT: &str = "30s";
+/// A download may be as large as a lane, so it goes on for as long as bytes keep coming.
+const REQUEST_TIMEOUT: &str = "1day";
+/// A larger object is uploaded in parts of this size. A segment grows while the store is away, and in
+/// one request it might never beat the timeout, however often it was sent again.
+const UPLOAD_PART_BYTES: usize = 10 << 20;
 /// An error is cut to this many characters, since some servers answer with a whole page.
 const MAX_ERROR_CHARS: usize = 400;
 
@@ -42,6 +51,10 @@ impl BackupStore {
     /// Opens a store. A directory must exist. A bucket's credentials, region and endpoint come from
     /// the `AWS_*` environment variables, or else from the machine's role.
     pub fn open(url: &StoreUrl) -> Result<Self, StoreError> {
+        Self::open_with(url, AmazonS3Builder::from_env())
+    }
+
+    fn open_with(url: &StoreUrl, settings: AmazonS3Builder) -> Result<Self, StoreError> {
         Ok(match url {
             StoreUrl::Directory(path) => {
                 let files = LocalFileSystem::new_with_prefix(path).map_err(describe)?;
@@ -49,7 +62,7 @@ impl BackupStore {
                 Self { objects, access: StoreAccess::Directory(path.clone()) }
             }
             StoreUrl::Bucket { name, prefix } => {
-                let bucket = open_bucket(name).map_err(describe)?;
+                let bucket = open_bucket(settings.with_bucket_name(name)).map_err(describe)?;
                 let mut runtime = Builder::new_multi_thread();
                 let runtime =
                     runtime.worker_threads(1).thread_name("store-io").enable_all().build();
@@ -66,18 +79,34 @@ impl BackupStore {
         }
         .map_err(describe)
     }
+
+    async fn put_in_parts(&self, name: &Path, pieces: Vec<Bytes>) -> object_store::Result<()> {
+        let upload = self.objects.put_multipart(name).await?;
+        let mut upload = WriteMultipart::new_with_chunk_size(upload, UPLOAD_PART_BYTES);
+        for mut piece in pieces {
+            while !piece.is_empty() {
+                if let Err(error) = upload.wait_for_capacity(1).await {
+                    let _ = upload.abort().await;
+                    return Err(error);
+                }
+                upload.put(piece.split_to(piece.len().min(UPLOAD_PART_BYTES)));
+            }
+        }
+        upload.finish().await.map(drop)
+    }
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
-fn open_bucket(name: &str) -> object_store::Result<object_store::aws::AmazonS3> {
+fn open_bucket(builder: AmazonS3Builder) -> object_store::Result<object_store::aws::AmazonS3> {
     // It is no error if another store has done this already.
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = AmazonS3Builder::from_env().with_bucket_name(name);
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
     builder
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), is_plain.to_string())
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), SILENCE_TIMEOUT)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
         .with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() })
         .build()
 }
@@ -89,6 +118,10 @@ impl ObjectStore for BackupStore {
             && !path.is_dir()
         {
             return Err(StoreError(format!("there is no directory {}", path.display())));
+        }
+        let size_bytes: usize = pieces.iter().map(Bytes::len).sum();
+        if matches!(self.access, StoreAccess::Bucket(_)) && size_bytes > UPLOAD_PART_BYTES {
+            return self.run(self.put_in_parts(&name.into(), pieces));
         }
         self.run(self.objects.put(&name.into(), pieces.into_iter().collect())).map(drop)
     }

@@ -1,0 +1,60 @@
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use testkit::S3Server;
+
+use super::*;
+
+/// Forwards connections to `server`, and returns its own address. It ends any request that is longer
+/// than `max_bytes`, as a timeout does on a slow link.
+fn limit_requests(server: String, max_bytes: usize) -> io::Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    let forward =
+        move |mut from: &TcpStream, mut to: &TcpStream, count: &dyn Fn(usize) -> usize| {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(size @ 1..) = from.read(&mut buffer)
+                && count(size) <= max_bytes
+                && to.write_all(&buffer[..size]).is_ok()
+            {}
+            let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+        };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let link =
+                Arc::new((client, TcpStream::connect(&server).unwrap(), AtomicUsize::new(0)));
+            let back = Arc::clone(&link);
+            thread::spawn(move || {
+                let (client, server, unanswered) = &*link;
+                forward(client, server, &|size| unanswered.fetch_add(size, Ordering::SeqCst));
+            });
+            thread::spawn(move || {
+                let (client, server, unanswered) = &*back;
+                forward(server, client, &|_| unanswered.swap(0, Ordering::SeqCst).min(max_bytes));
+            });
+        }
+    });
+    Ok(address)
+}
+
+#[test]
+fn an_object_of_any_size_is_stored_in_requests_of_bounded_size() {
+    let s3 = S3Server::start().unwrap();
+    let mut settings = AmazonS3Builder::new();
+    for (name, mut value) in s3.env().into_iter().filter(|it| it.0.starts_with("AWS_")) {
+        if let Some(server) = value.strip_prefix("http://") {
+            let proxy = limit_requests(server.to_owned(), UPLOAD_PART_BYTES * 5 / 4).unwrap();
+            value = format!("http://{proxy}");
+        }
+        settings = settings.with_config(name.to_lowercase().parse().unwrap(), value);
+    }
+    let store = BackupStore::open_with(&s3.url().parse().unwrap(), settings).unwrap();
+
+    let bytes: Bytes = (0..UPLOAD_PART_BYTES * 5 / 2).map(|at| (at % 251) as u8).collect();
+    store.put("folder/large", vec![bytes.slice(..100), bytes.slice(100..)]).unwrap();
+    let read = store.get(&[ObjectRead { name: "folder/large".to_owned(), range: None }]);
+    assert!(read.unwrap() == [Some(bytes)]);
+}
