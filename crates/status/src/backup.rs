@@ -34,6 +34,8 @@ pub struct BackupStatus {
     pub retention_s: u64,
     /// Every write that was saved this long ago is stored. Only a controller knows this.
     pub lag_ms: Option<u64>,
+    /// How many data lanes are not known to be in the backup at all. `lag_ms` leaves out their age.
+    pub uncopied_lanes: usize,
     /// The latest round that an operator requested.
     pub round: u64,
     /// How many data lanes have yet to finish `round`.
@@ -92,6 +94,7 @@ impl BackupStatus {
             url: settings.url.clone(),
             retention_s: settings.retention_s,
             lag_ms: lanes().flatten().map(|it| it.lag).max().map(millis),
+            uncopied_lanes: lanes().flatten().filter(|it| it.unstored_writes.is_none()).count(),
             round: settings.round,
             pending_lanes: lanes()
                 .filter(|it| it.is_none_or(|it| it.round < settings.round))
@@ -109,9 +112,15 @@ impl BackupStatus {
 
     /// `0.6 s behind`.
     pub fn describe_lag(&self) -> String {
-        self.lag_ms.map_or("unknown how far behind".to_owned(), |it| {
-            format!("{} behind", format::millis(it))
-        })
+        match (self.lag_ms, self.uncopied_lanes) {
+            (None, _) => "unknown how far behind".to_owned(),
+            (Some(lag_ms), 0) => format!("{} behind", format::millis(lag_ms)),
+            (Some(lag_ms), lanes) => format!(
+                "incomplete: {} not seen in it for {}",
+                format::count(lanes, "lane"),
+                format::millis(lag_ms)
+            ),
+        }
     }
 
     /// Whether the backup is far behind, or its store fails.

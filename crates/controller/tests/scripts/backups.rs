@@ -67,6 +67,7 @@ fn a_failover_does_not_hide_how_far_behind_the_backup_is() {
     cluster.backup_config = to("a");
     cluster.restart_controllers();
     cluster.until("the backup is set", |it| url_in(it).is_some());
+    assert!(cluster.status().backup.unwrap().describe_lag().starts_with("incomplete"));
     let began = cluster.map().settings.backup.as_ref().map(|it| it.began);
     for node in 0..8 {
         let lag_ms = if node == 0 { 90_000 } else { 500 };
@@ -81,6 +82,7 @@ fn a_failover_does_not_hide_how_far_behind_the_backup_is() {
     cluster.run(ms(500));
     let lag_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lag_ms.unwrap();
     assert_eq!(lag_ms(&cluster), 90_000);
+    assert!(cluster.status().backup.unwrap().describe_lag().ends_with("behind"));
 
     cluster.set([0], Killed);
     cluster.run(ms(11_000));
