@@ -1,5 +1,9 @@
 //! The flags that set a cluster's backup, which `up` takes too.
 
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
 use std::time::Duration;
 
 use backup_store::StoreUrl;
@@ -30,7 +34,7 @@ impl BackupArgs {
         if let Some(BackupTarget::Url(StoreUrl::Directory(path))) = self.backup.clone() {
             // Failovers must not wait for a mount that hangs.
             std::thread::spawn(move || {
-                if let Err(error) = std::fs::create_dir_all(&path) {
+                if let Err(error) = create_private_directory(&path) {
                     tracing::warn!("cannot create {} for the backup: {error}", path.display());
                 }
             });
@@ -55,6 +59,12 @@ impl BackupArgs {
             ("--backup-retention", Some(format!("{}s", self.backup_retention.as_secs()))),
         ]
     }
+}
+
+/// A backup has every key in the clear. A directory that exists keeps the rights that it was given.
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 fn parse_target(text: &str) -> Result<BackupTarget, String> {

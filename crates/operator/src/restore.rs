@@ -99,6 +99,9 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let earlier_source = earlier.and_then(|it| it.source.as_ref()).filter(|source| {
         source.url == url.to_string() && args.cluster.is_none_or(|it| it == source.cluster)
     });
+    if let Some((job, source)) = earlier.zip(earlier_source).filter(|_| !args.dry_run) {
+        refuse_later_moment(&mut client, job, source, args.until).await?;
+    }
     let is_repeated = earlier_source.is_some_and(|it| it.until_us == args.until);
     let has_finished =
         |job: &&RestoreStatus| job.closed_slots.is_empty() && status.traffic.keys > 0;
@@ -106,7 +109,7 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
         .filter(has_finished)
         .filter(|_| is_repeated && status.lost_slots.is_empty() && !args.dry_run)
     {
-        print_line("This restore was started earlier, and has finished meanwhile.");
+        print_line("This restore was started earlier, and has finished, so it is not repeated.");
         return finish(&mut client, job, None).await;
     }
     let unfinished = earlier.filter(|job| !job.closed_slots.is_empty());
@@ -154,6 +157,28 @@ pub async fn run(mut args: RestoreArgs) -> anyhow::Result<ExitCode> {
     finish(&mut client, &job, Some(start)).await
 }
 
+/// Fails if an interrupted `job` goes to an earlier moment than `until_us`. The same command may mean
+/// a later one each time, since "10m ago" moves on, perhaps past the mistake that is to be undone.
+async fn refuse_later_moment(
+    client: &mut ControllerClient,
+    job: &RestoreStatus,
+    source: &RestoreSource,
+    until_us: Option<u64>,
+) -> anyhow::Result<()> {
+    let is_earlier = |&at: &u64| until_us.is_none_or(|it| it > at);
+    let Some(moment) = source.until_us.filter(is_earlier).map(format_time) else { return Ok(()) };
+    ensure!(
+        job.closed_slots.is_empty(),
+        "nothing was changed, because a restore to an earlier moment is unfinished: go on with \
+         --until {moment} and no --replace, or end it with `stripewell restore --cancel`"
+    );
+    client.request(AdminRequest::EndRestore { id: job.id }).await?;
+    bail!(
+        "nothing was changed, because an interrupted restore to {moment} has finished meanwhile. \
+         Run this again only if you mean to restore to a later moment"
+    )
+}
+
 /// Which lanes to restore, and their slots. An `unfinished` job comes with its source, if that is the
 /// backup that `args` name.
 fn choose_scope(
@@ -169,20 +194,10 @@ fn choose_scope(
             Ok((RestoreScope::Lost, spans(status.lost_slots.iter().chain(closed_slots))))
         }
         Some((_, source)) if is_repeated || !args.replace => {
-            let source = source.context(
+            source.context(
                 "a restore from another source is unfinished: run it again, end it with \
                  `stripewell restore --cancel`, or add --replace to start over",
             )?;
-            // A time such as "10m ago" has moved on since the first run, perhaps past the mistake.
-            if let Some(until_us) =
-                source.until_us.filter(|&at| args.until.is_none_or(|it| it > at))
-            {
-                bail!(
-                    "a restore to an earlier moment is unfinished: go on with --until {}, or add \
-                     --replace to start over",
-                    format_time(until_us)
-                );
-            }
             Ok((RestoreScope::Unfinished, spans(closed_slots)))
         }
         _ if args.lost => bail!("nothing was changed, because no slot is lost. {}", status.summary),

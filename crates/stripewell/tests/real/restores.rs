@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -67,6 +68,40 @@ fn a_restore_goes_back_to_before_a_mistake_and_overwrites_nothing_unasked() {
         }
         cluster.run(&["backup"])?;
         findings(&cluster, "verify", &url).map(drop)
+    };
+    scene().unwrap();
+}
+
+#[test]
+fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
+    let (dir, url) = backup_dir();
+    let cluster = start(plan(3, (2, 1), &["--backup", &url]));
+    let scene = || {
+        let mut client = client_of(&cluster);
+        cluster.run(&["backup"])?;
+        ensure!(fs::metadata(&url)?.mode() & 0o077 == 0, "other users can read the backup");
+        ask::<()>(&mut client, "key", cmd("SET").arg("key").arg("right"))?;
+        let until = unix_seconds(SystemTime::now());
+        cluster.run(&["backup"])?;
+        ask::<()>(&mut client, "key", cmd("SET").arg("key").arg("wrong"))?;
+        cluster.run(&["backup"])?;
+
+        // Without its part one lane is held up, and the command leaves the job unfinished.
+        let is_first_part = |path: &PathBuf| path.to_string_lossy().contains("/pages/00000-");
+        let part = files_in(Path::new(&url)).into_iter().find(is_first_part).context("no part")?;
+        let hidden = dir.path().join("part");
+        fs::rename(&part, &hidden)?;
+        expect_refusal(&cluster, &["restore", "--replace", "--until", &until], "is missing")?;
+        let again = ["restore", "--replace", "--until", "0s ago"];
+        expect_refusal(&cluster, &again, "an earlier moment is unfinished")?;
+
+        fs::rename(&hidden, &part)?;
+        await_status(&cluster, "the restore to finish", |status| {
+            status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
+        })?;
+        expect_refusal(&cluster, &again, "has finished meanwhile")?;
+        ensure!(ask::<String>(&mut client, "key", cmd("GET").arg("key"))? == "right");
+        cluster.run(&again).map(drop)
     };
     scene().unwrap();
 }
