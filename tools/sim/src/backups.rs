@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use backup::{BackupError, BackupKeys, BackupSurvey, KeySource, SlotSpan, SlotsError};
-use cluster::{HashSlot, RestoreSource};
+use cluster::{HashSlot, MapVersion, RestoreSource};
 use controller::{AdminReply, AdminRequest, RestoreScope};
 use stripe::Geometry;
 use tracing::info;
@@ -156,8 +156,9 @@ impl World {
         if !self.is_backup_auditable() {
             return Ok(());
         }
+        let before_round = self.backup_disturbances();
         self.finish_backup_round()?;
-        self.check_lag_in_calm()?;
+        self.check_lag_in_calm(before_round)?;
         if self.backup_rng.chance(0.1) && !self.backup_store.has_puts_in_flight() {
             info!("the backup's store is emptied");
             self.backup_store.objects.objects.take();
@@ -179,28 +180,35 @@ impl World {
         self.check_backup()
     }
 
-    /// Checks throughout a second of writes that the backup keeps up. A lane that changes owner, or
-    /// whose log overflows, ends the calm.
-    fn check_lag_in_calm(&mut self) -> Result<(), Violation> {
+    /// Changes when a lane changes owner or its log overflows, either of which ends a calm.
+    fn backup_disturbances(&mut self) -> (u64, MapVersion) {
+        let nodes = self.processes.nodes.values_mut();
+        let overflows = nodes.filter_map(|it| it.node.stats().backup).map(|it| it.log_overflows);
+        (overflows.sum(), self.map().version())
+    }
+
+    /// Checks throughout two seconds of writes that the backup keeps up, and is shown to. A lane that
+    /// was disturbed during the last round may not have been copied again by the first of them.
+    fn check_lag_in_calm(&mut self, before_round: (u64, MapVersion)) -> Result<(), Violation> {
         let Some(profile) = self.scenario.backup else { return Ok(()) };
         let most_lag = MAX_CALM_LAG + 2 * profile.latency + 2 * self.scenario.network.latency;
-        let disturbances = |world: &mut Self| {
-            let nodes = world.processes.nodes.values_mut();
-            let overflows =
-                nodes.filter_map(|it| it.node.stats().backup).map(|it| it.log_overflows);
-            (overflows.sum::<u64>(), world.map().version())
-        };
-        let (before, mut worst) = (disturbances(self), Duration::ZERO);
+        let (before, mut worst) = (self.backup_disturbances(), Duration::ZERO);
         self.set_load_level(LoadLevel::Trickle);
-        // Nodes report once a second, so the lag that is shown at first may be from the storm.
-        self.run_until(self.network.now + millis(1000))?;
-        for _ in 0..10 {
+        for step in 0..20 {
             self.run_until(self.network.now + millis(100))?;
-            let backup = self.processes.controllers[&0].controller.status().backup;
-            worst = worst.max(millis(backup.and_then(|it| it.lag_ms).unwrap_or(u64::MAX)));
+            if self.backup_disturbances() == before_round {
+                let due = Some(self.network.now.saturating_sub(most_lag));
+                self.backup_oracle.all_reached = self.backup_oracle.all_reached.max(due);
+                self.check_backup()?;
+            }
+            // Nodes report once a second, so the lag that is shown at first may be from the storm.
+            if step >= 10 {
+                let backup = self.processes.controllers[&0].controller.status().backup;
+                worst = worst.max(millis(backup.and_then(|it| it.lag_ms).unwrap_or(u64::MAX)));
+            }
         }
         self.stop_clients()?;
-        if worst > most_lag && disturbances(self) == before {
+        if worst > most_lag && self.backup_disturbances() == before {
             return Err(Violation::Backup(format!("it was {worst:?} behind in a calm")));
         }
         Ok(())
