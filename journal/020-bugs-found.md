@@ -107,3 +107,13 @@ half second. Test: `a_node_that_another_controller_has_just_brought_back_is_not_
 **A node was evicted on the word of its own predecessor** (simulator, one seed in 100,000). Another process at a member's address counted as
 proof of death, even one that had gone dark before the member began. So a reset connection in a node's first moments cost it its lanes. The
 other must now have spoken later. Test: `a_process_that_spoke_from_its_address_earlier_is_no_proof_of_a_members_death`.
+
+## A move that a halt caught
+
+Torture failed twice in the same way. Three of a stripe's holders went away while one of its lanes was being moved, and a living owner's
+keys then timed out although `status` did not list them. The lease of such an owner needs a quorum of the last confirmed epoch, in which
+the moving place counts only with both its holders, and one of those is no longer a holder. The promises allowed the refusal, but not
+the silence. Those requests are now refused at once, and `status` lists them as `stranded_slots`.
+
+Torture had demanded that only the victims' slots be refused. It still does in a cluster at rest, and excuses stranded slots only while
+lanes move. Keeping the move through the halt would probably serve most of those keys, and has not been tried.

@@ -98,7 +98,7 @@ fn status_names_the_slots_of_a_lane_whose_move_a_halt_has_caught() {
     let places =
         |slots: &[cluster::SlotRange]| BTreeSet::from_iter(slots.iter().map(|it| it.lane.place));
     assert_eq!(places(&status.lost_slots), [3].into(), "{}", status.summary);
-    assert!(places(&status.stranded_slots).contains(&0), "{:?}", status.stranded_slots);
+    assert_eq!(places(&status.stranded_slots), [0, 1, 2].into());
 }
 
 #[test]

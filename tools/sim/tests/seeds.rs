@@ -15,8 +15,9 @@ const MAX_SEARCH_SEEDS: u64 = 20_000;
 const CAUGHT_BY: &[(Rule, u64)] = &[
     (Rule::CutConfirmed, 67),
     (Rule::AnswerInStream, 319),
-    (Rule::OneEpoch, 578),
+    (Rule::OneEpoch, 603),
     (Rule::VerifyRestored, 405),
+    (Rule::LeaseQuorum, 7075),
     (Rule::LeaseSameEpoch, 1057),
     (Rule::LapseInvalidates, 1170),
 ];

@@ -94,18 +94,18 @@ impl StatusJson {
         SlotSet(self.stranded_slots.iter().map(|range| range.first..=range.last).collect())
     }
 
-    /// The slots of the stripes in which a lane was moving in this status, or has moved by a `later` one.
-    pub fn slots_disturbed_by_moves(&self, later: &Self) -> SlotSet {
-        let has_moved = |(was, is): (&Option<LaneJson>, &Option<LaneJson>)| {
-            was.as_ref()
-                .zip(is.as_ref())
-                .is_some_and(|(was, is)| is.whole && was.address != is.address)
+    /// The slots of the lanes that have another whole holder than in an `earlier` status, or `None` if
+    /// neither status shows any sign of a planned move.
+    pub fn slots_moved_since(&self, earlier: &Self) -> Option<SlotSet> {
+        let lanes = || {
+            let pairs = earlier.stripes.iter().zip(&self.stripes);
+            let places = pairs.flat_map(|(was, is)| was.places.iter().zip(&is.places));
+            let held = places.filter_map(|(was, is)| was.as_ref().zip(is.as_ref()));
+            held.filter(|(was, is)| is.whole && was.address != is.address).map(|(_, is)| is)
         };
-        let pairs = self.stripes.iter().zip(&later.stripes);
-        let moved = pairs
-            .filter(|(was, is)| was.moving || was.places.iter().zip(&is.places).any(has_moved));
-        let lanes = moved.flat_map(|(was, _)| was.places.iter().flatten());
-        SlotSet(lanes.flat_map(|lane| &lane.slots).map(|&(first, last)| first..=last).collect())
+        let is_moving = earlier.stripes.iter().chain(&self.stripes).any(|stripe| stripe.moving);
+        let slots = lanes().flat_map(|lane| &lane.slots).map(|&(first, last)| first..=last);
+        (is_moving || lanes().next().is_some()).then(|| SlotSet(slots.collect()))
     }
 
     /// The most that one node may send for repair, in bytes a second.

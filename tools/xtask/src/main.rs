@@ -84,10 +84,7 @@ fn test() -> anyhow::Result<()> {
     lint()?;
     // The tests would build torture themselves, but while other tests are timing real processes.
     cargo("build --locked --package stripewell-torture")?;
-    // A test of real processes runs a whole cluster. One for each core would starve their nodes for
-    // longer than the failure detector waits.
-    let threads = std::thread::available_parallelism()?.get().div_ceil(3).max(2);
-    cargo(&format!("test --workspace --locked --no-fail-fast -- --test-threads {threads}"))?;
+    cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! More failures than m: the keys of lost lanes are refused, and all others stay readable.
 
 use anyhow::{Context, Result, bail, ensure};
-use testkit::{ClusterClient, ProcessId, RequestError, SlotSet};
+use testkit::{ClusterClient, ProcessId, RequestError, SlotSet, StatusJson};
 
 use super::injector::FaultInjector;
 use crate::{ColdBatch, ColdData};
@@ -27,10 +27,10 @@ impl FaultInjector<'_> {
     /// addresses, until the operator accepts the loss.
     pub fn too_many_dead(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
-        let theirs = self.beyond_repair(&victims, Self::kill_machines)?;
+        let (theirs, status_before) = self.beyond_repair(&victims, Self::kill_machines)?;
         self.heal()?;
         self.let_run(200..500);
-        let lost = self.await_refusals(&theirs)?;
+        let lost = self.await_refusals(&theirs, &status_before)?;
         self.load.record().excuse_loss(&lost, || {
             self.cluster.run(&["accept-loss", "--yes"])?;
             self.load.cold_data().fill(&lost).context("stall")
@@ -38,25 +38,19 @@ impl FaultInjector<'_> {
     }
 
     /// Applies `strike` to the victims, and checks that only their slots are lost. Returns the
-    /// slots that they owned.
+    /// slots that they owned, and the status from before.
     fn beyond_repair(
         &mut self,
         victims: &[ProcessId],
         strike: fn(&mut Self, &[ProcessId]),
-    ) -> Result<SlotSet> {
+    ) -> Result<(SlotSet, StatusJson)> {
         // A planned move may bring them a lane at any moment, so ask both before and after.
         let before = self.slots_of(victims)?;
         let status_before = self.cluster.statuses()?;
         strike(self, victims);
         let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
-        self.await_refusals(&theirs)?;
-        // The promises excuse a living owner only if a holder of its stripe was being moved.
-        let status = self.cluster.statuses()?;
-        let excused = status_before.slots_disturbed_by_moves(&status);
-        if let Some(slot) = status.stranded_slots().iter().find(|&slot| !excused.contains(slot)) {
-            bail!("slot {} is refused, although its owner did not fail", slot.0);
-        }
-        Ok(theirs)
+        self.await_refusals(&theirs, &status_before)?;
+        Ok((theirs, status_before))
     }
 
     fn slots_of(&mut self, victims: &[ProcessId]) -> Result<SlotSet> {
@@ -73,10 +67,10 @@ impl FaultInjector<'_> {
     }
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
-    fn await_refusals(&mut self, theirs: &SlotSet) -> Result<SlotSet> {
+    fn await_refusals(&mut self, theirs: &SlotSet, before: &StatusJson) -> Result<SlotSet> {
         let cold_data = self.load.cold_data();
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
-        let lost = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
+        let status = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
             let (lost, stranded) = (status.lost_slots(), status.stranded_slots());
             // A planned move may have taken a lane from a victim just before the fault.
@@ -87,8 +81,16 @@ impl FaultInjector<'_> {
                 sample(cold_data, &mut self.client, batch, is_refused)?;
                 unread.pop();
             }
-            Ok(lost)
+            Ok(status)
         })?;
+        // A holder that was being moved may count as away too. That strands its own lane, and the
+        // whole stripe only if it makes k. A halt ends a move, perhaps before any status has shown it.
+        let (lost, moved) = (status.lost_slots(), status.slots_moved_since(before));
+        let makes_k = self.cluster.plan().k <= self.m() + 2;
+        let is_excused = |slot| moved.as_ref().is_some_and(|it| makes_k || it.contains(slot));
+        if let Some(slot) = status.stranded_slots().iter().find(|&slot| !is_excused(slot)) {
+            bail!("slot {} is refused, although its owner did not fail", slot.0);
+        }
         if let Some(slot) = lost.iter().find(|&slot| !theirs.contains(slot)) {
             bail!("slot {} is lost, although its owner did not fail", slot.0);
         }
