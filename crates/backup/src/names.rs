@@ -184,7 +184,7 @@ impl CheckpointName {
     }
 
     /// The checkpoint and the time that a manifest's name gives.
-    pub(crate) fn parse_manifest(name: &str) -> Option<(Self, u64)> {
+    pub fn parse_manifest(name: &str) -> Option<(Self, u64)> {
         let (checkpoint, time) = last_part(name).rsplit_once('-')?;
         Some((Self::parse(checkpoint)?, time.parse().ok()?))
     }

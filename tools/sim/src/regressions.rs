@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use cluster::{ErasureCode, LaneId, StripeId};
 use controller::AdminRequest;
+use stripe::Geometry;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::checks::{CallOutcome, Op};
@@ -19,16 +20,20 @@ use crate::world::World;
 
 /// A cluster of `nodes` nodes, with one 2+2 stripe that has keys in it.
 fn cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
+    let mut world = unstarted_cluster(nodes, adjust);
+    world.bootstrap().unwrap();
+    world.audit().unwrap();
+    world
+}
+
+fn unstarted_cluster(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let mut rng = SimRng::new(0);
     let layout = ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, nodes);
     let plain =
         Scenario { keys: 20, memory_bytes: None, merciless: true, ..Scenario::new(&mut rng) };
     let mut scenario = Scenario { layout, confirm_reads: false, keeps_lanes: false, ..plain };
     adjust(&mut scenario);
-    let mut world = World::new(scenario, rng);
-    world.bootstrap().unwrap();
-    world.audit().unwrap();
-    world
+    World::new(scenario, rng)
 }
 
 impl World {
@@ -324,4 +329,29 @@ fn each_holder_in_turn_is_stopped_and_resumes_with_no_rebuild_and_no_uncertain_w
     }
     assert_eq!(world.reached[probes::RarePath::WriteUncertain as usize], 0);
     world.audit().unwrap();
+}
+
+/// A lane's first manifest is slow to be stored, and meanwhile the lane's log overflows, which ends its
+/// chain. The segments that the manifest needs must still be there when it is listed.
+#[test]
+fn a_manifest_that_outlives_its_chain_keeps_its_log() {
+    let profile = BackupProfile { retention: millis(1000), latency: millis(1), flakiness: 0.0 };
+    let mut world = unstarted_cluster(4, |it| it.backup = Some(profile));
+    world.backup_store.manifest_delay = millis(10_000);
+    world.bootstrap().unwrap();
+    world.wait(1000);
+    let (cluster, began) = (world.map().cluster, world.network.now);
+
+    world.backup_store.down_until = began + millis(4000);
+    world.set_load_level(LoadLevel::Steady);
+    world.wait(4000);
+    world.stop_clients().unwrap();
+    let reports = world.processes.nodes.values_mut().filter_map(|it| it.node.stats().backup);
+    assert!(reports.map(|it| it.log_overflows).sum::<u64>() > 0);
+
+    world.run_until(began + millis(10_000)).unwrap();
+    let store = &world.backup_store.objects;
+    let steps = backup::verify_steps(&backup::Catalog::read(store, cluster).unwrap());
+    assert!(!steps.is_empty());
+    steps.into_iter().for_each(|step| _ = step.run(store, Geometry::MINIATURE).unwrap());
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backup::{MemoryStore, StoreOutcome, StoreRequest, StoreTask};
+use backup::{CheckpointName, MemoryStore, StoreOutcome, StoreRequest, StoreTask};
 use cluster::NodeId;
 
 use crate::actor::{ActorId, NodeAddress};
@@ -32,7 +32,9 @@ pub struct SimBackupStore {
     /// Until this time, requests may fail or be held up.
     pub flaky_until: TrueTime,
     /// Until this time, no request is served.
-    down_until: TrueTime,
+    pub down_until: TrueTime,
+    /// How much longer than any other request it takes to store a manifest.
+    pub manifest_delay: Duration,
     /// Each task that is yet to run or fail, and whom to tell.
     events: EventQueue<(Option<StoreTask>, Option<Requester>)>,
     puts_in_flight: usize,
@@ -55,6 +57,7 @@ impl SimBackupStore {
             objects: MemoryStore::default(),
             flaky_until: TrueTime::ZERO,
             down_until: TrueTime::ZERO,
+            manifest_delay: Duration::ZERO,
             events: EventQueue::default(),
             puts_in_flight: 0,
             rng,
@@ -78,7 +81,11 @@ impl SimBackupStore {
         if is_flaky && self.rng.chance(profile.flakiness / 20.0) {
             self.down_until = self.flaky_until.min(network.now + self.rng.millis(200, 3000));
         }
-        let due = network.now.max(self.down_until) + self.rng.within(profile.latency);
+        let mut due = network.now.max(self.down_until) + self.rng.within(profile.latency);
+        if matches!(&task, StoreTask::Put(it) if CheckpointName::parse_manifest(it.name()).is_some())
+        {
+            due += self.manifest_delay;
+        }
         let late = due + self.rng.millis(1, 1500);
         let is_put = matches!(task, StoreTask::Put(_));
         let lands = match is_flaky && self.rng.chance(profile.flakiness) {
