@@ -14,7 +14,7 @@
 //! 1. `task`: what a node asks of the store.
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
-//! 4. `object`, `names` and `error`: the format.
+//! 4. `segment_index`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
 mod builder;
@@ -27,6 +27,7 @@ mod object;
 mod plan;
 mod reader;
 mod retention;
+mod segment_index;
 mod spare_buffer;
 mod store;
 mod task;

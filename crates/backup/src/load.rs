@@ -13,6 +13,7 @@ use stripe::Geometry;
 use crate::builder::{LaneBuilder, LaneFormat};
 use crate::catalog::{self, Catalog, ChosenCheckpoint};
 use crate::reader::BackupReader;
+use crate::segment_index::SegmentIndexCache;
 use crate::{BackupError, ObjectStore, SlotSpan, SlotsError, StagedKeys};
 
 /// How many keys are listed before their values are read.
@@ -40,6 +41,7 @@ pub struct BackupKeys {
     geometry: Geometry,
     /// The checkpoint for each slot. All of a node's lanes share one listing, until one fails.
     chosen: Mutex<Option<Arc<[ChosenCheckpoint]>>>,
+    indexes: SegmentIndexCache,
 }
 
 /// Builds lanes for one restore.
@@ -90,7 +92,7 @@ impl LaneLoader {
 impl BackupKeys {
     /// The keys of the backup that `source` names, whose lanes have this geometry.
     pub fn new(source: RestoreSource, geometry: Geometry) -> Self {
-        Self { source, geometry, chosen: Mutex::new(None) }
+        Self { source, geometry, chosen: Mutex::new(None), indexes: SegmentIndexCache::default() }
     }
 
     fn chosen(&self, store: &dyn ObjectStore) -> Result<Arc<[ChosenCheckpoint]>, BackupError> {
@@ -116,10 +118,16 @@ impl KeySource for BackupKeys {
         for ChosenCheckpoint { slots, checkpoint } in catalog::overlapping(&chosen, slots) {
             let mut has_shown_keys = false;
             let outcome = checkpoint.ok_or(BackupError::NoCheckpoint).and_then(|checkpoint| {
-                reader.with_lane(checkpoint, self.source.until_us, self.geometry, |lane| {
-                    has_shown_keys = true;
-                    visit_keys(lane, slots, visit, || reader.invalid_lane(checkpoint))
-                })
+                reader.with_lane(
+                    checkpoint,
+                    self.source.until_us,
+                    self.geometry,
+                    &self.indexes,
+                    |lane| {
+                        has_shown_keys = true;
+                        visit_keys(lane, slots, visit, || reader.invalid_lane(checkpoint))
+                    },
+                )
             });
             match outcome {
                 Ok(()) => {}
@@ -128,6 +136,7 @@ impl KeySource for BackupKeys {
                 }
                 Err(error) => {
                     *self.chosen.lock().expect("nothing panics under this lock") = None;
+                    self.indexes.clear();
                     return Err(error.in_slots(slots));
                 }
             }

@@ -71,10 +71,17 @@ pub struct NewObject {
     sections: Vec<Bytes>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Section {
     size_bytes: u32,
     hash: u64,
+}
+
+/// All that it takes to read and check one section.
+#[derive(Clone, Copy)]
+pub(crate) struct SectionLocation {
+    start: u64,
+    section: Section,
 }
 
 /// The checked header of an object.
@@ -167,6 +174,14 @@ impl<T: DeserializeOwned> ObjectHeader<T> {
 }
 
 impl<T> ObjectHeader<T> {
+    /// The location of each section.
+    pub fn locations(&self) -> impl Iterator<Item = SectionLocation> {
+        self.sections.iter().scan(self.size_bytes as u64, |offset, &section| {
+            let start = std::mem::replace(offset, *offset + u64::from(section.size_bytes));
+            Some(SectionLocation { start, section })
+        })
+    }
+
     /// Where a section lies in the object.
     pub fn section_range(&self, index: usize) -> Range<u64> {
         let end_of = |count| {
@@ -178,13 +193,21 @@ impl<T> ObjectHeader<T> {
 
     /// Checks the bytes that were read for a section.
     pub fn check_section(&self, index: usize, bytes: &[u8]) -> Result<(), ObjectFlaw> {
-        match self.sections.get(index) {
-            Some(section) if bytes.len() < section.size_bytes as usize => {
-                Err(ObjectFlaw::Truncated)
-            }
-            Some(section) if hash(bytes) == section.hash => Ok(()),
-            _ => Err(ObjectFlaw::Damaged),
+        self.locations().nth(index).ok_or(ObjectFlaw::Damaged)?.check(bytes)
+    }
+}
+
+impl SectionLocation {
+    pub fn range(self) -> Range<u64> {
+        self.start..self.start + u64::from(self.section.size_bytes)
+    }
+
+    /// Checks the bytes that were read for the section.
+    pub fn check(self, bytes: &[u8]) -> Result<(), ObjectFlaw> {
+        if bytes.len() < self.section.size_bytes as usize {
+            return Err(ObjectFlaw::Truncated);
         }
+        (hash(bytes) == self.section.hash).then_some(()).ok_or(ObjectFlaw::Damaged)
     }
 }
 

@@ -5,7 +5,8 @@ use cluster::ClusterId;
 use serde::de::DeserializeOwned;
 use stripe::{Geometry, LaneImage};
 
-use crate::object::{self, ObjectHeader};
+use crate::object::{self, ObjectHeader, SectionLocation};
+use crate::segment_index::{SegmentIndex, SegmentIndexCache};
 use crate::{
     BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectRead,
     ObjectStore, SegmentName,
@@ -26,10 +27,21 @@ pub(crate) struct BackupReader<'a> {
 
 /// A segment whose header has been read.
 pub(crate) struct OpenSegment {
-    name: String,
-    size_bytes: u64,
     start: Bytes,
     pub header: ObjectHeader<Vec<ChainEntry>>,
+}
+
+/// A segment's index, with its first bytes if they had to be read.
+type IndexedSegment = (SegmentIndex, Bytes);
+
+/// One chain's part of a segment.
+struct ChainSection {
+    name: String,
+    /// The size of the whole segment.
+    size_bytes: u64,
+    /// As many of the segment's first bytes as are at hand.
+    start: Bytes,
+    location: SectionLocation,
 }
 
 /// The segments that a restore from one checkpoint may need.
@@ -48,6 +60,7 @@ impl BackupReader<'_> {
         (name, taken_at_us): (CheckpointName, u64),
         until_us: Option<u64>,
         geometry: Geometry,
+        cache: &SegmentIndexCache,
         visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
         let manifest = self.manifest((name, taken_at_us))?;
@@ -66,7 +79,7 @@ impl BackupReader<'_> {
         let run = self.segment_run(name, manifest, &listed, until_us)?;
         'chain: {
             for batch in run.segments.chunks(SEGMENTS_AT_ONCE) {
-                let (logs, error) = self.chain_logs(batch, manifest.chain)?;
+                let (logs, error) = self.chain_logs(batch, manifest.chain, cache)?;
                 for log in &logs {
                     if image.replay(log, until_us.unwrap_or(u64::MAX)).map_err(invalid)? {
                         break 'chain;
@@ -169,14 +182,8 @@ impl BackupReader<'_> {
             if needed > HEADER_READ_BYTES {
                 start = self.store.get(&[read_start(segment, needed)])?.remove(0);
             }
-            let (name, size_bytes) = (segment.0.object(self.cluster), segment.1);
-            let decoded = decode(&name, start);
-            opened.push(decoded.map(|(header, start)| OpenSegment {
-                name,
-                size_bytes,
-                start,
-                header,
-            }));
+            let decoded = decode(&segment.0.object(self.cluster), start);
+            opened.push(decoded.map(|(header, start)| OpenSegment { start, header }));
         }
         Ok(opened)
     }
@@ -187,28 +194,54 @@ impl BackupReader<'_> {
         self,
         segments: &[(SegmentName, u64)],
         chain: u64,
+        cache: &SegmentIndexCache,
     ) -> Result<(Vec<Bytes>, Option<BackupError>), BackupError> {
         let (mut sections, mut error) = (Vec::new(), None);
-        for opened in self.open_segments(segments)? {
-            let Ok(segment) = opened.map_err(|flaw| error = Some(flaw)) else { break };
-            let entries = &segment.header.description;
-            let Some(index) = entries.iter().position(|it| it.chain == chain) else { break };
-            sections.push((segment, index));
+        for (&(name, size_bytes), indexed) in segments.iter().zip(self.indexes(segments, cache)?) {
+            let Ok((index, start)) = indexed.map_err(|flaw| error = Some(flaw)) else { break };
+            let Some(location) = index.find(chain) else { break };
+            sections.push(ChainSection {
+                name: name.object(self.cluster),
+                size_bytes,
+                start,
+                location,
+            });
         }
-        let reads = sections.iter().filter_map(|(segment, index)| segment.read_for(*index));
-        let mut fetched = self.store.get(&reads.collect::<Vec<_>>())?.into_iter();
+        let reads: Vec<_> = sections.iter().filter_map(ChainSection::read).collect();
+        let mut fetched = self.store.get(&reads)?.into_iter();
         let mut logs = Vec::new();
-        for (segment, index) in sections {
-            let bytes = match segment.read_for(index) {
-                Some(_) => fetched.next().flatten().ok_or(ObjectFlaw::Missing),
-                None => Ok(segment.section_in_start(index)),
+        for section in sections {
+            let bytes = match section.needs_read() {
+                true => fetched.next().flatten().ok_or(ObjectFlaw::Missing),
+                false => Ok(section.bytes_in_start()),
             };
-            match bytes.and_then(|it| segment.header.check_section(index, &it).map(|()| it)) {
+            match bytes.and_then(|it| section.location.check(&it).map(|()| it)) {
                 Ok(log) => logs.push(log),
-                Err(flaw) => return Ok((logs, Some(flawed(&segment.name, flaw)))),
+                Err(flaw) => return Ok((logs, Some(flawed(&section.name, flaw)))),
             }
         }
         Ok((logs, error))
+    }
+
+    /// Reads the headers that are not in `cache`. The errors are as for [`Self::open_segments`].
+    fn indexes(
+        self,
+        segments: &[(SegmentName, u64)],
+        cache: &SegmentIndexCache,
+    ) -> Result<Vec<Result<IndexedSegment, BackupError>>, BackupError> {
+        let cached: Vec<_> = segments.iter().map(|&it| (it, cache.get(it.0))).collect();
+        let unknown: Vec<_> = cached.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let mut opened = self.open_segments(&unknown)?.into_iter();
+        let indexes = cached.into_iter().map(|((name, _), cached)| {
+            if let Some(index) = cached {
+                return Ok((index, Bytes::new()));
+            }
+            let OpenSegment { start, header } = opened.next().expect("each has an answer")?;
+            let index = SegmentIndex::new(&header);
+            cache.insert(name, &index);
+            Ok((index, start))
+        });
+        Ok(indexes.collect())
     }
 
     pub fn whole_objects<T: DeserializeOwned>(
@@ -220,18 +253,21 @@ impl BackupReader<'_> {
     }
 }
 
-impl OpenSegment {
-    /// The read that a section needs, unless it is empty, cut off, or came with the header.
-    fn read_for(&self, index: usize) -> Option<ObjectRead> {
-        let range = self.header.section_range(index);
-        let is_needed = !range.is_empty() && range.end > self.start.len() as u64;
-        (is_needed && range.end <= self.size_bytes)
-            .then(|| ObjectRead { name: self.name.clone(), range: Some(range) })
+impl ChainSection {
+    /// A section needs no read if it is empty, is cut off, or came with the header.
+    fn needs_read(&self) -> bool {
+        let range = self.location.range();
+        !range.is_empty() && range.end > self.start.len() as u64 && range.end <= self.size_bytes
     }
 
-    /// As much of a section as came with the header.
-    fn section_in_start(&self, index: usize) -> Bytes {
-        let range = self.header.section_range(index);
+    fn read(&self) -> Option<ObjectRead> {
+        let range = Some(self.location.range());
+        self.needs_read().then(|| ObjectRead { name: self.name.clone(), range })
+    }
+
+    /// As much of the section as came with the header.
+    fn bytes_in_start(&self) -> Bytes {
+        let range = self.location.range();
         let [start, end] = [range.start, range.end].map(|it| self.start.len().min(it as usize));
         self.start.slice(start..end)
     }
@@ -251,4 +287,45 @@ fn decode<T: DeserializeOwned>(
 
 pub(crate) fn flawed(name: &str, flaw: ObjectFlaw) -> BackupError {
     BackupError::Object(name.to_owned(), flaw)
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{MapVersion, NodeId};
+
+    use super::*;
+    use crate::{MemoryStore, NewObject, SlotSpan};
+
+    #[test]
+    fn a_segments_header_is_read_once_and_each_section_is_still_checked() {
+        let (store, cluster) = (MemoryStore::default(), ClusterId(1));
+        let log = LogName { node: NodeId(1), began: MapVersion(1) };
+        let name = SegmentName { log, number: 0, closed_at_us: 1 };
+        let entry = |chain| ChainEntry {
+            chain,
+            slots: SlotSpan::ALL,
+            complete_at_us: 1,
+            keys: 1,
+            has_writes: true,
+            stored: None,
+            pending: None,
+        };
+        let lanes = (0..).map(entry).zip(["first", "second", "third"].map(Bytes::from));
+        let mut bytes = NewObject::segment(cluster, name, lanes).encode().concat();
+        let (size, cache) = (bytes.len(), SegmentIndexCache::default());
+        let read = |bytes: &[u8], chain| {
+            store.put(&name.object(cluster), vec![bytes.to_vec().into()]).unwrap();
+            let reader = BackupReader { store: &store, cluster };
+            let (logs, error) = reader.chain_logs(&[(name, size as u64)], chain, &cache).unwrap();
+            error.is_none().then(|| logs.concat())
+        };
+        assert_eq!(read(&bytes, 0).unwrap(), b"first");
+
+        bytes[0] ^= 1;
+        bytes[size - 1] ^= 1;
+        assert_eq!(read(&bytes, 1).unwrap(), b"second");
+        assert_eq!(read(&bytes, 2), None);
+        cache.clear();
+        assert_eq!(read(&bytes, 1), None);
+    }
 }

@@ -5,6 +5,7 @@ use stripe::Geometry;
 
 use crate::load::visit_keys;
 use crate::reader::BackupReader;
+use crate::segment_index::SegmentIndexCache;
 use crate::{Catalog, CheckpointName, ObjectStore, SlotsError};
 
 /// One checkpoint, with its log as far as the next checkpoint of the same slots.
@@ -36,14 +37,20 @@ impl VerifyStep {
     ) -> Result<(u64, u64), SlotsError> {
         let Self { cluster, checkpoint: checkpoint @ (name, taken_at_us), until_us } = self;
         let (reader, mut keys) = (BackupReader { store, cluster }, 0);
-        let outcome = reader.with_lane(checkpoint, until_us, geometry, |lane| {
-            let count = &mut |_: &[u8], is_first, _: &_, _| {
-                keys += u64::from(is_first && until_us.is_none());
-                Ok(())
-            };
-            visit_keys(lane, name.slots, count, || reader.invalid_lane(checkpoint))?;
-            Ok(lane.len() as u64)
-        });
+        let outcome = reader.with_lane(
+            checkpoint,
+            until_us,
+            geometry,
+            &SegmentIndexCache::default(),
+            |lane| {
+                let count = &mut |_: &[u8], is_first, _: &_, _| {
+                    keys += u64::from(is_first && until_us.is_none());
+                    Ok(())
+                };
+                visit_keys(lane, name.slots, count, || reader.invalid_lane(checkpoint))?;
+                Ok(lane.len() as u64)
+            },
+        );
         match outcome {
             Ok(size_bytes) => Ok((size_bytes, keys)),
             // A running cluster may have removed the checkpoint meanwhile, for its age.

@@ -52,11 +52,14 @@ pub struct LaneWrite {
     generation: u64,
 }
 
+/// A store's URL, and what builds lanes from it.
+type LaneSource = (Arc<str>, LaneLoader);
+
 /// The node's part of one restore.
 pub struct RestoreScheduler {
     job: u64,
     phase: RestorePhase,
-    source: Option<(Arc<str>, LaneLoader)>,
+    source: Option<LaneSource>,
     loaded_bytes: u64,
     loaded_keys: u64,
     skipped: Vec<String>,
@@ -93,17 +96,15 @@ impl RestoreScheduler {
                 None => data.restore = None,
             }
         }
-        *scheduler = former.or_else(|| Some(Self::new(job?, map, table)));
+        *scheduler = job.map(|job| match former {
+            // A job stays in the map after it has opened its last lane. A new loader has no caches.
+            Some(it) if job.closed.is_empty() => Self { source: source_of(job, map, table), ..it },
+            Some(it) => it,
+            None => Self::new(job, source_of(job, map, table)),
+        });
     }
 
-    fn new(job: &RestoreJob, map: &ClusterMap, table: &LaneTable) -> Self {
-        let codec = training::codec_of(map.settings.compression);
-        let source = job.source.as_ref().map(|source| {
-            (
-                source.url.as_str().into(),
-                LaneLoader::new(source.clone(), table.limits.geometry, codec),
-            )
-        });
+    fn new(job: &RestoreJob, source: Option<LaneSource>) -> Self {
         Self {
             job: job.id,
             phase: job.phase,
@@ -299,6 +300,11 @@ impl RestoreScheduler {
             skipped: self.skipped.clone(),
         }
     }
+}
+
+fn source_of(job: &RestoreJob, map: &ClusterMap, table: &LaneTable) -> Option<LaneSource> {
+    let (source, codec) = (job.source.clone()?, training::codec_of(map.settings.compression));
+    Some((source.url.as_str().into(), LaneLoader::new(source, table.limits.geometry, codec)))
 }
 
 fn retry_delay(table: &LaneTable) -> Duration {
