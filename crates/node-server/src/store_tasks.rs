@@ -1,5 +1,5 @@
-//! Runs the node's tasks on its backup's store, each on a thread that ends with it. The node bounds
-//! how many there are at once.
+//! Runs the node's tasks on its backup's store, each on an idle thread or else a new one. The node
+//! bounds how many there are at once.
 //!
 //! These threads have a table of files of their own. If they shared the event loop's, a killed node's
 //! sockets would stay open until the last of them had exited, and that one may first have to free the
@@ -7,10 +7,10 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use backup::{StoreError, StoreOutcome, StoreRequest};
+use backup::{StoreError, StoreOutcome, StoreRequest, StoreTask};
 use backup_store::{BackupStore, StoreUrl};
 use mio::{Interest, Registry, Token};
 use node::Node;
@@ -20,6 +20,9 @@ use crate::exit_helpers;
 
 /// A node uses at most its backup's store and a restore's. Older ones are closed.
 const MAX_OPEN_STORES: usize = 2;
+/// A thread costs CPU time to start and to end, and memory to keep. A backup mostly needs one for its
+/// log and two for a checkpoint.
+const MAX_IDLE_WORKERS: usize = 3;
 
 /// The event loop's end of the tasks.
 pub struct StoreTasks {
@@ -35,6 +38,14 @@ struct OutcomeSender {
     outcomes: mpsc::Sender<(u64, StoreOutcome)>,
     wakeups: Arc<UnixStream>,
 }
+
+struct StoreJob {
+    id: u64,
+    store: Arc<BackupStore>,
+    task: StoreTask,
+}
+
+type IdleWorkers = Arc<Mutex<Vec<mpsc::Sender<StoreJob>>>>;
 
 impl StoreTasks {
     /// Call this before any socket is opened, since the threads keep the files that are open now.
@@ -84,23 +95,43 @@ impl OutcomeSender {
 }
 
 fn dispatch(requests: &mpsc::Receiver<StoreRequest>, sender: &OutcomeSender) {
-    let mut stores = Vec::new();
+    let (mut stores, idle) = (Vec::new(), IdleWorkers::default());
     for StoreRequest { id, url, task } in requests {
-        let spawned = open(&mut stores, url).and_then(|store| {
-            let sender = sender.clone();
-            let run = move || {
-                let outcome = task.run(&*store);
-                // The node then drops the last reference to an object, on the thread that made it.
-                drop(task);
-                sender.send(id, outcome);
-            };
-            let spawned = thread::Builder::new().name("store-task".into()).spawn(run);
-            spawned.map_err(|error| StoreError(format!("cannot start a thread: {error}")))
+        let started = open(&mut stores, url).and_then(|store| {
+            let worker = idle.lock().expect("nothing panics under this lock").pop();
+            let worker = worker.map_or_else(|| spawn_worker(&idle, sender), Ok)?;
+            worker.send(StoreJob { id, store, task }).expect("an idle worker waits for a job");
+            Ok(())
         });
-        if let Err(error) = spawned {
+        if let Err(error) = started {
             sender.send(id, StoreOutcome::Failed(error.to_string()));
         }
     }
+}
+
+/// Starts a thread that runs jobs, and after each either lists itself as idle or ends.
+fn spawn_worker(
+    idle: &IdleWorkers,
+    sender: &OutcomeSender,
+) -> Result<mpsc::Sender<StoreJob>, StoreError> {
+    let (worker, jobs) = mpsc::channel();
+    let (own_address, idle, sender) = (worker.clone(), Arc::clone(idle), sender.clone());
+    let run = move || {
+        for StoreJob { id, store, task } in jobs {
+            let outcome = task.run(&*store);
+            // The node then drops the last reference to an object, on the thread that made it.
+            drop(task);
+            let mut idle = idle.lock().expect("nothing panics under this lock");
+            sender.send(id, outcome);
+            if idle.len() == MAX_IDLE_WORKERS {
+                return;
+            }
+            idle.push(own_address.clone());
+        }
+    };
+    let spawned = thread::Builder::new().name("store-task".into()).spawn(run);
+    spawned.map_err(|error| StoreError(format!("cannot start a thread: {error}")))?;
+    Ok(worker)
 }
 
 /// Finds or opens a store. `stores` is in order of use, the latest first.
