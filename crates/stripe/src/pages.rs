@@ -16,6 +16,9 @@ pub const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// [`LanePages::trim`] leaves up to this many unused pages for the next tick to free.
 const SPARE_PAGES: usize = 16;
 
+/// See [`LanePages::populate_if_long`].
+const LONG_CHANGE_BYTES: usize = 32 << 10;
+
 /// A rebuild has the memory ahead of it faulted in by steps of this size, one or two steps ahead.
 const PREFAULT_STEP_BYTES: usize = 2 << 20;
 
@@ -183,6 +186,15 @@ impl LanePages {
         self.bytes.populate((span.first as usize) << shift..(span.end() as usize) << shift);
     }
 
+    /// Faults in a range that is about to be changed, if it is so long that the call costs little even
+    /// when the pages are there. New pages would otherwise take two faults each, as they are read first.
+    #[inline]
+    pub fn populate_if_long(&mut self, range: Range<usize>) {
+        if range.len() >= LONG_CHANGE_BYTES {
+            self.bytes.populate(range);
+        }
+    }
+
     /// Notes that a rebuild has come to `span`. Now and then this returns the addresses of the pages
     /// that it will come to next, which are then safe to touch.
     pub fn prefault_ahead(&mut self, span: PageSpan) -> Option<Range<usize>> {
@@ -215,6 +227,9 @@ impl LanePages {
             Plane::Bytes => end,
             Plane::Checksums => end.div_ceil(CHECKSUM_BYTES as u32) << self.geometry.page_shift,
         });
+        if range.plane == Plane::Bytes {
+            self.populate_if_long(range.indices());
+        }
         let region =
             if range.plane == Plane::Bytes { &mut self.bytes } else { &mut self.checksums };
         region.allocate(range.indices());

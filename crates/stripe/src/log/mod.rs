@@ -12,6 +12,8 @@
 
 mod space;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use self::space::LogSpace;
 pub use self::stream::{LogEntry, StreamLog, UnstableDeltas};
@@ -25,6 +27,9 @@ use crate::{Incarnation, LaneLabel, Position, PrefetchQueue, StripeConfig, UndoL
 /// More unused memory than this is freed at once. Any less waits for a tick, since a busy lane
 /// would soon need it again.
 const MAX_SPARE_BYTES: usize = 128 << 10;
+/// A log that has been trimmed once keeps up to this much, until it has not needed the room from one tick
+/// to the next. In a run of large deltas, as in a restore, each would otherwise fault all its pages in.
+const MAX_REGROWN_BYTES: usize = 2 << 20;
 /// A log this small is never shrunk.
 const UNTRIMMED_BYTES: usize = 16 << 10;
 
@@ -37,6 +42,10 @@ pub struct LaneLog {
     pending_bytes: usize,
     /// The most of the region that has lately been in use. It decays by a quarter at each tick.
     peak_bytes: usize,
+    /// Whether the region has been trimmed during the present run of large deltas.
+    was_trimmed: bool,
+    /// Whether more than [`MAX_SPARE_BYTES`] have been in use since the last tick.
+    was_busy: bool,
     /// Whether the lane has every page. An incomplete lane is not worth restoring.
     is_complete: bool,
     /// Set if the region is a file.
@@ -59,7 +68,17 @@ impl LaneLog {
 
     fn new(region: MemoryRegion, header: Option<LogHeader>, streams: Vec<StreamLog>) -> Self {
         let space = LogSpace::default();
-        Self { region, space, streams, pending_bytes: 0, peak_bytes: 0, is_complete: false, header }
+        Self {
+            region,
+            space,
+            streams,
+            pending_bytes: 0,
+            peak_bytes: 0,
+            was_trimmed: false,
+            was_busy: false,
+            is_complete: false,
+            header,
+        }
     }
 
     /// Gives a new log the streams of the holder at `place`, with every data lane empty.
@@ -135,6 +154,7 @@ impl LaneLog {
         let (delta_bytes, length_before) = (delta.len() as u32, stream.length);
         let entry = LogEntry { offset: offset as u32, delta_bytes, length_before };
         self.peak_bytes = self.peak_bytes.max(entry.record().end);
+        self.was_busy |= entry.record().end > MAX_SPARE_BYTES;
         self.region.extend_to(entry.record().end);
         let bytes = self.region.bytes_mut();
         bytes[entry.delta()].copy_from_slice(delta);
@@ -277,16 +297,28 @@ impl LaneLog {
     /// Frees the room that a large delta left.
     #[inline]
     pub fn trim(&mut self) {
-        if self.size_bytes() > MAX_SPARE_BYTES
-            && self.size_bytes() > MAX_SPARE_BYTES + 2 * self.space.end()
-        {
+        let kept_bytes = if self.was_trimmed { MAX_REGROWN_BYTES } else { MAX_SPARE_BYTES };
+        self.was_trimmed |= self.free_beyond(kept_bytes);
+    }
+
+    /// Frees the unused room if there is much of it, and the log is larger than `kept_bytes`. Returns
+    /// whether it has.
+    #[inline]
+    fn free_beyond(&mut self, kept_bytes: usize) -> bool {
+        let is_wasteful = self.size_bytes() > kept_bytes
+            && self.size_bytes() > MAX_SPARE_BYTES + 2 * self.space.end();
+        if is_wasteful {
             self.region.truncate(self.space.end());
         }
+        is_wasteful
     }
 
     /// Frees the room that has not been used lately, and moves back into the files some
     /// of what had spilled out of them.
     pub fn tick(&mut self, pages: &mut LanePages) {
+        if !std::mem::take(&mut self.was_busy) && std::mem::take(&mut self.was_trimmed) {
+            self.free_beyond(MAX_SPARE_BYTES);
+        }
         self.peak_bytes = (self.peak_bytes - self.peak_bytes / 4).max(self.space.end());
         let needed_bytes = self.peak_bytes;
         if self.size_bytes() > 4 * needed_bytes.max(UNTRIMMED_BYTES / 4) {

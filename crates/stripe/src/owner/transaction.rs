@@ -196,6 +196,7 @@ impl LaneTxn<'_> {
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
         self.verify = VerifyPages::Always;
         if new.len() > CHUNK_BYTES {
+            self.owner.pages.populate_if_long(offset as usize..offset as usize + new.len());
             let prefetches = &mut self.io.shared_buffers().prefetch_queue;
             self.owner.prefetch_pages(offset..offset + new.len() as u32, prefetches);
             prefetches.issue();
