@@ -32,6 +32,8 @@ pub fn protocol_versions() -> VersionRange {
 /// Readies the process for any command. Bugs are planted on the calling thread alone.
 pub fn prepare() -> anyhow::Result<()> {
     purge_freed_pages_at_once();
+    #[cfg(target_os = "linux")]
+    allow_advised_huge_pages();
     abort_on_panic();
     raise_file_limit();
     end_with_parent()?;
@@ -137,6 +139,28 @@ fn sum_status_fields(names: &[&str]) -> u64 {
     String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10
 }
 
+/// Lets the mappings that ask for transparent huge pages have them, as lanes do. mimalloc is built to
+/// take none, and sees to that by switching them off for the whole process.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn allow_advised_huge_pages() {
+    /// `PR_THP_DISABLE_EXCEPT_ADVISED`, which Linux has had since 6.18.
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    let set_disabled = |is_disabled: libc::c_ulong, flags: libc::c_ulong| {
+        // SAFETY: it takes no pointer, and changes the contents of no memory.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, is_disabled, flags, 0usize, 0usize) == 0 }
+    };
+    if !set_disabled(1, EXCEPT_ADVISED) && huge_pages_need_advice() {
+        set_disabled(0, 0);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn huge_pages_need_advice() -> bool {
+    let mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    mode.is_ok_and(|it| it.contains("[madvise]"))
+}
+
 /// Has mimalloc, the program's allocator, give each page back to the system as soon as it is free.
 /// Resident memory then follows what is in use, and the cost is spread over the calls that free it.
 /// One periodic purge of everything would stall the event loop (`journal/040`).
@@ -150,5 +174,23 @@ pub fn purge_freed_pages_at_once() {
     // SAFETY: as above.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 64 << 10);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn huge_pages_that_the_allocator_has_switched_off_can_be_asked_for_again() {
+        let prctl = |option, value: usize| {
+            // SAFETY: neither option takes a pointer.
+            unsafe { libc::prctl(option, value, 0usize, 0usize, 0usize) }
+        };
+        prctl(libc::PR_SET_THP_DISABLE, 1);
+        allow_advised_huge_pages();
+        let is_wholly_disabled = prctl(libc::PR_GET_THP_DISABLE, 0) == 1;
+        assert!(!(is_wholly_disabled && huge_pages_need_advice()));
     }
 }
