@@ -2,10 +2,8 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::{ptr, thread};
 
 use anyhow::{Context, ensure};
 use cluster::{LaneId, StripeId};
@@ -14,16 +12,11 @@ use runtime::clock;
 use status::format;
 use stripe::StateDir;
 
-use crate::exit_helpers;
-
 /// A line for each panic: the Unix time in seconds, and the stripe and place that were being worked on.
 const CRASHES_FILE: &str = "crashes";
 /// A lane is rebuilt rather than caught up if the node has panicked twice within this long while
 /// working on it.
 const CRASH_WINDOW_S: u64 = 3600;
-const PREFAULT_THREADS: usize = 3;
-/// While one step runs, the event loop cannot map or unmap anything.
-const PREFAULT_STEP_BYTES: usize = 1 << 20;
 
 pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredState> {
     check_file_system(path, memory_bytes)?;
@@ -47,7 +40,6 @@ pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredSt
             format::count(found.lanes.len(), "lane")
         );
     }
-    prefault(found.lanes.iter().map(|(_, lane)| lane.addresses()).collect());
     let crashes = path.join(CRASHES_FILE);
     let crashing_lanes =
         lanes_that_keep_crashing(&fs::read_to_string(&crashes).unwrap_or_default(), unix_s());
@@ -63,27 +55,6 @@ pub fn open(path: &Path, memory_bytes: Option<u64>) -> anyhow::Result<RestoredSt
         free_bytes: StateDir::free_bytes,
         active_lane,
     })
-}
-
-/// Maps the pages of restored lanes, on other threads. Otherwise the node would take a page fault or two
-/// for each of its first requests, just when it has a backlog of them (`journal/084`).
-#[allow(unsafe_code)]
-fn prefault(lanes: Vec<Range<usize>>) {
-    let map_lane = |lane: Range<usize>| {
-        for start in lane.clone().step_by(PREFAULT_STEP_BYTES) {
-            let bytes = PREFAULT_STEP_BYTES.min(lane.end - start);
-            // SAFETY: this advice changes no byte. If the lane has been unmapped or shortened, it fails.
-            unsafe {
-                libc::madvise(ptr::without_provenance_mut(start), bytes, libc::MADV_POPULATE_READ)
-            };
-        }
-    };
-    for share in lanes.chunks(lanes.len().div_ceil(PREFAULT_THREADS).max(1)).map(<[_]>::to_vec) {
-        let _ = thread::Builder::new().name("prefault".into()).spawn(move || {
-            let _ = exit_helpers::unshare_files(0);
-            share.into_iter().for_each(map_lane);
-        });
-    }
 }
 
 /// Refuses anything but a tmpfs. On a disk, a write to a page that is being written back would stall

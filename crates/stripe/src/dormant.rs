@@ -1,7 +1,5 @@
 //! A lane's pages and unsaved deltas, with no holder serving them.
 
-use std::ops::Range;
-
 use crate::log::LaneLog;
 use crate::page_set::PageSet;
 use crate::pages::LanePages;
@@ -50,12 +48,6 @@ impl DormantLane {
     /// The memory that the lane's pages and log take.
     pub fn size_bytes(&self) -> u64 {
         self.pages.size_bytes() + self.log.size_bytes() as u64
-    }
-
-    /// Where the lane's pages are in the process's address space.
-    pub fn addresses(&self) -> Range<usize> {
-        let Range { start, end } = self.pages.bytes().as_ptr_range();
-        start.addr()..end.addr()
     }
 
     /// Writes a new label to the lane's files, if it has any.
