@@ -9,13 +9,14 @@ pub struct MemoryReservations {
     limits: GrowthLimits,
     /// An upper bound on what all lanes have reserved. It is made exact at each tick.
     total_bytes: u64,
-    /// The parity lanes' part of the total.
-    parity_bytes: u64,
+    /// The part of the total that is at each place. Which places are parities is not known until the
+    /// first map, and a restarted node has lanes before that.
+    bytes_by_place: Vec<u64>,
 }
 
 impl MemoryReservations {
     pub fn new() -> Self {
-        Self { limits: GrowthLimits::UNBOUNDED, total_bytes: 0, parity_bytes: 0 }
+        Self { limits: GrowthLimits::UNBOUNDED, total_bytes: 0, bytes_by_place: Vec::new() }
     }
 
     pub fn set_limits(&mut self, limits: GrowthLimits) {
@@ -33,7 +34,8 @@ impl MemoryReservations {
         let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let mut granted = limits.total_bytes.saturating_sub(self.total_bytes).min(wanted);
         if place >= limits.first_parity {
-            granted = granted.min(limits.parity_bytes.saturating_sub(self.parity_bytes));
+            let parities = self.bytes_by_place.iter().skip(limits.first_parity.into());
+            granted = granted.min(limits.parity_bytes.saturating_sub(parities.sum()));
         }
         self.add(place, granted);
         held + granted as u32
@@ -41,7 +43,8 @@ impl MemoryReservations {
 
     /// Replaces the totals with the sum of each lane's present reservation.
     pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
-        (self.total_bytes, self.parity_bytes) = (0, 0);
+        self.total_bytes = 0;
+        self.bytes_by_place.clear();
         lanes.for_each(|(lane, bytes)| self.add(lane.place, bytes));
     }
 
@@ -52,9 +55,28 @@ impl MemoryReservations {
     }
 
     fn add(&mut self, place: u8, bytes: u64) {
+        let place = usize::from(place);
+        self.bytes_by_place.resize(self.bytes_by_place.len().max(place + 1), 0);
+        self.bytes_by_place[place] += bytes;
         self.total_bytes += bytes;
-        if place >= self.limits.first_parity {
-            self.parity_bytes += bytes;
-        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::StripeId;
+
+    use super::*;
+
+    /// A restarted node counts its lanes before it has a map to tell it which are parities.
+    #[test]
+    fn lanes_that_were_counted_before_the_first_map_leave_the_parities_their_room() {
+        let mut reservations = MemoryReservations::new();
+        reservations.recount((0..6).map(|place| (LaneId { stripe: StripeId(0), place }, 100)));
+        let limits = GrowthLimits { parity_bytes: 230, first_parity: 4, ..GrowthLimits::UNBOUNDED };
+        reservations.set_limits(limits);
+
+        assert_eq!(reservations.reserve(4, 100, 120), 120);
+        assert_eq!(reservations.reserve(5, 100, 120), 110);
     }
 }
