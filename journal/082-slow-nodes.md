@@ -38,6 +38,6 @@ with a mark beside `draining`. Calling it absent would have reused more code, bu
   found a slow node that way. A wait now counts for its first 250 ms and at its end, and 42 did.
 - That comparing with the median peer was enough for overload. On eight separate machines, a flat-out bulk load put two healthy nodes on probation three times in 20 s, with answers of 42 to 99 ms.
   A saturated pod always has a longest queue. A delay must now be twice the pod's widespread hiccups ([083](083-timeouts-that-follow-the-pod.md)), or else last for 20 s.
-  That rule has a test on fake nodes, and has not been tried on those machines.
+  Two later bulk loads put nobody on probation, but ten calm minutes did ([057](057-slow-nodes-on-separate-machines.md)).
 
 [performance.md](../docs/performance.md#failures-and-slow-nodes) has the results.

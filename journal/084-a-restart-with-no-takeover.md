@@ -30,5 +30,5 @@ and a parity returns as an incoming holder beside its dead predecessor. The stri
 Only a node that said that it was stopping is resumed. One that crashed may have been crashed by a lane, and takes the older way back, which can refuse that lane. The price is that a node that is stopped for good
 is replaced after 0.25 s, and not 0.1 s.
 
-With that, the longest outage at 4 GiB was 0.42 s, while each node had its lanes within 0.15 s. The resumed node was slow to clear its backlog: a third of its time went to page faults in its own lanes. Three threads now map them in the background.
+With that, the longest outage at 4 GiB was 0.42 s, while each node had its lanes within 0.15 s. The resumed node was slow to clear its backlog: a third of its time went to page faults in its own lanes. Mapping them on other threads made that far worse, and was removed ([057](057-slow-nodes-on-separate-machines.md)).
 A sixth is checksums, since each restored page is checked before its first use, and that stays. [performance.md](../docs/performance.md#failures-and-slow-nodes) has the results.

@@ -63,6 +63,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [054 Catching up](054-catching-up.md) | A replay of deltas against a record of written pages. | |
 | [055 Lanes that outlive their process](055-lanes-in-files.md) | State directories: the undo log, mass restarts, and finding out an old copy. | |
 | [056 Large nodes on separate machines](056-large-nodes-on-separate-machines.md) | A pause, a restart and a death at 20 GiB a node, and the rebuild that is abandoned. | |
+| [057 Slow nodes and restarts on separate machines](057-slow-nodes-on-separate-machines.md) | Mapping lanes in the background against not doing so, a needless probation, and a slower rebuild. | |
 | [058 State directories, for operators](058-state-directories-for-operators.md) | Counting the files once, when a node is safe to stop, and SIGTERM. | |
 | [059 The price of a state directory](059-the-price-of-a-state-directory.md) | CPU and memory of the log, three tunings that failed, and what the first runs at a real size found. | The log, by 060 |
 | [060 A delta that is written once](060-a-delta-written-once.md) | A lane's log as its only copy of unsaved deltas, with no checkpoints. | |
