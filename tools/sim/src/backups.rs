@@ -69,6 +69,16 @@ impl World {
         Ok(())
     }
 
+    /// Reads every key of a cluster that has been lost with its map. The next one has a backup of its own.
+    pub fn check_final_backup(&mut self) -> Result<(), Violation> {
+        if self.scenario.backup.is_some() {
+            (0..self.workload.keys.len())
+                .try_for_each(|key| self.check_key_in_backup(KeyId(key), None))?;
+        }
+        self.backup_oracle = BackupOracle::default();
+        Ok(())
+    }
+
     fn check_key_in_backup(&mut self, id: KeyId, until: Option<TrueTime>) -> Result<(), Violation> {
         let (key, skew) = (&self.workload.keys[id.0], self.scenario.skew + millis(2));
         let oracle = &self.backup_oracle;

@@ -246,6 +246,9 @@ impl World {
         // The loss oracle excuses much after a fork, so check that only a store that lost data
         // causes one.
         assert!(follows || self.store.has_forgotten, "the map has forked by itself");
+        if self.loss_oracle.map.as_ref().is_some_and(|it| it.cluster != commit.after.cluster) {
+            self.check_final_backup()?;
+        }
         let forfeits = self.loss_oracle.record(commit, &self.processes, now)?;
         for id in (0..self.workload.keys.len()).map(KeyId) {
             let lane = commit.after.lane_of(self.workload.keys[id.0].slot);
