@@ -94,14 +94,17 @@ impl StatusJson {
         SlotSet(self.stranded_slots.iter().map(|range| range.first..=range.last).collect())
     }
 
-    /// The slots of the lanes that have another whole holder than in an `earlier` status, or `None` if
+    /// The slots of the lanes that a living node has given to another since an `earlier` status, or `None` if
     /// neither status shows any sign of a planned move.
     pub fn slots_moved_since(&self, earlier: &Self) -> Option<SlotSet> {
         let lanes = || {
             let pairs = earlier.stripes.iter().zip(&self.stripes);
             let places = pairs.flat_map(|(was, is)| was.places.iter().zip(&is.places));
             let held = places.filter_map(|(was, is)| was.as_ref().zip(is.as_ref()));
-            held.filter(|(was, is)| is.whole && was.address != is.address).map(|(_, is)| is)
+            let is_move = |(was, is): &(&LaneJson, &LaneJson)| {
+                is.whole && was.address != is.address && self.living_at(&was.address).is_some()
+            };
+            held.filter(is_move).map(|(_, is)| is)
         };
         let is_moving = earlier.stripes.iter().chain(&self.stripes).any(|stripe| stripe.moving);
         let slots = lanes().flat_map(|lane| &lane.slots).map(|&(first, last)| first..=last);

@@ -70,9 +70,16 @@ impl FaultInjector<'_> {
     fn await_refusals(&mut self, theirs: &SlotSet, before: &StatusJson) -> Result<SlotSet> {
         let cold_data = self.load.cold_data();
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
+        // A holder that was being moved may count as away too. That strands its own lane, and the
+        // whole stripe only if it makes k. A halt ends a move, perhaps before any status has shown it.
+        let makes_k = self.cluster.plan().k <= self.m() + 2;
+        let mut unexcused = None;
         let status = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
             let (lost, stranded) = (status.lost_slots(), status.stranded_slots());
+            let moved = status.slots_moved_since(before);
+            let is_excused = |slot| moved.as_ref().is_some_and(|it| makes_k || it.contains(slot));
+            unexcused = unexcused.or(stranded.iter().find(|&slot| !is_excused(slot)));
             // A planned move may have taken a lane from a victim just before the fault.
             let is_decided = !lost.0.is_empty() || status.health == "protected";
             ensure!(is_decided, "it is {}. {}", status.health, status.summary);
@@ -83,12 +90,8 @@ impl FaultInjector<'_> {
             }
             Ok(status)
         })?;
-        // A holder that was being moved may count as away too. That strands its own lane, and the
-        // whole stripe only if it makes k. A halt ends a move, perhaps before any status has shown it.
-        let (lost, moved) = (status.lost_slots(), status.slots_moved_since(before));
-        let makes_k = self.cluster.plan().k <= self.m() + 2;
-        let is_excused = |slot| moved.as_ref().is_some_and(|it| makes_k || it.contains(slot));
-        if let Some(slot) = status.stranded_slots().iter().find(|&slot| !is_excused(slot)) {
+        let lost = status.lost_slots();
+        if let Some(slot) = unexcused {
             bail!("slot {} is refused, although its owner did not fail", slot.0);
         }
         if let Some(slot) = lost.iter().find(|&slot| !theirs.contains(slot)) {
