@@ -69,6 +69,7 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [060 A delta that is written once](060-a-delta-written-once.md) | A lane's log as its only copy of unsaved deltas, with no checkpoints. | |
 | [061 Leases from the parities](061-leases-from-the-parities.md) | Asking fewer peers for grants, and a stale read on a fork that this uncovered. | |
 | [062 The budget after the changes](062-the-budget-after-the-changes.md) | Why a plain cache's CPU is still far off, and what many lanes and state directories cost. | |
+| [063 The last hundredths of memory](063-the-last-hundredths-of-memory.md) | How a small cluster went over 1.7x, and the spare room that a node's logs share. | |
 | [065 A backup with no fork](065-a-log-for-each-node.md) | Checkpoints whose spans have positions, a log for each node, and why a replaced owner needs no fence. | |
 | [066 Removing old backups](066-retention-without-a-leader.md) | Retention with no lock and no trusted clock, and how the simulator checks a backup. | |
 | [067 A restore is a job in the map](067-restoring-through-the-map.md) | Closed lanes, building them on other threads, and keeping them compressed. | |
