@@ -34,4 +34,5 @@ room that it kept before. These are single runs on a busy machine.
 
 ## What is left
 
-Rewrites flat out at 4+2 with 2 GB have no slack under the promise. [The published figures](../docs/performance.md#memory) say where they stand.
+Measured from outside, rewrites flat out at 4+2 with 2 GB peak at 1.71x, which is still over the promise. Steady rewrites reached 1.96x to 2.11x
+while builds and tests crowded the machine, on an earlier build too. Lanes that move away from starved nodes are a guess at the cause, and it is untested.

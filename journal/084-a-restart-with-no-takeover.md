@@ -32,3 +32,9 @@ is replaced after 0.25 s, and not 0.1 s.
 
 With that, the longest outage at 4 GiB was 0.42 s, while each node had its lanes within 0.15 s. The resumed node was slow to clear its backlog: a third of its time went to page faults in its own lanes. Mapping them on other threads made that far worse, and was removed ([057](057-slow-nodes-on-separate-machines.md)).
 A sixth is checksums, since each restored page is checked before its first use, and that stays. [performance.md](../docs/performance.md#failures-and-slow-nodes) has the results.
+
+## A replay behind a rebuild's debt
+
+A rebuild sends a span of 256 KiB whole if the rate limiter has any token. At a repair rate of 128 KiB/s that leaves two seconds of debt, which the replay to a
+returned node waited for, and meanwhile the rebuild could get a second span from every node. A test showed it on a busy machine: 4.0 MB of 12.6 were rebuilt, where a quarter is allowed.
+Replays may now overdraw the bucket by 512 KiB, which the rebuild pays back. The most rebuilt fell from 4.4 MB in 12 runs to 1.9 MB in 20.
