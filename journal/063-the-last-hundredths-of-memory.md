@@ -34,5 +34,8 @@ room that it kept before. These are single runs on a busy machine.
 
 ## What is left
 
+**These savings are not in the tree.** They are `9dc86afb` and its successor, and were taken out together with a change to replays, when a
+fault test failed with all three in ([084](084-a-restart-with-no-takeover.md)). That change is the likely cause, but they were not tried apart.
+
 Measured from outside, rewrites flat out at 4+2 with 2 GB peak at 1.71x, which is still over the promise. Steady rewrites reached 1.96x to 2.11x
 while builds and tests crowded the machine, on an earlier build too. Lanes that move away from starved nodes are a guess at the cause, and it is untested.

@@ -38,3 +38,7 @@ A sixth is checksums, since each restored page is checked before its first use, 
 A rebuild sends a span of 256 KiB whole if the rate limiter has any token. At a repair rate of 128 KiB/s that leaves two seconds of debt, which the replay to a
 returned node waited for, and meanwhile the rebuild could get a second span from every node. A test showed it on a busy machine: 4.0 MB of 12.6 were rebuilt, where a quarter is allowed.
 Replays may now overdraw the bucket by 512 KiB, which the rebuild pays back. The most rebuilt fell from 4.4 MB in 12 runs to 1.9 MB in 20.
+
+**That change, `d7d10182`, was taken out again**, so the wait remains. With it and the savings of [063](063-the-last-hundredths-of-memory.md), a node that crashed again 0.14 s after getting
+its lanes back recovered only 6 of 11, and the rest were rebuilt. Of 16 runs of that test at once, 15 did not end in 22 s, against one without those changes. A guess is that a quick
+return uncovers a fault that is there already.

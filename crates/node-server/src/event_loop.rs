@@ -50,8 +50,6 @@ pub struct EventLoop {
     prefaulter: Prefaulter,
     metrics: Option<NodeMetricsServer>,
     housekeeping_at: MonoTime,
-    /// Whether the node has yet to get its first map.
-    is_starting: bool,
     /// When the last wait ended.
     woke: MonoTime,
 }
@@ -93,7 +91,6 @@ impl EventLoop {
             prefaulter: Prefaulter::spawn(),
             metrics,
             housekeeping_at: MonoTime::default(),
-            is_starting: true,
             woke: clock::instant(),
         })
     }
@@ -192,10 +189,6 @@ impl EventLoop {
     }
 
     fn do_housekeeping(&mut self) {
-        if self.is_starting && self.node.map().is_some() {
-            self.is_starting = false;
-            runtime::process::forget_startup_pages();
-        }
         if let Some(metrics) = &self.metrics {
             let is_member = |map: &ClusterMap| map.members.contains_key(&self.node.id());
             let ready = self.node.map().is_some_and(is_member);

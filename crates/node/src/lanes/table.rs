@@ -240,7 +240,7 @@ impl LaneTable {
             self.resources.reservations.count_at_least(dir.used_bytes());
         }
         self.bound_replay_logs(now);
-        self.resources.buffers.tick();
+        self.resources.buffers.undo.tick();
         // A directory that has been removed still serves the lanes that are open, and makes no more.
         self.state_dir.iter_mut().for_each(|dir| _ = dir.tick());
     }

@@ -250,7 +250,7 @@ impl Parity {
         if self.apply_up_to(self.step_bytes(), &mut io.shared_buffers().undo).is_pending() {
             return Poll::Pending;
         }
-        self.log.trim(&mut io.shared_buffers().lent_log_bytes);
+        self.log.trim();
         if self.is_whole() {
             self.pages.trim(self.length());
         }
