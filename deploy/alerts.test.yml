@@ -129,7 +129,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'stripewell_evictions_suspended{instance="a"}', values: 0 1 0 0 1x5 }
+      - { series: 'stripewell_replacements_suspended{instance="a"}', values: 0 1 0 0 1x5 }
     alert_rule_test:
       - { alertname: StripewellControllerCutOff, eval_time: 3m }
       - alertname: StripewellControllerCutOff
@@ -137,7 +137,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: a }
             exp_annotations:
-              summary: "a has suspended evictions. Check its network."
+              summary: "a has suspended replacements. Check its network."
 
   - interval: 1m
     input_series:

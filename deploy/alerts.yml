@@ -148,11 +148,11 @@ groups:
           summary: "No controller can read and write the map. Clients are served, but a failure would not be repaired."
 
       - alert: StripewellControllerCutOff
-        expr: stripewell_evictions_suspended == 1
+        expr: stripewell_replacements_suspended == 1
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has suspended evictions. Check its network."
+          summary: "{{ $labels.instance }} has suspended replacements. Check its network."
 
       - alert: StripewellProcessDown
         expr: up{job=~"stripewell-(node|controller)"} == 0

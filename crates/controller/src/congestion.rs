@@ -1,6 +1,6 @@
 //! Detects pods whose network is overloaded (`journal/030`).
 //!
-//! Dropped packets look like silence, and an eviction adds a rebuild to the load that drops them.
+//! Dropped packets look like silence, and a replacement adds a rebuild to the load that drops them.
 //! So the failure detector needs a sign of congestion that real faults do not give. A broken link
 //! stays broken, and a paused node stops sending heartbeats. Only under congestion do links all
 //! over a pod stall and recover by themselves, between nodes that never miss a heartbeat.

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::timeouts::EVICTION_TIMEOUT;
+use cluster::timeouts::REPLACEMENT_TIMEOUT;
 use cluster::{Member, MonoTime, PodId};
 
 const HALF_LIFE: Duration = Duration::from_secs(20);
@@ -70,7 +70,7 @@ impl JitterHistory {
         let pod = self.pods.entry(ends[0].pod).or_default();
         let hosts = ends.map(|end| &end.profile.host);
         // A node that was away for longer had failed, and is no reason to wait for the next one.
-        if length < EVICTION_TIMEOUT && length > pod.longest.get(now) {
+        if length < REPLACEMENT_TIMEOUT && length > pod.longest.get(now) {
             tracing::debug!("a hiccup of {length:.0?} from {} to {}", hosts[0], hosts[1]);
             pod.longest.record(length, now);
         }
@@ -86,7 +86,7 @@ impl JitterHistory {
         pod.disjoint.sort_by_key(|hiccup| Reverse(hiccup.length));
         pod.disjoint.truncate(MIN_DISJOINT_HICCUPS);
         if let Some(shortest) = pod.disjoint.get(MIN_DISJOINT_HICCUPS - 1)
-            && shortest.length < EVICTION_TIMEOUT
+            && shortest.length < REPLACEMENT_TIMEOUT
         {
             pod.widespread.record(shortest.length, now);
         }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{EVICTION_TIMEOUT, PROBE_AFTER_SILENCE};
+use cluster::timeouts::{PROBE_AFTER_SILENCE, REPLACEMENT_TIMEOUT};
 use cluster::{MonoTime, NodeId, PodId};
 
 use crate::detector::FailureDetector;
@@ -121,7 +121,7 @@ impl<'a> ProberCandidates<'a> {
     }
 
     /// Chooses who probes `node`. Nodes of its pod come first, since they already have links to it.
-    /// Others are added only after the eviction timeout, and always the same ones, so that probing
+    /// Others are added only after the replacement timeout, and always the same ones, so that probing
     /// opens few connections.
     fn choose(&self, node: NodeId, reason: ProbeReason) -> Vec<NodeId> {
         let members = &self.evidence.map.members;
@@ -132,7 +132,7 @@ impl<'a> ProberCandidates<'a> {
         let is_apart = |other: &NodeId| members[other].profile.host != members[&node].profile.host;
         let mut chosen: Vec<_> =
             ring_after(pod_nodes, node).filter(is_apart).take(PROBERS_PER_NODE).collect();
-        if self.evidence.silence(node) >= EVICTION_TIMEOUT {
+        if self.evidence.silence(node) >= REPLACEMENT_TIMEOUT {
             let others = ring_after(&self.everyone, node).filter(|other| !chosen.contains(other));
             let others: Vec<_> = others.take(PROBERS_PER_NODE - chosen.len()).collect();
             chosen.extend(others);

@@ -112,7 +112,7 @@ impl ControllerClient {
     }
 }
 
-/// A controller that has no map, has suspended evictions or misses nodes may itself be cut off.
+/// A controller that has no map, has suspended replacements or misses nodes may itself be cut off.
 fn has_full_view(status: &ClusterStatus) -> bool {
     let up = status.nodes.iter().filter(|node| node.state == cluster::MemberState::Up).count();
     status.version.is_some() && status.suspended_reason.is_none() && living(status) == up

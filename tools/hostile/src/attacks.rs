@@ -77,7 +77,7 @@ pub fn run_seed(
     }
     let members = attacker.cluster.map().members.values();
     let away = members.filter(|member| member.state != cluster::MemberState::Up).count();
-    ensure!(away <= usize::from(crash_before < ATTACKS_PER_SEED), "a living node was evicted");
+    ensure!(away <= usize::from(crash_before < ATTACKS_PER_SEED), "a living node was replaced");
     Ok(attacker.cluster.longest_turn())
 }
 

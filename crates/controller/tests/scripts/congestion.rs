@@ -74,7 +74,7 @@ fn congestion_costs_no_lane_and_halts_no_stripe() {
 }
 
 #[test]
-fn under_congestion_a_crash_is_evicted_at_once_and_silence_after_ten_seconds() {
+fn under_congestion_a_crash_is_replaced_at_once_and_silence_after_ten_seconds() {
     let (mut cluster, mut jam, _) = congested();
     cluster.set([0], Killed);
     assert!(jam.last(&mut cluster, ms(1000), |cluster| cluster.lanes(0) == 0) <= ms(20));
@@ -85,7 +85,7 @@ fn under_congestion_a_crash_is_evicted_at_once_and_silence_after_ten_seconds() {
 }
 
 #[test]
-fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_evicted() {
+fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_replaced() {
     let (mut cluster, mut jam, _) = congested();
     (1..SPARED).for_each(|peer| cluster.cut(0, peer));
     assert!(jam.last(&mut cluster, ms(30_000), |cluster| cluster.lanes(0) == 0) < ms(20_000));
@@ -110,6 +110,6 @@ fn after_congestion_the_wait_for_silence_fades_back_to_half_a_second() {
         cluster.heal();
         cluster.run(ms(calm_ms));
         cluster.set([0], Paused);
-        assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) < ms(longest_ms));
+        assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(longest_ms));
     }
 }

@@ -1,4 +1,4 @@
-//! Who is evicted, and when.
+//! Who is replaced, and when.
 
 use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
@@ -8,11 +8,11 @@ use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 #[test]
-fn two_crashes_are_evicted_at_once() {
+fn two_crashes_are_replaced_at_once() {
     let mut cluster = TestCluster::of(8);
     cluster.set([2, 5], Killed);
     assert!(
-        cluster.until("both are evicted", |cluster| cluster.lanes(2) + cluster.lanes(5) == 0)
+        cluster.until("both are replaced", |cluster| cluster.lanes(2) + cluster.lanes(5) == 0)
             <= ms(20)
     );
     cluster.settle();
@@ -36,7 +36,7 @@ fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
     let mut cluster = TestCluster::of(6);
     cluster.set([0], Paused);
     cluster.restart(0);
-    assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) < ms(400));
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(400));
     assert_eq!((cluster.lanes(6), cluster.member_state(0)), (cluster.map().stripes.len(), None));
     cluster.settle();
 }
@@ -51,10 +51,10 @@ fn a_second_node_with_the_address_of_a_living_one_is_turned_away() {
 }
 
 #[test]
-fn silence_evicts_after_about_half_a_second() {
+fn silence_replaces_after_about_half_a_second() {
     let mut cluster = TestCluster::of(8);
     cluster.set([3], Paused);
-    let took = cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0);
+    let took = cluster.until("it is replaced", |cluster| cluster.lanes(3) == 0);
     assert!((ms(400)..ms(700)).contains(&took), "{took:?}");
 
     cluster.set([3], Running);
@@ -87,7 +87,7 @@ fn the_last_slack_goes_only_to_long_silence() {
     );
 
     assert!(
-        cluster.until("both are evicted", |cluster| cluster.lanes(0) + cluster.lanes(1) == 0)
+        cluster.until("both are replaced", |cluster| cluster.lanes(0) + cluster.lanes(1) == 0)
             < ms(2000)
     );
 }
@@ -155,7 +155,7 @@ fn a_node_that_only_the_controller_cannot_hear_is_kept() {
 fn the_node_common_to_most_stalls_is_blamed_and_gets_no_lanes_until_its_links_heal() {
     let mut cluster = TestCluster::of(8);
     (1..4).for_each(|peer| cluster.cut(0, peer));
-    assert!(cluster.until("it is evicted", |cluster| cluster.lanes(0) == 0) < ms(1000));
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(1000));
     cluster.settle();
 
     let repaired = cluster.map();
@@ -173,10 +173,10 @@ fn one_bad_link_costs_one_end_whichever_controller_looks() {
     cluster.add_controller();
     cluster.cut(2, 6);
     cluster.run(ms(20_000));
-    let was_evicted = |node| {
+    let was_replaced = |node| {
         cluster.stored.iter().any(|(_, map)| map.members[&NodeId(node)].state != MemberState::Up)
     };
-    assert_eq!((0..8).filter(|&node| was_evicted(node)).count(), 1);
+    assert_eq!((0..8).filter(|&node| was_replaced(node)).count(), 1);
     assert_eq!(cluster.status().health, Health::Protected);
 }
 
@@ -185,7 +185,7 @@ fn a_node_that_keeps_failing_waits_longer_each_time() {
     let mut cluster = TestCluster::of(8);
     let relapse = |cluster: &mut TestCluster| {
         cluster.set([3], Paused);
-        cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0);
+        cluster.until("it is replaced", |cluster| cluster.lanes(3) == 0);
         cluster.set([3], Running);
         cluster.until("it has lanes again", |cluster| cluster.lanes(3) > 0)
     };
@@ -194,7 +194,7 @@ fn a_node_that_keeps_failing_waits_longer_each_time() {
 }
 
 #[test]
-fn when_many_nodes_run_late_none_is_evicted_for_being_later_still() {
+fn when_many_nodes_run_late_none_is_replaced_for_being_later_still() {
     let mut cluster = TestCluster::of(12);
     let before = cluster.map();
     for (node, pause) in (0..12).zip([400, 400, 800, 1200, 1500, 1500].into_iter().cycle()) {
@@ -207,7 +207,7 @@ fn when_many_nodes_run_late_none_is_evicted_for_being_later_still() {
 }
 
 #[test]
-fn a_controller_that_hears_a_minority_evicts_none_for_silence() {
+fn a_controller_that_hears_a_minority_replaces_none_for_silence() {
     let mut cluster = TestCluster::of(24);
     cluster.set(0..13, Paused);
     cluster.run(ms(30_000));
@@ -239,7 +239,7 @@ fn an_unfinished_parity_restarts_when_a_data_lane_changes_owner() {
     cluster.run(ms(1000));
     let first = cluster.map();
     cluster.set([1], Killed);
-    cluster.until("it is evicted", |cluster| cluster.lanes(1) == 0);
+    cluster.until("it is replaced", |cluster| cluster.lanes(1) == 0);
 
     let mut restarts = 0;
     for (was, is) in first.stripes.iter().zip(&cluster.map().stripes) {
@@ -276,7 +276,7 @@ fn two_crashes_among_a_thousand_nodes_touch_only_their_own_stripes() {
     let (before, lanes) = (cluster.map(), cluster.lanes(17) + cluster.lanes(400));
     cluster.set([17, 400], Killed);
     assert!(
-        cluster.until("both are evicted", |cluster| cluster.lanes(17) + cluster.lanes(400) == 0)
+        cluster.until("both are replaced", |cluster| cluster.lanes(17) + cluster.lanes(400) == 0)
             <= ms(20)
     );
     assert!(MapChange::diff(&before, &cluster.map()).stripes.len() <= lanes);

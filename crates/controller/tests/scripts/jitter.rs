@@ -24,9 +24,9 @@ impl TestCluster {
         self.run(ms(200));
     }
 
-    fn time_to_evict(&mut self, node: usize) -> Duration {
+    fn time_to_replace(&mut self, node: usize) -> Duration {
         self.freeze_under_load(&[node]);
-        self.until("it is evicted", |cluster| cluster.lanes(node) == 0)
+        self.until("it is replaced", |cluster| cluster.lanes(node) == 0)
     }
 }
 
@@ -36,10 +36,10 @@ fn calm(mut cluster: TestCluster) -> TestCluster {
 }
 
 #[test]
-fn in_a_calm_pod_a_frozen_node_is_evicted_within_a_fifth_of_a_second() {
+fn in_a_calm_pod_a_frozen_node_is_replaced_within_a_fifth_of_a_second() {
     let mut cluster = calm(TestCluster::of(8));
     let before = cluster.stored.len();
-    assert!(cluster.time_to_evict(3) < ms(200));
+    assert!(cluster.time_to_replace(3) < ms(200));
     cluster.settle();
     let states = cluster.stored[before..].iter().map(|(_, map)| map.members[&NodeId(3)].state);
     assert!(states.into_iter().all(|state| state == MemberState::Silent));
@@ -47,17 +47,17 @@ fn in_a_calm_pod_a_frozen_node_is_evicted_within_a_fifth_of_a_second() {
 
 #[test]
 fn a_pod_is_not_taken_for_calm_when_it_is_new_or_its_controller_has_been_late() {
-    assert!(TestCluster::of(8).time_to_evict(3) >= ms(400));
+    assert!(TestCluster::of(8).time_to_replace(3) >= ms(400));
 
     let mut cluster = calm(TestCluster::of(8));
     cluster.controllers[0].paused = true;
     cluster.run(ms(120));
     cluster.controllers[0].paused = false;
-    assert!(cluster.time_to_evict(3) >= ms(400));
+    assert!(cluster.time_to_replace(3) >= ms(400));
 }
 
 #[test]
-fn no_node_is_evicted_early_where_that_would_refuse_writes() {
+fn no_node_is_replaced_early_where_that_would_refuse_writes() {
     let one_parity =
         TestCluster::formed(ErasureCode { k: 4, m: 1 }, (0..8).map(|n| profile(n, 1, None)));
     let cases =
@@ -79,15 +79,15 @@ fn after_a_short_hiccup_a_longer_one_costs_nothing_until_the_pod_has_calmed_down
     assert_eq!(cluster.map(), before);
 
     cluster.run(ms(60_000));
-    assert!(cluster.time_to_evict(3) < ms(200));
+    assert!(cluster.time_to_replace(3) < ms(200));
 }
 
 #[test]
-fn one_real_freeze_does_not_slow_the_next_eviction() {
+fn one_real_freeze_does_not_slow_the_next_replacement() {
     let mut cluster = calm(TestCluster::of(8));
     cluster.hiccup(&[1], ms(1000));
     cluster.settle();
-    assert!(cluster.time_to_evict(3) < ms(200));
+    assert!(cluster.time_to_replace(3) < ms(200));
 }
 
 #[test]
@@ -98,12 +98,12 @@ fn where_hiccups_are_widespread_a_stall_of_a_second_costs_nothing() {
     cluster.run(ms(6000));
     cluster.hiccup(&[0], ms(1000));
     assert_eq!(cluster.map(), before);
-    assert!(cluster.time_to_evict(3) < ms(3100));
+    assert!(cluster.time_to_replace(3) < ms(3100));
 }
 
 #[test]
-fn one_bad_host_does_not_put_off_the_eviction_of_another_beyond_half_a_second() {
+fn one_bad_host_does_not_put_off_the_replacement_of_another_beyond_half_a_second() {
     let mut cluster = TestCluster::of(24);
     (0..20).for_each(|_| cluster.hiccup(&[1], ms(350)));
-    assert!(cluster.time_to_evict(3) < ms(600));
+    assert!(cluster.time_to_replace(3) < ms(600));
 }

@@ -38,7 +38,7 @@ impl TestCluster {
 fn a_slow_node_is_named_and_loses_its_lanes_until_it_is_well() {
     let mut cluster = TestCluster::of(8);
     cluster.slow_down(3);
-    assert!(cluster.until("it is evicted", |cluster| cluster.lanes(3) == 0) < ms(300));
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(3) == 0) < ms(300));
     cluster.run(ms(60_000));
     assert_eq!((cluster.lanes(3), cluster.slow_nodes()), (0, vec![3]));
 
@@ -81,7 +81,7 @@ fn slowness_never_costs_a_stripe_its_last_slack() {
     assert!(cluster.slow_nodes() == [1] && cluster.lanes(1) > 0);
 
     cluster.hold_rebuilds(false);
-    cluster.until("it is evicted", |cluster| cluster.lanes(1) == 0);
+    cluster.until("it is replaced", |cluster| cluster.lanes(1) == 0);
     assert_eq!(cluster.fewest_whole(), 5);
 }
 
@@ -131,7 +131,7 @@ fn a_node_with_a_hot_key_is_left_alone() {
 }
 
 #[test]
-fn when_several_hosts_are_slow_at_once_none_is_evicted() {
+fn when_several_hosts_are_slow_at_once_none_is_replaced() {
     for (nodes, slow) in [(8, 2), (24, 3), (24, 11)] {
         let mut cluster = TestCluster::of(nodes);
         let before = cluster.map();
@@ -142,7 +142,7 @@ fn when_several_hosts_are_slow_at_once_none_is_evicted() {
 }
 
 #[test]
-fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_evicted() {
+fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_replaced() {
     let mut cluster = TestCluster::of(12);
     let before = cluster.map();
     let saturate = |cluster: &mut TestCluster, seconds: usize| {
@@ -187,7 +187,7 @@ fn slowness_that_follows_the_lanes_is_chased_ever_more_slowly() {
     let chase = |node| {
         cluster.speed_up();
         cluster.slow_down(node);
-        cluster.until("it is evicted", |cluster| cluster.lanes(node) == 0).as_secs()
+        cluster.until("it is replaced", |cluster| cluster.lanes(node) == 0).as_secs()
     };
     assert_eq!([0, 1, 2, 3, 4].map(chase), [0, 4, 8, 16, 32]);
 }

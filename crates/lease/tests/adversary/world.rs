@@ -178,10 +178,10 @@ impl World {
         let newcomer = Holder { node, incarnation, whole: false, stand_in, reopened_from: None };
         let place = self.rng.usize(..stripe.places.len());
         let others_whole = stripe.placed().filter(|&(at, it)| it.whole && usize::from(at) != place);
-        let may_evict = others_whole.count() >= k;
+        let may_replace = others_whole.count() >= k;
 
         match (self.rng.usize(..6), stripe.incoming) {
-            (0 | 1, _) if may_evict => {
+            (0 | 1, _) if may_replace => {
                 stripe.incoming = None;
                 stripe.places[place] = Some(newcomer).filter(|_| place < k || !stand_in);
             }

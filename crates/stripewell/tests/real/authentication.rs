@@ -106,7 +106,7 @@ fn only_the_secret_opens_the_inner_doors_and_no_log_holds_it() -> Result<()> {
 #[test]
 fn a_relay_at_a_dead_nodes_address_is_not_admitted() -> Result<()> {
     let mut cluster = locked_cluster()?;
-    // With no controller to evict it, its peers go on dialling the dead node.
+    // With no controller to replace it, its peers go on dialling the dead node.
     cluster.kill(ProcessId::Controller(0));
     cluster.kill(ProcessId::Node(1));
     let relay = TcpListener::bind(cluster.supervised(ProcessId::Node(1)).peer.address())?;

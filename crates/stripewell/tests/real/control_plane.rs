@@ -155,7 +155,7 @@ fn members(status: &ClusterStatus) -> Vec<&str> {
 }
 
 #[test]
-fn a_controller_that_wakes_from_a_pause_evicts_nobody() {
+fn a_controller_that_wakes_from_a_pause_replaces_nobody() {
     with_cluster(on_etcd(2), |cluster, oracle| {
         oracle.during(|| {
             cluster.pause(ProcessId::Controller(0));

@@ -94,7 +94,7 @@ fn a_node_whose_round_trips_outlast_any_lease_still_answers_a_pipeline() {
         |cluster, _| {
             let mut owner = RawClient::connect(cluster.address(0))?;
             let key = owner.own_key()?;
-            // With no controller, nobody is evicted for being slow.
+            // With no controller, nobody is replaced for being slow.
             cluster.kill(ProcessId::Controller(0));
             let others: Vec<ProcessId> = cluster.nodes().skip(1).map(ProcessId::Node).collect();
             set_links(

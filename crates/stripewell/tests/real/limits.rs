@@ -237,7 +237,7 @@ fn overwrite(cluster: &TestCluster) -> Result<()> {
 }
 
 #[test]
-fn overload_evicts_nobody() {
+fn overload_replaces_nobody() {
     let mut cluster = TestCluster::start(ClusterPlan::new(BINARY)).unwrap();
     overload(&mut cluster).unwrap();
 }

@@ -1,4 +1,4 @@
-//! Scripts that once crashed a node, hung it, or got it evicted.
+//! Scripts that once crashed a node, hung it, or got it replaced.
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
@@ -17,10 +17,10 @@ fn colliding_word(number: usize) -> String {
     format!("{digits:_<100}")
 }
 
-/// A cluster of small nodes, in which none may end or be evicted.
+/// A cluster of small nodes, in which none may end or be replaced.
 fn survives(attack: impl FnOnce(&mut RawClient) -> Result<()>) {
     let node_flags = vec!["--memory".into(), "128MiB".into()];
-    // Brief silence evicts only where a stripe has slack to spare.
+    // Brief silence replaces only where a stripe has slack to spare.
     with_cluster(ClusterPlan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
         let mut client = RawClient::connect(cluster.address(0))?;

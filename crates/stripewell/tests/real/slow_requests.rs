@@ -14,9 +14,9 @@ use crate::program::{BINARY, small_plan};
 /// Tens of milliseconds, and well within a script's budget.
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 
-/// Has a client `hog` one node, while others write. No node may be evicted.
-fn evicts_nobody(hog: impl FnOnce(&mut RawClient, &str) -> Result<()>) {
-    // Brief silence evicts only where a stripe has slack to spare.
+/// Has a client `hog` one node, while others write. No node may be replaced.
+fn replaces_nobody(hog: impl FnOnce(&mut RawClient, &str) -> Result<()>) {
+    // Brief silence replaces only where a stripe has slack to spare.
     with_cluster(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
@@ -44,16 +44,16 @@ fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
 }
 
 #[test]
-fn a_pipeline_of_slow_scripts_evicts_nobody() {
-    evicts_nobody(|client, key| {
+fn a_pipeline_of_slow_scripts_replaces_nobody() {
+    replaces_nobody(|client, key| {
         client.send(&["EVAL", SLOW_SCRIPT, "1", key], 150)?;
         (0..150).try_for_each(|_| client.reply().map(drop))
     });
 }
 
 #[test]
-fn a_transaction_of_slow_scripts_is_rolled_back_and_evicts_nobody() {
-    evicts_nobody(|client, key| {
+fn a_transaction_of_slow_scripts_is_rolled_back_and_replaces_nobody() {
+    replaces_nobody(|client, key| {
         overrun(client, key)?;
         ensure!(client.call(&["EXISTS", key])? == "0", "its write was kept");
         Ok(())

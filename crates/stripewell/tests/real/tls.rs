@@ -120,7 +120,7 @@ fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
 }
 
 #[test]
-fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_evicts_nobody() -> Result<()> {
+fn a_flood_of_hellos_at_every_port_keeps_nobody_out_and_replaces_nobody() -> Result<()> {
     let certificates = TestCertificates::naming("127.0.0.1")?;
     let mut cluster = certificates.cluster()?;
     let (node, controller) =

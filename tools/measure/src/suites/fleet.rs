@@ -21,7 +21,7 @@ pub fn suite() -> Suite {
         Experiment::new(nodes.to_string(), OURS, move |trial| fleet(trial, nodes))
             .row(Figure::ReadySeconds, &case, &[Goal::under(60.0)])
             .row(Figure::IdleCpuPercent, &case, &[Goal::under(0.5)])
-            .row(Figure::FalseEvictions, &case, &[Goal::under(0.0)])
+            .row(Figure::FalseReplacements, &case, &[Goal::under(0.0)])
             .row(Figure::ReadOutageMs, &kills, &[Goal::under(250.0)])
             .row(Figure::WriteOutageMs, &kills, &[Goal::under(1000.0)])
             .row(Figure::ProtectionSeconds, &kills, &[])
@@ -64,12 +64,12 @@ fn fleet(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
     let (fault, calm, aftermath) = (NodeFault::TwoKills, trial.seconds(3), trial.seconds(6));
     let run = FailoverRun { fault, keys, rate: RATE, calm, aftermath }.run(&servers)?;
 
-    // An evicted node comes back with a new id, so it is missing here too.
+    // A replaced node comes back with a new id, so it is missing here too.
     let survivors = living(&servers)?.into_iter().filter(|id| founders.contains(id)).count();
     Ok(run
         .with(Figure::ReadySeconds, servers.took_to_start.as_secs_f64())
         .with(Figure::IdleCpuPercent, 100.0 * idle_cores / nodes as f64)
-        .with(Figure::FalseEvictions, (nodes - 2).saturating_sub(survivors) as f64))
+        .with(Figure::FalseReplacements, (nodes - 2).saturating_sub(survivors) as f64))
 }
 
 fn living(servers: &RunningCluster) -> anyhow::Result<Vec<String>> {

@@ -1,4 +1,4 @@
-//! How soon writes are quick again when a node turns slow, and whether a calm cluster evicts anyone.
+//! How soon writes are quick again when a node turns slow, and whether a calm cluster replaces anyone.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -47,7 +47,7 @@ pub fn suite() -> Suite {
             slow("stutter", SlowFault::Stutter, "stopped for 200 ms in every 225"),
             slow("delay", SlowFault::Delay, "100 ms of delay to its peers"),
             Experiment::new("calm", Contender::OURS, stay_calm)
-                .row(Figure::FalseEvictions, "five calm minutes", &[Goal::under(0.0)])
+                .row(Figure::FalseReplacements, "five calm minutes", &[Goal::under(0.0)])
                 .row(Figure::MaxMs, "five calm minutes", &[]),
         ],
     }
@@ -127,6 +127,6 @@ fn stay_calm(trial: &Trial) -> anyhow::Result<RunResult> {
     let verdicts = ["is silent", "is cut off", "is slow"].map(|words| log.matches(words).count());
     let total = &report.phases[0].total;
     Ok(RunResult::default()
-        .with(Figure::FalseEvictions, verdicts.into_iter().sum::<usize>() as f64)
+        .with(Figure::FalseReplacements, verdicts.into_iter().sum::<usize>() as f64)
         .with(Figure::MaxMs, total.read_outage_ms.max(total.write_outage_ms)))
 }

@@ -20,7 +20,7 @@ use crate::time::millis;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScriptedScenario {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
-    EvictLeasedOwner,
+    ReplaceLeasedOwner,
     /// The grants that an owner asked for reach it only after it has been replaced.
     LateGrant,
     /// An owner is replaced for a silence that has just ended, so it is taking writes again. The
@@ -30,12 +30,12 @@ pub enum ScriptedScenario {
     LeaseWithoutStore,
     /// An owner is replaced without learning of it. Then the store loses that change, and a new
     /// controller hears only the old owner.
-    StoreForgetsEviction,
+    StoreForgetsReplacement,
     /// A few nodes hear of a change that the store then loses, and the rest hear of another.
     ForkedMap,
     /// A halted owner retracts a write that its parities hold. The store accepts no swap until the
-    /// halt is over and the owner is due for eviction.
-    EvictAfterHalt,
+    /// halt is over and the owner is due for replacement.
+    ReplaceAfterHalt,
     /// A new owner's cut reaches only the parity that has nothing to undo. The owner then writes,
     /// and dies.
     HalfCut,
@@ -44,8 +44,8 @@ pub enum ScriptedScenario {
     /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
     /// once more.
     StaleResidual,
-    /// An evicted parity goes on asking the owners for pages.
-    EvictedParityAsks,
+    /// A replaced parity goes on asking the owners for pages.
+    ReplacedParityAsks,
     /// A node is away until the map has dropped it.
     DroppedNodeReturns,
     /// Every node is restarted, and one finds its lanes tampered with in a way that its directory
@@ -88,19 +88,19 @@ impl ScenarioRoles {
 impl ScriptedScenario {
     /// Some scenarios are listed twice, because they reach their goal less often.
     pub const ALL: &[Self] = &[
-        Self::EvictLeasedOwner,
+        Self::ReplaceLeasedOwner,
         Self::LateGrant,
         Self::LookBackPastCut,
         Self::LeaseWithoutStore,
-        Self::StoreForgetsEviction,
+        Self::StoreForgetsReplacement,
         Self::ForkedMap,
-        Self::EvictAfterHalt,
+        Self::ReplaceAfterHalt,
         Self::HalfCut,
         Self::HalfCut,
         Self::UnsavedFold,
         Self::StaleResidual,
         Self::StaleResidual,
-        Self::EvictedParityAsks,
+        Self::ReplacedParityAsks,
         Self::DroppedNodeReturns,
         Self::TamperedRestart(Tampering::OverwriteLanesWithCopy),
         Self::TamperedRestart(Tampering::OverwritePagesWithCopy),
@@ -116,7 +116,7 @@ impl ScriptedScenario {
     pub fn lengths(self) -> (Duration, Duration) {
         match self {
             Self::DroppedNodeReturns => (millis(500), millis(36_000)),
-            Self::StoreForgetsEviction | Self::ForkedMap | Self::EvictAfterHalt => {
+            Self::StoreForgetsReplacement | Self::ForkedMap | Self::ReplaceAfterHalt => {
                 (millis(3500), millis(5000))
             }
             _ => (millis(2000), millis(3000)),
@@ -128,7 +128,7 @@ impl ScriptedScenario {
         script.now(Fault::FocusLoad(roles.lane));
         let (owner, whole_run) = (roles.owner, self.lengths().1);
         match self {
-            Self::EvictLeasedOwner => script.partition(vec![owner], script.nodes(), whole_run),
+            Self::ReplaceLeasedOwner => script.partition(vec![owner], script.nodes(), whole_run),
             Self::LateGrant => {
                 let (held_up, cut_off) = (millis(1200), millis(30) + script.trips(2, 4));
                 script.load_burst(Duration::ZERO, 20);
@@ -144,9 +144,9 @@ impl ScriptedScenario {
                 let rest = rest.concat().into_iter().filter(|actor| *actor != owner).collect();
                 script.partition(vec![owner, ActorId::Controller(0)], rest, whole_run);
             }
-            Self::StoreForgetsEviction => restore(owner, whole_run, script),
+            Self::StoreForgetsReplacement => restore(owner, whole_run, script),
             Self::ForkedMap => fork(roles, script),
-            Self::EvictAfterHalt => halt(roles, whole_run, script),
+            Self::ReplaceAfterHalt => halt(roles, whole_run, script),
             Self::HalfCut => {
                 script.load_burst(Duration::ZERO, 10);
                 script.now(Fault::Stall(vec![owner], vec![roles.parities[0]], millis(500)));
@@ -169,16 +169,16 @@ impl ScriptedScenario {
                 script.at(millis(100), Fault::End(roles.others[0], MachineState::Stopped));
                 script.at(millis(100) + lead, Fault::End(owner, MachineState::Stopped));
             }
-            Self::EvictedParityAsks => {
-                // The parity's requests arrive after its eviction, and the replies reach it before
+            Self::ReplacedParityAsks => {
+                // The parity's requests arrive after its replacement, and the replies reach it before
                 // the new map does.
-                let (evicted, span) =
+                let (replaced, span) =
                     (roles.parities[0], millis(850) + script.rng.within(millis(100)));
-                script.now(Fault::Stall(vec![evicted], script.nodes(), span));
-                script.now(Fault::Stall(script.controllers(), vec![evicted], whole_run));
+                script.now(Fault::Stall(vec![replaced], script.nodes(), span));
+                script.now(Fault::Stall(script.controllers(), vec![replaced], whole_run));
                 script.at(
                     millis(600),
-                    Fault::Stall(script.nodes(), vec![evicted], span - millis(570)),
+                    Fault::Stall(script.nodes(), vec![replaced], span - millis(570)),
                 );
                 script.load_burst(millis(760), 30);
             }
@@ -207,7 +207,7 @@ impl ScriptedScenario {
     pub fn next_stage(self, roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         let heir = owner_of(roles.lane, script.map);
         match self {
-            Self::EvictLeasedOwner | Self::EvictAfterHalt => {
+            Self::ReplaceLeasedOwner | Self::ReplaceAfterHalt => {
                 script.now(Fault::Stall(script.controllers(), vec![roles.owner], millis(500)));
                 script.load_burst(Duration::ZERO, 60);
             }
@@ -236,10 +236,10 @@ impl ScriptedScenario {
             }
             Self::LateGrant
             | Self::LeaseWithoutStore
-            | Self::StoreForgetsEviction
+            | Self::StoreForgetsReplacement
             | Self::ForkedMap
             | Self::UnsavedFold
-            | Self::EvictedParityAsks
+            | Self::ReplacedParityAsks
             | Self::DroppedNodeReturns
             | Self::TamperedRestart(_) => {}
         }

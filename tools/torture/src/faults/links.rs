@@ -81,7 +81,7 @@ impl FaultInjector<'_> {
                 self.let_run(1200..2500);
             }
         }
-        // Either end of a slow link may have been evicted, so the second failure is one of the pair.
+        // Either end of a slow link may have been replaced, so the second failure is one of the pair.
         if self.m() > 1 && self.rng.bool() {
             self.kill(&pair[1..]);
             self.let_run(100..600);

@@ -77,7 +77,7 @@ impl FaultInjector<'_> {
             self.let_run(50..400);
             self.kill(&[owner, laggard]);
         } else {
-            // The lag is too short to get a node evicted, which would be a third failure.
+            // The lag is too short to get a node replaced, which would be a third failure.
             self.set_links(&[owner], &[laggard], LinkMode::Lagging(Duration::from_millis(60)));
             self.let_run(60..150);
             let leader = holders[k..].iter().find(|&&parity| parity != laggard);

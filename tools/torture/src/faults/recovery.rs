@@ -9,7 +9,7 @@ use testkit::{ClusterClient, Slot, StatusJson, TestCluster};
 
 use super::injector::{FaultInjector, PROBE_TIMEOUT};
 
-/// How long the cluster must stay protected before the next episode. An eviction that the last
+/// How long the cluster must stay protected before the next episode. A replacement that the last
 /// one caused may still be on its way, and would count as a failure.
 const STABLE_PERIOD: Duration = Duration::from_millis(250);
 const SLOW_REPAIR_BYTES_PER_S: u64 = 2 << 20;
