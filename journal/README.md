@@ -97,3 +97,4 @@ To learn why the design is as it is, start with 001, 002, 003, 018 and 045.
 | [089 Few peers, and a rebuild that stays wide](089-few-peers.md) | A ring at formation and moves that prefer existing links, against small pods, twins and a local search. | |
 | [090 What a large server runs](090-what-a-large-server-runs.md) | Four nodes under one command, and the table for a whole server. | |
 | [091 Profile-guided releases](091-profile-guided-releases.md) | One command, what it trains on, and what it gains. | |
+| [120 A guard with no clock](120-a-guard-with-no-clock.md) | Counting a request's instructions, allocations and packets in CI, on any machine. | |

@@ -16,6 +16,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("etcdctl", "etcd-client"),
     ("promtool", "prometheus"),
     ("chromium", "chromium"),
+    ("valgrind", "valgrind"),
     ("pip", "python3-pip"),
     ("go", "golang-go"),
     ("npm", "npm"),

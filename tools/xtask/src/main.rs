@@ -23,6 +23,12 @@ enum Task {
     Lint,
     /// Rewrite the golden files that pin every message, after a deliberate change of format
     Golden,
+    /// Count the instructions, allocations and packets of a request, and compare them with their pins
+    #[command(disable_help_flag = true)]
+    Counts {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
     /// Install the programs and the clients that the tests need
     Install,
     /// Make the profile-guided build that a release ships, as target/dist/stripewell
@@ -65,6 +71,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Test => test(),
         Task::Lint => lint(),
         Task::Golden => golden(),
+        Task::Counts { words } => counts(&words),
         Task::Install => install(),
         Task::Release => release(),
         Task::Measure { words } => measure(&words),
@@ -82,6 +89,7 @@ fn install() -> anyhow::Result<()> {
 fn test() -> anyhow::Result<()> {
     install()?;
     lint()?;
+    counts(&[])?;
     // The tests would build torture themselves, but while other tests are timing real processes.
     cargo("build --locked --package stripewell-torture")?;
     cargo("test --workspace --locked --no-fail-fast")?;
@@ -94,6 +102,13 @@ fn golden() -> anyhow::Result<()> {
     let mut command = Command::new("cargo");
     command.arg("test").args(packages.map(|name| format!("--package=stripewell-{name}")));
     shell::run(command.args(["--tests", "golden_"]).env("STRIPEWELL_UPDATE_GOLDEN", "1"))
+}
+
+/// Runs `counts` in the release profile, which has no probes and is what users run.
+fn counts(words: &[String]) -> anyhow::Result<()> {
+    install::programs_named(&["valgrind"])?;
+    let run = ["run", "--release", "--locked", "--package", "stripewell-counts", "--"];
+    shell::run(Command::new("cargo").args(run).args(words))
 }
 
 fn lint() -> anyhow::Result<()> {

@@ -1,0 +1,170 @@
+//! The data and the requests that are counted. Every answer is checked.
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use anyhow::ensure;
+use records::RecordShape;
+use serde::{Deserialize, Serialize};
+
+use crate::nodes::{Nodes, Tally};
+
+const KEYS: usize = 8_000;
+const FIELDS_PER_HASH: usize = 10;
+/// How many requests are counted in each case.
+pub const REQUESTS: usize = 8_000;
+const DEPTHS: [usize; 2] = [1, 16];
+const TIME_PER_REQUEST: Duration = Duration::from_micros(10);
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Dataset {
+    /// Values of 128 B to 4 KB that do not compress.
+    Strings,
+    /// Records in JSON, which do.
+    Compressed,
+    /// Hashes of ten fields, of 20 B to 200 B each.
+    Hashes,
+}
+
+#[derive(Clone, Copy)]
+enum Request {
+    Get,
+    /// `SET` with `EX`.
+    Set,
+    Expire,
+    Hget,
+    Hset,
+}
+
+/// One kind of request at one depth of pipeline.
+#[derive(Serialize, Deserialize)]
+pub struct Case {
+    pub name: String,
+    pub tally: Tally,
+}
+
+impl Dataset {
+    /// The request that writes a value, and those to count.
+    fn requests(self) -> (Request, &'static [(&'static str, Request)]) {
+        use Request::*;
+        match self {
+            Self::Strings => (Set, &[("GET", Get), ("SET EX", Set), ("EXPIRE", Expire)]),
+            Self::Compressed => (Set, &[("GET compressed", Get), ("SET EX compressed", Set)]),
+            Self::Hashes => (Hset, &[("HGET", Hget), ("HSET", Hset)]),
+        }
+    }
+}
+
+/// Loads `dataset`, and runs each of its cases.
+pub fn run(dataset: Dataset) -> anyhow::Result<Vec<Case>> {
+    let folder = tempfile::tempdir()?;
+    let mut client = Client::new(dataset, Nodes::form(folder.path())?);
+    let (write, counted) = dataset.requests();
+    client.send(write, 16, 0..KEYS);
+    // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
+    for _ in 0..4 {
+        client.nodes.idle(Duration::from_secs(1));
+        client.send_at_random(write, 16, KEYS / 2);
+    }
+    let stats = client.nodes.owner().stats();
+    let is_compressed = stats.compression.saved_bytes > stats.memory.raw / 3;
+    ensure!(is_compressed == (dataset == Dataset::Compressed), "{:?}", stats.compression);
+
+    let mut cases = Vec::new();
+    for &(name, request) in counted {
+        for depth in DEPTHS {
+            // The background work that earlier requests have left is not this case's.
+            client.nodes.idle(Duration::from_millis(500));
+            client.nodes.tally = Some(Tally::default());
+            client.send_at_random(request, depth, REQUESTS);
+            end_of_case();
+            let tally = client.nodes.tally.take().expect("it was set above");
+            cases.push(Case { name: format!("{name}, {depth} deep"), tally });
+        }
+    }
+    Ok(cases)
+}
+
+/// Callgrind writes out its counts after each call of this function.
+#[inline(never)]
+fn end_of_case() {
+    black_box("end");
+}
+
+struct Client {
+    dataset: Dataset,
+    nodes: Nodes,
+    random: fastrand::Rng,
+    /// The value of each key, or of each field.
+    values: Vec<Vec<u8>>,
+}
+
+impl Client {
+    fn new(dataset: Dataset, nodes: Nodes) -> Self {
+        Self { dataset, nodes, random: fastrand::Rng::with_seed(1), values: vec![Vec::new(); KEYS] }
+    }
+
+    fn send_at_random(&mut self, request: Request, depth: usize, count: usize) {
+        let mut random = self.random.fork();
+        self.send(request, depth, (0..count).map(|_| random.u32(..KEYS as u32) as usize));
+    }
+
+    fn send(&mut self, request: Request, depth: usize, items: impl Iterator<Item = usize>) {
+        for pipeline in items.collect::<Vec<_>>().chunks(depth) {
+            let (mut requests, mut replies) = (Vec::new(), Vec::new());
+            for &item in pipeline {
+                self.encode(request, item, &mut requests, &mut replies);
+            }
+            self.nodes.advance(TIME_PER_REQUEST * depth as u32);
+            self.nodes.exchange(&requests, &replies);
+        }
+    }
+
+    /// Appends a request for one key or field, and the reply that it must get.
+    fn encode(
+        &mut self,
+        request: Request,
+        item: usize,
+        requests: &mut Vec<u8>,
+        replies: &mut Vec<u8>,
+    ) {
+        let is_new = self.values[item].is_empty();
+        if let Request::Set | Request::Hset = request {
+            self.values[item] = self.new_value();
+        }
+        let value = &self.values[item][..];
+        let names = [
+            format!("session:{item:016}"),
+            format!("inventory:{:014}", item / FIELDS_PER_HASH),
+            format!("slot:{}", item % FIELDS_PER_HASH),
+        ];
+        let [key, hash, field] = names.each_ref().map(|name| name.as_bytes());
+        let bulk = || [format!("${}\r\n", value.len()).as_bytes(), value, b"\r\n"].concat();
+        let (words, reply): (&[&[u8]], _) = match request {
+            Request::Get => (&[b"GET", key], bulk()),
+            Request::Set => (&[b"SET", key, value, b"EX", b"3600"], b"+OK\r\n".into()),
+            Request::Expire => (&[b"EXPIRE", key, b"7200"], b":1\r\n".into()),
+            Request::Hget => (&[b"HGET", hash, field], bulk()),
+            Request::Hset => {
+                (&[b"HSET", hash, field, value], format!(":{}\r\n", u8::from(is_new)).into())
+            }
+        };
+        resp::encode_request(requests, words);
+        replies.extend(reply);
+    }
+
+    fn new_value(&mut self) -> Vec<u8> {
+        let length = match self.dataset {
+            Dataset::Compressed => {
+                let shape = RecordShape::JSON[usize::from(self.random.bool())];
+                return shape.generate(0, self.random.u64(..));
+            }
+            // As many in each doubling of the size.
+            Dataset::Strings => self.random.u32(128..256) << self.random.u32(0..5),
+            Dataset::Hashes => self.random.u32(20..=200),
+        };
+        let mut value = vec![0; length as usize];
+        self.random.fill(&mut value);
+        value
+    }
+}
