@@ -45,6 +45,14 @@ fn claims_beyond_the_limits_are_refused_before_the_bytes_come() {
 }
 
 #[test]
+fn limits_may_fall_below_what_has_been_scanned() {
+    let (mut parser, mut progress) = (RequestParser::default(), ParseProgress::default());
+    assert!(parser.parse(&[b'a'; 200], &mut progress, LIMITS).unwrap().is_none());
+    let outcome = parser.parse(&[b'a'; 201], &mut progress, ParseLimits { bytes: 100, ..LIMITS });
+    assert_eq!(outcome.err(), Some(BadRequest::TooLong(100)));
+}
+
+#[test]
 fn words_that_were_skimmed_are_not_read_again_until_the_request_is_whole() {
     let (mut parser, mut progress) = (RequestParser::default(), ParseProgress::default());
     assert!(parser.parse(b"*3\r\n$1\r\na\r\n", &mut progress, LIMITS).unwrap().is_none());

@@ -113,8 +113,29 @@ fn new_rights_apply_to_open_connections_and_to_what_they_have_queued() {
     assert_eq!(clients.clients.poll_killed(), None);
 
     clients.clients.set_users(users("user shop off >other ~* +@all"));
-    assert_contains(clients.ask("get {cart}a"), "NOAUTH");
     assert_eq!(clients.clients.poll_killed(), Some(clients.ids[0]));
+}
+
+#[test]
+fn a_client_that_is_logged_out_runs_nothing_more_though_it_is_in_mid_request() {
+    let log_outs: [fn(&mut TestClients); 2] = [
+        |clients| assert_eq!(clients.ask("auth admin root; client kill user shop"), "1"),
+        |clients| clients.clients.set_users(users("user admin on >root ~* +@all")),
+    ];
+    let long_request = format!("set {{cart}}a {}", "v".repeat(20_000));
+    let inputs = [("", "get {cart}a\r\n"), ("", "auth admin root\r\n"), (&long_request, "v")];
+    for (log_out, (before, after)) in log_outs.iter().flat_map(|it| inputs.map(|input| (it, input)))
+    {
+        let (mut clients, mut out) = (with_users(USERS), Vec::new());
+        let mut offer = |clients: &mut TestClients, input: &str| {
+            clients.clients.step(clients.ids[1], input.as_bytes(), &mut clients.host, &mut out)
+        };
+        clients.other_asks("auth shop new");
+        assert_eq!(offer(&mut clients, before), StepResult::Incomplete);
+        log_out(&mut clients);
+        assert_eq!(offer(&mut clients, &[before, after].concat()), StepResult::Close);
+        assert_eq!(out, b"");
+    }
 }
 
 #[test]
