@@ -23,6 +23,10 @@ pub enum Contender {
     Valkey,
     /// Two replicas, and WAIT 2 after writes
     RedisWait,
+    /// Two replicas, which take over after the default timeout
+    ValkeyReplicated,
+    /// The same, with a timeout of half a second
+    ValkeyTuned,
 }
 
 impl Contender {
@@ -47,7 +51,23 @@ impl Contender {
             Self::Redis => "Redis",
             Self::Valkey => "Valkey",
             Self::RedisWait => "Redis x3, WAIT 2",
+            Self::ValkeyReplicated => "Valkey x3",
+            Self::ValkeyTuned => "Valkey x3, tuned",
         }
+    }
+
+    /// How many copies Redis or Valkey keeps, or `None` for a Stripewell.
+    pub fn copies(self) -> Option<usize> {
+        match self {
+            Self::Stripewell | Self::ProfileGuided | Self::StripewellTls | Self::Baseline => None,
+            Self::Redis | Self::Valkey => Some(1),
+            Self::RedisWait | Self::ValkeyReplicated | Self::ValkeyTuned => Some(3),
+        }
+    }
+
+    /// Whether replicas take over from a failed master, perhaps without its last writes.
+    pub fn promotes_replicas(self) -> bool {
+        matches!(self, Self::ValkeyReplicated | Self::ValkeyTuned)
     }
 }
 

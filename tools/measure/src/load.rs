@@ -80,14 +80,21 @@ impl RunningBench {
     }
 
     /// Fails unless every request got a right answer.
-    pub fn finish(mut self) -> anyhow::Result<BenchReport> {
+    pub fn finish(self) -> anyhow::Result<BenchReport> {
+        let report = self.finish_despite_wrong_answers()?;
+        let total = report.total();
+        ensure!(total.wrong == 0, "{} WRONG answers: {:?}", total.wrong, total.wrong_examples);
+        Ok(report)
+    }
+
+    /// Fails unless every request got an answer.
+    pub fn finish_despite_wrong_answers(mut self) -> anyhow::Result<BenchReport> {
         while !self.has_ended() {
             thread::sleep(POLL_INTERVAL);
         }
         let printed = self.process.log();
         let report: BenchReport = serde_json::from_str(&printed).ok().context(printed)?;
         let total = report.total();
-        ensure!(total.wrong == 0, "{} WRONG answers: {:?}", total.wrong, total.wrong_examples);
         ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
         Ok(report)
     }

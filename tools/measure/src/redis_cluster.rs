@@ -10,6 +10,9 @@ use crate::environment::Trial;
 use crate::experiment::Contender;
 
 const SLOTS: usize = 16384;
+const DEFAULT_TIMEOUT_MS: u32 = 15_000;
+/// As long as Stripewell waits for a silent node.
+const TUNED_TIMEOUT_MS: u32 = 500;
 
 /// The masters come first; each process has two ports in a row, for clients and for gossip.
 pub fn start(
@@ -37,9 +40,33 @@ pub fn start(
     replicate(&mut nodes, masters)?;
     for node in &mut nodes {
         wait_to_hear(node, "CLUSTER INFO", "cluster_state:ok", 1)?;
-        call(node, "CONFIG SET cluster-node-timeout 15000")?;
+        wait_to_hear(node, "CLUSTER NODES", "slave", pairs.len() - masters)?;
+    }
+    let is_tuned = trial.contender == Contender::ValkeyTuned;
+    let timeout_ms = if is_tuned { TUNED_TIMEOUT_MS } else { DEFAULT_TIMEOUT_MS };
+    for node in &mut nodes {
+        call(node, &format!("CONFIG SET cluster-node-timeout {timeout_ms}"))?;
+        if trial.contender.promotes_replicas() {
+            call(node, "CONFIG SET cluster-replica-no-failover no")?;
+        }
     }
     Ok(processes)
+}
+
+/// Returns once `count` replicas have acknowledged all that `master` had sent them at the call.
+pub fn wait_for_replicas(master: &ReservedPort, count: usize) -> anyhow::Result<()> {
+    let mut master = RawClient::connect(master.address())?;
+    let offsets = |info: &str, name: &str| -> Vec<u64> {
+        let digits = |rest: &str| rest.split(|c: char| !c.is_ascii_digit()).next()?.parse().ok();
+        info.split(name).skip(1).filter_map(digits).collect()
+    };
+    let sent = offsets(&call(&mut master, "INFO replication")?, "master_repl_offset:");
+    wait_for("the replicas to catch up", TEST_TIMEOUT, || {
+        let info = call(&mut master, "INFO replication")?;
+        let held = offsets(&info, "state=online,offset=");
+        ensure!(held.iter().filter(|&held| Some(held) >= sent.first()).count() == count, info);
+        Ok(())
+    })
 }
 
 fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result<ChildProcess> {
@@ -47,13 +74,13 @@ fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result
     // put, or some master would never have the two that WAIT asks for.
     let flags = "--repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
                  --cluster-allow-replica-migration no --cluster-replica-no-failover yes";
-    let server = if trial.contender == Contender::Valkey {
+    let server = if matches!(trial.contender, Contender::Redis | Contender::RedisWait) {
+        trial.server_cores.command("redis-server")
+    } else {
         // This build lacks jemalloc, which is Valkey's default. Debian's Redis has installed it.
         let mut valkey = trial.server_cores.command(redis_server::valkey_program());
         valkey.env("LD_PRELOAD", "libjemalloc.so.2");
         valkey
-    } else {
-        trial.server_cores.command("redis-server")
     };
     redis_server::start(server, ports, dir, flags)
 }

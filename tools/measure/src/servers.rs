@@ -73,11 +73,7 @@ impl<'a> RunningCluster<'a> {
             certificate.iter().map(|it| ("STRIPEWELL_TLS_CA".into(), it.display().to_string()));
         let operator = OperatorCli { binary: trial.stripewell.into(), env: trust.collect() };
 
-        let redis_copies = match trial.contender {
-            Contender::Redis | Contender::Valkey => Some(1),
-            Contender::RedisWait => Some(3),
-            _ => None,
-        };
+        let redis_copies = trial.contender.copies();
         let keeps_lanes = shape.keeps_lanes
             && redis_copies.is_none()
             && binaries::has_state_dirs(trial.stripewell);
@@ -135,8 +131,13 @@ impl<'a> RunningCluster<'a> {
         Ok(serde_json::from_value(self.operator.status(&self.address())?)?)
     }
 
-    /// The addresses of two nodes that own data in one stripe, which is the worst pair to lose.
+    /// The addresses of two nodes that own data in one stripe, which is the worst pair to lose. For
+    /// Redis or Valkey, two masters.
     pub fn victims(&self) -> anyhow::Result<[String; 2]> {
+        if self.trial.contender.copies().is_some() {
+            let master = |index| self.redis_ports().nth(index).expect("it has three masters");
+            return Ok([1, 2].map(|index| master(index).to_string()));
+        }
         let status = self.status()?;
         let places = status.stripes.iter().take(1).flat_map(|it| it.places.iter().flatten());
         let mut others = places.map(|it| it.address.clone()).filter(|it| *it != self.address());
@@ -144,8 +145,25 @@ impl<'a> RunningCluster<'a> {
     }
 
     pub fn signal(&self, node: &str, signal: Signal) -> anyhow::Result<()> {
-        let pid = self.process_group.started_with("--listen", node).and_then(Pid::from_raw);
+        let pid = match self.trial.contender.copies() {
+            None => self.process_group.started_with("--listen", node),
+            Some(_) => (self.redis_ports().position(|port| port.to_string() == node))
+                .map(|index| self.processes[index].id().cast_signed()),
+        };
+        let pid = pid.and_then(Pid::from_raw);
         Ok(kill_process(pid.with_context(|| format!("no node listens at {node}"))?, signal)?)
+    }
+
+    /// Returns once every replica of Redis or Valkey has all its master's writes.
+    pub fn wait_for_replicas(&self) -> anyhow::Result<()> {
+        let Some(copies) = self.trial.contender.copies() else { return Ok(()) };
+        let mut masters = self.redis_ports().take(self.shape.nodes);
+        masters.try_for_each(|master| redis_cluster::wait_for_replicas(master, copies - 1))
+    }
+
+    /// The clients' port of each Redis or Valkey, in the order of `processes`.
+    fn redis_ports(&self) -> impl Iterator<Item = &ReservedPort> {
+        self.ports.iter().step_by(2)
     }
 }
 

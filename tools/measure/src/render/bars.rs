@@ -74,5 +74,7 @@ fn colour(contender: Contender) -> &'static str {
         Contender::Redis => "#8c959f",
         Contender::Valkey => "#8a6fd1",
         Contender::RedisWait => AMBER,
+        Contender::ValkeyReplicated => "#5b3fa8",
+        Contender::ValkeyTuned => "#c9b8f0",
     }
 }

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use bench::{PhaseReport, RequestStats, unix_ms, until};
+use bench::{BenchReport, PhaseReport, RequestStats, unix_ms, until};
 use rustix::process::Signal;
 use testkit::{TEST_TIMEOUT, wait_for};
 
@@ -53,29 +53,32 @@ impl FailoverRun {
         let victims = servers.victims()?;
         let (start, before_ms) = (unix_ms() + LEAD_MS, LEAD_MS + calm.as_millis() as u64);
         let duration_ms = before_ms + aftermath.as_millis() as u64;
+        // Replicas take over only after a timeout, which by default outlasts the benchmark's own.
+        let promotes_replicas = servers.trial.contender.promotes_replicas();
+        let patience = if promotes_replicas { "--give-up-after 2m" } else { "" };
         let load = RunningBench::start(
             servers,
             &format!(
                 "--phases run,verify --loaded --keys {keys} --rate {rate} --interval 100ms \
-                 --start-at {start} --duration {duration_ms}ms"
+                 --start-at {start} --duration {duration_ms}ms {patience}"
             ),
         )?;
         thread::sleep(until(start + before_ms));
 
         let mut marks = self.inflict(servers, &victims)?;
         let struck = marks[0].1;
+        if promotes_replicas {
+            return Ok(outages(&load.finish_despite_wrong_answers()?));
+        }
         let repair = watch_repair(servers, &victims[..marks.len()])?;
         marks.push(("protected", repair.ended_unix_ms));
 
         let report = load.finish()?;
         let traffic = &report.phases[0];
         ensure!(traffic.started_unix_ms < struck, "the load started after the fault");
-        let run = RunResult { timeline: Some(timeline(traffic, &marks)), ..RunResult::default() }
-            .with(Figure::ReadOutageMs, traffic.total.read_outage_ms)
-            .with(Figure::WriteOutageMs, traffic.total.write_outage_ms)
+        let run = RunResult { timeline: Some(timeline(traffic, &marks)), ..outages(&report) }
             .with(Figure::ProtectionSeconds, (repair.ended_unix_ms - struck) as f64 / 1e3)
-            .with(Figure::NoSlackSeconds, repair.without_slack.as_secs_f64())
-            .with(Figure::WrongAnswers, report.total().wrong as f64);
+            .with(Figure::NoSlackSeconds, repair.without_slack.as_secs_f64());
         Ok(match rebuild_over_calm(traffic, struck, repair.ended_unix_ms) {
             Some(ratio) => run.with(Figure::RebuildP99OverCalm, ratio),
             None => run,
@@ -103,6 +106,16 @@ impl FailoverRun {
             }
         })
     }
+}
+
+/// What the clients of any contender saw.
+fn outages(report: &BenchReport) -> RunResult {
+    let RequestStats { read_outage_ms, write_outage_ms, .. } = report.phases[0].total;
+    RunResult::default()
+        .with(Figure::ReadOutageMs, read_outage_ms)
+        .with(Figure::WriteOutageMs, write_outage_ms)
+        .with(Figure::OutageSeconds, read_outage_ms.max(write_outage_ms) / 1e3)
+        .with(Figure::WrongAnswers, report.total().wrong as f64)
 }
 
 fn wait_for_mid_rebuild(servers: &RunningCluster) -> anyhow::Result<()> {

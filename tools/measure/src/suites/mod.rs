@@ -13,6 +13,7 @@ mod returning_run;
 mod server;
 mod slowness;
 mod speed;
+mod valkey;
 
 use anyhow::ensure;
 
@@ -20,6 +21,7 @@ use crate::experiment::Suite;
 
 pub fn all() -> Vec<Suite> {
     vec![
+        valkey::suite(),
         memory::suite(),
         compression::suite(),
         collections::suite(),
