@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. docs/operations.md says what to do about each.
+# Alert rules for Prometheus. docs/runbook.md says what to do about each.
 #
 # They expect controllers under the job `stripewell-controller` and nodes under `stripewell-node`.
 # With more than one cluster, give each target a `cluster` label. Every controller reports the whole

@@ -1,5 +1,7 @@
 # A heap that reads backwards
 
+> **Replaced in part by [027](027-a-chart-outside-the-lane.md):** the free lists.
+
 **Problem.** A lane's waste is multiplied by the code, so its length must stay within about 6% of the raw data
 under constant rewrites, and come back there after deletes. Every page that a write touches is checksummed and sent
 to each parity, so the heap must also be quiet. And all of it, free lists included, must be in the lane's bytes.

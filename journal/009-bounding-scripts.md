@@ -1,6 +1,6 @@
 # Bounding scripts
 
-**Superseded by [039](039-an-interpreter-for-hostile-scripts.md).** Wrapping C's functions one by one did not hold.
+> **Replaced by [039](039-an-interpreter-for-hostile-scripts.md).** Wrapping C's functions one by one did not hold.
 
 **Problem.** A node is one thread, and half a second of silence gets it evicted. Redis lets a script run and offers
 `SCRIPT KILL` only until it writes. We can do better, since any transaction can be rolled back: a script over its

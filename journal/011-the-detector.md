@@ -1,5 +1,7 @@
 # A detector that is quick on proof and slow on doubt
 
+> **Replaced in part by [030](030-overload-without-a-cascade.md):** the timeouts under congestion.
+
 **Problem.** A crash must cost milliseconds. But evicting a living node spends redundancy and adds a rebuild to
 whatever load made it look dead, and nodes send each other no heartbeats.
 

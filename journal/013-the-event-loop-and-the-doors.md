@@ -1,5 +1,7 @@
 # The event loop and the doors
 
+> **Replaced in part by [041](041-strangers.md):** unauthenticated connections.
+
 **Problem.** A message costs a node far more than the work that it asks for, so the loop must be mean with system
 calls. It must also keep a swamped node from looking dead, and keep a flood from costing memory for good.
 

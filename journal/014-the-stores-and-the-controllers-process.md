@@ -1,5 +1,7 @@
 # The stores, and the controller's process
 
+> **Replaced in part by [045](045-leases-from-the-stripe.md):** what concerns leases.
+
 **Problem.** Every lease rides on a linearizable read of the map, and lasts 300 ms. A controller has one
 request to the store under way at a time. So whatever delays the store (a large write, a frozen member of
 etcd, a slow disk) makes every read in the cluster take a round trip to the parities.

@@ -1,5 +1,7 @@
 # Where the built protocol departs from the modelled one
 
+> **Replaced in part by [045](045-leases-from-the-stripe.md):** the wait after a halt.
+
 The model of `003` left out reconnects, moves, checksums and too many failures. Working those
 through before writing them turned up four holes. These are arguments, not measurements; the
 simulator was then pointed at each.

@@ -1,5 +1,7 @@
 # What separate machines showed that loopback had not
 
+> **Replaced in part by [038](038-more-than-one-pod.md) and [052](052-240-machines-and-large-nodes.md):** the scale reached.
+
 **Problem.** Every figure so far came from one machine, where a round trip takes microseconds and nodes are small. The plan
 was 12, 48 and 240 machines. We got 12 servers, and every request for more was turned down. `docs/scale.md` has the figures.
 

@@ -1,5 +1,7 @@
 # What a write costs
 
+> **Replaced in part by [029](029-when-to-send.md):** holding deltas back.
+
 **Problem.** At the baseline, `8b8ce71`, the 77/23 mix took 1.6 times Redis's CPU without
 pipelining and 2.4 times 16 deep. The kernel's side is in `022` and `023`. This is the rest.
 
@@ -48,5 +50,5 @@ of. The danger is a new owner that shows the write while the old one still hides
 With a third of the traffic on one key, that key's median read was 95, 82 and 88 µs when it waited, against 63 for other
 keys. Looking back, it was 60, 60 and 38, against 63, 66 and 41.
 
-**What is left.** The goal of a plain cache's speed is missed; [performance.md](../docs/performance.md) has the figures.
+**What is left.** The goal of a plain cache's speed is missed; [performance.md](records/performance.md) has the figures.
 Nothing above changes how many pages a write touches, and that is the cost. [027](027-a-chart-outside-the-lane.md) takes that up.

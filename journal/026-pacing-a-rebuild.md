@@ -1,5 +1,7 @@
 # Pacing a rebuild, and the width of a pod
 
+> **Replaced in part by [035](035-windows-that-follow-the-path.md):** the fixed windows.
+
 **Problem.** A rebuild reads k times what was lost. Done as fast as possible it delays every write, since it shares their
 links; done slowly it leaves stripes without slack.
 

@@ -41,7 +41,7 @@ Kestrel's size, they saved 9% of the CPU without pipelining and 7% with it, in t
 | **Only the lower fifteen sixteenths of a whole lane of 64 MB or more may be gathered, by the kernel, in the background** | Chosen (`4cf243f`). No waste and no fault. |
 
 At its default pace the kernel gathers 16 MB every ten seconds, so a full server takes some hours to get the gain, and no short
-benchmark of ours shows it. [operations.md](../docs/operations.md) says how to hurry it. At first every lane took part. But the kernel locks the
+benchmark of ours shows it. [The record](records/operating.md) says how to hurry it. At first every lane took part. But the kernel locks the
 process's memory while it copies a page, and in one long run on this virtual machine that lined up with stalls of 4 to 38 ms, though in
 another it did only once in six. Small lanes gain nothing for that risk. It was not measured on bare metal.
 

@@ -1,5 +1,7 @@
 # What is left of an outage: the lease and the queue
 
+> **Replaced in part by [045](045-leases-from-the-stripe.md):** the lease.
+
 **Problem.** After a freeze at Kestrel's load, writes were out for 0.9 to 1.3 s, and on separate machines for 4 s. A timeline in steps of
 100 ms showed three parts: 0.5 s to evict, 0.35 s to outwait the lease, and then the queue.
 

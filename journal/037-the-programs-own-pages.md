@@ -1,5 +1,7 @@
 # The program's own pages
 
+> **Replaced in part by [047](047-the-layout.md):** the script.
+
 **Problem.** With 2 GB raw on eight nodes, the program and its libraries were resident ten times over, at 8 MB each: 0.04 of
 a figure that stood at its goal of 1.60x. A node runs little of that code. But the system maps 64 KiB around each fault, and
 what a node runs lay scattered among TLS, etcd's client, the benchmark and the rest.

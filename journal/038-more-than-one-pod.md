@@ -1,5 +1,7 @@
 # More than one pod, and what a falling throughput means
 
+> **Replaced in part by [052](052-240-machines-and-large-nodes.md):** the scale reached.
+
 **Problem.** Twelve machines are one pod, so nothing had shown that pods add up (`021`). We asked again for 240 servers, which with their load machines and
 controllers make 304, and were turned down twice. At most 129 were on offer, and only once: that gave 96 servers, in four pods, at `2b78a88`. Later 59 were, which
 gave 48 and then 12 at `9527ab3`. `docs/scale.md` has the figures.

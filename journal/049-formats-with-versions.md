@@ -4,7 +4,7 @@
 callers threw it away. The lease had gone from 300 to 200 ms under one version number. Swapping two variants of the peer message passed
 every test. Nothing that outlives a process said what format it had, except the store's record.
 
-[docs/versions.md](../docs/versions.md) has the result. The options below were weighed by argument, and only the chosen ones were built.
+[docs/testing.md](../docs/testing.md#changing-a-format) has the result. The options below were weighed by argument, and only the chosen ones were built.
 
 ## How a type describes two versions
 

@@ -3,7 +3,7 @@
 **Problem.** Stripewell misses its goal of a plain cache's CPU ([024](024-what-a-write-costs.md)). Is the gap the price of parity, or of our code?
 
 **Method.** All figures are from `bcef162`, on one virtual machine: servers on five cores, the benchmark on five more, 500,000 keys, and the usual mix
-at 4+2. That is harsher than the set-up of [performance.md](../docs/performance.md), where the same code gives 0.72 and 0.53 of Redis. Figures are
+at 4+2. That is harsher than the set-up of [performance.md](records/performance.md), where the same code gives 0.72 and 0.53 of Redis. Figures are
 medians of 7 to 40 paired rounds, and gains under 5% are not resolved.
 
 Each change was a prototype behind an environment variable, for timing only. The simulator was not run on them, and some are unsound. They

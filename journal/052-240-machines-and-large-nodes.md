@@ -5,7 +5,7 @@ gigabytes each.
 
 **Method.** `bcef162`, on separate virtual machines joined by tunnels, with a round trip of 2 ms when idle. The load was Kestrel's 21,667 requests a second
 a node. Each machine ran its own `bench` beside its node, unlike the earlier runs. There was **one run of each**, and their raw records are not in the
-repository. [docs/scale.md](../docs/scale.md#kestrels-whole-load-on-240-machines) has the set-ups and the tables.
+repository. [records/scale.md](records/scale.md#kestrels-whole-load-on-240-machines) has the set-ups and the tables.
 
 **What held.** 240 machines served 3.99M reads and 1.19M writes a second for 130 s, through a kill and a silent host, in 1.38x memory. None of the 673M
 answers was wrong. Eight nodes of 20 GiB each answered everything right through a kill and a pause.

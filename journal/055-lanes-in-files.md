@@ -12,7 +12,7 @@ away from its data lanes spoils every lane that is decoded from it.
 | One log for a node, or one for each lane | | For each lane. One lane can then be restored, dropped or found damaged alone, and no idle lane pins the log's tail. |
 | How the node returns | Under its old id, resuming its links; as a new node with dormant lanes | As a new node. A paused node returns in the same way, so there is one path, and no link's state has to survive. |
 
-These were reasoned, not raced against each other. What the choice costs is measured in [performance.md](../docs/performance.md).
+These were reasoned, not raced against each other. What the choice costs is measured in [performance.md](records/performance.md).
 
 **Many at once.** If three nodes of a 4+2 stripe are killed within a few milliseconds, the controller may hear of two deaths first, and replace them. The stripe then has no slack
 and two empty heirs, although all three nodes are about to return. So a node that keeps its lanes is replaced only 100 ms after its death. That costs little, since its heir would have to

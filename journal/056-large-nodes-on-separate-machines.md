@@ -5,7 +5,7 @@ for was a pause of 5 s at 20 GiB, which cost over six minutes ([052](052-240-mac
 
 **Method.** `9d9e0f3`, on eight virtual machines of eight cores, at 4+2, with `--state-dir` and no TLS. They held 100M keys, and 19 to 20 GiB each. Each also ran a `bench`, which sent
 21,667 requests a second in open loop. They are joined by tunnels, which run on their own cores and add a millisecond or more to a round trip: a calm read took 4 ms. There was **one run of
-each** fault, in the order below, and the raw records are not in the repository. The tables are in [docs/scale.md](../docs/scale.md#a-death-at-a-real-size).
+each** fault, in the order below, and the raw records are not in the repository. The tables are in [records/scale.md](records/scale.md#a-death-at-a-real-size).
 
 ## Coming back
 

@@ -4,7 +4,7 @@
 On separate ones, an earlier build had put saturated nodes on probation ([056](056-large-nodes-on-separate-machines.md)).
 
 **Method.** Eight virtual machines of eight cores, with 10 GiB a node in state directories. Their tunnels cost CPU, and a millisecond or more a round trip.
-[docs/scale.md](../docs/scale.md#slow-nodes-and-the-first-seconds) has the set-up and the figures. The raw records are not in the repository.
+[records/scale.md](records/scale.md#slow-nodes-and-the-first-seconds) has the set-up and the figures. The raw records are not in the repository.
 
 ## A restart took seconds
 

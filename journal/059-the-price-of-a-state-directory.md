@@ -1,5 +1,7 @@
 # The price of a state directory
 
+> **Replaced in part by [060](060-a-delta-written-once.md):** the log.
+
 **Problem.** Returns and state directories had passed the simulator, but had never run at a real size. The goal was under 5% of CPU
 and 0.01x of memory, with a node back in under 5 s.
 

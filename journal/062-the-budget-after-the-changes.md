@@ -4,7 +4,7 @@
 [050](050-where-the-cpu-goes.md) made that look near. After [060](060-a-delta-written-once.md), [061](061-leases-from-the-parities.md),
 [089](089-few-peers.md) and [091](091-profile-guided-releases.md), **all of it is missed**.
 
-These are medians of three runs on a quiet machine, with 16 cores for the servers. [performance.md](../docs/performance.md#speed) has the ranges.
+These are medians of three runs on a quiet machine, with 16 cores for the servers. [performance.md](records/performance.md#speed) has the ranges.
 The floor's rows are from 050, whose set-up was harsher: `bcef162` had 0.58 and 0.44 there.
 
 | operations a CPU second, over Redis 7.0 | 8 nodes, unpipelined | 16 deep | 24 nodes, unpipelined | 16 deep |

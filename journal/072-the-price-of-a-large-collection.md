@@ -36,7 +36,7 @@ among a million members then took 3.4 to 5.9 times one among ten. The changes si
 The guess was that searching was the cost. A profile of `ZADD` is flat instead, and its largest item, at 18%, is the checksums of the pages that a write touches. A change of score rewrites 11 to 13
 pages: two leaves by weight, one by name, and a count in each branch above them. Leaving the counts out of the tree by name would save two or three pages of an insertion, but sampling would then be biased.
 
-[performance.md](../docs/performance.md#large-collections) has the figures from a quiet machine, which were taken before the last of those changes.
+[performance.md](records/performance.md#large-collections) has the figures from a quiet machine, which were taken before the last of those changes.
 
 ## Small hashes
 

@@ -40,4 +40,4 @@ with a mark beside `draining`. Calling it absent would have reused more code, bu
   A saturated pod always has a longest queue. A delay must now be twice the pod's widespread hiccups ([083](083-timeouts-that-follow-the-pod.md)), or else last for 20 s.
   Two later bulk loads put nobody on probation, but ten calm minutes did ([057](057-slow-nodes-on-separate-machines.md)).
 
-[performance.md](../docs/performance.md#failures-and-slow-nodes) has the results.
+[performance.md](records/performance.md#failures-and-slow-nodes) has the results.

@@ -31,7 +31,7 @@ Only a node that said that it was stopping is resumed. One that crashed may have
 is replaced after 0.25 s, and not 0.1 s.
 
 With that, the longest outage at 4 GiB was 0.42 s, while each node had its lanes within 0.15 s. The resumed node was slow to clear its backlog: a third of its time went to page faults in its own lanes. Mapping them on other threads made that far worse, and was removed ([057](057-slow-nodes-on-separate-machines.md)).
-A sixth is checksums, since each restored page is checked before its first use, and that stays. [performance.md](../docs/performance.md#failures-and-slow-nodes) has the results.
+A sixth is checksums, since each restored page is checked before its first use, and that stays. [performance.md](records/performance.md#failures-and-slow-nodes) has the results.
 
 ## A replay behind a rebuild's debt
 

@@ -48,6 +48,6 @@ rule, it is caught three times in 3,000. `snapshots-agree` is caught by seeds 3 
 
 ## Results
 
-[docs/scale.md](../docs/scale.md#a-death-at-a-real-size) has the latencies. An `MGET` of 5,000 cold keys of 1 KB, with the background rebuild stopped and a relay between the nodes, took
+[records/scale.md](records/scale.md#a-death-at-a-real-size) has the latencies. An `MGET` of 5,000 cold keys of 1 KB, with the background rebuild stopped and a relay between the nodes, took
 57.7 s before and 0.35 s after on a busy machine, and 0.29 s after on a quiet one. All its pages are requested at once, but a lane keeps only 2 MiB of them in flight, so that such a burst
 does not fill the links ahead of writes.

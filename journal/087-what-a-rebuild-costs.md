@@ -37,4 +37,4 @@ largest single item, at 10%. Nor is most of the zeroing the lane's. Six points o
 | Writing pages to the socket straight from the lane | One copy, and none of the wait for memory | A frame must be kept as it was sent until it is acknowledged, and the lane goes on changing. |
 | No frame checksum on snapshots, since their sum is verified | About 4% | Frames mix them with deltas. |
 
-**Result.** On a quiet machine it is about 0.6 of what it was, which **misses** the goal: [docs/scale.md](../docs/scale.md#a-death-at-a-real-size) has the figures.
+**Result.** On a quiet machine it is about 0.6 of what it was, which **misses** the goal: [records/scale.md](records/scale.md#a-death-at-a-real-size) has the figures.

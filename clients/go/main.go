@@ -1,4 +1,4 @@
-// go-redis, set up to recover quickly. See docs/clients.md.
+// go-redis, set up to recover quickly. See docs/develop.md.
 package main
 
 import (

@@ -6,7 +6,7 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClusterClient;
 
-/** Jedis, set up to recover quickly. See docs/clients.md. */
+/** Jedis, set up to recover quickly. See docs/develop.md. */
 public class WithJedis {
   public static void main(String[] addresses) {
     var timeouts =

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Scanner;
 
-/** Lettuce, set up to recover quickly. See docs/clients.md. */
+/** Lettuce, set up to recover quickly. See docs/develop.md. */
 public class WithLettuce {
   public static void main(String[] addresses) {
     var seeds = Arrays.stream(addresses).map(at -> RedisURI.create("redis://" + at + "?timeout=2s"));

@@ -1,4 +1,4 @@
-// ioredis, set up to recover quickly. See docs/clients.md.
+// ioredis, set up to recover quickly. See docs/develop.md.
 
 const readline = require("node:readline");
 const { Cluster } = require("ioredis");

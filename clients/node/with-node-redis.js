@@ -1,4 +1,4 @@
-// node-redis, set up to recover quickly. See docs/clients.md.
+// node-redis, set up to recover quickly. See docs/develop.md.
 
 const readline = require("node:readline");
 const { createCluster, TimeoutReadError } = require("redis");

@@ -1,4 +1,4 @@
-"""redis-py, set up to recover quickly. See docs/clients.md."""
+"""redis-py, set up to recover quickly. See docs/develop.md."""
 
 import sys
 

@@ -1,4 +1,4 @@
-//! redis-rs, set up to recover quickly. See docs/clients.md.
+//! redis-rs, set up to recover quickly. See docs/develop.md.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-// valkey-go with its defaults, which turn client-side caching on. See docs/clients.md.
+// valkey-go with its defaults, which turn client-side caching on. See docs/develop.md.
 package main
 
 import (

@@ -164,7 +164,7 @@ impl fmt::Display for Estimate {
         if self.unsupported.is_empty() && self.keys_in_other_databases == 0 {
             return write!(out, "Stripewell can hold every key that was read.");
         }
-        write!(out, "Left out, since Stripewell cannot hold them (see docs/migrating.md):")?;
+        write!(out, "Left out, since Stripewell cannot hold them (see docs/data.md):")?;
         for (reason, UnsupportedKeys { keys, present_bytes, example }) in &self.unsupported {
             let (keys, size) = (count(*keys as usize, "key"), bytes(*present_bytes));
             write!(out, "\n  about {keys} {reason}, in {size}, such as {example}")?;

@@ -8,9 +8,9 @@ pub const NODE_BASE_BYTES: u64 = 28 << 20;
 /// A stripe's parities are as long as its longest lane, and each page has a checksum.
 const PARITY_EXCESS: f64 = 1.03;
 const CHECKSUM_SHARE: f64 = 1.0 / 256.0;
-/// Room for the holes that rewrites leave, as in docs/results/memory.md.
+/// Room for the holes that rewrites leave, as in docs/benchmarks.md.
 const CHURN_EXCESS: f64 = 1.05;
-/// The part of a server's memory that is given to its nodes, as docs/operations.md advises.
+/// The part of a server's memory that is given to its nodes, as docs/deploy.md advises.
 const NODES_SHARE: f64 = 7.0 / 8.0;
 const POD_HOSTS: u64 = 24;
 
@@ -50,7 +50,7 @@ impl ClusterSize {
 mod tests {
     use super::*;
 
-    /// docs/operations.md says that a server of 64 GiB holds about 30 GiB at 1.4x.
+    /// docs/deploy.md says that a server of 64 GiB holds about 30 GiB at 1.4x.
     #[test]
     fn servers_are_as_many_as_the_advice_on_sizing_gives() {
         let servers = |gib: u64| {

@@ -28,6 +28,15 @@ fn troubled_cluster() -> String {
     of_controller(&status, &StoreStats::default(), MonoTime(0))
 }
 
+/// A node that has every optional metric.
+fn full_node() -> String {
+    let memory = MemoryUsage { room: Some(1), ..MemoryUsage::default() };
+    of_node(
+        &NodeStats { memory, backup: Some(BackupStats::default()), ..NodeStats::default() },
+        true,
+    )
+}
+
 #[test]
 fn the_alerts_pass_promtool_and_each_has_a_test() {
     for words in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
@@ -43,13 +52,33 @@ fn the_alerts_pass_promtool_and_each_has_a_test() {
 }
 
 #[test]
+fn the_reference_of_metrics_is_current() -> anyhow::Result<()> {
+    let mut page =
+        "# Metrics\n\n<!-- Generated from the code. To refresh: cargo xtask reference -->\n\n\
+                    With `--http`, each process serves these at `/metrics`. Latencies are the time \
+                    spent inside a node, rounded up to a power of two.\n"
+            .to_owned();
+    for (title, scraped) in [("A controller's", troubled_cluster()), ("A node's", full_node())] {
+        page += &format!("\n## {title}\n\n|metric|type|meaning|\n|---|---|---|\n");
+        for family in scraped.split("# HELP ").skip(1) {
+            let mut lines = family.lines();
+            let (name, help) = lines.next().unwrap().split_once(' ').unwrap();
+            let kind = lines.next().unwrap().rsplit(' ').next().unwrap();
+            let label = lines.next().and_then(|it| it.split_once('{')?.1.split_once('='));
+            let suffix = match (kind, label) {
+                ("counter", _) => "_total".to_owned(),
+                (_, Some((label, _))) => format!("{{{label}}}"),
+                (_, None) => String::new(),
+            };
+            page += &format!("|`{name}{suffix}`|{kind}|{help}|\n");
+        }
+    }
+    testkit::documents::expect_reference("metrics.md", &page)
+}
+
+#[test]
 fn every_series_that_an_alert_names_exists() {
-    let memory = MemoryUsage { room: Some(1), ..MemoryUsage::default() };
-    let scraped = troubled_cluster()
-        + &of_node(
-            &NodeStats { memory, backup: Some(BackupStats::default()), ..NodeStats::default() },
-            true,
-        );
+    let scraped = troubled_cluster() + &full_node();
     let rules = deployed("alerts.yml");
     let named = rules.split([' ', '\n', '(', ')', '[']).filter(|it| it.starts_with("stripewell_"));
     assert!(named.clone().count() > 10);

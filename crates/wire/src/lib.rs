@@ -3,7 +3,7 @@
 //! Messages are [postcard](https://postcard.jamesmunns.com/wire-format), which has no field names
 //! or tags. So a reader must know the writer's version, and every function here takes one. A type
 //! describes all its versions at once, by marking what later ones added with [`AddedField`] and
-//! [`AddedVariant`]. `docs/versions.md` says how to change a format, and how each reader and writer
+//! [`AddedVariant`]. `docs/testing.md` says how to change a format, and how each reader and writer
 //! learns its version.
 
 mod added;

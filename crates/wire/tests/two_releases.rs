@@ -1,4 +1,4 @@
-//! Two releases whose messages differ in a field and in a variant, as docs/versions.md has it.
+//! Two releases whose messages differ in a field and in a variant, as docs/testing.md has it.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -35,7 +35,7 @@ pub fn check_text(name: &str, text_in: impl Fn(ProtocolVersion) -> String) {
         assert!(
             fs::read_to_string(&path).is_ok_and(|golden| golden == text),
             "the format no longer matches {}. `cargo xtask golden` updates the file, and `git diff` then \
-             shows how. The bytes of a released version must never change: see docs/versions.md",
+             shows how. The bytes of a released version must never change: see docs/testing.md",
             path.display()
         );
     }

@@ -29,6 +29,7 @@ use crate::results::SuiteResults;
 
 /// The commit whose costs journal/050 takes apart, and against which the goals are set.
 const BASELINE_COMMIT: &str = "bcef162";
+const RESULTS_DIR: &str = "journal/results";
 
 /// Measures Stripewell beside Redis and Valkey, saves every run, and draws tables and charts.
 #[derive(Parser)]
@@ -61,7 +62,7 @@ struct Args {
     /// How much each node holds in the `return`, `slow` and `recovery` suites, parity included
     #[arg(long, value_name = "GIB", default_value_t = 4.0)]
     node_gib: f64,
-    /// Where the results are kept [default: docs/results]
+    /// Where the results are kept [default: journal/results]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
@@ -73,13 +74,11 @@ fn main() -> ExitCode {
 }
 
 fn run(args: Args) -> anyhow::Result<()> {
-    let usual = Path::new(if args.quick { "target/quick-results" } else { "docs/results" });
+    let usual = Path::new(if args.quick { "target/quick-results" } else { RESULTS_DIR });
     let out = args.out.as_deref().unwrap_or(usual);
     if args.what == ["render"] {
-        if out == Path::new("docs/results") {
-            render::machine_charts(Path::new("docs"))?;
-        }
-        return suites::all().iter().try_for_each(|suite| render::files(suite, out));
+        suites::all().iter().try_for_each(|suite| render::files(suite, out))?;
+        return publish(out);
     }
 
     let chosen = suites::choose(&args.what)?;
@@ -102,5 +101,14 @@ fn run(args: Args) -> anyhow::Result<()> {
     }
     let failures = measured.iter().flat_map(SuiteResults::failures).count();
     ensure!(failures == 0, "{failures} runs failed");
-    Ok(())
+    publish(out)
+}
+
+/// Brings the documents up to date, if the runs in `out` are the ones that they quote.
+fn publish(out: &Path) -> anyhow::Result<()> {
+    if out != Path::new(RESULTS_DIR) {
+        return Ok(());
+    }
+    render::machine_charts(&out.join("machines"))?;
+    render::published::write(Path::new("."), out)
 }

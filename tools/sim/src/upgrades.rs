@@ -1,4 +1,4 @@
-//! Rolling upgrades and rollbacks, as docs/operations.md describes them.
+//! Rolling upgrades and rollbacks, as docs/runbook.md describes them.
 
 use cluster::{ErasureCode, ProtocolVersion};
 use controller::{AdminReply, AdminRequest};

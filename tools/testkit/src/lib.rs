@@ -16,6 +16,7 @@
 
 mod client;
 mod cluster;
+pub mod documents;
 mod etcd;
 mod launch;
 mod network;

@@ -29,6 +29,8 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Rewrite docs/reference, after a change to a command, a flag or a metric
+    Reference,
     /// Install the programs and the clients that the tests need
     Install,
     /// Make the profile-guided build that a release ships, as target/dist/stripewell
@@ -72,6 +74,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Lint => lint(),
         Task::Golden => golden(),
         Task::Counts { words } => counts(&words),
+        Task::Reference => reference(),
         Task::Install => install(),
         Task::Release => release(),
         Task::Measure { words } => measure(&words),
@@ -109,6 +112,11 @@ fn counts(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["valgrind"])?;
     let run = ["run", "--release", "--locked", "--package", "stripewell-counts", "--"];
     shell::run(Command::new("cargo").args(run).args(words))
+}
+
+fn reference() -> anyhow::Result<()> {
+    let words = "test --package=stripewell --package=stripewell-commands --tests the_reference_of_";
+    shell::run(Command::new("cargo").args(words.split(' ')).env("UPDATE_DOCS", "1"))
 }
 
 fn lint() -> anyhow::Result<()> {

@@ -30,7 +30,9 @@ fn files(folder: impl AsRef<Path>, extension: &str) -> Vec<PathBuf> {
 
 /// The documents that describe the present code. Journal entries describe the code of their day.
 fn documents() -> Vec<PathBuf> {
-    let front_pages = ["README.md", "ARCHITECTURE.md"].map(|name| root().join(name));
+    let front_pages =
+        ["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md", "SECURITY.md", "CHANGELOG.md"];
+    let front_pages = front_pages.map(|name| root().join(name));
     files("docs", "md").into_iter().chain(front_pages).collect()
 }
 
@@ -45,6 +47,14 @@ fn code_spans(markdown: &str) -> impl Iterator<Item = &str> {
 
 fn identifiers(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
+}
+
+/// What a link may have after its `#`.
+fn anchors(markdown: &str) -> impl Iterator<Item = String> {
+    markdown.lines().filter(|line| line.starts_with('#')).map(|heading| {
+        let title = heading.trim_start_matches(['#', ' ']).to_lowercase().replace(' ', "-");
+        title.replace(|c: char| !c.is_alphanumeric() && c != '-' && c != '_', "")
+    })
 }
 
 /// The names in brackets that are not the text of a link.
@@ -109,13 +119,17 @@ fn the_glossary_names_only_items_that_are_in_the_code() {
 }
 
 #[test]
-fn every_link_leads_to_a_file() {
+fn every_link_leads_to_a_file_and_a_heading() {
     let mut broken = Vec::new();
     for page in documents().into_iter().chain(files("journal", "md")) {
         let text = read(&page);
-        let targets = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
-        let is_broken =
-            |it: &&str| !it.contains("://") && !page.parent().unwrap().join(it).exists();
+        let targets = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        let is_broken = |target: &&str| {
+            let (file, anchor) = target.split_once('#').unwrap_or((target, ""));
+            let file = if file.is_empty() { page.clone() } else { page.with_file_name(file) };
+            let is_there = || anchor.is_empty() || anchors(&read(&file)).any(|it| it == anchor);
+            !(target.contains("://") || file.exists() && is_there())
+        };
         broken.extend(targets.filter(is_broken).map(|it| format!("{}: {it}", page.display())));
     }
     assert!(broken.is_empty(), "{broken:#?}");
@@ -136,8 +150,48 @@ fn every_cited_source_path_exists() {
 #[test]
 fn the_journals_index_lists_every_entry() {
     let (index, entries) = (read("journal/README.md"), files("journal", "md"));
-    let names = entries.iter().map(|path| path.file_name().unwrap().to_str().unwrap());
+    let entries = entries.iter().filter(|path| path.parent().unwrap().ends_with("journal"));
+    let names = entries.map(|path| path.file_name().unwrap().to_str().unwrap());
     let missing: Vec<_> =
         names.filter(|&name| name != "README.md" && !index.contains(name)).collect();
     assert!(missing.is_empty(), "add a line to journal/README.md for each of {missing:#?}");
+}
+
+#[test]
+fn an_entry_that_the_index_calls_replaced_says_so_at_its_top() {
+    let index = read("journal/README.md");
+    let replaced: Vec<_> = index.lines().filter(|line| line.contains("*Replaced")).collect();
+    assert!(replaced.len() >= 16, "only {} were recognized", replaced.len());
+    for line in replaced {
+        let entry = line.split(['(', ')']).find(|it| it.ends_with(".md")).unwrap();
+        let is_marked =
+            read(format!("journal/{entry}")).lines().nth(2).unwrap().starts_with("> **Replaced");
+        assert!(is_marked, "{entry} needs a mark under its title");
+    }
+}
+
+#[test]
+fn the_runbook_has_every_alert_and_no_other() {
+    let (rules, runbook) = (read("deploy/alerts.yml"), read("docs/runbook.md"));
+    let alerts = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: Stripewell"));
+    let rows = runbook.lines().skip_while(|line| !line.starts_with("|alert|"));
+    let first_cells = rows.map_while(|row| row.split('|').nth(1));
+    assert_eq!(BTreeSet::from_iter(first_cells.flat_map(code_spans)), alerts.collect());
+}
+
+#[test]
+fn the_documents_stay_short() {
+    let words = |path: PathBuf| read(path).split_whitespace().count();
+    let readme = words("README.md".into());
+    assert!(readme < 800, "the README has {readme} words");
+    let is_guide = |path: &PathBuf| {
+        let is_specification =
+            ["design.md", "glossary.md", "promises.md"].map(|it| path.ends_with(it));
+        !path.parent().unwrap().ends_with("reference") && !is_specification.contains(&true)
+    };
+    let guides: usize = files("docs", "md").into_iter().filter(is_guide).map(words).sum();
+    assert!(
+        guides < 10_000,
+        "the guides have {guides} words: history, goals and misses go in the journal"
+    );
 }

@@ -32,7 +32,7 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .with_difference("Has no `LADDR`. `MAXAGE` is from Redis 7.4."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
-        .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](clients.md#client-side-caching)."),
+        .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),
     node("client|caching", 3, &[Fast, NoMulti], tracking::caching, "Opts the next command in or out of tracking."),
     node("client|trackinginfo", 2, &[], tracking::trackinginfo, "Describes the connection's tracking."),
     node("client|getredir", 2, &[], tracking::getredir, "Returns 0 if tracking is on, and -1 if not."),

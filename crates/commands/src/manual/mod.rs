@@ -1,4 +1,4 @@
-//! Generates `docs/commands.md` from the command table.
+//! Generates `docs/reference/commands.md` from the command table.
 
 use crate::groups::COMMAND_TABLE;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec};

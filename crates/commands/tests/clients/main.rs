@@ -23,11 +23,11 @@ mod tracking;
 mod transactions;
 
 #[test]
-fn the_manual_is_up_to_date() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+fn the_reference_of_commands_is_current() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/commands.md");
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, stripewell_commands::manual()).unwrap();
     }
     let on_disk = std::fs::read_to_string(path).unwrap();
-    assert!(on_disk == stripewell_commands::manual(), "run this test with UPDATE_DOCS=1");
+    assert!(on_disk == stripewell_commands::manual(), "run `cargo xtask reference`");
 }

@@ -20,9 +20,14 @@ const FLAGS_ONLY_SETTINGS: [&str; 6] = ["yes", "json", "replace", "lost", "skip-
 /// What the name of every environment variable starts with.
 pub const ENV_PREFIX: &str = "STRIPEWELL_";
 
+/// The command line, with the other sources of each setting.
+pub fn command<Cli: Parser>() -> Command {
+    Cli::command().mut_subcommands(with_other_sources)
+}
+
 /// The command to run. A bad flag, or a call for help, ends the process.
 pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
-    let command = Cli::command().mut_subcommands(with_other_sources);
+    let command = command::<Cli>();
     let mut words: Vec<OsString> = std::env::args_os().collect();
     if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words)
         && let Some((name, given)) = given.subcommand()

@@ -7,6 +7,7 @@ mod caching;
 mod compression;
 mod control_plane;
 mod credentials;
+mod documents;
 mod exporter;
 mod failover;
 mod fixture;

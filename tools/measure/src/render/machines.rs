@@ -1,5 +1,5 @@
-//! The charts of the runs on separate machines. Those runs were made by hand, as `docs/scale.md`
-//! describes, and their results are the CSV files in `docs/results/machines`.
+//! The charts of the runs on separate machines. Those runs were made by hand, as
+//! `journal/records/scale.md` describes, and their results are in `journal/results/machines`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -158,9 +158,9 @@ mod tests {
 
     #[test]
     fn the_published_charts_are_those_of_the_saved_runs() {
-        let docs = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs");
-        for (name, chart) in charts(&docs.join("results/machines")).unwrap() {
-            let published = std::fs::read_to_string(docs.join("images").join(name)).unwrap();
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../journal/results/machines");
+        for (name, chart) in charts(&folder).unwrap() {
+            let published = std::fs::read_to_string(folder.join(name)).unwrap();
             assert!(published == chart, "{name} is stale: run `cargo xtask measure render`");
         }
     }

@@ -2,6 +2,7 @@
 
 mod bars;
 mod machines;
+pub mod published;
 mod row;
 mod svg;
 mod text;
@@ -41,10 +42,10 @@ pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
     Ok(fs::write(folder.join(format!("{}.md", suite.name)), page)?)
 }
 
-/// Writes the charts of the runs on separate machines into the `docs` folder.
-pub fn machine_charts(docs: &Path) -> anyhow::Result<()> {
-    for (name, chart) in machines::charts(&docs.join("results/machines"))? {
-        fs::write(docs.join("images").join(name), chart)?;
+/// Writes the charts of the runs on separate machines beside those runs.
+pub fn machine_charts(folder: &Path) -> anyhow::Result<()> {
+    for (name, chart) in machines::charts(folder)? {
+        fs::write(folder.join(name), chart)?;
     }
     Ok(())
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::experiment::{Contender, Goal, GoalBound, ResultRow, Suite};
-use crate::figure::rounded;
-use crate::results::{ExperimentResults, SuiteResults};
+use crate::figure::{Figure, rounded};
+use crate::results::{ExperimentResults, RunResult, SuiteResults};
 
 pub struct RowSummary<'a> {
     pub row: &'a ResultRow,
@@ -37,6 +37,22 @@ pub fn contenders(lines: &[RowSummary]) -> Vec<Contender> {
 }
 
 impl RunValues {
+    /// `None` if no run has the figure.
+    pub fn of(runs: &[RunResult], figure: Figure, case: &str) -> Option<Self> {
+        let mut values: Vec<_> = runs.iter().filter_map(|run| run.value(figure, case)).collect();
+        values.sort_by(f64::total_cmp);
+        (!values.is_empty()).then_some(Self(values))
+    }
+
+    /// The median, then the least and the greatest if they differ.
+    pub fn show(&self, figure: Figure) -> String {
+        let median = figure.show(self.median());
+        match [self.0[0], self.greatest()].map(rounded) {
+            [least, greatest] if least == greatest => median,
+            [least, greatest] => format!("{median} ({least}–{greatest})"),
+        }
+    }
+
     pub fn median(&self) -> f64 {
         f64::midpoint(self.0[(self.0.len() - 1) / 2], self.0[self.0.len() / 2])
     }
@@ -49,10 +65,7 @@ impl RunValues {
 impl<'a> RowSummary<'a> {
     pub fn new(row: &'a ResultRow, record: &ExperimentResults) -> Self {
         let samples = record.runs.iter().filter_map(|(&contender, runs)| {
-            let values = runs.iter().filter_map(|run| run.value(row.figure, &row.case));
-            let mut values: Vec<_> = values.collect();
-            values.sort_by(f64::total_cmp);
-            (!values.is_empty()).then_some((contender, RunValues(values)))
+            Some((contender, RunValues::of(runs, row.figure, &row.case)?))
         });
         let mut ours = record.runs.get(&Contender::Stripewell).into_iter().flatten();
         Self { row, samples: samples.collect(), failed: ours.any(|run| run.failure.is_some()) }
@@ -103,8 +116,6 @@ impl<'a> RowSummary<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::figure::Figure;
-    use crate::results::RunResult;
 
     fn verdict(goal: Goal, ours: &[Option<f64>]) -> String {
         let run = |value: &Option<f64>| match value {

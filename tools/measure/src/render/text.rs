@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use super::row::{RowSummary, contenders, row_summaries};
 use crate::experiment::{Contender, Suite};
-use crate::figure::rounded;
 use crate::results::SuiteResults;
 
 pub fn page(suite: &Suite, results: &SuiteResults, pictures: &[&str]) -> String {
@@ -73,12 +72,7 @@ fn table(lines: &[RowSummary]) -> String {
 }
 
 fn cell(line: &RowSummary, contender: Contender) -> String {
-    let Some(sample) = line.samples.get(&contender) else { return String::new() };
-    let median = line.row.figure.show(sample.median());
-    match [sample.0[0], sample.greatest()].map(rounded) {
-        [least, greatest] if least == greatest => median,
-        [least, greatest] => format!("{median} ({least}–{greatest})"),
-    }
+    line.samples.get(&contender).map_or_else(String::new, |sample| sample.show(line.row.figure))
 }
 
 fn failures(results: &SuiteResults) -> impl Iterator<Item = String> {

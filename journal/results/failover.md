@@ -7,12 +7,12 @@ Made by `cargo xtask measure failover`. Each cell is the median of its runs, the
 |  | Stripewell | goal |
 | --- | --- | --- |
 | **Longest read outage of any key** |  |  |
-| a node is killed | 38.7 ms (34.5–71.8) | ≤ 250 ms: met |
-| a node is frozen | 633 ms (626–766) | ≤ 1000 ms: met |
+| a node is killed | 38.7 ms (34.5–71.8) | ≤ 100 ms: met |
+| a node is frozen | 633 ms (626–766) | ≤ 300 ms: **missed** |
 | a second dies in mid-rebuild | 79.7 ms (68.2–80.5) | ≤ 1000 ms: met |
 | **Longest write outage of any key** |  |  |
-| a node is killed | 255 ms (252–275) | ≤ 1000 ms: met |
-| a node is frozen | 714 ms (708–767) | ≤ 1000 ms: met |
+| a node is killed | 255 ms (252–275) | ≤ 100 ms: **missed** |
+| a node is frozen | 714 ms (708–767) | ≤ 300 ms: **missed** |
 | a second dies in mid-rebuild | 269 ms (246–272) | ≤ 1000 ms: met |
 | **Read p99 during the rebuild over calm** |  |  |
 | a node is killed | 2.61x (1.85–3.79) | ≤ 3.00x: met in 2 of 3 runs |

@@ -1,5 +1,7 @@
 # Scale
 
+> This is a record, as it stood at `75b45f2`. [docs/benchmarks.md](../../docs/benchmarks.md) has the present figures, and the tables in [results/](../results) may have been measured again since.
+
 Kestrel Arcade has 240 servers. Stripewell has run as 1,000 nodes on one machine, and on **12, 48, 96 and 240 separate
 machines**. There was only [one run on 240](#kestrels-whole-load-on-240-machines), with less data and a different set-up from the others.
 
@@ -21,17 +23,17 @@ Each link has the table, every run, and the cores that it had.
 
 | goal | result |
 |---|---|
-| A node dies at Kestrel's load a node, with 1 GB each: no key out for 1 s | [Met](results/failover.md): writes wait 0.26 s after a kill, and 0.71 s after a freeze. [A later commit](../journal/047-the-layout.md#what-the-changes-since-cost), with 0.25 GB each: 0.11 s and 0.79 s. With 4 GiB and state directories, [**missed**](performance.md#nodes-that-come-back) in four of six pauses and deaths: up to 1.7 s. |
+| A node dies at Kestrel's load a node, with 1 GB each: no key out for 1 s | [Met](../results/failover.md): writes wait 0.26 s after a kill, and 0.71 s after a freeze. [A later commit](../047-the-layout.md#what-the-changes-since-cost), with 0.25 GB each: 0.11 s and 0.79 s. With 4 GiB and state directories, [**missed**](performance.md#nodes-that-come-back) in four of six pauses and deaths: up to 1.7 s. |
 | After a crash, reads back in 250 ms | Met: 39 ms, and 101 ms on that later commit. |
 | Read p99 in the rebuild at most 3x calm | Met in four runs of six: 2.6x in the median, and **3.8x** at worst. A series beside other work gave 1.3x to 5.0x. |
 | A second death in mid-rebuild | Nothing lost. Some stripes had no slack for 3.4 s. Repairs then run at full speed, and read p99 was 6 to 15 times calm. |
-| Full protection in 10 s at 24 nodes of 0.5 GB, falling as the pod widens | [Met](results/rebuild.md): 1.7, 1.1, 0.64 and 0.44 s at 7, 12, 24 and 48 nodes. |
-| 240 and 1,000 nodes: ready in 60 s, idle under 0.5% of a core a node, no false evictions, two kills survived | [Met](results/fleet.md): ready in 1 and 2 s, idle at 0.32% and 0.22%. They held 1 GB in all, at 50,000 requests a second. |
-| The cost of many small lanes | [From 16 stripes to 1,024](results/lanes.md) on eight nodes: 0.05x more memory, and a third fewer operations a CPU second. The default there is 163. |
+| Full protection in 10 s at 24 nodes of 0.5 GB, falling as the pod widens | [Met](../results/rebuild.md): 1.7, 1.1, 0.64 and 0.44 s at 7, 12, 24 and 48 nodes. |
+| 240 and 1,000 nodes: ready in 60 s, idle under 0.5% of a core a node, no false evictions, two kills survived | [Met](../results/fleet.md): ready in 1 and 2 s, idle at 0.32% and 0.22%. They held 1 GB in all, at 50,000 requests a second. |
+| The cost of many small lanes | [From 16 stripes to 1,024](../results/lanes.md) on eight nodes: 0.05x more memory, and a third fewer operations a CPU second. The default there is 163. |
 
-![Latency through a kill](results/failover-kill.svg)
+![Latency through a kill](../results/failover-kill.svg)
 
-![Time to full protection, by the width of the pod](results/rebuild.svg)
+![Time to full protection, by the width of the pod](../results/rebuild.svg)
 
 ## On separate machines
 
@@ -49,7 +51,7 @@ was measured on the same machines, minutes later.
 | 96 | 24 | 12 | 4 | `2b78a88` | 39.3 GiB in 38.4M keys | 0.6 GiB |
 
 The 96 could be had only once, before the cheaper writes and quicker repairs of `journal/027` to `035`. At these three sizes every answer was
-checked, none was wrong, and every request was answered. [results/machines/](results/machines) has the runs, with those of earlier commits,
+checked, none was wrong, and every request was answered. [results/machines/](../results/machines) has the runs, with those of earlier commits,
 and `cargo xtask measure render` draws the two charts below from them.
 
 ```sh
@@ -73,7 +75,7 @@ All of them had `STRIPEWELL_SECRET` and `STRIPEWELL_PASSWORD` set. At every size
 
 ### Throughput
 
-![Requests a second for each machine, beside Redis](images/machines-throughput.svg)
+![Requests a second for each machine, beside Redis](../results/machines/machines-throughput.svg)
 
 Redis is Debian's 7.0.15, as masters with no replicas. The keys are uniform, and 23% of requests are writes.
 
@@ -105,7 +107,7 @@ The most that was reached on the 96 is 3.1M requests a second in open loop and 3
 The load is 21,667 requests a second a node, in open loop, with Zipf keys, and half of that when a rack is lost. The rack goes after the
 host has been rebuilt. Each row is one run, over tunnels, and the load was held in all.
 
-![Throughput and p99 through the loss of a machine](images/machines-death.svg)
+![Throughput and p99 through the loss of a machine](../results/machines/machines-death.svg)
 
 | servers | what is lost | longest read | longest write | read p99, calm and in the rebuild | protected again after |
 |---|---|---|---|---|---|
@@ -123,7 +125,7 @@ the wait is a queue of requests for pages that must be decoded first, at several
 
 **A larger cluster takes a death better.** More survivors share the rebuild, and the other pods have no part in it. No living node was evicted at these three sizes.
 
-[`torture --at`](torture.md) ran through all of these, and passed, with the histories of 1,747 keys on 12 machines, 1,068 on 48 and 608 on 96. Each run ends by
+[`torture --at`](../../docs/testing.md#torture) ran through all of these, and passed, with the histories of 1,747 keys on 12 machines, 1,068 on 48 and 608 on 96. Each run ends by
 reading everything back, and with a scrub. At 48, one load machine had been given only the addresses of the two dead nodes. So the rack was lost under seven eighths
 of the load that was meant, and an eighth of the benchmark's keys were not read back.
 
@@ -133,7 +135,7 @@ does not spend a stripe's last slack sooner (`journal/011`). With more racks tha
 ### Other faults
 
 These runs had 12 machines, with two nodes each.
-[`torture --at`](torture.md) checked the histories while a fault came every few seconds:
+[`torture --at`](../../docs/testing.md#torture) checked the histories while a fault came every few seconds:
 
 - **partitions** of a host, a rack, the controllers, or half of everything; one way only; between just two
   hosts; and from everyone but the clients;
@@ -176,12 +178,12 @@ had one thread, one connection to each node and a million keys of its own, and s
 | answers | 673M were checked, and none was wrong. **129,390 requests went unanswered.** A stock client's history was linearizable. |
 | reading everything back | The results of 239 of the 240 `bench` processes were collected, and they found every key. |
 | that stock client's latency | Reads took 28 ms, with a p99 of 139 ms. Writes took 70 ms, with a p99 of 365 ms. The longest wait was **15 s**. |
-| `bench`'s own read p99 | 0.7 s at first, and **3.5 s before any fault**. That `bench` sent 128 requests for each round trip on a connection, too few for a hot key. [It no longer does](../journal/085-the-benchmarks-own-queue.md). |
+| `bench`'s own read p99 | 0.7 s at first, and **3.5 s before any fault**. That `bench` sent 128 requests for each round trip on a connection, too few for a hot key. [It no longer does](../085-the-benchmarks-own-queue.md). |
 | living nodes evicted | **Four times in those 130 s.** Each was back within 3 s, and each was rebuilt in full. |
 | protection | Not full for 108 s. One false eviction and the kill met in a pod, and left 32 stripes with no slack. |
 
 So the cluster carries the load and answers correctly at this size. The run does not show good latency there, and it shows that the failure detector
-makes mistakes ([journal/052](../journal/052-240-machines-and-large-nodes.md)).
+makes mistakes ([journal/052](../052-240-machines-and-large-nodes.md)).
 
 ## Nodes of 20 GiB
 
@@ -192,7 +194,7 @@ in all, with 20 GiB resident each (1.53x). Every answer was right.
 |---|---|
 | a kill | Read p99 went from 50 ms to 1.4 s for ten seconds, and was 0.2 s for twenty more. The cluster was protected after **180 s**. Event loops were 70% to 97% busy. |
 | then a pause of 5 s | Read p99 was over 1.5 s for twenty seconds. **After 380 s the rebuild was at 91%**, and down to 18 MiB/s under load, with one survivor losing a third of its CPU to its host. The woken node had dropped its 22 GiB, and stood empty throughout. |
-| 100 ms of delay at one node | The whole cluster's p99 rose about tenfold for as long as it lasted. `status` said `protected`, and the log said nothing. Such a node is [now routed around](design.md#slow-nodes). |
+| 100 ms of delay at one node | The whole cluster's p99 rose about tenfold for as long as it lasted. `status` said `protected`, and the log said nothing. Such a node is [now routed around](../../docs/design.md). |
 
 That run is from before a node could catch up or keep its lanes in a state directory. The next section repeats it.
 
@@ -214,7 +216,7 @@ Clients bypass it, so 2 ms is added to both sides of the ratio. The pod's 24 nod
 
 **Separate machines** is one run of `9d9e0f3` on eight of them, with eight cores each, at 4+2, with `--state-dir` and no TLS. Each also ran a `bench`, and they held 100M keys.
 **Their tunnels cost CPU, and a millisecond or more a round trip**: a calm read took 4 ms. A survivor sent at most about 120 MiB/s. Most of the first ten seconds' tail is the
-queue that builds during the failover, which took two seconds to drain; from then on p99 was 184 ms ([journal/056](../journal/056-large-nodes-on-separate-machines.md)).
+queue that builds during the failover, which took two seconds to drain; from then on p99 was 184 ms ([journal/056](../056-large-nodes-on-separate-machines.md)).
 
 The same cluster, under the same load and over the same tunnels, had these faults first. A whole rebuild sent 82 GiB.
 
@@ -254,7 +256,7 @@ Most of the wait after an eviction is the queue that the heirs work off while th
 The stopped node was first evicted as silent, and given most of its lanes back, so its keys changed owners three times. A slower rebuild does not meet the goal either.
 
 Each figure is one run, and the load ended a few seconds before each rebuild did. The first bulk load is of `152f00ae`. The freezes and slow nodes are of `e5330127`, apart from changes to how a node restarts.
-The rest is of `fdce3cb9`, which mends two faults in restarts that these runs found ([journal/057](../journal/057-slow-nodes-on-separate-machines.md)).
+The rest is of `fdce3cb9`, which mends two faults in restarts that these runs found ([journal/057](../057-slow-nodes-on-separate-machines.md)).
 
 ## How far a cluster can grow
 
@@ -284,15 +286,15 @@ with 8 or 9 data lanes, and 10 or 11 in all. With only 22 MiB raw a node, the pr
 ## Kestrel's 6 TB on 240 servers
 
 Run **`stripewell server` with its defaults, which are four nodes of 14 GiB, at 6+2, in the default pods of 24, with ten racks or more**, and three
-controllers on an etcd of three ([sizing](operations.md#sizing)). One node would carry the load, but four rebuild with four threads, and a crash costs a quarter as much.
-The figures below are of one node a server, from before nodes had [few peers](../journal/089-few-peers.md). Four to a machine then gave 57% of the throughput,
+controllers on an etcd of three ([sizing](../../docs/deploy.md#sizing)). One node would carry the load, but four rebuild with four threads, and a crash costs a quarter as much.
+The figures below are of one node a server, from before nodes had [few peers](../089-few-peers.md). Four to a machine then gave 57% of the throughput,
 with 44 peers each (`3a66706`). They now have 8, which has not been measured on separate machines.
 
 | for each server | measured on 12 small machines | measured on 48 | extrapolated to Kestrel |
 |---|---|---|---|
 | peers | 11 | 23 | 8 |
 | raw data | 1.9 GiB | 1.9 GiB | 23.3 GiB, which is 12 times as much |
-| memory over raw data, as loaded, and after rewrites and rebuilds | 1.37x and 1.40x | the same | 32.6 GiB at 1.40x, and 39.6 GiB at the promised 1.7x. [Writes may fill](operations.md#sizing) 42.6 GiB. |
+| memory over raw data, as loaded, and after rewrites and rebuilds | 1.37x and 1.40x | the same | 32.6 GiB at 1.40x, and 39.6 GiB at the promised 1.7x. [Writes may fill](../../docs/deploy.md#sizing) 42.6 GiB. |
 | requests a second | 21,667 | 21,667 | the same |
 | the node's CPU at that load, without the tunnel | 0.37 of a core | 0.33 | somewhat more, with more data and perhaps more clients |
 | network at that load, in and out | 23 and 35 MB/s | 22 and 34 MB/s | the same |

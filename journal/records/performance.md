@@ -1,5 +1,7 @@
 # Memory and speed
 
+> This is a record, as it stood at `75b45f2`. [docs/benchmarks.md](../../docs/benchmarks.md) has the present figures, and the tables in [results/](../results) may have been measured again since.
+
 Stripewell holds data in under half the memory of the Redis that is as safe, with two replicas and `WAIT 2`, for two thirds of its CPU. It **misses its goal of a plain
 cache's CPU** by far: it takes 1.4 to 2.4 times that of a Redis that protects nothing. It also misses its goals for latency, and several for memory.
 
@@ -8,17 +10,17 @@ cargo xtask measure memory speed server --baseline --profile-guided      # write
 ```
 
 That measures beside Debian's Redis, Valkey 9 and commit `bcef162`. In its tables, *Stripewell* is a plain `cargo build --release`, and
-*profile-guided* is [what a release ships](operations.md#building-a-release). Every other figure in these documents is of a plain build.
+*profile-guided* is [what a release ships](../091-profile-guided-releases.md). Every other figure in these documents is of a plain build.
 
 Contenders take turns on the same cores, and every answer is checked. The baseline is `bcef162`, which has no state directories, compression or large collections.
 The charts show every run. These are virtual machines, whose speed wanders: trust the ratios, not the sizes.
 
 ## Memory
 
-The resident size of every process, over the bytes of live keys and values, with 2 GB raw on eight nodes and no state directories. [The table](results/memory.md) is of plain
+The resident size of every process, over the bytes of live keys and values, with 2 GB raw on eight nodes and no state directories. [The table](../results/memory.md) is of plain
 builds of `b17d89a` and `6d3b2b5`, with three runs of the first row and one of each other.
 
-![Memory](results/memory.svg)
+![Memory](../results/memory.svg)
 
 **Every row is worse than the baseline**, by 0.01x to 0.07x, and four miss their goals. The rest are met.
 
@@ -32,7 +34,7 @@ builds of `b17d89a` and `6d3b2b5`, with three runs of the first row and one of e
 | 20 s after half is deleted, at 4+2 | 1.70x | 1.64x | 1.62x | 2.25x | 2.33x |
 
 **The two peaks are over the promised 1.7x.** They were measured with four clusters sharing the machine. Beside builds and tests, the steady peak was **1.96x to 2.11x** in three runs, which is not explained.
-[journal/063](../journal/063-the-last-hundredths-of-memory.md) takes the growth apart. It is smaller with more data:
+[journal/063](../063-the-last-hundredths-of-memory.md) takes the growth apart. It is smaller with more data:
 0.03x with 4 GB, state directories included. An earlier commit's peak of 1.67x flat out was made of:
 
 | of the raw data | |
@@ -44,8 +46,8 @@ builds of `b17d89a` and `6d3b2b5`, with three runs of the first row and one of e
 | the program, resident in each of ten processes | 0.03 |
 | the nodes' heaps: deltas in flight, and free maps | 0.04 |
 
-The last two are this large only because the cluster is small, as is some of the rest ([journal/025](../journal/025-the-last-tenth-of-memory.md),
-[037](../journal/037-the-programs-own-pages.md)). Compacting harder won 0.004 for a quarter more CPU a write, and was not kept.
+The last two are this large only because the cluster is small, as is some of the rest ([journal/025](../025-the-last-tenth-of-memory.md),
+[037](../037-the-programs-own-pages.md)). Compacting harder won 0.004 for a quarter more CPU a write, and was not kept.
 4+2 has little to spare, so a real cluster's default is 6+2.
 
 ## Compression
@@ -54,8 +56,8 @@ The last two are this large only because the cluster is small, as is some of the
 cargo xtask measure compression --runs 1      # about 10 minutes; installs real records with npm
 ```
 
-Eight nodes at 6+2 hold 2 GB raw, and every key is written three times. [The table](results/compression.md) has only one or two runs of each. Two runs for CPU differed by up to 0.12.
-[compression.md](compression.md) says what is compressed.
+Eight nodes at 6+2 hold 2 GB raw, and every key is written three times. [The table](../results/compression.md) has only one or two runs of each. Two runs for CPU differed by up to 0.12.
+[compression.md](../../docs/develop.md#compression) says what is compressed.
 
 | values | memory over raw data | goal | with `tight` | CPU over `none`: unpipelined, 16 deep | goal |
 |---|---|---|---|---|---|
@@ -86,9 +88,9 @@ a fast network too, and otherwise 6+2.
 
 ## Speed
 
-[The table](results/speed.md).
+[The table](../results/speed.md).
 
-![Speed](results/speed.svg)
+![Speed](../results/speed.svg)
 
 These are of `b17d89a`, with state directories, keys that expire and incompressible values: medians of three runs, with the least and the greatest.
 
@@ -123,7 +125,7 @@ and 4.3 to 5.8 ms in compaction, against a goal of 5 ms.
 
 ### A whole server
 
-The most requests a second within a p99 of 1 ms for reads and 2 ms for writes, with a core for each node or master. [The table](results/server.md) is of a plain build of `6d3b2b5`.
+The most requests a second within a p99 of 1 ms for reads and 2 ms for writes, with a core for each node or master. [The table](../results/server.md) is of a plain build of `6d3b2b5`.
 
 | nodes | Stripewell | `bcef162` | Redis 7.0 | Valkey 9.1 |
 |---|---|---|---|---|
@@ -135,7 +137,7 @@ One run with 16 nodes gave only 230k, on 10.5 busy cores. It has no figure of Re
 
 ### Why
 
-[journal/062](../journal/062-the-budget-after-the-changes.md) has the present budget, and the rest of this section is of earlier commits.
+[journal/062](../062-the-budget-after-the-changes.md) has the present budget, and the rest of this section is of earlier commits.
 Reads alone take less CPU than Redis's: 0.83x 16 deep, and 0.88x unpipelined. The cost is in writes, each of which is work on three
 nodes, and sends its value over TCP twice more.
 
@@ -151,18 +153,18 @@ Without pipelining, the kernel's part alone is about what Redis takes in all. Wh
 
 | tried | result | journal |
 |---|---|---|
-| free lists outside the lane | kept: 3 extents a write instead of 8, and a fifth less CPU | [027](../journal/027-a-chart-outside-the-lane.md) |
-| prefetching in batches; huge pages in large lanes | kept: a few per cent, and 7% to 9% | [028](../journal/028-waiting-for-memory.md) |
-| four ways of coalescing deltas | one kept, for about 4% | [029](../journal/029-when-to-send.md) |
-| pacing maintenance by time, and giving pages back little by little | kept: shorter tails | [036](../journal/036-whose-pauses.md) |
-| batched replies; reads that look back | kept; most reads no longer wait for a write | [024](../journal/024-what-a-write-costs.md) |
-| io_uring, in two forms | a tenth of the system calls, and no less CPU | [022](../journal/022-epoll-against-io-uring.md) |
-| a chain through the parities | no gain, and a loss when pipelined | [023](../journal/023-a-chain-and-the-number-of-peers.md) |
-| 7 peers against 23 | 17% to 30% fewer operations with 23 | [023](../journal/023-a-chain-and-the-number-of-peers.md) |
-| other page sizes; fat LTO | no gain | [024](../journal/024-what-a-write-costs.md), [037](../journal/037-the-programs-own-pages.md) |
-| fewer lanes | a sixth more operations, for a cluster that cannot grow eightfold | [the table](results/lanes.md) |
+| free lists outside the lane | kept: 3 extents a write instead of 8, and a fifth less CPU | [027](../027-a-chart-outside-the-lane.md) |
+| prefetching in batches; huge pages in large lanes | kept: a few per cent, and 7% to 9% | [028](../028-waiting-for-memory.md) |
+| four ways of coalescing deltas | one kept, for about 4% | [029](../029-when-to-send.md) |
+| pacing maintenance by time, and giving pages back little by little | kept: shorter tails | [036](../036-whose-pauses.md) |
+| batched replies; reads that look back | kept; most reads no longer wait for a write | [024](../024-what-a-write-costs.md) |
+| io_uring, in two forms | a tenth of the system calls, and no less CPU | [022](../022-epoll-against-io-uring.md) |
+| a chain through the parities | no gain, and a loss when pipelined | [023](../023-a-chain-and-the-number-of-peers.md) |
+| 7 peers against 23 | 17% to 30% fewer operations with 23 | [023](../023-a-chain-and-the-number-of-peers.md) |
+| other page sizes; fat LTO | no gain | [024](../024-what-a-write-costs.md), [037](../037-the-programs-own-pages.md) |
+| fewer lanes | a sixth more operations, for a cluster that cannot grow eightfold | [the table](../results/lanes.md) |
 
-[journal/050](../journal/050-where-the-cpu-goes.md) measures a lower bound for a write, and what further prototypes gained.
+[journal/050](../050-where-the-cpu-goes.md) measures a lower bound for a write, and what further prototypes gained.
 
 ## Large collections
 
@@ -182,9 +184,9 @@ One run on a quiet machine, at `eafd1ba`:
 | sorted set: a member is added or removed | 1.15 | **3.68** |
 | the same two, with members of 16 B and 1,000 distinct scores | 1.32, 1.18 | **3.36**, 2.52 |
 
-So **pipelined changes to a sorted set miss the goal**, since each changes two trees ([journal/072](../journal/072-the-price-of-a-large-collection.md)).
+So **pipelined changes to a sorted set miss the goal**, since each changes two trees ([journal/072](../072-the-price-of-a-large-collection.md)).
 **The table is older than the change that brought sorted sets under 1.7x, which widened that miss.** On a busy machine, adding or removing a member then took 1.6 to 2 times the CPU that it had,
-and missed the goal without pipelining too ([journal/074](../journal/074-sorted-sets-under-the-promise.md)).
+and missed the goal without pipelining too ([journal/074](../074-sorted-sets-under-the-promise.md)).
 
 Resident memory over raw data, with 41 million members of 100 B in 16,384 keys. A score counts as 8 B more. The goal is under 1.7x. One run on a busy machine, at `973c2d54`:
 
@@ -228,7 +230,7 @@ on a quiet 32-core machine. An outage includes the wait behind a backlog.
 The rebuild starts at once, in case the node is dead, so a pause costs some of a rebuild's traffic as well as its replays.
 [scale.md](scale.md#a-death-at-a-real-size) has the pause and the restart on separate machines, with 20 GiB a node.
 Every lane was back within 0.05 s of protection. The outages are longer than those of small nodes without state directories
-([journal/047](../journal/047-the-layout.md#what-the-changes-since-cost)), and the cause has not been found. On an overloaded machine, an earlier
+([journal/047](../047-the-layout.md#what-the-changes-since-cost)), and the cause has not been found. On an overloaded machine, an earlier
 commit once took 20 s to catch up after the pause.
 
 One later run, of a plain build of `6d3b2b5`, also lost nothing and gave no wrong answer:
@@ -253,7 +255,7 @@ The price of `--state-dir`, in the same build:
 A node that is not saturated pays for a slower turn with a larger batch, which hides most of the price. With no spare host, four pauses of 0.8 s kept keys waiting
 for 1.2, 1.4, 1.7 and 2.2 s, on an earlier commit and an overloaded machine, with 0.5 GiB a node.
 
-[journal/059](../journal/059-the-price-of-a-state-directory.md) says where the price comes from, and what was tried.
+[journal/059](../059-the-price-of-a-state-directory.md) says where the price comes from, and what was tried.
 
 ## Failures and slow nodes
 
@@ -281,11 +283,11 @@ other nodes have been killed too. [On separate machines with 10 GiB a node](scal
 
 On a machine that other work kept at a load average of 130, 200 s at that load evicted nobody, with a read p99 of 0.67 s. Two earlier runs of `slow/calm` there, from before
 the rule for saturated pods, did have evictions, and fell so far behind that they failed.
-Journal [082](../journal/082-slow-nodes.md), [083](../journal/083-timeouts-that-follow-the-pod.md) and
-[084](../journal/084-a-restart-with-no-takeover.md) have the designs.
+Journal [082](../082-slow-nodes.md), [083](../083-timeouts-that-follow-the-pod.md) and
+[084](../084-a-restart-with-no-takeover.md) have the designs.
 
 ## TLS
 
 With TLS on every connection, a CPU second did 19% fewer operations without pipelining, and 26% fewer 16 deep, on an earlier commit.
-[The table](results/tls.md), from `cargo xtask measure tls`.
-A cluster with a secret and no certificates speaks TLS between its processes alone: [journal 042](../journal/042-a-relay-at-a-dead-nodes-address.md) has that cost.
+[The table](../results/tls.md), from `cargo xtask measure tls`.
+A cluster with a secret and no certificates speaks TLS between its processes alone: [journal 042](../042-a-relay-at-a-dead-nodes-address.md) has that cost.

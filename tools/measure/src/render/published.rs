@@ -1,0 +1,148 @@
+//! The tables of the README and of `docs/benchmarks.md`. Each is a few rows of one suite, without
+//! its goals and baselines, and lies between `<!-- SUITE -->` and `<!-- end -->` in its page.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Context;
+
+use super::row::RunValues;
+use crate::experiment::Contender::{self, *};
+use crate::figure::Figure::{self, *};
+use crate::results::SuiteResults;
+
+struct Table {
+    page: &'static str,
+    suite: &'static str,
+    columns: &'static [(Contender, &'static str)],
+    rows: &'static [Row],
+}
+
+struct Row {
+    label: &'static str,
+    experiment: &'static str,
+    figure: Figure,
+    /// What to say of a contender that the experiment leaves out.
+    unmeasured: &'static str,
+}
+
+const fn row(label: &'static str, experiment: &'static str, figure: Figure) -> Row {
+    Row { label, experiment, figure, unmeasured: "" }
+}
+
+const BENCHMARKS: &str = "docs/benchmarks.md";
+
+const TABLES: &[Table] = &[
+    Table {
+        page: BENCHMARKS,
+        suite: "memory",
+        columns: &[(Stripewell, "Stripewell"), (Valkey, "Valkey, no replicas")],
+        rows: &[
+            row("loaded", "loaded", MemoryRatio),
+            row("the peak of rewrites, flat out", "churn", MemoryRatio),
+            row("20 s after half is deleted", "delete", MemoryRatio),
+            row("the peak of a rebuild", "rebuild", MemoryRatio),
+            row("loaded, at 6+2", "wide", MemoryRatio),
+            row("values of 100 B that expire, at 6+2", "small", MemoryRatio),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "compression",
+        columns: &[(Stripewell, "memory over raw data")],
+        rows: &[
+            row("JSON inventories and sessions, with random ids", "json-fast", MemoryRatio),
+            row("those, MessagePack, protobuf and tokens", "mixed-fast", MemoryRatio),
+            row("real records of three games", "real-fast", MemoryRatio),
+            row("the same, with `tight`", "real-tight", MemoryRatio),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "speed",
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Valkey, "Valkey, no replicas"),
+            (RedisWait, "Redis, two replicas and `WAIT 2`"),
+        ],
+        rows: &[
+            row("requests per CPU second", "unpipelined", OperationsPerCpuSecond),
+            row("the same, pipelined 16 deep", "pipelined", OperationsPerCpuSecond),
+            row("read p99", "latency", ReadP99Us),
+            row("write p99", "latency", WriteP99Us),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "rebuild",
+        columns: &[(Stripewell, "protected again after")],
+        rows: &[
+            row("7 nodes", "7", ProtectionSeconds),
+            row("12 nodes", "12", ProtectionSeconds),
+            row("24 nodes", "24", ProtectionSeconds),
+        ],
+    },
+];
+
+/// Rewrites every table in the checkout at `root`, from the runs that are saved in `results`.
+pub fn write(root: &Path, results: &Path) -> anyhow::Result<()> {
+    for table in TABLES {
+        fs::write(root.join(table.page), table.refreshed_page(root, results)?)?;
+    }
+    Ok(())
+}
+
+impl Table {
+    fn refreshed_page(&self, root: &Path, results: &Path) -> anyhow::Result<String> {
+        let page = fs::read_to_string(root.join(self.page))?;
+        let (start, end) = (format!("<!-- {} -->\n", self.suite), "<!-- end -->");
+        let unmarked = || format!("{} has no place marked for `{}`", self.page, self.suite);
+        let (before, rest) = page.split_once(&start).with_context(unmarked)?;
+        let (_, after) = rest.split_once(end).with_context(unmarked)?;
+        let table = self.markdown(&SuiteResults::load(results, self.suite)?)?;
+        Ok(format!("{before}{start}{table}{end}{after}"))
+    }
+
+    fn markdown(&self, results: &SuiteResults) -> anyhow::Result<String> {
+        let titles: Vec<_> = self.columns.iter().map(|&(_, title)| title).collect();
+        let mut text = format!("||{}|\n|---|{}\n", titles.join("|"), "---|".repeat(titles.len()));
+        let mut settings = BTreeSet::new();
+        for row in self.rows {
+            let name = format!("{}/{}", self.suite, row.experiment);
+            let record = results.0.get(row.experiment).context(format!("measure {name} first"))?;
+            settings.insert(record.setting.as_str());
+            text += &format!("|{}|", row.label);
+            for (contender, _) in self.columns {
+                let cell = match record.runs.get(contender) {
+                    None => row.unmeasured.to_owned(),
+                    Some(runs) => {
+                        // A median of the runs that went well would flatter.
+                        let values = RunValues::of(runs, row.figure, "");
+                        let values = values.filter(|it| it.0.len() == runs.len());
+                        values.context(format!("a run of {name} failed"))?.show(row.figure)
+                    }
+                };
+                text += &format!("{cell}|");
+            }
+            text += "\n";
+        }
+        let settings = Vec::from_iter(settings).join(". And ");
+        Ok(format!("{text}\n<sub>`cargo xtask measure {}`, {settings}.</sub>\n", self.suite))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_published_tables_are_those_of_the_saved_runs() {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        for table in TABLES {
+            let fresh = table.refreshed_page(&root, &root.join(crate::RESULTS_DIR)).unwrap();
+            let is_current = fresh == fs::read_to_string(root.join(table.page)).unwrap();
+            assert!(is_current, "{} is stale: run `cargo xtask measure render`", table.page);
+        }
+    }
+}
