@@ -20,8 +20,6 @@ pub enum Fault {
     KillMidTurn(NodeAddress),
     /// Ends a node's process however little slack is left, since its lanes will outlive it.
     StopForRestart(NodeAddress),
-    /// Has a node tell the controllers that it is being stopped on request.
-    AnnounceStop(NodeAddress),
     CopyStateDir(NodeAddress),
     Tamper(NodeAddress, Tampering),
     Pause(Vec<ActorId>, Duration),
@@ -67,12 +65,6 @@ impl World {
                     &mut self.network,
                 );
                 self.loss_oracle.count_deaths(&self.processes);
-            }
-            Fault::AnnounceStop(node_address) => {
-                if let Some(process) = self.processes.nodes.get_mut(&node_address) {
-                    process.node.handle_stop();
-                    self.network.wake(ActorId::Node(node_address), now);
-                }
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {

@@ -40,7 +40,6 @@ pub struct FakeNode {
     pub slow_peers: Vec<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
     pub probed: BTreeSet<NodeId>,
-    pub is_stopping: bool,
     pub cpu_percent: u8,
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
@@ -63,7 +62,6 @@ impl FakeNode {
             kept: Vec::new(),
             slow_peers: Vec::new(),
             probed: BTreeSet::new(),
-            is_stopping: false,
             cpu_percent: 0,
             tick_lateness: Duration::ZERO,
             rejection: None,
@@ -119,7 +117,6 @@ impl FakeNode {
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
-            is_stopping: self.is_stopping,
             latency: LatencyReport {
                 overdue_peers: waits.filter(|&(_, wait)| wait >= ANSWER_TIMEOUT).collect(),
                 slow_peers: self.slow_peers.clone(),
