@@ -147,20 +147,22 @@ impl CheckpointName {
         format!("{}/{self}-{taken_at_us}", manifests_folder(cluster))
     }
 
-    /// The checkpoint's manifest, and the first of its parts and of its segments. If a store has lost
-    /// all that was written before some moment, one of these is gone or the checkpoint is intact.
-    pub fn oldest_objects(
+    /// The checkpoint's manifest, its first segment, and its first `parts`. Segments are stored in
+    /// order, so a store that has the first has not been emptied of the others.
+    pub fn objects(
         self,
         cluster: ClusterId,
         taken_at_us: u64,
         first_closed_at_us: u64,
+        parts: u32,
     ) -> Vec<String> {
         let segment = SegmentName {
             log: self.log,
             number: self.first_segment,
             closed_at_us: first_closed_at_us,
         };
-        vec![self.manifest(cluster, taken_at_us), self.part(cluster, 0), segment.object(cluster)]
+        let parts = (0..parts).map(|number| self.part(cluster, number));
+        parts.chain([segment.object(cluster), self.manifest(cluster, taken_at_us)]).collect()
     }
 
     pub(crate) fn parts_folder(self, cluster: ClusterId) -> String {

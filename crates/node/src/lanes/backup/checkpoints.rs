@@ -2,6 +2,9 @@
 //!
 //! One lane is copied at a time. Its manifest is sent once its parts are stored, and so is the segment
 //! that was open when its last page was copied. Meanwhile the next lane is copied.
+//!
+//! The store may have been emptied between the first part and the manifest. So a lane counts on its
+//! checkpoint only once all of that has been looked for, and found.
 
 use std::time::Duration;
 
@@ -46,6 +49,7 @@ enum CheckpointStage {
     Copying { next_page: u32, spans: Vec<u8> },
     Copied { taken_at_us: u64, last_segment: u64 },
     ManifestSent { taken_at_us: u64 },
+    Confirming { taken_at_us: u64 },
 }
 
 #[derive(Default)]
@@ -112,21 +116,28 @@ impl CheckpointWriter {
         name: CheckpointName,
         context: &mut BackupContext<'_>,
     ) {
-        self.drop_orphans(context);
-        for stored in self.unfinished.extract_if(.., |it| it.name == name) {
-            if let CheckpointStage::ManifestSent { taken_at_us } = stored.stage
-                && let Some(first_closed_at_us) = stored.first_closed_at_us
-                && let Some((data, _)) = context.table.data_mut(stored.lane)
-            {
-                let stored_at = context.now.instant;
-                data.backup.handle_checkpoint_stored(StoredCheckpoint {
-                    name,
-                    taken_at_us,
-                    first_closed_at_us,
-                    stored_at,
-                });
-            }
+        if let Some(stored) = self.unfinished.iter_mut().find(|it| it.name == name)
+            && let CheckpointStage::ManifestSent { taken_at_us } = stored.stage
+        {
+            let closed_at_us = stored.first_closed_at_us.expect("its segments are stored");
+            let all = name.objects(context.target.cluster, taken_at_us, closed_at_us, stored.parts);
+            context.send(RequestPurpose::Confirmation(name), StoreTask::Check(all));
+            stored.stage = CheckpointStage::Confirming { taken_at_us };
         }
+    }
+
+    /// Ends a checkpoint that has been looked for, and returns it, unless its chain has ended.
+    pub fn finish(
+        &mut self,
+        name: CheckpointName,
+        context: &BackupContext<'_>,
+    ) -> Option<(LaneId, StoredCheckpoint)> {
+        self.drop_orphans(context);
+        let Checkpoint { lane, first_closed_at_us, stage, .. } =
+            self.unfinished.extract_if(.., |it| it.name == name).next()?;
+        let CheckpointStage::Confirming { taken_at_us } = stage else { return None };
+        let (first_closed_at_us, stored_at) = (first_closed_at_us?, context.now.instant);
+        Some((lane, StoredCheckpoint { name, taken_at_us, first_closed_at_us, stored_at }))
     }
 
     /// Sends the manifests that are ready, begins a checkpoint if one is due, and takes a step.

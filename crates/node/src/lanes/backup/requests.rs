@@ -18,6 +18,8 @@ pub enum RequestPurpose {
     Segment,
     Part(CheckpointName),
     Manifest(CheckpointName),
+    /// A check that a checkpoint is all there, once its manifest is stored.
+    Confirmation(CheckpointName),
     /// A check that a checkpoint still exists, made when this round was the latest.
     Check(CheckpointName, u64),
     Prune,
