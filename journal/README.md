@@ -76,6 +76,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [051 What compression would save](051-what-compression-would-save.md). Compression with dictionaries would save more than any change of code.
 - [078 A fast codec for records](078-a-fast-codec-for-records.md). The default codec is our own, which packs ids as LZ4 cannot.
 - [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md). A dictionary lives in the lane that uses it.
+- [121 A removal needs no room](121-a-removal-needs-no-room.md). A compressed collection has a bit for each member, so that a full cluster can shrink.
 
 ## Speed
 

@@ -78,8 +78,7 @@ enum CollectionWrite {
 impl Keyspace<'_> {
     /// For each of `items` in turn, shows `update` the member with that name, as the earlier
     /// updates have left it. The key is created with its first member, and removed with its last.
-    /// Returns whether any member was set or removed. Removals never fail for lack of space, unless
-    /// the collection is compressed, and what is left of it compresses worse.
+    /// Returns whether any member was set or removed. Removals never fail for lack of space.
     pub fn update_members<'k, 'n, 'v, M: WorkMeter, T>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
@@ -114,6 +113,7 @@ impl Keyspace<'_> {
 
         let new_members = changes.iter().map(|(name, it)| (it, it.update.applied(name, None)));
         let soonest_ms = new_members.clone().filter_map(|(_, new)| new?.expires_at_ms).min();
+        let only_removes = changes.values().all(|it| it.update == MemberUpdate::Remove);
         let write = match view.content {
             Content::Packed(stored @ (RecordKind::Hash | RecordKind::Set), run)
                 if soonest_ms.is_none()
@@ -132,7 +132,12 @@ impl Keyspace<'_> {
             }
         };
         let expires_at_ms = view.key_expires_at_ms;
-        self.write_collection(key, kind, write, expires_at_ms, meter)?;
+        match write {
+            CollectionWrite::Packed(kind, run) if only_removes && !run.is_empty() => {
+                self.put_remainder(key, kind, &run)?;
+            }
+            write => self.write_collection(key, kind, write, expires_at_ms, meter)?,
+        }
         soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(at_ms))?;
         Ok(true)
     }

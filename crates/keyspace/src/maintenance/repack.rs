@@ -178,7 +178,7 @@ impl HashTable<'_> {
         must_move: bool,
     ) -> Result<bool, TxnAbort> {
         let Some(value) = self.copy_of_value(compressor, old)? else { return Ok(false) };
-        let (storage, stored) = compressor.compress(&self.heap, &value)?;
+        let (storage, stored) = compressor.compress(&self.heap, old.meta.kind, &value)?;
         let meta = RecordMeta { storage, value_bytes: stored.len() as u32, ..old.meta };
         if !must_move && meta.size() >= old.span.size() - old.span.size() / MIN_GAIN_RATIO {
             return Ok(false);
