@@ -1,5 +1,7 @@
 # Slow nodes: who is slow, and when to leave it alone
 
+> **Replaced in part by [100](100-the-plain-policy.md):** a slow node is never replaced, and all its lanes leave by planned moves.
+
 **Problem.** Every write waits for its parities. With 100 ms of delay at one node, or one that was stopped for 200 ms in every 225, the whole cluster's write p99 rose
 to 200 ms and stayed there, while `status` said that all was well ([052](052-240-machines-and-large-nodes.md)).
 

@@ -1,5 +1,7 @@
 # Timeouts that follow the pod
 
+> **Replaced in part by [100](100-the-plain-policy.md):** no node is replaced for under half a second of silence.
+
 **Problem.** One timeout was wrong in both directions. On a quiet network a frozen node kept its keys out for 0.71 s, half a second of which was the wait. On 240 crowded machines, four living nodes
 were evicted in two minutes ([052](052-240-machines-and-large-nodes.md)). The detector did adapt, but only to heartbeats over 0.3 s late in the last 5 s ([011](011-the-detector.md)) and to links that stalled
 for 0.25 s ([030](030-overload-without-a-cascade.md)). Shorter hiccups, which are far more common and foretell the long ones, taught it nothing.

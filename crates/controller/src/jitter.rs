@@ -1,14 +1,9 @@
 //! Remembers how long each pod's nodes and links stall and then recover, so that the failure
 //! detector's timeouts fit the pod (`journal/083`).
 //!
-//! A *hiccup* is a late heartbeat, or a long wait for a peer's answer. Two lengths are kept for each
-//! pod, and both fade with time:
-//!
-//! - The **longest** hiccup of any node or link. While it is short, a node that misses a single
-//!   heartbeat is unusual enough to be replaced.
-//! - The **widespread** length: what three hiccups with no host in common have reached at about the
-//!   same time. One or two bad hosts cannot cause that, but a crowded network or hypervisor does, and
-//!   then stalls several times as long are to be expected.
+//! A *hiccup* is a late heartbeat, or a long wait for a peer's answer. A length is *widespread* if three
+//! hiccups with no host in common have reached it at about the same time. One or two bad hosts cannot cause
+//! that, but a crowded network or hypervisor does, and then stalls several times as long are to be expected.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,7 +24,6 @@ pub(crate) struct JitterHistory {
 
 #[derive(Debug, Default)]
 struct PodJitter {
-    longest: FadingPeak,
     widespread: FadingPeak,
     window_began: MonoTime,
     /// The window's longest hiccups, longest first. No two have a host in common.
@@ -69,11 +63,6 @@ impl JitterHistory {
     pub fn record(&mut self, ends: [&Member; 2], length: Duration, now: MonoTime) {
         let pod = self.pods.entry(ends[0].pod).or_default();
         let hosts = ends.map(|end| &end.profile.host);
-        // A node that was away for longer had failed, and is no reason to wait for the next one.
-        if length < REPLACEMENT_TIMEOUT && length > pod.longest.get(now) {
-            tracing::debug!("a hiccup of {length:.0?} from {} to {}", hosts[0], hosts[1]);
-            pod.longest.record(length, now);
-        }
         if now - pod.window_began >= WINDOW {
             (pod.window_began, pod.disjoint) = (now, Vec::new());
         }
@@ -90,10 +79,6 @@ impl JitterHistory {
         {
             pod.widespread.record(shortest.length, now);
         }
-    }
-
-    pub fn longest(&self, pod: PodId, now: MonoTime) -> Duration {
-        self.pods.get(&pod).map_or(Duration::ZERO, |it| it.longest.get(now))
     }
 
     pub fn widespread(&self, pod: PodId, now: MonoTime) -> Duration {

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use cluster::*;
-
-use crate::rig::ProcessState::{Paused, Running};
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 impl TestCluster {
@@ -30,64 +28,25 @@ impl TestCluster {
     }
 }
 
-fn calm(mut cluster: TestCluster) -> TestCluster {
-    cluster.run(ms(10_000));
-    cluster
-}
-
 #[test]
-fn in_a_calm_pod_a_frozen_node_is_replaced_within_a_fifth_of_a_second() {
-    let mut cluster = calm(TestCluster::of(8));
-    let before = cluster.stored.len();
-    assert!(cluster.time_to_replace(3) < ms(200));
-    cluster.settle();
-    let states = cluster.stored[before..].iter().map(|(_, map)| map.members[&NodeId(3)].state);
-    assert!(states.into_iter().all(|state| state == MemberState::Silent));
-}
-
-#[test]
-fn a_pod_is_not_taken_for_calm_when_it_is_new_or_its_controller_has_been_late() {
-    assert!(TestCluster::of(8).time_to_replace(3) >= ms(400));
-
-    let mut cluster = calm(TestCluster::of(8));
-    cluster.controllers[0].paused = true;
-    cluster.run(ms(120));
-    cluster.controllers[0].paused = false;
-    assert!(cluster.time_to_replace(3) >= ms(400));
-}
-
-#[test]
-fn no_node_is_replaced_early_where_that_would_refuse_writes() {
-    let one_parity =
-        TestCluster::formed(ErasureCode { k: 4, m: 1 }, (0..8).map(|n| profile(n, 1, None)));
-    let cases =
-        [(TestCluster::of(6), &[3][..]), (TestCluster::of(9), &[1, 2, 3]), (one_parity, &[3])];
-    for (cluster, nodes) in cases {
-        let mut cluster = calm(cluster);
-        let before = cluster.map();
-        cluster.hiccup(nodes, ms(350));
-        assert_eq!(cluster.map(), before);
+fn however_calm_the_pod_a_short_pause_and_two_deaths_lose_nothing() {
+    for pause_ms in [200, 400] {
+        let mut cluster = TestCluster::of(8);
+        cluster.hold_rebuilds(true);
+        cluster.run(ms(60_000));
+        cluster.hiccup(&[3], ms(pause_ms));
+        cluster.set([0, 1], Killed);
+        cluster.run(ms(1000));
+        assert_eq!(cluster.status().lost_slots, []);
     }
 }
 
 #[test]
-fn after_a_short_hiccup_a_longer_one_costs_nothing_until_the_pod_has_calmed_down() {
-    let mut cluster = calm(TestCluster::of(8));
-    let before = cluster.map();
-    cluster.hiccup(&[1], ms(120));
-    cluster.hiccup(&[2], ms(280));
-    assert_eq!(cluster.map(), before);
-
-    cluster.run(ms(60_000));
-    assert!(cluster.time_to_replace(3) < ms(200));
-}
-
-#[test]
 fn one_real_freeze_does_not_slow_the_next_replacement() {
-    let mut cluster = calm(TestCluster::of(8));
+    let mut cluster = TestCluster::of(8);
     cluster.hiccup(&[1], ms(1000));
     cluster.settle();
-    assert!(cluster.time_to_replace(3) < ms(200));
+    assert!(cluster.time_to_replace(3) < ms(600));
 }
 
 #[test]

@@ -35,10 +35,10 @@ impl TestCluster {
 }
 
 #[test]
-fn a_slow_node_is_named_and_loses_its_lanes_until_it_is_well() {
+fn a_slow_node_is_named_and_holds_no_lanes_until_it_is_well() {
     let mut cluster = TestCluster::of(8);
     cluster.slow_down(3);
-    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(3) == 0) < ms(300));
+    assert!(cluster.until("it is named", |cluster| cluster.slow_nodes() == [3]) < ms(300));
     cluster.run(ms(60_000));
     assert_eq!((cluster.lanes(3), cluster.slow_nodes()), (0, vec![3]));
 
@@ -71,27 +71,25 @@ fn a_node_that_is_late_for_its_own_timers_is_told_from_one_with_a_slow_network()
 }
 
 #[test]
-fn slowness_never_costs_a_stripe_its_last_slack() {
-    let mut cluster = TestCluster::of(9);
-    cluster.hold_rebuilds(true);
-    cluster.set([0], Killed);
-    cluster.run(ms(500));
-    cluster.slow_down(1);
-    cluster.run(ms(30_000));
-    assert!(cluster.slow_nodes() == [1] && cluster.lanes(1) > 0);
-
-    cluster.hold_rebuilds(false);
-    cluster.until("it is replaced", |cluster| cluster.lanes(1) == 0);
-    assert_eq!(cluster.fewest_whole(), 5);
+fn slowness_never_costs_protection() {
+    for m in [1, 2] {
+        let code = ErasureCode { k: 4, m };
+        let mut cluster = TestCluster::formed(code, (0..8).map(|n| profile(n, 1, None)));
+        cluster.slow_down(3);
+        cluster.until("it is empty", |cluster| cluster.lanes(3) == 0);
+        assert_eq!(cluster.fewest_whole(), code.width());
+    }
 }
 
 #[test]
-fn with_one_parity_a_slow_nodes_lanes_are_moved_and_protection_never_drops() {
-    let code = ErasureCode { k: 4, m: 1 };
-    let mut cluster = TestCluster::formed(code, (0..8).map(|n| profile(n, 1, None)));
+fn a_slow_node_and_two_deaths_lose_nothing() {
+    let mut cluster = TestCluster::of(8);
+    cluster.hold_rebuilds(true);
     cluster.slow_down(3);
-    cluster.until("it is empty", |cluster| cluster.lanes(3) == 0);
-    assert_eq!(cluster.fewest_whole(), 5);
+    cluster.run(ms(6000));
+    cluster.set([0, 1], Killed);
+    cluster.run(ms(1000));
+    assert_eq!((cluster.slow_nodes(), cluster.status().lost_slots), (vec![3], vec![]));
 }
 
 #[test]
@@ -131,7 +129,7 @@ fn a_node_with_a_hot_key_is_left_alone() {
 }
 
 #[test]
-fn when_several_hosts_are_slow_at_once_none_is_replaced() {
+fn when_several_hosts_are_slow_at_once_none_is_named() {
     for (nodes, slow) in [(8, 2), (24, 3), (24, 11)] {
         let mut cluster = TestCluster::of(nodes);
         let before = cluster.map();
@@ -142,7 +140,7 @@ fn when_several_hosts_are_slow_at_once_none_is_replaced() {
 }
 
 #[test]
-fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_replaced() {
+fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_named() {
     let mut cluster = TestCluster::of(12);
     let before = cluster.map();
     let saturate = |cluster: &mut TestCluster, seconds: usize| {
@@ -158,7 +156,7 @@ fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_replaced() {
 
     cluster.slow_down(0);
     saturate(&mut cluster, 22);
-    assert_eq!(cluster.lanes(0), 0);
+    assert_eq!(cluster.slow_nodes(), [0]);
 }
 
 #[test]
@@ -187,7 +185,7 @@ fn slowness_that_follows_the_lanes_is_chased_ever_more_slowly() {
     let chase = |node| {
         cluster.speed_up();
         cluster.slow_down(node);
-        cluster.until("it is replaced", |cluster| cluster.lanes(node) == 0).as_secs()
+        cluster.until("it is named", |cluster| cluster.slow_nodes() == [node as u64]).as_secs()
     };
     assert_eq!([0, 1, 2, 3, 4].map(chase), [0, 4, 8, 16, 32]);
 }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use status::Health;
-use testkit::{ClusterPlan, LinkMode, ProcessId};
+use testkit::{ClusterPlan, LinkMode, ProcessId, TestCluster};
 
 use crate::fixture::{await_response, await_status, member};
 use crate::loaded::{await_writes, under_load};
@@ -11,14 +11,18 @@ use crate::program::BINARY;
 /// Far longer than the stalls of a crowded machine, and too short for a link to count as stalled.
 const LAG: LinkMode = LinkMode::Lagging(std::time::Duration::from_millis(150));
 
+fn slow_down_last(cluster: &TestCluster) {
+    for peer in 0..7 {
+        cluster.network().set(ProcessId::Node(7), ProcessId::Node(peer), LAG);
+    }
+}
+
 #[test]
 fn a_node_with_slow_links_is_named_and_holds_no_lanes_until_it_is_well() {
     let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) };
     under_load(plan, |cluster, load| {
         let (address, controller) = (cluster.address(7), ProcessId::Controller(0));
-        for peer in 0..7 {
-            cluster.network().set(ProcessId::Node(7), ProcessId::Node(peer), LAG);
-        }
+        slow_down_last(cluster);
         let status = await_status(cluster, "the slow node to be emptied", |status| {
             status.health == Health::Protected
                 && member(status, &address)
@@ -37,6 +41,21 @@ fn a_node_with_slow_links_is_named_and_holds_no_lanes_until_it_is_well() {
         await_status(cluster, "its probation to end", |status| {
             member(status, &address).is_some_and(|it| it.slowness.is_none() && it.lanes() > 0)
         })?;
+        Ok(())
+    });
+}
+
+#[test]
+fn two_nodes_die_beside_a_slow_one_and_no_key_is_lost() {
+    let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) };
+    under_load(plan, |cluster, _| {
+        // The lanes are small, and would otherwise have left before the deaths.
+        cluster.run(&["set", "repair-rate", "64KiB"])?;
+        slow_down_last(cluster);
+        await_status(cluster, "the slow node to be named", |it| !it.slow_nodes().is_empty())?;
+        cluster.kill_at_once(&[ProcessId::Node(0), ProcessId::Node(1)]);
+        cluster.network().heal();
+        cluster.run(&["set", "repair-rate", "1GiB"])?;
         Ok(())
     });
 }

@@ -3,14 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{ANSWER_TIMEOUT, HEARTBEAT_INTERVAL};
+use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL};
 use cluster::{
     Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
     NodeStats, PeerFailure, ToNode,
 };
-
-/// How long a peer leaves something unanswered before it is a suspect.
-const ACK_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProcessState {
@@ -102,10 +99,9 @@ impl FakeNode {
     pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
         let answered = self.awaited.extract_if(.., |&peer, _| echo(peer) == SendOutcome::Answer);
         let longest_wait = answered.map(|(peer, at)| (peer, now - at)).max_by_key(|it| it.1);
-        let overdue_at = self.awaited.values().map(|&sent_at| sent_at + ANSWER_TIMEOUT);
+        let stalls_at = self.awaited.values().map(|&sent_at| sent_at + ACK_TIMEOUT);
         self.heartbeat_at =
-            overdue_at.filter(|&at| at > now).fold(now + HEARTBEAT_INTERVAL, MonoTime::min);
-        let waits = self.awaited.iter().map(|(&peer, &sent_at)| (peer, now - sent_at));
+            stalls_at.filter(|&at| at > now).fold(now + HEARTBEAT_INTERVAL, MonoTime::min);
         let suspect = |(&peer, &sent_at)| match echo(peer) {
             SendOutcome::Refusal => Some((peer, PeerFailure::Gone)),
             _ => {
@@ -118,7 +114,6 @@ impl FakeNode {
             kept: self.kept.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
-                overdue_peers: waits.filter(|&(_, wait)| wait >= ANSWER_TIMEOUT).collect(),
                 slow_peers: self.slow_peers.clone(),
                 longest_wait,
                 cpu_percent: self.cpu_percent,
