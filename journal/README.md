@@ -53,6 +53,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [034 What is left of an outage: the lease and the queue](034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [087 What a rebuild costs](087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
 - [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting.
+- [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 
 ## The map and placement
 
@@ -62,6 +63,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [014 The stores, and the controller's process](014-the-stores-and-the-controllers-process.md). etcd gets changes and snapshots; a file gets the whole map. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [031 Short turns and even nodes](031-short-turns-and-even-nodes.md). Keep the controller's turns short, and compare loads in whole lanes.
 - [032 Room when there is no choice](032-room-when-there-is-no-choice.md). In a narrow pod, each node bounds its parities so that a lost host's lanes will fit.
+- [127 Writes through two failures](127-writes-through-two-failures.md). The map remembers failed nodes for a week, so that a failure does not lower the limit on writes.
 - [089 Few peers, and a rebuild that stays wide](089-few-peers.md). Form a ring, and prefer existing links, so that a node has eight peers.
 - [090 What a large server runs](090-what-a-large-server-runs.md). A server runs one node for every four cores.
 

@@ -1,48 +1,57 @@
-//! The nodes that have failed and been dropped from the map, so that an operator still sees them.
+//! The nodes that have failed, and that nothing has replaced yet.
 //!
-//! Only the status depends on this, so it is kept in this controller's memory alone.
+//! A failed node soon leaves the map's members, but its pod still has all the data that it was sized
+//! for. So the map remembers the node: an operator still sees it, and the pod's limit on writes does not
+//! fall just as its survivors fill up (`journal/127`).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use cluster::{ClusterMap, MemberState, MonoTime, NodeProfile};
+use cluster::{ClusterMap, Departure, Member, MemberState};
 use status::DepartedNode;
 
-/// A node that nothing has replaced is listed for this long, which is until someone has seen it.
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
-const MAX_DEPARTURES: usize = 1000;
+/// A pod that has lacked a node for a week is taken to be smaller for good.
+const RETENTION_S: u64 = 7 * 24 * 3600;
 
-/// By client address: the node that was there, and when it was first seen to be away.
-#[derive(Debug, Default)]
-pub(crate) struct Departures(BTreeMap<String, (NodeProfile, MonoTime)>);
-
-impl Departures {
-    /// A node that has been drained is expected to stop, and a new one at an address replaces the old.
-    pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
-        let (up, away): (Vec<_>, Vec<_>) =
-            map.members.values().partition(|member| member.state == MemberState::Up);
-        for member in away.into_iter().filter(|member| !member.draining) {
-            if self.0.len() < MAX_DEPARTURES {
-                let address = member.profile.client_address.clone();
-                self.0.entry(address).or_insert_with(|| (member.profile.clone(), now));
-            }
+/// Updates the departures of `next`, the map that is to follow `old`. A node that has been drained is
+/// expected to stop. A newcomer replaces the node that had its address, or else the first that its pod lost.
+pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s: u64) {
+    let departures = &mut next.settings.departures;
+    let is_up = |member: &Member| member.state == MemberState::Up;
+    for (node, member) in &next.members {
+        if !is_up(member) && old.members.get(node).is_some_and(is_up) {
+            let Member { profile, pod, .. } = member.clone();
+            let departure =
+                Departure { host: profile.host, rack: profile.rack, pod, since_unix_s: unix_s };
+            departures.insert(profile.client_address, departure);
         }
-        let taken: BTreeSet<_> = up.iter().map(|member| &member.profile.client_address).collect();
-        self.0.retain(|address, (_, since)| !taken.contains(address) && now - *since < RETENTION);
     }
+    let newcomers = next.members.iter().filter(|(node, _)| !old.members.contains_key(node));
+    let elsewhere =
+        newcomers.filter(|(_, it)| !departures.contains_key(&it.profile.client_address));
+    let pods: Vec<_> = elsewhere.map(|(_, member)| member.pod).collect();
 
-    /// Those that the map no longer has.
-    pub fn list(&self, map: &ClusterMap, now: MonoTime) -> Vec<DepartedNode> {
-        let listed: BTreeSet<_> =
-            map.members.values().map(|it| &it.profile.client_address).collect();
-        let departed = (self.0.iter())
-            .filter(|(address, (_, since))| !listed.contains(address) && now - *since < RETENTION);
-        let describe = |(profile, since): &(NodeProfile, MonoTime)| DepartedNode {
-            address: profile.client_address.clone(),
-            host: profile.host.clone(),
-            rack: profile.rack.clone(),
-            away_s: (now - *since).as_secs(),
-        };
-        departed.map(|(_, departure)| describe(departure)).collect()
+    let present = next.members.values().filter(|member| is_up(member) || member.draining);
+    let present: BTreeSet<_> = present.map(|member| &member.profile.client_address).collect();
+    departures.retain(|address, it| {
+        !present.contains(address) && unix_s.saturating_sub(it.since_unix_s) < RETENTION_S
+    });
+    for pod in pods {
+        let lost = departures.iter().filter(|(_, it)| it.pod == pod);
+        if let Some((address, _)) = lost.min_by_key(|(_, it)| it.since_unix_s) {
+            departures.remove(&address.clone());
+        }
     }
+}
+
+/// The departures that are no longer among the map's members.
+pub(crate) fn departed_nodes(map: &ClusterMap, unix_s: u64) -> Vec<DepartedNode> {
+    let listed: BTreeSet<_> = map.members.values().map(|it| &it.profile.client_address).collect();
+    let departed = map.settings.departures.iter().filter(|(address, _)| !listed.contains(address));
+    let describe = |(address, departure): (&String, &Departure)| DepartedNode {
+        address: address.clone(),
+        host: departure.host.clone(),
+        rack: departure.rack.clone(),
+        away_s: unix_s.saturating_sub(departure.since_unix_s),
+    };
+    departed.map(describe).collect()
 }

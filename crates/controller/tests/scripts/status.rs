@@ -43,6 +43,25 @@ fn a_dead_node_stays_in_view_until_it_is_replaced_but_a_drained_one_does_not() {
 }
 
 #[test]
+fn a_dead_node_is_remembered_until_any_other_joins_or_for_a_week() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set([0, 1], Killed);
+    cluster.run(ms(10_000));
+    cluster.restart_controllers();
+    cluster.settle();
+    assert_eq!(cluster.status().departed.len(), 2);
+
+    cluster.join();
+    cluster.settle();
+    assert_eq!(cluster.status().departed.len(), 1);
+    for (days, left) in [(6, 1), (1, 0)] {
+        cluster.now.unix_us += days * 24 * 3600 * 1_000_000;
+        cluster.settle();
+        assert_eq!(cluster.map().settings.departures.len(), left);
+    }
+}
+
+#[test]
 fn a_cluster_with_no_spare_host_gets_a_warning() {
     let warns =
         |cluster: &TestCluster| cluster.status().warnings.concat().contains("No spare host");
@@ -88,6 +107,54 @@ fn the_time_left_follows_from_the_rate() {
     let repair = cluster.status().repair;
     assert_eq!((repair.done_bytes, repair.bytes_per_s, repair.seconds_left), (200, 1000, Some(5)));
     assert_eq!(repair.limit_bytes_per_s, 1000);
+}
+
+#[test]
+fn what_is_left_of_a_fill_or_a_drain_includes_the_moves_that_wait_their_turn() {
+    const SLOT_BYTES: u64 = 1 << 20;
+    let drain = |cluster: &mut TestCluster| {
+        cluster.admin_request(AdminRequest::Drain { address: "n3:7000".to_owned() });
+    };
+    for (nodes, begin) in
+        [8, 23].into_iter().flat_map(|it| [(it, TestCluster::join as fn(&mut _)), (it, drain)])
+    {
+        let mut cluster = TestCluster::of(nodes);
+        cluster.nodes[0].stats.memory.records = SLOT_BYTES * u64::from(HashSlot::COUNT);
+        cluster.hold_rebuilds(true);
+        begin(&mut cluster);
+        cluster.hold_rebuilds(true);
+        cluster.run(ms(1000));
+        let (expected, map) = (cluster.status().repair, cluster.map());
+        cluster.hold_rebuilds(false);
+        cluster.settle();
+
+        let moves = moves(&cluster);
+        assert!(
+            expected.moves.abs_diff(moves.len()) <= moves.len() / 8,
+            "{expected:?}, {}",
+            moves.len()
+        );
+        // These nodes report no bytes of the moves under way.
+        let later = moves.iter().filter(|&&(_, began)| began > map.version());
+        let sent_bytes = |lane: LaneId| {
+            let is_source = |it: LaneId| it == lane || it.stripe == lane.stripe && lane.place >= 4;
+            let slots = map.slots.iter().filter(|range| is_source(range.lane));
+            slots.map(|range| range.count() as u64 * SLOT_BYTES).sum::<u64>()
+        };
+        let sent: u64 = later.map(|&(lane, _)| sent_bytes(lane)).sum();
+        assert!(expected.pending_bytes.abs_diff(sent) <= sent / 6, "{expected:?}, {sent}");
+    }
+}
+
+#[test]
+fn the_progress_of_a_fill_counts_the_nodes_that_have_done_their_part() {
+    let mut cluster = TestCluster::of(8);
+    cluster.join();
+    cluster.hold_rebuilds(true);
+    cluster.run(ms(1000));
+    cluster.nodes[0].stats.repair_done_bytes = 500;
+    cluster.run(ms(1000));
+    assert_eq!(cluster.status().repair.done_bytes, 500);
 }
 
 #[test]

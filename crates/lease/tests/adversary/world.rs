@@ -256,6 +256,7 @@ fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
             cluster_version: cluster::ProtocolVersion::NEWEST,
             backup: None,
             restore: None,
+            departures: Default::default(),
         },
         members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
         stripes: vec![Stripe {

@@ -10,7 +10,7 @@ use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
 };
 
-use crate::fixture::noise;
+use crate::fixture::{await_status, noise};
 use crate::program::{BINARY, stripewell};
 
 const MEMORY_BYTES: u64 = 96 << 20;
@@ -169,6 +169,37 @@ fn stay_full(cluster: &mut TestCluster) -> Result<()> {
         })?;
     }
     kept.iter().try_for_each(|batch| batch.check(&mut client))?;
+    check_memory(cluster)
+}
+
+#[test]
+fn a_cluster_that_is_nearly_full_takes_new_keys_after_each_of_two_deaths() {
+    let capacity = batches_until_refused(&bounded_cluster(10));
+    grow_through_deaths(&mut bounded_cluster(10), capacity).unwrap();
+}
+
+fn batches_until_refused(cluster: &TestCluster) -> u64 {
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    (0..).take_while(|&index| Batch::spread(index).write(&mut client).unwrap()).count() as u64
+}
+
+/// Writes 90% of the batches that such a cluster takes, and 2% more after each death.
+fn grow_through_deaths(cluster: &mut TestCluster, capacity: u64) -> Result<()> {
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let mut written = 0;
+    for (victim, percent) in [(None, 90), (Some(0), 92), (Some(1), 94)] {
+        if let Some(victim) = victim {
+            cluster.kill(ProcessId::Node(victim));
+            await_status(cluster, "the dead to be dropped", |status| {
+                status.departed.len() > victim && status.repair.moves == 0
+            })?;
+        }
+        while written < capacity * percent / 100 {
+            ensure!(Batch::spread(written).write(&mut client)?, "OOM at {written} of {capacity}");
+            written += 1;
+        }
+    }
+    (0..written).try_for_each(|index| Batch::spread(index).check(&mut client))?;
     check_memory(cluster)
 }
 
