@@ -33,8 +33,8 @@ impl ClusterSize {
         let room_of =
             |servers: u64| node::room_for_lanes(node_bytes, servers.min(POD_HOSTS)) as f64;
         let needed = |servers| (lane_bytes * CHURN_EXCESS / room_of(servers)).ceil() as u64;
-        // With one more than a stripe takes, a lost server's lanes can be rebuilt at once.
-        let minimum = code.width() as u64 + 1;
+        // A lane is rebuilt only on a server that has no other lane of its stripe.
+        let minimum = (code.width() + node::SPARE_HOSTS) as u64;
         let servers = (minimum..POD_HOSTS).find(|&servers| needed(servers) <= servers);
         let servers = servers.unwrap_or(needed(POD_HOSTS).max(POD_HOSTS));
         Self {
@@ -56,6 +56,6 @@ mod tests {
         let servers = |gib: u64| {
             ClusterSize::new((gib << 30) as f64, ErasureCode { k: 6, m: 2 }, 64 << 30).servers
         };
-        assert_eq!([1, 300, 6_000].map(servers), [9, 12, 200]);
+        assert_eq!([1, 300, 6_000].map(servers), [10, 12, 200]);
     }
 }
