@@ -1,5 +1,6 @@
 //! The TOML file. A setting in a table such as `[node]` is for that command. One at the top is for
-//! every command that has it, so a machine's nodes and its operators can share a file.
+//! every command that has it, so a machine's nodes and its operators can share a file. `controller`
+//! cannot stand there, since it names a table too. So operators take it from `[node]`.
 
 use std::ffi::OsString;
 use std::path::Path;
@@ -18,17 +19,30 @@ pub struct FileSetting {
     pub words: Vec<OsString>,
 }
 
-/// The settings in a file for the command called `name`.
-pub fn read(path: &Path, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
+/// The settings in a file for the command called `name`. `has_target` says whether the command line
+/// names a node to ask, which may be of another cluster than the file's controllers.
+pub fn read(
+    path: &Path,
+    program: &Command,
+    name: &str,
+    has_target: bool,
+) -> anyhow::Result<Vec<FileSetting>> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read the settings in {}", path.display()))?;
-    select(&text, program, name).with_context(|| format!("in {}", path.display()))
+    select(&text, program, name, has_target).with_context(|| format!("in {}", path.display()))
 }
 
-fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
+fn select(
+    text: &str,
+    program: &Command,
+    name: &str,
+    has_target: bool,
+) -> anyhow::Result<Vec<FileSetting>> {
     let command = program.find_subcommand(name).expect("the command was parsed");
     let (mut shared, mut own) = (Table::new(), Table::new());
-    for (key, value) in parse(text)? {
+    let file = parse(text)?;
+    let nodes_controllers = file.get("node").and_then(|it| it.get("controller")).cloned();
+    for (key, value) in file {
         match value {
             Value::Table(table) if key == name => own = table,
             Value::Table(_) if program.find_subcommand(&key).is_some() => {}
@@ -39,6 +53,13 @@ fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<FileS
         }
     }
     shared.extend(own);
+    let is_operator = find(command, "at").and(find(command, "controller")).is_some();
+    if let Some(controllers) = nodes_controllers
+        && is_operator
+        && !(has_target || shared.contains_key("at"))
+    {
+        shared.entry("controller").or_insert(controllers);
+    }
     let settings = shared.iter().map(|(key, value)| {
         let arg = find(command, key).ok_or_else(|| unknown(command, key))?;
         let words = words(arg, key, value).with_context(|| format!("{key} = {}", show(value)))?;

@@ -33,7 +33,8 @@ pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
         && let Some((name, given)) = given.subcommand()
         && let Ok(Some(path)) = given.try_get_one::<PathBuf>("config")
     {
-        let unset = file::read(path, &command, name)?.into_iter();
+        let has_target = given.try_contains_id("at").unwrap_or(false);
+        let unset = file::read(path, &command, name, has_target)?.into_iter();
         let unset = unset.filter(|setting| !is_given(given, &setting.id));
         // The file's settings go straight after the command's name, ahead of any `--` or inner command.
         words.splice(2..2, unset.flat_map(|setting| setting.words));

@@ -110,6 +110,16 @@ fn the_example_file_suits_every_command() -> Result<()> {
 }
 
 #[test]
+fn an_operator_goes_to_the_nodes_controllers_unless_it_is_given_a_node() -> Result<()> {
+    let file = file("[node]\ncontroller = ['127.0.0.1:1']")?;
+    let printed = expect_failure(configured("status", &file), "no controller answers")?;
+    assert!(printed.contains("127.0.0.1:1"), "{printed}");
+    let printed = expect_failure(configured("status --at 127.0.0.1:2", &file), "127.0.0.1:2")?;
+    assert!(!printed.contains("127.0.0.1:1"), "{printed}");
+    Ok(())
+}
+
+#[test]
 fn a_node_finds_its_controller_by_name_and_stops_on_a_signal() -> Result<()> {
     let (port, dir) = (ReservedPort::reserve()?, TempDir::new()?);
     let (address, dir) = (format!("localhost:{}", port.number()), dir.path().display());
