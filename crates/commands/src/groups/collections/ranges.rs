@@ -19,7 +19,9 @@ use crate::typed_keyspace::Collection;
 #[rustfmt::skip]
 pub const COMMANDS: &[CommandSpec] = &[
     data("zrange", -4, &[Read], |txn, args| list(txn, args, None),
-        "Returns a range of members, by rank, score or name."),
+        "Returns a range of members, by rank, score or name.")
+        .with_difference("A range of names is taken among the members that have the lowest score. Redis too \
+                          expects equal scores there, and otherwise gives other members."),
     data("zrevrange", -4, &[Read], |txn, args| list(txn, args, Some((Rank, Descending))),
         "`ZRANGE` with `REV`."),
     data("zrangebyscore", -4, &[Read], |txn, args| list(txn, args, Some((Score, Ascending))),
