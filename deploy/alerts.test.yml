@@ -5,7 +5,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'stripewell_lost_slots{instance="a"}', values: 0x4 96x5 }
-      - { series: 'stripewell_lost_slots{instance="cut-off"}', values: 16384x10 }
+      - { series: 'stripewell_lost_slots{instance="cut-off"}', values: 0x10 }
     alert_rule_test:
       - { alertname: StripewellKeysRefused, eval_time: 4m }
       - alertname: StripewellKeysRefused
@@ -14,6 +14,19 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: "The keys of 96 slots are refused. `stripewell status` names the nodes to restart or bring back."
+
+  - interval: 1m
+    input_series:
+      - { series: 'stripewell_health{health="unknown",instance="a"}', values: 0x4 1x5 }
+      - { series: 'stripewell_health{health="unknown",instance="cut-off"}', values: 1x10 }
+    alert_rule_test:
+      - { alertname: StripewellHealthUnknown, eval_time: 4m }
+      - alertname: StripewellHealthUnknown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "No controller hears enough nodes to tell whether the data is safe. The nodes are down, or the controllers are cut off."
 
   - interval: 1m
     input_series:

@@ -2,16 +2,23 @@
 #
 # They expect controllers under the job `stripewell-controller` and nodes under `stripewell-node`.
 # With more than one cluster, give each target a `cluster` label. Every controller reports the whole
-# cluster, and one may be cut off, so a rule on the cluster fires only when all of them agree.
+# cluster. One that is cut off says `unknown`, and must neither raise an alert nor hide one.
 groups:
   - name: stripewell-data
     rules:
       - alert: StripewellKeysRefused
-        expr: min by (cluster) (stripewell_lost_slots) > 0
+        expr: max by (cluster) (stripewell_lost_slots) > 0
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "The keys of {{ $value }} slots are refused. `stripewell status` names the nodes to restart or bring back."
+
+      - alert: StripewellHealthUnknown
+        expr: min by (cluster) (stripewell_health{health="unknown"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No controller hears enough nodes to tell whether the data is safe. The nodes are down, or the controllers are cut off."
 
       - alert: StripewellNoSlack
         expr: max by (cluster) (stripewell_slack) == 0
@@ -21,14 +28,17 @@ groups:
           summary: "One more failure could lose data. Restart nothing until this clears."
 
       - alert: StripewellDegraded
-        expr: min by (cluster) (stripewell_health{health="degraded"}) == 1
+        expr: >
+          max by (cluster) (stripewell_health{health="degraded"}) == 1
+          unless max by (cluster) (stripewell_health{health="protected"}) == 1
+          unless max by (cluster) (stripewell_health{health="repairing"}) == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "Some lanes cannot be repaired, and their stripes refuse writes. Add a node."
 
       - alert: StripewellRepairIsSlow
-        expr: min by (cluster) (stripewell_health{health="repairing"}) == 1
+        expr: max by (cluster) (stripewell_health{health="repairing"}) == 1
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -57,3 +57,20 @@ impl WorkClocks {
     /// Clocks that stand still, so that no slice or time limit ever ends.
     pub const STOPPED: Self = Self { stopwatch_us: || 0, cpu_time_us: || 0 };
 }
+
+/// Rate-limits a log message that other processes can cause at will.
+#[derive(Default)]
+pub struct LogThrottle {
+    quiet_until: MonoTime,
+}
+
+impl LogThrottle {
+    /// Whether to log the event this time: at most once a second.
+    pub fn allows(&mut self, now: MonoTime) -> bool {
+        let allowed = now >= self.quiet_until;
+        if allowed {
+            self.quiet_until = now + Duration::from_secs(1);
+        }
+        allowed
+    }
+}

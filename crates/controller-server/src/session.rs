@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use auth::{AuthListener, AuthenticatedConn, BoxedStream};
+use cluster::wire::MalformedMessage;
 use cluster::{FromNode, ProtocolVersion};
 use controller::{AdminReply, AdminRequest, SessionId};
 use runtime::frames::{EncodedFrame, FramedStream};
@@ -28,6 +29,8 @@ pub enum SessionEvent {
     /// A new connection, and where its own events are to go.
     Admitted(AuthenticatedConn, mpsc::Sender<SessionEvent>),
     Message(SessionId, FromNode),
+    /// The node at this address has sent something that is no message. Its session then closes.
+    Malformed(SocketAddr),
     Closed(SessionId),
     AdminRequest(AdminRequest, oneshot::Sender<AdminReply>),
 }
@@ -56,6 +59,9 @@ impl SessionHandle {
                 ending = write_messages(output, frames) => ending,
             };
             tracing::debug!("the connection from {address} has ended: {ending:?}");
+            if ending.is_err_and(|error| error.downcast::<MalformedMessage>().is_ok()) {
+                let _ = events.send(SessionEvent::Malformed(address)).await;
+            }
             let _ = events.send(SessionEvent::Closed(session)).await;
         });
         Self { address, version, queue, task: task.abort_handle() }
@@ -173,6 +179,7 @@ mod tests {
     async fn garbage_closes_the_connection() {
         let (_handle, mut node, mut inbox) = connected();
         node.write_all(&[0xff; 8]).await.unwrap();
+        assert!(matches!(inbox.recv().await, Some(SessionEvent::Malformed(_))));
         assert!(matches!(inbox.recv().await, Some(SessionEvent::Closed(SessionId(1)))));
     }
 }

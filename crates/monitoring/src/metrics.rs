@@ -51,6 +51,12 @@ impl MetricsWriter {
         self.0.register(name, help, family);
     }
 
+    /// Names the program's release and commit, in a label, unless they are not known yet.
+    pub fn build_info(&mut self, build: &str) {
+        let known = Some((build, 1)).filter(|_| !build.is_empty());
+        self.gauges("build_info", "1 for the release and commit that is running", "version", known);
+    }
+
     /// Adds a histogram, in seconds.
     pub fn histogram(&mut self, name: &str, help: &str, latencies: LatencyHistogram) {
         self.0.register(name, help, HistogramMetric(latencies));

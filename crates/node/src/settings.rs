@@ -32,6 +32,8 @@ pub struct NodeSettings {
     pub cpu_times: fn() -> CpuTimes,
     /// Whether sizes are real, or tiny for tests.
     pub size_profile: SizeProfile,
+    /// The program's release and commit.
+    pub build: &'static str,
 }
 
 /// The sizes of pages, windows and buffers. Every node of a cluster must use the same.

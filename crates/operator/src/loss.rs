@@ -26,15 +26,18 @@ pub struct AcceptLossArgs {
 pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
     let mut client = args.target.controller_client().await?;
     let status = client.status().await?;
-    if status.lost_slots.is_empty() {
+    let at_stake = status.slots_at_stake();
+    if at_stake.is_empty() {
         print_line(format!("No slot is lost, so nothing was changed. {}", status.summary));
         return Ok(ExitCode::SUCCESS);
     }
     if !args.yes {
-        print_line(format!(
-            "This would give up, for good, every key in {}",
-            describe(&status.lost_slots)
-        ));
+        print_line(format!("This would give up, for good, every key in {}", describe(&at_stake)));
+        if !status.doubtful_slots.is_empty() {
+            print_line(
+                "\nSome may still be served, by nodes that only this controller does not hear.",
+            );
+        }
         let away = status.nodes.iter().filter(|node| !node.living && node.lanes() > 0);
         let away: Vec<_> = away.map(|node| &*node.address).collect();
         if !away.is_empty() {

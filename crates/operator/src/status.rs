@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use serde::Serialize;
-use status::ClusterStatus;
+use status::{ClusterStatus, Health};
 
 use crate::report::StatusReport;
 use crate::{TargetArgs, node_client, print_line};
@@ -34,11 +34,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     if args.json {
         print_line(serde_json::to_string(&answer)?);
     } else {
-        print_line(StatusReport {
-            status: &answer.status,
-            from_node: answer.controller.is_none(),
-            all: args.all,
-        });
+        print_line(StatusReport { status: &answer.status, all: args.all });
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -55,10 +51,13 @@ async fn ask(target: &TargetArgs) -> anyhow::Result<StatusReply> {
     let Some(at) = target.node() else { return answer };
     match node_client::status(at, client.credentials()).await {
         Ok(mut status) if status.version.is_some() => {
-            status.warnings.push(format!(
-                "This is only what the map of the node at {at} tells, because {trouble}. Without a \
-                 controller, reads and writes go on, but a failure is neither shown here nor repaired."
-            ));
+            status.summary = format!(
+                "Without a controller, reads and writes go on, but a failure is neither shown nor \
+                 repaired, and {trouble}. The rest is from the map of the node at {at}: when a \
+                 controller last looked, the cluster was {}.",
+                status.health
+            );
+            status.health = status.health.max(Health::Unknown);
             Ok(StatusReply { status, controller: None })
         }
         _ => answer,

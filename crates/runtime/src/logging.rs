@@ -1,10 +1,9 @@
 //! Logs go to standard error, one line for each event.
 
 use std::io::{IsTerminal, stderr};
-use std::time::Duration;
 
 use anyhow::Context;
-use cluster::MonoTime;
+pub use cluster::LogThrottle;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -25,21 +24,4 @@ pub fn start() -> anyhow::Result<()> {
         .log_internal_errors(false);
     tracing_subscriber::registry().with(lines).with(filter).init();
     Ok(())
-}
-
-/// Rate-limits a log message that unauthenticated connections can cause.
-#[derive(Default)]
-pub struct LogThrottle {
-    quiet_until: MonoTime,
-}
-
-impl LogThrottle {
-    /// Whether to log the event this time: at most once a second.
-    pub fn allows(&mut self, now: MonoTime) -> bool {
-        let allowed = now >= self.quiet_until;
-        if allowed {
-            self.quiet_until = now + Duration::from_secs(1);
-        }
-        allowed
-    }
 }

@@ -1,5 +1,7 @@
 //! Formats states and numbers for people, the same way in the terminal and on the page.
 
+use std::collections::BTreeMap;
+
 use cluster::{MemberState, SlotRange};
 
 use crate::{ClusterStatus, Health, NodeStatus};
@@ -13,6 +15,7 @@ pub fn headline(status: &ClusterStatus) -> &'static str {
         }
         Health::Repairing => "Your data is safe, and full protection is coming back.",
         Health::Degraded => "Nothing is lost, but protection is reduced.",
+        Health::Unknown => "There is no telling from here whether your data is safe.",
         Health::Unavailable => "Some of your data cannot be reached.",
         Health::Forming => "There is no cluster yet.",
     }
@@ -32,6 +35,22 @@ pub fn explain_terms(status: &ClusterStatus) -> String {
         code.m,
         code.k
     )
+}
+
+/// The release and commit that runs, or each of them with its processes if there are several.
+pub fn builds(status: &ClusterStatus) -> Vec<String> {
+    let mut nodes = BTreeMap::from([(&status.build, 0)]);
+    for stats in status.nodes.iter().filter(|node| node.living).flat_map(|node| &node.stats) {
+        *nodes.entry(&stats.build).or_default() += 1;
+    }
+    nodes.retain(|build, _| !build.is_empty());
+    let describe = |(&build, &number): (&&String, &usize)| match (*build == status.build, number) {
+        _ if nodes.len() == 1 => build.clone(),
+        (true, 0) => format!("{build} on this controller"),
+        (true, _) => format!("{build} on this controller and {}", count(number, "node")),
+        (false, _) => format!("{build} on {}", count(number, "node")),
+    };
+    nodes.iter().map(describe).collect()
 }
 
 /// A rebuild or the planned moves, in words.
@@ -59,7 +78,7 @@ impl RepairProgress {
         let [pending, rate, limit] =
             [repair.pending_bytes, repair.bytes_per_s, repair.limit_bytes_per_s].map(bytes);
         let detail = match (repair.pending_bytes, repair.bytes_per_s) {
-            (_, 0) if *health == Health::Unavailable => {
+            (_, 0) if *health >= Health::Unknown => {
                 return Some(without_progress(format!("of {lanes} waits for the missing nodes")));
             }
             (0, _) => return Some(without_progress(lanes)),
@@ -68,7 +87,7 @@ impl RepairProgress {
         };
         let percent = Some(repair.done_bytes * 100 / (repair.done_bytes + repair.pending_bytes));
         // Lanes that wait for missing nodes count as pending, so no end is in sight.
-        let seconds_left = repair.seconds_left.filter(|_| *health != Health::Unavailable);
+        let seconds_left = repair.seconds_left.filter(|_| *health < Health::Unknown);
         let time_left = seconds_left.map(|left| format!("about {} left", seconds(left)));
         Some(Self { label, percent, time_left, detail })
     }

@@ -1,18 +1,18 @@
 //! The health of each stripe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
 use serde::{Deserialize, Serialize};
 
-use crate::Health;
+use crate::{Health, NodeStatus};
 
 /// The state of one stripe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeStatus {
     /// The stripe's health, which is never [`Health::Forming`].
     pub health: Health,
-    /// How many more nodes the stripe can lose. Below zero, it has lost too many.
+    /// How many more nodes the stripe is sure to survive the loss of. Below zero, it may have lost too many.
     pub slack: i8,
     /// Whether one of its lanes is being moved.
     pub moving: bool,
@@ -42,6 +42,8 @@ pub struct StripeCounts {
     pub repairing: usize,
     /// The count of [`Health::Degraded`] stripes.
     pub degraded: usize,
+    /// The count of [`Health::Unknown`] stripes.
+    pub unknown: usize,
     /// The count of [`Health::Unavailable`] stripes.
     pub unavailable: usize,
     /// Entry `i`, from 0 to m, counts the stripes that survive exactly `i` more failures.
@@ -56,47 +58,66 @@ impl StripeCounts {
             protected: with(Health::Protected),
             repairing: with(Health::Repairing),
             degraded: with(Health::Degraded),
+            unknown: with(Health::Unknown),
             unavailable: with(Health::Unavailable),
             by_slack: (0..=code.m as i8).map(with_slack).collect(),
         }
+    }
+
+    /// Each count with its health, from best to worst.
+    pub fn by_health(&self) -> [(Health, usize); 5] {
+        [
+            (Health::Protected, self.protected),
+            (Health::Repairing, self.repairing),
+            (Health::Degraded, self.degraded),
+            (Health::Unknown, self.unknown),
+            (Health::Unavailable, self.unavailable),
+        ]
     }
 }
 
 pub(crate) struct StripeSummary {
     pub stripes: Vec<StripeStatus>,
     pub lost_slots: Vec<SlotRange>,
+    pub doubtful_slots: Vec<SlotRange>,
 }
 
 pub(crate) fn summarize_stripes(
     map: &ClusterMap,
-    living: impl Fn(NodeId) -> bool,
+    nodes: &BTreeMap<NodeId, NodeStatus>,
     undecodable: &[LaneId],
 ) -> StripeSummary {
-    let mut stripes: Vec<_> =
-        map.stripes.iter().map(|it| stripe_status(it, map, &living)).collect();
+    let mut stripes: Vec<_> = map.stripes.iter().map(|it| stripe_status(it, map, nodes)).collect();
     for &SlotRange { first, last, lane } in &map.slots {
         if let Some(it) = &mut stripes[usize::from(lane.stripe.0)].places[usize::from(lane.place)] {
             it.slots.push((first, last));
         }
     }
     let undecodable: BTreeSet<_> = undecodable.iter().collect();
-    let is_lost = |range: &&SlotRange| {
+    let (mut lost_slots, mut doubtful_slots) = (Vec::new(), Vec::new());
+    for &range in &map.slots {
         let owner = map.owner(range.lane);
-        let beyond_repair = stripes[usize::from(range.lane.stripe.0)].health == Health::Unavailable;
-        beyond_repair && !(owner.whole && living(owner.node)) || undecodable.contains(&range.lane)
-    };
-    let lost_slots: Vec<_> = map.slots.iter().filter(is_lost).copied().collect();
+        let NodeStatus { living, away, .. } = nodes[&owner.node];
+        match stripes[usize::from(range.lane.stripe.0)].health {
+            _ if undecodable.contains(&range.lane) => lost_slots.push(range),
+            _ if owner.whole && living => {}
+            Health::Unavailable if away || !owner.whole => lost_slots.push(range),
+            Health::Unavailable | Health::Unknown => doubtful_slots.push(range),
+            _ => {}
+        }
+    }
     for range in &lost_slots {
         stripes[usize::from(range.lane.stripe.0)].health = Health::Unavailable;
     }
-    StripeSummary { stripes, lost_slots }
+    StripeSummary { stripes, lost_slots, doubtful_slots }
 }
 
 fn stripe_status(
     stripe: &Stripe,
     map: &ClusterMap,
-    living: impl Fn(NodeId) -> bool,
+    nodes: &BTreeMap<NodeId, NodeStatus>,
 ) -> StripeStatus {
+    let living = |node| nodes[&node].living;
     let placed = || stripe.places.iter().flatten();
     let sound = || placed().filter(|holder| holder.whole && living(holder.node));
     let spare = sound().count() as i8 - map.code.k as i8;
@@ -105,8 +126,11 @@ fn stripe_status(
 
     let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
-    let health = if slack < 0 || stripe.halted {
+    let maybe_sound = placed().filter(|holder| holder.whole && !nodes[&holder.node].away);
+    let health = if stripe.halted || maybe_sound.count() < usize::from(map.code.k) {
         Health::Unavailable
+    } else if slack < 0 {
+        Health::Unknown
     } else if !stripe.places.iter().all(has_own_living_node) {
         Health::Degraded
     } else if !placed().all(|holder| holder.whole) {

@@ -23,6 +23,12 @@ pub use version::{ProtocolVersion, UnsupportedClusterVersion, VersionRange};
 #[error("malformed message")]
 pub struct MalformedMessage;
 
+impl MalformedMessage {
+    /// What to log when a process that has passed the handshake sends one.
+    pub const ADVICE: &str = "sent a message that cannot be decoded. If `stripewell --version` \
+                              differs there, the two builds cannot work together";
+}
+
 /// The message has an [`AddedVariant`] that this version lacks. Nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the other end speaks protocol version {0}, which lacks this message: upgrade it")]

@@ -67,7 +67,7 @@ fn info(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 
 fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("redis_version", REDIS_VERSION);
-    report.field("stripewell_version", env!("CARGO_PKG_VERSION"));
+    report.field("stripewell_version", &stats.build);
     report.field("redis_mode", "cluster");
     report.field("arch_bits", usize::BITS);
     report.field("process_id", context.shared.settings.process_id);

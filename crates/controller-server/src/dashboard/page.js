@@ -74,7 +74,7 @@ function drawAnswer({ health, verdict, summary, warnings, slack, code, cluster, 
   setText("health", health);
   setText("verdict", verdict);
   $("summary").replaceChildren(...withCodeSpans(summary));
-  setText("slack", `${Math.max(slack, 0)}`);
+  setText("slack", health === "unknown" ? "?" : `${Math.max(slack, 0)}`);
   setText("slack-note", `more ${slack === 1 ? "host" : "hosts"} can fail with no loss`);
   $("warnings").replaceChildren(...warnings.map((warning) => element("li", "", ...withCodeSpans(warning))));
 }

@@ -100,8 +100,8 @@ impl StoreHandle {
         self.write_probe.is_writable(now)
     }
 
-    pub fn stats(&self, now: MonoTime) -> StoreStats {
-        self.stats.with_writable(self.is_writable(now))
+    pub fn stats(&self) -> StoreStats {
+        self.stats
     }
 }
 

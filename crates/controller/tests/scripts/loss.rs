@@ -150,7 +150,8 @@ fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
     assert!(matches!(cluster.admin_request(AdminRequest::AcceptLoss), AdminReply::Refused(_)));
     (0..8).for_each(|_| cluster.join());
     cluster.run(ms(3000));
-    assert_eq!((cluster.map(), cluster.status().health), (before.clone(), Health::Unavailable));
+    assert_eq!((cluster.map(), cluster.status().health), (before.clone(), Health::Unknown));
+    assert_eq!(cluster.status().slots_at_stake(), before.slots);
 
     assert_eq!(
         cluster.admin_request(AdminRequest::AcceptLoss),

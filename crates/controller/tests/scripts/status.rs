@@ -5,7 +5,7 @@ use cluster::*;
 use status::*;
 use stripewell_controller::*;
 
-use crate::rig::ProcessState::Killed;
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 #[test]
@@ -75,6 +75,64 @@ fn a_cluster_with_no_spare_host_gets_a_warning() {
     let in_racks =
         |hosts| TestCluster::formed(FOUR_TWO, (0..hosts).map(|n| profile(n, 1, Some(3))));
     assert!(warns(&in_racks(8)) && !warns(&in_racks(9)));
+}
+
+#[test]
+fn with_no_slack_nothing_says_that_a_failure_would_be_harmless() {
+    let mut cluster = TestCluster::of(8);
+    cluster.hold_rebuilds(true);
+    cluster.set([0, 1], Killed);
+    cluster.run(ms(2000));
+    let status = cluster.status();
+    assert_eq!((status.health, status.slack), (Health::Repairing, 0));
+    assert!(status.summary.contains("No other host may fail"));
+    let warnings = status.warnings.concat();
+    assert!(warnings.contains("No spare host") && !warnings.contains("is lost"), "{warnings}");
+}
+
+#[test]
+fn a_controller_that_hears_nobody_says_that_it_cannot_tell() {
+    let mut cluster = TestCluster::of(8);
+    cluster.controllers[0].deaf_to.extend(0..8);
+    cluster.run(ms(20_000));
+    let status = cluster.status();
+    assert_eq!((status.health, &status.lost_slots[..]), (Health::Unknown, &[][..]));
+    assert_eq!(status.doubtful_slots, cluster.map().slots);
+    assert!(!status.summary.contains("accept-loss"), "{}", status.summary);
+}
+
+#[test]
+fn a_known_loss_is_named_but_not_given_up_while_more_may_be_lost() {
+    let mut cluster = TestCluster::of(8);
+    cluster.set(0..3, Killed);
+    cluster.run(ms(2000));
+    let known = cluster.status();
+    assert!(known.summary.contains("accept-loss"), "{}", known.summary);
+
+    cluster.controllers[0].deaf_to.extend(3..8);
+    cluster.run(ms(20_000));
+    let status = cluster.status();
+    assert_eq!((status.health, status.lost_slots), (Health::Unavailable, known.lost_slots));
+    assert!(!status.summary.contains("accept-loss") && !status.summary.contains("n3:7000"));
+    assert!(status.warnings.concat().contains("does not hear n3:7000"));
+}
+
+#[test]
+fn a_store_that_takes_no_change_is_named_at_every_moment_and_hides_no_loss() {
+    let mut cluster = TestCluster::of(8);
+    cluster.store_is_full = true;
+    cluster.set(0..3, Paused);
+    cluster.run(ms(5000));
+    for _ in 0..100 {
+        cluster.run(ms(5));
+        let status = cluster.status();
+        assert!(status.suspended_reason.is_some_and(|it| it.contains("cannot be written")));
+        assert_eq!(status.health, Health::Unavailable);
+    }
+
+    // With the nodes back, no change is wanted, and only trial writes could tell.
+    cluster.set(0..3, Running);
+    cluster.until("the complaint ends", |cluster| cluster.status().suspended_reason.is_none());
 }
 
 #[test]

@@ -265,6 +265,25 @@ fn a_node_that_is_too_old_for_its_controller_says_so_and_ends() -> Result<()> {
 }
 
 #[test]
+fn a_message_that_cannot_be_decoded_is_logged_at_both_ends() -> Result<()> {
+    const NO_MESSAGE: [u8; 5] = [1, 0, 0, 0, 0xff];
+    let cluster = TestCluster::start(small_plan())?;
+    let controller = cluster.supervised(ProcessId::Controller(0));
+    let relay = TcpListener::bind("127.0.0.1:0")?;
+    let words = format!("node --listen 0 --controller {}", relay.local_addr()?);
+    let node = CapturedRun::start(stripewell(&words))?;
+    let (mut near, mut far) = (relay.accept()?.0, connect(controller.peer.address())?);
+    for (asked, answered) in [(HELLO_BYTES as u64, HELLO_BYTES as u64), (64, 33)] {
+        std::io::copy(&mut (&near).take(asked), &mut far)?;
+        std::io::copy(&mut (&far).take(answered), &mut near)?;
+    }
+    near.write_all(&NO_MESSAGE)?;
+    far.write_all(&NO_MESSAGE)?;
+    node.wait_for("sent a message that cannot be decoded")?;
+    wait_to_print(controller.process(), "sent a message that cannot be decoded").map(drop)
+}
+
+#[test]
 fn listening_beyond_loopback_needs_credentials_or_a_flag() -> Result<()> {
     let node = "node --controller 127.0.0.1:1 --listen 0.0.0.0:0 --advertise 127.0.0.1:2";
     let with_password = |secret| {

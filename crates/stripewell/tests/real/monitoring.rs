@@ -1,11 +1,13 @@
 //! Metrics, health checks and the page's figures, from running processes.
 
-use anyhow::ensure;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
 use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 
 use crate::fixture::{await_response, fetch, with_cluster};
 use crate::key_oracle::KEYS;
-use crate::program::small_plan;
+use crate::program::{small_plan, stripewell};
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
 
@@ -21,6 +23,26 @@ fn metrics_and_the_page_follow_the_cluster() {
         cluster.kill(ProcessId::Node(0));
         await_response(cluster, CONTROLLER, "/metrics", r#"health{health="degraded"} 1"#)?;
         await_response(cluster, CONTROLLER, "/view.json", r#""health":"degraded""#).map(drop)
+    });
+}
+
+#[test]
+fn the_commit_is_in_the_version_the_status_and_the_metrics() {
+    with_cluster(small_plan(), |cluster, _| {
+        let printed = String::from_utf8(stripewell("--version").output()?.stdout)?;
+        let build = printed.split_whitespace().nth(1).context("no version")?;
+        // A tarball has no history to look the commit up in.
+        let tracked = Command::new("git").args(["ls-files", "build.rs"]).output();
+        if tracked.is_ok_and(|it| !it.stdout.is_empty()) {
+            let commit = build.split(['+', '.']).nth(3).context("no commit")?;
+            ensure!(Command::new("git").args(["cat-file", "-e", commit]).status()?.success());
+        }
+        ensure!(cluster.run(&["status"])?.contains(&format!("Version  {build}\n")));
+        for part in [CONTROLLER, ProcessId::Node(0)] {
+            let series = format!("_build_info{{version=\"{build}\"}} 1");
+            await_response(cluster, part, "/metrics", &series)?;
+        }
+        Ok(())
     });
 }
 
