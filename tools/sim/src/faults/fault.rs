@@ -18,7 +18,7 @@ pub enum Fault {
     Start(ActorId),
     /// Kills a node between two stores to its state directory, if it makes any before it is ended.
     KillMidTurn(NodeAddress),
-    /// Ends a node's process however little slack is left, since its lanes will outlive it.
+    /// Ends a node's process, provided that its lanes will outlive it.
     StopForRestart(NodeAddress),
     CopyStateDir(NodeAddress),
     Tamper(NodeAddress, Tampering),
@@ -27,6 +27,8 @@ pub enum Fault {
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
     /// Adds the first duration to the latency from any actor in the first list to any in the second.
     Delay(Vec<ActorId>, Vec<ActorId>, Duration, Duration),
+    /// Has every controller take a node for unreachable, whatever the evidence.
+    Suspect(NodeAddress, Duration),
     Reset(ActorId, ActorId),
     StepClock(ActorId),
     FlakyStore(Duration),
@@ -52,11 +54,16 @@ impl World {
         info!("{fault:?}");
         let now = self.network.now;
         let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
+        if let Fault::Pause(_, span)
+        | Fault::Stall(.., span)
+        | Fault::Delay(.., span)
+        | Fault::Suspect(_, span) = fault
+        {
+            let until = &mut self.loss_oracle.hearing_impaired_until;
+            *until = ends(span).max(*until);
+        }
         match fault {
-            Fault::End(actor, power) => {
-                self.processes.end(actor, power, &mut self.network);
-                self.loss_oracle.count_deaths(&self.processes);
-            }
+            Fault::End(actor, power) => self.processes.end(actor, power, &mut self.network),
             Fault::KillMidTurn(node_address) => self.processes.kill_mid_turn(node_address),
             Fault::StopForRestart(node_address) => {
                 self.processes.end(
@@ -64,7 +71,6 @@ impl World {
                     MachineState::Stopped,
                     &mut self.network,
                 );
-                self.loss_oracle.count_deaths(&self.processes);
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {
@@ -90,6 +96,7 @@ impl World {
                         .for_each(|&to| self.network.delay(from, to, delay, ends(span)));
                 }
             }
+            Fault::Suspect(node_address, span) => self.suspects.push((node_address, ends(span))),
             Fault::Reset(one, other) => self.network.reset(one, other),
             Fault::StepClock(actor) => self.processes.step_clock(actor),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
@@ -110,12 +117,15 @@ impl World {
     }
 
     fn is_spared(&self, fault: &Fault) -> bool {
+        let is_needed = |node_address| {
+            !self.scenario.merciless && !self.loss_oracle.can_spare(node_address, &self.processes)
+        };
         match *fault {
             Fault::Start(actor) => self.network.machine_state(actor) == MachineState::Running,
-            Fault::End(ActorId::Node(node_address), _) => {
-                !self.scenario.merciless
-                    && !self.loss_oracle.can_spare(node_address, &self.processes)
+            Fault::End(ActorId::Node(node_address), power) => {
+                self.processes.loses_memory(power) && is_needed(node_address)
             }
+            Fault::Tamper(node_address, _) => is_needed(node_address),
             Fault::KillMidTurn(_) | Fault::StopForRestart(_) | Fault::CopyStateDir(_) => {
                 !self.scenario.keeps_lanes
             }

@@ -4,6 +4,7 @@
 mod fault;
 mod nemesis;
 mod pattern;
+mod restarts;
 mod script;
 mod scripted;
 

@@ -12,7 +12,7 @@ use lease::MIN_LEASE;
 use probes::RarePath;
 
 use super::pattern::PatternWriter;
-use super::script::FaultScript;
+use super::script::{DeferredFaults, FaultScript};
 use super::scripted::ScenarioRoles;
 use super::{Fault, FaultPattern};
 use crate::actor::{ActorId, NodeAddress};
@@ -30,6 +30,7 @@ pub struct Nemesis {
     scenario: Rc<Scenario>,
     rng: SimRng,
     agenda: EventQueue<PlannedFault>,
+    deferred: Vec<DeferredFaults>,
     storm: FaultPhase,
     /// No fault starts after this time.
     storm_ends: TrueTime,
@@ -52,6 +53,7 @@ impl Nemesis {
             scenario,
             rng,
             agenda: EventQueue::default(),
+            deferred: Vec::new(),
             storm: FaultPhase::Decay,
             storm_ends: TrueTime::ZERO,
             all_clear: TrueTime::MAX,
@@ -81,7 +83,7 @@ impl Nemesis {
             FaultPhase::Scripted(scripted) => scripted.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
-        (self.strikes_left, self.roles) = (0, None);
+        (self.strikes_left, self.roles, self.deferred) = (0, None, Vec::new());
         match storm {
             FaultPhase::Brief(_) | FaultPhase::Long => self.plan_patterns(now),
             FaultPhase::Decay => self.plan_decay(map, now),
@@ -110,9 +112,17 @@ impl Nemesis {
 
     /// Observes a change of the map, before any node learns of it.
     pub fn handle_change(&mut self, before: &ClusterMap, after: &ClusterMap, now: TrueTime) {
+        if before.stripes != after.stripes && now < self.storm_ends {
+            self.deferred.iter_mut().for_each(|it| it.changes -= 1);
+            for due in Vec::from_iter(self.deferred.extract_if(.., |it| it.changes == 0)) {
+                self.schedule(due.faults, now);
+            }
+        }
         let has_new_owner = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
         if let FaultPhase::Scripted(scripted) = self.storm {
-            if let Some(roles) = self.roles.take_if(|roles| has_new_owner(roles.lane)) {
+            if let Some(roles) =
+                self.roles.take_if(|roles| now < self.all_clear && has_new_owner(roles.lane))
+            {
                 self.stage(after, now, |script| scripted.next_stage(&roles, script));
             }
             return;
@@ -223,9 +233,16 @@ impl Nemesis {
 
     fn stage(&mut self, map: &ClusterMap, now: TrueTime, write: impl FnOnce(&mut FaultScript<'_>)) {
         let (scenario, rng) = (&*self.scenario, &mut self.rng);
-        let mut script = FaultScript { scenario, map, rng, faults: Vec::new() };
+        let mut script =
+            FaultScript { scenario, map, rng, faults: Vec::new(), deferred: Vec::new() };
         write(&mut script);
-        for (delay, fault) in script.faults {
+        let FaultScript { faults, deferred, .. } = script;
+        self.deferred.extend(deferred);
+        self.schedule(faults, now);
+    }
+
+    fn schedule(&mut self, faults: Vec<(Duration, Fault)>, now: TrueTime) {
+        for (delay, fault) in faults {
             self.agenda.add((now + delay).min(self.all_clear), PlannedFault::Fault(fault));
         }
     }

@@ -14,6 +14,14 @@ pub struct FaultScript<'a> {
     pub map: &'a ClusterMap,
     pub rng: &'a mut SimRng,
     pub faults: Vec<(Duration, Fault)>,
+    pub deferred: Vec<DeferredFaults>,
+}
+
+/// Faults whose delays count from a later change of the map.
+pub struct DeferredFaults {
+    /// How many more changes of any stripe they wait for.
+    pub changes: usize,
+    pub faults: Vec<(Duration, Fault)>,
 }
 
 impl FaultScript<'_> {
@@ -23,6 +31,13 @@ impl FaultScript<'_> {
 
     pub fn at(&mut self, delay: Duration, fault: Fault) {
         self.faults.push((delay, fault));
+    }
+
+    /// Has the faults from index `first` on wait until the stripes have changed so many times.
+    pub fn defer(&mut self, first: usize, changes: usize) {
+        if changes > 0 {
+            self.deferred.push(DeferredFaults { changes, faults: self.faults.split_off(first) });
+        }
     }
 
     /// Has the clients send as fast as they can, for `trips` network latencies.
