@@ -198,6 +198,16 @@ impl TestCluster {
         self.change(process, ProcessState::Running, ChildProcess::resume);
     }
 
+    /// Has every controller of a debug build blame these nodes, however well they are, and no others.
+    pub fn suspect(&self, nodes: &[ProcessId]) -> Result<()> {
+        let lines = nodes.iter().map(|&node| format!("{}\n", self.supervised(node).client));
+        Ok(fs::write(self.suspects_path(), lines.collect::<String>())?)
+    }
+
+    pub(crate) fn suspects_path(&self) -> PathBuf {
+        self.dir().join("suspects")
+    }
+
     /// Starts a new process at the same addresses and on the same state directory, killing the old
     /// one if it lives.
     pub fn restart(&mut self, part: ProcessId) -> Result<()> {

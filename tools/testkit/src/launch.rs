@@ -66,6 +66,10 @@ impl TestCluster {
             StoreKind::Etcd { .. } => command.args(["--etcd", &self.etcd_urls()]),
         };
         command.args(&plan.controller_flags);
+        command.env("STRIPEWELL_SUSPECTS", self.suspects_path());
+        if plan.breakable_links {
+            command.env("STRIPEWELL_LOG", crate::moves::LOG_FILTER);
+        }
         command
     }
 }

@@ -19,6 +19,7 @@ mod cluster;
 pub mod documents;
 mod etcd;
 mod launch;
+mod moves;
 mod network;
 mod operator;
 mod plan;
@@ -47,6 +48,7 @@ use tempfile::TempDir;
 
 pub use self::cluster::TestCluster;
 pub use client::{ClusterClient, ClusterTarget, RequestError, SlotRoutes, classify_reply};
+pub use moves::MoveWatch;
 pub use network::{FaultProxy, LinkMode};
 pub use operator::OperatorCli;
 pub use plan::{ClusterPlan, StoreKind};

@@ -1,5 +1,7 @@
 //! The parts of `status --json` that tests need.
 
+use std::ops::RangeInclusive;
+
 use serde::Deserialize;
 
 use crate::{Slot, SlotSet};
@@ -94,23 +96,6 @@ impl StatusJson {
         SlotSet(self.stranded_slots.iter().map(|range| range.first..=range.last).collect())
     }
 
-    /// The slots of the lanes that a living node has given to another since an `earlier` status, or `None` if
-    /// neither status shows any sign of a planned move.
-    pub fn slots_moved_since(&self, earlier: &Self) -> Option<SlotSet> {
-        let lanes = || {
-            let pairs = earlier.stripes.iter().zip(&self.stripes);
-            let places = pairs.flat_map(|(was, is)| was.places.iter().zip(&is.places));
-            let held = places.filter_map(|(was, is)| was.as_ref().zip(is.as_ref()));
-            let is_move = |(was, is): &(&LaneJson, &LaneJson)| {
-                is.whole && was.address != is.address && self.living_at(&was.address).is_some()
-            };
-            held.filter(is_move).map(|(_, is)| is)
-        };
-        let is_moving = earlier.stripes.iter().chain(&self.stripes).any(|stripe| stripe.moving);
-        let slots = lanes().flat_map(|lane| &lane.slots).map(|&(first, last)| first..=last);
-        (is_moving || lanes().next().is_some()).then(|| SlotSet(slots.collect()))
-    }
-
     /// The most that one node may send for repair, in bytes a second.
     pub fn repair_rate(&self) -> u64 {
         self.repair.limit_bytes_per_s
@@ -119,6 +104,13 @@ impl StatusJson {
     /// The living member at `address`.
     pub fn living_at(&self, address: &str) -> Option<&NodeJson> {
         self.nodes.iter().find(|member| member.living && member.address == address)
+    }
+}
+
+impl LaneJson {
+    /// The lane's slots.
+    pub fn slot_ranges(&self) -> impl Iterator<Item = RangeInclusive<Slot>> {
+        self.slots.iter().map(|&(first, last)| first..=last)
     }
 }
 

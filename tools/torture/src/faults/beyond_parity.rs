@@ -1,7 +1,7 @@
 //! More failures than m: the keys of lost lanes are refused, and all others stay readable.
 
 use anyhow::{Context, Result, bail, ensure};
-use testkit::{ClusterClient, ProcessId, RequestError, SlotSet, StatusJson};
+use testkit::{ClusterClient, MoveWatch, ProcessId, RequestError, SlotSet};
 
 use super::injector::FaultInjector;
 use crate::{ColdBatch, ColdData};
@@ -27,10 +27,10 @@ impl FaultInjector<'_> {
     /// addresses, until the operator accepts the loss.
     pub fn too_many_dead(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m() + 1);
-        let (theirs, status_before) = self.beyond_repair(&victims, Self::kill_machines)?;
+        let (theirs, moves) = self.beyond_repair(&victims, Self::kill_machines)?;
         self.heal()?;
         self.let_run(200..500);
-        let lost = self.await_refusals(&theirs, &status_before)?;
+        let lost = self.await_refusals(&theirs, &moves)?;
         self.load.record().excuse_loss(&lost, || {
             self.cluster.run(&["accept-loss", "--yes"])?;
             self.load.cold_data().fill(&lost).context("stall")
@@ -38,19 +38,21 @@ impl FaultInjector<'_> {
     }
 
     /// Applies `strike` to the victims, and checks that only their slots are lost. Returns the
-    /// slots that they owned, and the status from before.
+    /// slots that they owned, and the watch on moves.
     fn beyond_repair(
         &mut self,
         victims: &[ProcessId],
         strike: fn(&mut Self, &[ProcessId]),
-    ) -> Result<(SlotSet, StatusJson)> {
+    ) -> Result<(SlotSet, MoveWatch)> {
+        let moves = MoveWatch::begin(self.cluster)?;
+        // A move that has just ended still counts, until the stripe's holders have all heard of that.
+        self.let_run(250..500);
         // A planned move may bring them a lane at any moment, so ask both before and after.
         let before = self.slots_of(victims)?;
-        let status_before = self.cluster.statuses()?;
         strike(self, victims);
         let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
-        self.await_refusals(&theirs, &status_before)?;
-        Ok((theirs, status_before))
+        self.await_refusals(&theirs, &moves)?;
+        Ok((theirs, moves))
     }
 
     fn slots_of(&mut self, victims: &[ProcessId]) -> Result<SlotSet> {
@@ -67,19 +69,20 @@ impl FaultInjector<'_> {
     }
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
-    fn await_refusals(&mut self, theirs: &SlotSet, before: &StatusJson) -> Result<SlotSet> {
+    fn await_refusals(&mut self, theirs: &SlotSet, moves: &MoveWatch) -> Result<SlotSet> {
         let cold_data = self.load.cold_data();
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
         // A holder that was being moved may count as away too. That strands its own lane, and the
-        // whole stripe only if it makes k. A halt ends a move, perhaps before any status has shown it.
+        // rest of its stripe only if it makes k.
         let makes_k = self.cluster.plan().k <= self.m() + 2;
         let mut unexcused = None;
         let status = self.cluster.watch("the right refusals", self.stall_limit(), |cluster| {
             let status = cluster.statuses()?;
             let (lost, stranded) = (status.lost_slots(), status.stranded_slots());
-            let moved = status.slots_moved_since(before);
-            let is_excused = |slot| moved.as_ref().is_some_and(|it| makes_k || it.contains(slot));
-            unexcused = unexcused.or(stranded.iter().find(|&slot| !is_excused(slot)));
+            if !stranded.0.is_empty() {
+                let excused = moves.slots(cluster, &status, makes_k);
+                unexcused = unexcused.or(stranded.iter().find(|&slot| !excused.contains(slot)));
+            }
             // A planned move may have taken a lane from a victim just before the fault.
             let is_decided = !lost.0.is_empty() || status.health == "protected";
             ensure!(is_decided, "it is {}. {}", status.health, status.summary);

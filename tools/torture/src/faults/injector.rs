@@ -151,6 +151,12 @@ impl FaultInjector<'_> {
         );
     }
 
+    /// Has the controllers take healthy nodes for unreachable. Those of a release build pay no heed.
+    pub fn suspect(&mut self, nodes: &[ProcessId]) -> Result<()> {
+        self.mark(FaultCategory::Control, format!("suspect {}", list(nodes)));
+        self.cluster.suspect(nodes)
+    }
+
     /// Sets the mode of every link from `senders` to `receivers`.
     pub fn set_links(&mut self, senders: &[ProcessId], receivers: &[ProcessId], mode: LinkMode) {
         for (from, to) in pairs(senders, receivers) {
@@ -187,6 +193,7 @@ impl FaultInjector<'_> {
     /// Undoes every fault: clears the links, resumes frozen processes, and restarts killed ones.
     pub fn heal(&mut self) -> Result<()> {
         self.cluster.network().heal();
+        self.cluster.suspect(&[])?;
         for process in self.cluster.parts() {
             match self.cluster.supervised(process).state() {
                 ProcessState::Paused => self.cluster.resume(process),

@@ -11,6 +11,7 @@ mod links;
 mod nodes;
 mod operations;
 mod recovery;
+mod replacements;
 mod restarts;
 mod storm;
 
@@ -59,6 +60,7 @@ pub const EPISODES: &[Episode] = &[
     episode("slow-links",         3, ANY,          |it| it.slow_links()),
     episode("slow-node",          2, ANY,          |it| it.slow_node()),
     episode("flapping",           2, ANY,          |it| it.flapping()),
+    episode("false-alarm",        4, TWO_PARITIES, |it| it.false_alarm()),
     episode("storm",              4, ANY,          |it| it.storm()),
     episode("controller-loss",    2, ANY,          |it| it.controller_loss()),
     episode("control-plane-loss", 1, ANY,          |it| it.control_plane_loss()),
@@ -71,7 +73,7 @@ pub const EPISODES: &[Episode] = &[
     episode("bit-flip",           2, ANY,          |it| it.bit_flip()),
     episode("recompress",         2, ANY,          |it| it.recompress()),
     episode("pause-and-return",   3, STATE_DIRS,   |it| it.pause_and_return()),
-    episode("stop-and-start",     4, STATE_DIRS,   |it| it.stop_and_start()),
+    episode("stop-and-start",     8, STATE_DIRS,   |it| it.stop_and_start()),
     episode("restart-few",        6, STATE_DIRS,   |it| it.restart_few()),
     episode("restart-many",       5, STATE_DIRS,   |it| it.restart_many()),
     episode("restart-all",        5, STATE_DIRS,   |it| it.restart_all()),

@@ -83,23 +83,6 @@ impl FaultInjector<'_> {
         self.perhaps_kill_again(&victims[..1])
     }
 
-    /// A node is stopped and started, as in an upgrade. While it resumes, another may die, or it may
-    /// be killed itself.
-    pub fn stop_and_start(&mut self) -> Result<()> {
-        let pair = self.stripe_peers(2);
-        self.mark(FaultCategory::Kill, format!("stop and start {}", pair[0]));
-        self.cluster.terminate(pair[0])?;
-        self.cluster.restart(pair[0])?;
-        self.let_run(0..150);
-        match self.rng.u8(..3) {
-            0 if self.m() > 1 => self.kill(&pair[1..]),
-            1 => self.kill_processes(&pair[..1]),
-            _ => {}
-        }
-        self.let_run(100..600);
-        Ok(())
-    }
-
     /// More than m nodes of a stripe are killed at once, and any others too.
     pub fn restart_many(&mut self) -> Result<()> {
         let mut victims = self.stripe_peers(self.m() + 1);
