@@ -41,6 +41,23 @@ fn reading_one_bit_of_a_compressed_value_is_charged_for_all_of_it() -> anyhow::R
     Ok(())
 }
 
+/// Each prefix misses the key by its last byte.
+#[test]
+fn tracked_prefixes_that_nearly_match_a_key_stretch_no_turn() -> anyhow::Result<()> {
+    let (mut cluster, key) = (cluster(1024)?, format!("{{t}}{}", "a".repeat(253)));
+    let tracking = (128..256).fold(Request::of("CLIENT TRACKING ON BCAST"), |request, length| {
+        request.with("PREFIX").with(format!("{}0", &key[..length]))
+    });
+    let with_keys = |name, count| (0..count).fold(Request::of(name), |it, _| it.with(&*key));
+    cluster.call(KEY, &[with_keys("SET", 2)])?;
+
+    cluster.max_turn = cluster::timeouts::MAX_TURN;
+    let requests =
+        [Request::of("HELLO 3"), tracking, with_keys("SUNION", 40_000), with_keys("EXISTS", 1000)];
+    assert!(cluster.call(KEY, &requests)?.ends_with(b":1000\r\n"));
+    Ok(())
+}
+
 #[test]
 fn a_sweep_that_yields_keeps_its_place_among_its_connections_replies() -> anyhow::Result<()> {
     let mut cluster = cluster(1024)?;
