@@ -55,6 +55,12 @@ pub trait ScriptHost {
         protocol: RespVersion,
     ) -> Result<Vec<u8>, StopReason>;
 
+    /// Whether the script's user has the rights to a command, or else why it is no command.
+    fn is_permitted(
+        &mut self,
+        command: RequestArgs<'_>,
+    ) -> Result<Result<bool, String>, StopReason>;
+
     /// Where the script's result goes.
     fn reply(&mut self) -> ReplyWriter<'_>;
 }

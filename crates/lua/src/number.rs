@@ -31,20 +31,38 @@ fn split_sign(text: &[u8]) -> Option<(f64, &[u8])> {
 /// A decimal number, or a whole hexadecimal one.
 pub fn parse(text: &[u8]) -> Option<f64> {
     match split_sign(text)? {
-        (_, [b'0', b'x' | b'X', ..]) => parse_in_base(text, 16),
+        (sign, [b'0', b'x' | b'X', digits @ ..]) => {
+            sum_of_digits(digits, 16).map(|(sum, scale)| sign * scale * sum as f64)
+        }
         (_, [b'+' | b'-', ..]) => None,
         (sign, digits) => Some(str::from_utf8(digits).ok()?.parse::<f64>().ok()?.copysign(sign)),
     }
 }
 
-/// A whole number in a base from 2 to 36.
+/// A whole number in a base from 2 to 36, as C's `strtoul` reads it: one of over 64 bits saturates, and
+/// a negative one wraps around.
 pub fn parse_in_base(text: &[u8], base: u32) -> Option<f64> {
     let (sign, digits) = match split_sign(text)? {
         (sign, [b'0', b'x' | b'X', digits @ ..]) if base == 16 => (sign, digits),
         other => other,
     };
-    // Summing in integers rounds only once. Digits that do not fit can only break a tie.
-    let (mut sum, mut scale) = (0_u128, sign);
+    let whole = match sum_of_digits(digits, base)? {
+        (sum, 1.0) if let Ok(whole) = u64::try_from(sum) => {
+            if sign < 0.0 {
+                whole.wrapping_neg()
+            } else {
+                whole
+            }
+        }
+        _ => u64::MAX,
+    };
+    Some(whole as f64)
+}
+
+/// The value of the leading digits, and what to multiply it by for those that do not fit. Summing in
+/// integers rounds only once, and the later digits can only break a tie.
+fn sum_of_digits(digits: &[u8], base: u32) -> Option<(u128, f64)> {
+    let (mut sum, mut scale) = (0_u128, 1.0);
     for digit in digits {
         let digit = char::from(*digit).to_digit(base)?;
         if sum >> 120 == 0 {
@@ -53,7 +71,7 @@ pub fn parse_in_base(text: &[u8], base: u32) -> Option<f64> {
             (sum, scale) = (sum | u128::from(digit != 0), scale * f64::from(base));
         }
     }
-    (!digits.is_empty()).then_some(scale * sum as f64)
+    (!digits.is_empty()).then_some((sum, scale))
 }
 
 /// Pays for printing `value` with this many digits. That takes arithmetic on long integers, whose

@@ -82,6 +82,18 @@ fn a_script_has_its_callers_rights_even_to_keys_that_it_does_not_declare() {
 }
 
 #[test]
+fn a_script_can_ask_what_its_caller_may_do() {
+    let mut clients = with_users("user a on nopass ~{k}mine +@all -del");
+    clients.ask("auth a x");
+    let mut check =
+        |call: &str| clients.ask(&format!("eval \"return redis.acl_check_cmd({call})\" 0"));
+    assert_eq!(check("'set', '{k}mine', 1"), "1");
+    assert_eq!([check("'get', '{k}theirs'"), check("'del', '{k}mine'")], ["nil", "nil"]);
+    assert_contains(check("'nonsense'"), "ERR Unknown Redis command");
+    assert_eq!(clients.ask("acl log"), "[]");
+}
+
+#[test]
 fn a_command_that_stores_needs_to_write_its_destination_and_only_to_read_its_sources() {
     let mut clients = with_users("user default on nopass ~{k}mine %R~{k}shared +@all");
     for request in [

@@ -1,6 +1,6 @@
 //! The `redis` table: running commands, and building replies.
 
-use resp::{OwnedArgs, RespVersion};
+use resp::{OwnedArgs, RequestArgs, RespVersion};
 
 use super::{NativeCall, NativeFunction, native};
 use crate::budget::StringBuilder;
@@ -15,6 +15,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     native("pcall", |call| {
         command(call).and_then(|(Ok(value) | Err(value))| call.push_result(value))
     }),
+    native("acl_check_cmd", acl_check_cmd),
     native("error_reply", error_reply),
     native("status_reply", status_reply),
     native("setresp", setresp),
@@ -51,8 +52,11 @@ fn error_table(call: &mut NativeCall, text: impl AsRef<[u8]>) -> VmResult<Value>
     Ok(call.vm.heap.single_field("err", text)?)
 }
 
-/// Runs the command in the call's arguments, and returns its reply or its error.
-fn command(call: &mut NativeCall) -> VmResult<std::result::Result<Value, Value>> {
+/// Passes the command in the call's arguments to `work`. Returns what that does, or an error's table.
+fn with_command<T>(
+    call: &mut NativeCall,
+    work: impl FnOnce(&mut NativeCall, RequestArgs<'_>) -> VmResult<Result<T, Value>>,
+) -> VmResult<Result<T, Value>> {
     // One long string may be given many times, so its copies are paid for before they are made.
     // The vector that takes them grows by doubling.
     let words = &call.vm.stack[call.arguments.clone()];
@@ -75,11 +79,27 @@ fn command(call: &mut NativeCall) -> VmResult<std::result::Result<Value, Value>>
             }
         }
     }
-    let protocol = call.vm.protocol;
-    let bytes = call.budget().host.call(words.as_args(), protocol)?;
-    let _reply = call.budget().reserve(bytes.len())?;
-    let value = reply::read(&mut call.vm.heap, &mut &bytes[..])?;
-    Ok(if bytes.starts_with(b"-") { Err(value) } else { Ok(value) })
+    work(call, words.as_args())
+}
+
+/// Runs the command in the call's arguments, and returns its reply or its error.
+fn command(call: &mut NativeCall) -> VmResult<Result<Value, Value>> {
+    with_command(call, |call, words| {
+        let protocol = call.vm.protocol;
+        let bytes = call.budget().host.call(words, protocol)?;
+        let _reply = call.budget().reserve(bytes.len())?;
+        let value = reply::read(&mut call.vm.heap, &mut &bytes[..])?;
+        Ok(if bytes.starts_with(b"-") { Err(value) } else { Ok(value) })
+    })
+}
+
+fn acl_check_cmd(call: &mut NativeCall) -> VmResult {
+    let verdict =
+        with_command(call, |call, words| match call.budget().host.is_permitted(words)? {
+            Ok(is_permitted) => Ok(Ok(is_permitted)),
+            Err(error) => error_table(call, error).map(Err),
+        })?;
+    call.push_result(verdict.map_err(Unwind::Raised)?)
 }
 
 fn status_reply(call: &mut NativeCall) -> VmResult {

@@ -33,6 +33,10 @@ impl<F: FnMut(usize) -> bool> ScriptHost for TestHost<F> {
         Ok(reply)
     }
 
+    fn is_permitted(&mut self, _: RequestArgs<'_>) -> Result<Result<bool, String>, StopReason> {
+        Ok(Ok(true))
+    }
+
     fn reply(&mut self) -> ReplyWriter<'_> {
         ReplyWriter::new(&mut self.reply, RespVersion::Resp2)
     }

@@ -49,6 +49,7 @@ a]]b]=]c]==], "'\"", 1e2, .5, 3., 0xA, 1E-2) --[[ long
 comment ]] p(1) --[= short
 
 p(0.1 + 0.2, 1e15, 1e14, 123456789012345678, 1 / 0, -1 / 0, 10 / 2, 2^63, 1e100, 5e-324, -7 % 3, 7 % -3, -2^2, 2^3^2)
+p(tonumber(('f'):rep(17), 16), tonumber(('z'):rep(40), 36), tonumber('-ff', 16), tonumber('-' .. ('f'):rep(17), 16), tonumber('-0', 2), tonumber('0x' .. ('f'):rep(17)))
 p(tonumber('  12  '), tonumber('1e'), tonumber(''), tonumber('0x'), tonumber('- 1'), tonumber('z', 36), tonumber('8', 8), tonumber('+.5'))
 p(math.ldexp(1, 1023), math.ldexp(3, -1074), math.frexp(5e-324), math.frexp(1 - 2^-53), math.huge, math.pi)
 
