@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use commands::UserTable;
 
 use crate::client::{Pipeline, PipelineClient, ReadPolicy};
 use crate::cluster::{ClusterShape, InProcessCluster};
@@ -12,6 +13,7 @@ use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
 use crate::signatures::{self, Signature};
 
 const ATTACKS_PER_SEED: usize = 60;
+const LOG_OUT_ATTACKS_PER_SEED: usize = 12;
 /// An attack's clients hang up once the nodes have spent this much CPU time on it.
 const ATTACK_CPU_TIME: Duration = Duration::from_millis(150);
 /// Filling a node gets longer than [`ATTACK_CPU_TIME`], or no keyspace would be large.
@@ -73,6 +75,10 @@ pub fn run_seed(
             attacker.cluster.crash_owner(TAG.as_bytes())?;
         }
         attacker.attack()?;
+        attacker.check_service()?;
+    }
+    for _ in 0..LOG_OUT_ATTACKS_PER_SEED {
+        attacker.log_outs()?;
         attacker.check_service()?;
     }
     let members = attacker.cluster.map().members.values();
@@ -197,6 +203,87 @@ impl Attacker<'_> {
         self.send(&what, &pipeline, clients, reading, 3 * ATTACK_CPU_TIME)
     }
 
+    /// Clients send their requests in fragments, while others kill them and their users change. So
+    /// their rights and their limits change at any byte of a request.
+    fn log_outs(&mut self) -> anyhow::Result<()> {
+        const USERS: [&str; 5] = [
+            "user guest on >secret ~* +@all",
+            "user guest on >secret ~{t}n* +@read",
+            "user guest on >another ~* +@all",
+            "user guest off",
+            "",
+        ];
+        const KILLS: [&str; 2] = ["CLIENT KILL TYPE normal", "CLIENT KILL USER guest"];
+        let (count, rounds) = (self.random.size(1000), self.random.size(40));
+        (self.log)(&format!("{count} clients send {rounds} fragments each, and are logged out"));
+        self.set_users(USERS[0])?;
+        let pipelines = [(); 8].map(|()| self.guest_pipeline());
+        let mut clients = Vec::new();
+        for pipeline in pipelines.iter().cycle().take(count) {
+            let mut client = self.client(pipeline, ReadPolicy::Discards)?;
+            client.withheld_bytes = pipeline.bytes.len();
+            clients.push(client);
+        }
+        for _ in 0..rounds {
+            for client in &mut clients {
+                let most_bytes = client.withheld_bytes.div_ceil(2);
+                client.withheld_bytes -= self.random.size(most_bytes).min(most_bytes);
+            }
+            match self.random.below(rounds.div_ceil(2).max(2)) {
+                0 => {
+                    let users = self.random.pick(&USERS);
+                    self.set_users(users)?;
+                }
+                1 => {
+                    let kill = Request::of(self.random.pick(&KILLS));
+                    clients.push(self.client(&[kill].iter().collect(), ReadPolicy::Discards)?);
+                }
+                _ => {}
+            }
+            self.cluster.serve_for_rounds(&mut clients, self.random.size(20))?;
+        }
+        clients.iter_mut().for_each(|client| client.withheld_bytes = 0);
+        self.cluster.serve(&mut clients, ATTACK_CPU_TIME)?;
+        clients.into_iter().for_each(PipelineClient::hang_up);
+        Ok(())
+    }
+
+    /// A few requests of any kind and in either form, among which the client logs in and out.
+    fn guest_pipeline(&mut self) -> Pipeline {
+        let mut pipeline = self.opening();
+        pipeline.push(&Request::of("AUTH guest secret"), 1);
+        for _ in 0..self.random.size(6) {
+            let bytes = self.random.size(60 << 10);
+            let request = match self.random.below(6) {
+                0 => Request::of(self.random.pick(&["RESET", "MULTI", "AUTH guest secret"])),
+                1 | 2 => Request::of("SET {t}guest").with(vec![b'v'; bytes]),
+                _ => self.any_request(bytes),
+            };
+            if self.random.one_in(2) {
+                pipeline.push_inline(&request)
+            } else {
+                pipeline.push(&request, 1)
+            }
+        }
+        pipeline
+    }
+
+    /// Gives the attacked node these users, beside one that needs no password.
+    fn set_users(&mut self, users: &str) -> anyhow::Result<()> {
+        let file = format!("user default on nopass ~* +@all\n{users}");
+        let node = self.cluster.owner(TAG.as_bytes()).context("the key has no owner")?;
+        node.set_users(UserTable::new(Some(&file), &[]).map_err(anyhow::Error::msg)?);
+        Ok(())
+    }
+
+    fn client(
+        &mut self,
+        pipeline: &Pipeline,
+        reading: ReadPolicy,
+    ) -> anyhow::Result<PipelineClient> {
+        Ok(PipelineClient::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading))
+    }
+
     fn prepare_data(&mut self) -> anyhow::Result<()> {
         if self.random.one_in(5) {
             self.fill()?;
@@ -273,8 +360,7 @@ impl Attacker<'_> {
             "{what}{}",
             if reading == ReadPolicy::Never { ", never read" } else { "" }
         ));
-        let connect =
-            |_| Ok(PipelineClient::new(self.cluster.connect(TAG.as_bytes())?, pipeline, reading));
+        let connect = |_| self.client(pipeline, reading);
         let mut clients = (0..clients).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
         self.cluster.serve(&mut clients, cpu_time)?;
         if clients.len() > 1 {

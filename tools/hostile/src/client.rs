@@ -23,6 +23,14 @@ impl Pipeline {
         self.requests += times;
     }
 
+    /// Adds a request as one line of quoted words, as a person at a terminal would type it.
+    pub fn push_inline(&mut self, request: &Request) {
+        let words = request.0.iter().map(|word| format!("\"{}\"", word.escape_ascii()));
+        let line = words.collect::<Vec<_>>().join(" ") + "\r\n";
+        Rc::make_mut(&mut self.bytes).extend(line.as_bytes());
+        self.requests += 1;
+    }
+
     /// Leaves the last request unfinished for ever.
     pub fn cut_short(&mut self) {
         Rc::make_mut(&mut self.bytes).pop();
@@ -50,6 +58,8 @@ pub struct PipelineClient {
     socket: Socket,
     pipeline: Pipeline,
     sent_bytes: usize,
+    /// How much of the pipeline's end is not to be sent yet.
+    pub withheld_bytes: usize,
     reading: ReadPolicy,
     counter: ReplyCounter,
     pub kept: Vec<u8>,
@@ -57,13 +67,22 @@ pub struct PipelineClient {
 
 impl PipelineClient {
     pub fn new(socket: Socket, pipeline: &Pipeline, reading: ReadPolicy) -> Self {
-        let (sent_bytes, counter, kept) = Default::default();
-        Self { socket, pipeline: pipeline.clone(), sent_bytes, reading, counter, kept }
+        let (sent_bytes, withheld_bytes, counter, kept) = Default::default();
+        Self {
+            socket,
+            pipeline: pipeline.clone(),
+            sent_bytes,
+            withheld_bytes,
+            reading,
+            counter,
+            kept,
+        }
     }
 
     /// Sends and reads what it can. Returns whether any bytes moved.
     pub fn exchange(&mut self) -> anyhow::Result<bool> {
-        let sent = self.socket.write(&self.pipeline.bytes[self.sent_bytes..]);
+        let end = self.pipeline.bytes.len() - self.withheld_bytes;
+        let sent = self.socket.write(&self.pipeline.bytes[self.sent_bytes..end]);
         self.sent_bytes += sent;
         if self.reading == ReadPolicy::Never || !self.socket.is_readable() {
             return Ok(sent > 0);

@@ -187,6 +187,19 @@ impl InProcessCluster {
         Ok(())
     }
 
+    /// Runs this many rounds, whatever the clients still wait for.
+    pub(crate) fn serve_for_rounds(
+        &mut self,
+        clients: &mut [PipelineClient],
+        rounds: usize,
+    ) -> anyhow::Result<()> {
+        for _ in 0..rounds {
+            clients.iter_mut().try_for_each(|client| client.exchange().map(drop))?;
+            self.round(true)?;
+        }
+        Ok(())
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, span: Duration) -> anyhow::Result<()> {
         let until = self.now() + span;
