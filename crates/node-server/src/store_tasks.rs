@@ -49,6 +49,7 @@ type IdleWorkers = Arc<Mutex<Vec<mpsc::Sender<StoreJob>>>>;
 
 impl StoreTasks {
     /// Call this before any socket is opened, since the threads keep the files that are open now.
+    #[allow(unsafe_code)]
     pub fn spawn() -> io::Result<Self> {
         // The first runtime opens a pipe that all later ones use, so both tables must have it.
         drop(tokio::runtime::Builder::new_current_thread().enable_io().build()?);
@@ -59,7 +60,9 @@ impl StoreTasks {
         let (has_started, started) = mpsc::channel();
         thread::Builder::new().name("store".into()).spawn(move || {
             // On a system that forbids this, a crash is only noticed later.
-            let _ = has_started.send(exit_helpers::unshare_files(u32::MAX));
+            // SAFETY: the thread keeps every descriptor that it has been given. Only bytes pass between
+            // it and the event loop from now on, and the stores that it opens stay with its workers.
+            let _ = has_started.send(unsafe { exit_helpers::unshare_files(u32::MAX) });
             dispatch(&inbox, &sender);
         })?;
         let _ = started.recv();

@@ -32,8 +32,10 @@ struct Args {
     options: AttackOptions,
 }
 
+#[allow(unsafe_code)]
 fn main() -> ExitCode {
-    runtime::process::purge_freed_pages_at_once();
+    // SAFETY: no thread has been started.
+    unsafe { runtime::process::purge_freed_pages_at_once() };
     let args = Args::parse();
     let passed = args.seed.map_or_else(|| run_seeds(&args), |seed| replay(seed, args.options));
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
