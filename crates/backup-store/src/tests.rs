@@ -1,5 +1,6 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -57,4 +58,18 @@ fn an_object_of_any_size_is_stored_in_requests_of_bounded_size() {
     store.put("folder/large", vec![bytes.slice(..100), bytes.slice(100..)]).unwrap();
     let read = store.get(&[ObjectRead { name: "folder/large".to_owned(), range: None }]);
     assert!(read.unwrap() == [Some(bytes)]);
+}
+
+#[test]
+fn objects_in_a_directory_that_is_open_to_all_are_not() {
+    for (directory_mode, excluded) in [(0o755, 0o077), (0o1777, 0o077), (0o2775, 0o007)] {
+        let directory = tempfile::tempdir().unwrap();
+        fs::set_permissions(&directory, fs::Permissions::from_mode(directory_mode)).unwrap();
+        let store = BackupStore::open(&StoreUrl::Directory(directory.path().into())).unwrap();
+        for name in ["cluster/logs/1", "cluster/logs/2"] {
+            store.put(name, vec!["secret".into()]).unwrap();
+        }
+        let mode = fs::metadata(directory.path().join("cluster")).unwrap().mode();
+        assert_eq!(mode & excluded, 0, "{mode:o} in {directory_mode:o}");
+    }
 }

@@ -1,10 +1,10 @@
 //! The folders of a cluster's logs, map and lanes.
 
 use std::fs::{self, File};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use runtime::private_dir;
 use tempfile::TempDir;
 
 /// The folders of one run, which no other `up` is using.
@@ -73,7 +73,7 @@ pub fn kept_node_count(state_dir: &Path) -> usize {
 
 fn lock(path: &Path, flag: &str) -> anyhow::Result<File> {
     let attempt = || {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        private_dir::create(path)?;
         let (lock, map) = (path.join("up.lock"), path.join("map"));
         ensure!(lock.exists() || !map.exists(), "it holds a `map` that `up` did not make");
         let lock = File::create(lock)?;
