@@ -241,7 +241,7 @@ impl Keyspace<'_> {
         if large.len() == 0 {
             table.delete(hash, found)?;
         } else {
-            let kind = RecordKind::large(kind, !large.anchor.by_weight.is_empty());
+            let kind = RecordKind::large(kind, large.anchor.has_weights());
             table.change_kind(hash, found.record, kind)?;
         }
         Ok(table.heap.store_header()?)
@@ -263,9 +263,12 @@ fn free_garbage<M: WorkMeter>(
     meter: &M,
 ) -> Result<(), M::Error> {
     let spared_fields = large.anchor.expired.saturating_sub(edited_members);
+    // A write keeps no progress, so it sweeps from a random place, and may find nothing there.
+    let mut sweep_rank = u32::from_be_bytes(large.names.hash_of(&bytes_before.to_le_bytes())) as _;
+    let mut steps = 0..edited_members;
     while heap.header.used_bytes() > bytes_before {
-        if large.anchor.expired > spared_fields {
-            large.reclaim_fields(heap, large.anchor.expired - spared_fields)?;
+        if large.anchor.expired > spared_fields && steps.next().is_some() {
+            large.reclaim_fields(heap, large.anchor.expired - spared_fields, &mut sweep_rank)?;
         } else if heap.free_deleted_blocks()? == 0 {
             break;
         }

@@ -13,8 +13,7 @@ use crate::block::{ByteRange, HeapRecord, RecordKind, RecordMeta, TreeId, TreeRo
 use crate::entry::ValueKind;
 use crate::heap::{Heap, HoleSide};
 use crate::index::{KeyHash, KeyLocation};
-use crate::member::read_weight;
-use crate::memory::{TxnAbort, TxnMemory};
+use crate::memory::TxnAbort;
 use crate::tree::Tree;
 
 /// The most bytes in a leaf. Journal 072 compares other sizes.
@@ -35,7 +34,7 @@ pub struct Anchor {
     pub number: u32,
     /// If the collection has been deleted, the one that was deleted before it, or 0.
     next_deleted: u32,
-    /// How many fields are gone but not yet removed. They are the first in the tree by weight.
+    /// How many fields are gone but not yet removed. See [`super::expired`].
     pub expired: u32,
     /// The raw bytes of the members. Zero once the collection has been deleted.
     pub raw_bytes: u32,
@@ -65,12 +64,9 @@ impl Anchor {
         WeightKeys { by_name: self.by_name, names }
     }
 
-    /// What [`Self::soonest_expiry_ms`] should be, in a hash.
-    pub fn first_live_expiry(&self, memory: &dyn TxnMemory) -> Result<u64, TxnAbort> {
-        if self.expired as usize == self.by_weight.len() {
-            return Ok(u64::MAX);
-        }
-        Ok(read_weight(self.by_weight.entry_at(memory, self.expired as usize)?.key))
+    /// Whether any member has a score or an expiry, even one that has passed.
+    pub fn has_weights(&self) -> bool {
+        !self.by_weight.is_empty() || self.expired > 0
     }
 }
 

@@ -46,7 +46,7 @@ impl Heap<'_> {
         let large = self.large_collection(record)?;
         let (anchor, kind) = (large.anchor, large.kind.value_kind());
         assert!(large.len() > 0, "no collection is empty");
-        assert_eq!(large.kind, RecordKind::large(kind, !anchor.by_weight.is_empty()));
+        assert_eq!(large.kind, RecordKind::large(kind, anchor.has_weights()));
 
         let (mut weights, mut raw_bytes, mut expired) = (Vec::new(), 0, 0);
         for entry in anchor.by_name.check(self, &large.names, blocks)? {
@@ -61,10 +61,12 @@ impl Heap<'_> {
         let keys = large.weight_keys();
         let entries = anchor.by_weight.check(self, &keys, blocks)?.into_iter();
         let stored = entries.map(|entry| keys.resolve(self.memory, entry));
+        let stored = stored.collect::<Result<Vec<_>, _>>()?;
         weights.sort_unstable();
-        assert!(stored.collect::<Result<Vec<_>, _>>()? == weights, "the two trees agree");
+        weights.retain(|it| it.0 >= anchor.expired_before_ms || stored.binary_search(it).is_ok());
+        assert!(stored == weights, "the two trees agree, but for fields that are gone");
         if kind == ValueKind::Hash {
-            assert_eq!(anchor.soonest_expiry_ms, anchor.first_live_expiry(self.memory)?);
+            assert_eq!(anchor.soonest_expiry_ms, large.first_live_expiry(self.memory)?);
         }
         Ok(())
     }

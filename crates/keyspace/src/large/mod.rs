@@ -7,6 +7,7 @@
 mod anchor;
 mod check;
 mod entries;
+mod expired;
 
 use std::ops::Range;
 
@@ -27,10 +28,6 @@ use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Tree, TreeEdits};
 pub const READ_AHEAD_MEMBERS: usize = 256;
 /// About what one pending edit of a tree takes, besides its bytes.
 const EDIT_BYTES: usize = 96;
-/// How much of a large hash is reclaimed in one step. Long names make for large branches,
-/// which each removal may rewrite.
-const FIELDS_PER_STEP: u32 = 16;
-const NAME_BYTES_PER_STEP: usize = 4096;
 
 /// A large collection, as of when its anchor was read.
 #[derive(Clone, Copy)]
@@ -62,6 +59,12 @@ pub struct CollectionEdits {
     weights_after: TreeEdits,
     /// The hashes that new members share with present ones.
     new_twins: Vec<NameHash>,
+    counts: ChangeCounts,
+}
+
+/// What some changes do to a collection's totals.
+#[derive(Default)]
+struct ChangeCounts {
     added_bytes: u32,
     removed_bytes: u32,
     /// How many of the members that are replaced or removed had expired.
@@ -200,12 +203,12 @@ impl LargeCollection {
             if let Some(new) = new {
                 pair.reserve(key.len() + value.len() + 16);
                 new.write_to(&mut pair, self.kind, NameKeys::stored_key(&key));
-                edits.added_bytes += new.raw_bytes(kind);
+                edits.counts.added_bytes += new.raw_bytes(kind);
             }
             edits.names.insert(key, pair);
             if let Some(old) = found.member {
-                edits.removed_bytes += old.raw_bytes(kind);
-                edits.reclaimed += u32::from(!self.is_live(&old));
+                edits.counts.removed_bytes += old.raw_bytes(kind);
+                edits.counts.reclaimed += u32::from(!self.is_live(&old));
             } else if found.has_twin {
                 edits.new_twins.push(found.hash);
             }
@@ -270,33 +273,21 @@ impl LargeCollection {
         let keys = anchor.weight_keys(names);
         edit_tree(&mut anchor.by_weight, edits.weights_after, &keys)?;
 
-        for count in [&mut anchor.raw_bytes, &mut heap.header.raw_bytes] {
-            *count = *count - edits.removed_bytes + edits.added_bytes;
-        }
-        anchor.expired -= edits.reclaimed;
-        if anchor.expired == 0 {
-            anchor.expired_before_ms = 0;
-        }
+        self.count_changes(heap, edits.counts);
         if changes_weights && self.kind.value_kind() == ValueKind::Hash {
-            anchor.soonest_expiry_ms = anchor.first_live_expiry(heap.memory)?;
+            self.anchor.soonest_expiry_ms = self.first_live_expiry(heap.memory)?;
         }
         Ok(())
     }
 
-    /// Removes a few of the fields that are gone, and no more than `most`. The caller must store the
-    /// anchor.
-    pub fn reclaim_fields(&mut self, heap: &mut Heap<'_>, most: u32) -> Result<(), TxnAbort> {
-        let (memory, mut removals, mut name_bytes) = (&*heap.memory, Vec::new(), 0);
-        for rank in 0..self.anchor.expired.min(most).min(FIELDS_PER_STEP) as usize {
-            if name_bytes > NAME_BYTES_PER_STEP {
-                break;
-            }
-            let entry = self.anchor.by_weight.entry_at(memory, rank)?;
-            let (_, name) = self.weight_keys().resolve(memory, entry)?;
-            name_bytes += name.len();
-            removals.push((self.find(memory, name)?, None));
+    fn count_changes(&mut self, heap: &mut Heap<'_>, counts: ChangeCounts) {
+        let anchor = &mut self.anchor;
+        for total in [&mut anchor.raw_bytes, &mut heap.header.raw_bytes] {
+            *total = *total - counts.removed_bytes + counts.added_bytes;
         }
-        let edits = self.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;
-        self.apply(heap, edits, |_| Ok(()))
+        anchor.expired -= counts.reclaimed;
+        if anchor.expired == 0 {
+            anchor.expired_before_ms = 0;
+        }
     }
 }

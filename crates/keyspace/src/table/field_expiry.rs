@@ -8,7 +8,6 @@ use super::HashTable;
 use crate::block::{HeapRecord, RecordKind, RecordMeta};
 use crate::entry::ValueKind;
 use crate::index::{KeyHash, KeyLocation};
-use crate::large::LargeCollection;
 use crate::member::{Member, pack, packed_members};
 use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
 
@@ -53,11 +52,16 @@ impl HashTable<'_> {
 
     /// Removes a few of the fields of a large hash that are gone, and returns how many are left. No
     /// client can tell.
-    pub fn reclaim_fields(&mut self, hash: KeyHash, record: HeapRecord) -> Result<u32, TxnAbort> {
+    pub fn reclaim_fields(
+        &mut self,
+        hash: KeyHash,
+        record: HeapRecord,
+        sweep_rank: &mut usize,
+    ) -> Result<u32, TxnAbort> {
         let mut large = self.heap.large_collection(record)?;
-        large.reclaim_fields(&mut self.heap, u32::MAX)?;
+        large.reclaim_fields(&mut self.heap, u32::MAX, sweep_rank)?;
         self.heap.store_anchor(&large.anchor)?;
-        if large.anchor.by_weight.is_empty() {
+        if !large.anchor.has_weights() {
             self.is_expiring_fields = true;
             let changed = self.change_kind(hash, record, RecordKind::LargeHash);
             self.is_expiring_fields = false;
@@ -94,15 +98,12 @@ impl HashTable<'_> {
         hash: KeyHash,
         found: KeyLocation,
     ) -> Result<Option<KeyLocation>, TxnAbort> {
-        let large @ LargeCollection { mut anchor, .. } =
-            self.heap.large_collection(found.record)?;
-        anchor.expired = large.rank_of(self.heap.memory, self.now_ms, &[])? as u32;
-        if anchor.expired as usize == anchor.by_name.len() {
+        let mut large = self.heap.large_collection(found.record)?;
+        large.expire_before(self.heap.memory, self.now_ms)?;
+        if large.len() == 0 {
             return self.delete(hash, found).map(|()| None);
         }
-        anchor.expired_before_ms = self.now_ms;
-        anchor.soonest_expiry_ms = anchor.first_live_expiry(self.heap.memory)?;
         self.heap.memory.record_access(KeyAccess::Expired(hash.0));
-        self.heap.store_anchor(&anchor).map(|()| Some(found))
+        self.heap.store_anchor(&large.anchor).map(|()| Some(found))
     }
 }

@@ -12,12 +12,12 @@ use zerocopy::IntoBytes;
 use super::blocks::LeafRun;
 use super::branch::{Branch, Child};
 use super::{
-    LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, TINY_ENTRY_BYTES, Tree,
-    USUAL_LEAF_ENTRIES, search,
+    FoundLeaf, LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, TINY_ENTRY_BYTES,
+    Tree, USUAL_LEAF_ENTRIES, search,
 };
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::pairs::placed_pairs;
+use crate::pairs::{Pair, placed_pairs, read_pair};
 
 /// For each key, the encoded pair that the tree is to hold, or no bytes to remove the key.
 pub type TreeEdits = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -66,8 +66,42 @@ impl Tree {
         }
         run.extend_from_slice(&old[start_of(copied)..]);
         drop(entries);
-        let run = LeafRun { bytes: &run, count };
+        self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)
+    }
 
+    /// Removes the entries that `keep` refuses from the leaf that holds `rank`. Returns the rank that
+    /// the next leaf's first entry then has.
+    pub fn retain_in_leaf(
+        &mut self,
+        heap: &mut Heap<'_>,
+        rank: usize,
+        mut keep: impl FnMut(Pair<'_>) -> bool,
+        keys: &dyn LeafKeys,
+    ) -> Result<usize, TxnAbort> {
+        let (memory, mut run, mut count) = (&*heap.memory, Vec::new(), 0);
+        let FoundLeaf { node: leaf, first_rank } = self.leaf_at(memory, rank)?;
+        let old = leaf.contents(memory)?;
+        for (place, _) in placed_pairs(old).filter(|(_, entry)| keep(*entry)) {
+            run.extend_from_slice(&old[place]);
+            count += 1;
+        }
+        if run.len() < old.len() {
+            let (key, mut path) = (keys.key(memory, read_pair(&mut &*old))?, Vec::new());
+            self.leaf_for(memory, &key, |_, step| path.push(step))?;
+            self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)?;
+        }
+        Ok(first_rank + count)
+    }
+
+    /// Gives `run` to the leaf at the end of `path`.
+    fn rewrite_leaf(
+        &mut self,
+        heap: &mut Heap<'_>,
+        path: Vec<PathStep>,
+        leaf: NodeRef,
+        run: LeafRun<'_>,
+        keys: &dyn LeafKeys,
+    ) -> Result<(), TxnAbort> {
         let replacement = match self.merge_leaf(heap, path.last(), leaf, run)? {
             Some(merged) => merged,
             None => Replacement::of(path.last(), self.store_leaves(heap, leaf, run, keys)?),

@@ -54,6 +54,13 @@ impl Tree {
         Ok((nodes.into_iter().map(NodeRef::span).collect(), next_key.map(Vec::from)))
     }
 
+    /// How many entries [`Self::free_first_branch`] would remove.
+    pub fn first_branch_len(&self, memory: &dyn TxnMemory) -> Result<usize, TxnAbort> {
+        let mut bottom = self.root;
+        self.leaf_for(memory, &[], |_, step| bottom = step.branch)?;
+        Ok(bottom.entries as usize)
+    }
+
     /// Frees the first bottom branch with its leaves, and returns the number of blocks that were
     /// freed. What remains is a sound tree.
     pub fn free_first_branch(&mut self, heap: &mut Heap<'_>) -> Result<u32, TxnAbort> {

@@ -1,13 +1,15 @@
 //! What a large collection takes of its lane, and what it costs to change it, read it and free it.
 
+use std::ops::Range;
+
 use stripewell_keyspace::ValueKind::{Hash, Set, SortedSet};
 use stripewell_keyspace::{
-    Direction, FreeMap, KeyEntry, Keyspace, MemberUpdate, PlainMemory, Superblock, TxnMemory,
-    Unmetered, ValueKind,
+    Direction, FreeMap, KeyEntry, Keyspace, MaintenanceBacklog, MemberUpdate, PlainMemory,
+    Superblock, TxnMemory, Unmetered, ValueKind,
 };
 
 use crate::members::{CollectionLane, KEY, MemberShape};
-use crate::workload::TestLane;
+use crate::workload::{HOUR_MS, MIX, TestLane};
 
 const MEMBERS: usize = 30_000;
 
@@ -81,6 +83,37 @@ fn fields_that_expire_together_are_gone_at_once_and_are_freed_in_short_steps() {
     assert!(length == kept && read.requests.largest_delta < 64, "{length}, {:?}", read.requests);
     assert_is_freed_in_short_steps(read);
     assert_is_freed_in_short_steps(lane.fork());
+}
+
+/// Until they are reclaimed, a read of the whole hash has to walk past them.
+#[test]
+fn fields_that_expire_together_are_reclaimed_by_the_leaf_whatever_else_is_written() {
+    const FIELDS: usize = 100_000;
+    let (mut lane, name) = (TestLane::loaded(0, MIX, None), |it| format!("session:{it:030}"));
+    let set = |lane: &mut TestLane, numbers: Range<usize>, life_ms: Option<u64>| {
+        let update = MemberUpdate::field(&b"v"[..], life_ms.map(|it| lane.now_ms + it));
+        let names: Vec<_> = numbers.map(name).collect();
+        let items = names.iter().map(|name| (name.as_bytes(), update.clone()));
+        lane.request(|keys| Ok(keys.update_members(KEY, Hash, items, &Unmetered, |_, it| Ok(it))))
+    };
+    (0..FIELDS).step_by(500).for_each(|it| _ = set(&mut lane, it..it + 500, Some(1)).unwrap());
+    set(&mut lane, 0..3, None).unwrap();
+    lane.now_ms += 2;
+
+    let (mut steps, mut live) = (0, 3);
+    while lane.maintain() == MaintenanceBacklog::Urgent && lane.usage().raw_bytes > 39 * 2 * 100 {
+        steps += 1;
+        if steps % 20 == 0 && live < 100 {
+            set(&mut lane, live..live + 1, Some(HOUR_MS)).unwrap();
+            live += 1;
+            lane.request(|keyspace| keyspace.check());
+        }
+    }
+    assert!(steps < FIELDS / 80, "{steps} steps");
+    lane.tick();
+    lane.request(|keyspace| keyspace.check());
+    assert_eq!(lane.usage().raw_bytes as usize, KEY.len() + 4 + 39 * live);
+    assert!(lane.maintenance.largest_delta < 32 * 1024, "{:?}", lane.maintenance);
 }
 
 #[test]

@@ -101,6 +101,24 @@ fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
 }
 
 #[test]
+fn short_lived_keys_do_not_pile_up_though_maintenance_cannot_keep_pace() {
+    const LIVE_KEYS: u32 = 2000;
+    for writes_per_step in [30, 100, 5000] {
+        let mut lane = TestLane::loaded(0, MIX, None);
+        for number in 0..100 * LIVE_KEYS {
+            lane.put(number, &(100..=100), Some(100));
+            lane.now_ms += u64::from(number % (LIVE_KEYS / 100) == 0);
+            if number % writes_per_step == 0 {
+                lane.maintain();
+            }
+        }
+        lane.request(|keyspace| keyspace.check());
+        assert!(lane.usage().keys < 3 * u64::from(LIVE_KEYS), "{:?}", lane.usage());
+        assert!(lane.requests.largest_delta < 2048, "{:?}", lane.requests);
+    }
+}
+
+#[test]
 fn expiry_survives_lost_progress_and_rolled_back_steps() {
     let mut lane = TestLane::loaded(1000, 100..=100, Some(HOUR_MS));
     lane.put(0, &(100..=100), Some(0));
