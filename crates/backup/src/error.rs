@@ -16,9 +16,16 @@ pub enum BackupError {
     /// No checkpoint is old enough, or there is none at all.
     #[error("the backup has no checkpoint from before that moment")]
     NoCheckpoint,
-    /// The keys are more than one lane can hold.
-    #[error("their keys do not fit into one lane: restore into a cluster with more stripes")]
-    LaneFull,
+    /// The keys take more than this many bytes, which is all that one lane may.
+    #[error(
+        "their keys take over {} MiB, which is all that one lane has memory for: restore into a \
+         cluster with more stripes or larger nodes",
+        .0 >> 20
+    )]
+    LaneFull(u32),
+    /// A key passed the check of its source, and is beyond the limits of a lane.
+    #[error("one of their keys is beyond what a lane can hold")]
+    UnstorableKey,
 }
 
 /// What is wrong with an object.

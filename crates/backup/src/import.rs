@@ -17,7 +17,7 @@ use keyspace::Value;
 use rdb::{Dialect, FileReader, FileWriter, RdbError};
 use serde::{Deserialize, Serialize};
 
-use crate::load::{KeySource, KeyVisitor};
+use crate::load::{KeyPiece, KeySource, KeyVisitor};
 use crate::object::{self, ObjectHeader};
 use crate::reader::{BackupReader, flawed};
 use crate::{
@@ -137,8 +137,10 @@ fn read_run(
         let mut file = FileReader::new(&section[..]).map_err(invalid)?;
         while let Some(key) = file.next_key().map_err(invalid)? {
             let mut is_first = true;
-            while let Some(piece) = file.next_piece().map_err(invalid)? {
-                visit(&key.name, std::mem::take(&mut is_first), &piece, key.expires_at_ms)?;
+            while let Some(value) = &file.next_piece().map_err(invalid)? {
+                let (key, expires_at_ms) = (&key.name[..], key.expires_at_ms);
+                visit(KeyPiece { key, is_first, value, expires_at_ms, dictionary: None })?;
+                is_first = false;
             }
         }
     }
@@ -191,8 +193,10 @@ mod tests {
 
     fn keys_in(store: &MemoryStore, slots: SlotSpan) -> Result<Vec<Vec<u8>>, BackupError> {
         let mut keys = Vec::new();
-        STAGED.read_slots(store, slots, &mut |key, _, value, expiry| {
-            assert_eq!((value, expiry), (&Value::String(key.repeat(3)), Some(9)));
+        STAGED.read_slots(store, slots, &mut |KeyPiece {
+                                                   key, value, expires_at_ms, ..
+                                               }| {
+            assert_eq!((value, expires_at_ms), (&Value::String(key.repeat(3)), Some(9)));
             keys.push(key.to_vec());
             Ok(())
         })?;

@@ -43,6 +43,8 @@ pub enum StoreTask {
         superblock: Superblock,
         /// The Unix time, for expiry.
         now_ms: u64,
+        /// The longest that the lane may be.
+        max_bytes: u32,
     },
 }
 
@@ -83,8 +85,9 @@ impl StoreTask {
                     whole_cluster.as_ref().map_or(Ok(()), prune_cluster);
                 retention::prune_log(store, *cluster, *log).and(pruned)?;
             }
-            Self::Load { loader, superblock, now_ms } => {
-                return Ok(StoreOutcome::Loaded(loader.load(store, *superblock, *now_ms)?));
+            Self::Load { loader, superblock, now_ms, max_bytes } => {
+                let lane = loader.load(store, *superblock, *now_ms, *max_bytes)?;
+                return Ok(StoreOutcome::Loaded(lane));
             }
         }
         Ok(StoreOutcome::Done)

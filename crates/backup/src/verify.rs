@@ -1,6 +1,7 @@
 //! Reads a backup through, in steps that can run side by side.
 
 use cluster::ClusterId;
+use keyspace::KeyspaceUsage;
 use stripe::Geometry;
 
 use crate::load::visit_keys;
@@ -16,6 +17,32 @@ pub struct VerifyStep {
     until_us: Option<u64>,
 }
 
+/// What some steps have found. All but `read_bytes` is of the latest checkpoints alone.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VerifiedLanes {
+    /// The size of all the lanes that were rebuilt and checked.
+    pub read_bytes: u64,
+    /// The number of keys.
+    pub keys: u64,
+    /// What the lanes take once they are restored, without their parity.
+    pub restored_bytes: u64,
+    /// The part of that which the largest takes.
+    pub largest_lane_bytes: u64,
+    /// How much more they take in a cluster that does not compress.
+    pub saved_bytes: u64,
+}
+
+impl VerifiedLanes {
+    /// Adds what another step has found.
+    pub fn add(&mut self, other: Self) {
+        self.read_bytes += other.read_bytes;
+        self.keys += other.keys;
+        self.restored_bytes += other.restored_bytes;
+        self.largest_lane_bytes = self.largest_lane_bytes.max(other.largest_lane_bytes);
+        self.saved_bytes += other.saved_bytes;
+    }
+}
+
 /// The steps that together read every object that any restore could need.
 pub fn verify_steps(catalog: &Catalog) -> Vec<VerifyStep> {
     let mut checkpoints = catalog.checkpoints.clone();
@@ -28,34 +55,38 @@ pub fn verify_steps(catalog: &Catalog) -> Vec<VerifyStep> {
 }
 
 impl VerifyStep {
-    /// Rebuilds the lane, checks its pages and reads all its keys. Returns the lane's size, and its
-    /// number of keys if this is the latest checkpoint of its slots.
+    /// Rebuilds the lane, checks its pages and reads all its keys.
     pub fn run(
         self,
         store: &dyn ObjectStore,
         geometry: Geometry,
-    ) -> Result<(u64, u64), SlotsError> {
+    ) -> Result<VerifiedLanes, SlotsError> {
         let Self { cluster, checkpoint: checkpoint @ (name, taken_at_us), until_us } = self;
-        let (reader, mut keys) = (BackupReader { store, cluster }, 0);
+        let reader = BackupReader { store, cluster };
         let outcome = reader.with_lane(
             checkpoint,
             until_us,
             geometry,
             &SegmentIndexCache::default(),
             |lane| {
-                let count = &mut |_: &[u8], is_first, _: &_, _| {
-                    keys += u64::from(is_first && until_us.is_none());
-                    Ok(())
-                };
-                visit_keys(lane, name.slots, count, || reader.invalid_lane(checkpoint))?;
-                Ok(lane.len() as u64)
+                let invalid = || reader.invalid_lane(checkpoint);
+                let usage = visit_keys(lane, name.slots, &mut |_| Ok(()), invalid)?;
+                let usage = if until_us.is_none() { usage } else { KeyspaceUsage::default() };
+                let restored_bytes = usage.record_bytes + usage.index_bytes;
+                Ok(VerifiedLanes {
+                    read_bytes: lane.len() as u64,
+                    keys: usage.keys,
+                    restored_bytes,
+                    largest_lane_bytes: restored_bytes,
+                    saved_bytes: usage.saved_bytes,
+                })
             },
         );
         match outcome {
-            Ok(size_bytes) => Ok((size_bytes, keys)),
+            Ok(verified) => Ok(verified),
             // A running cluster may have removed the checkpoint meanwhile, for its age.
             Err(_) if store.contains(&name.manifest(cluster, taken_at_us)) == Ok(false) => {
-                Ok((0, 0))
+                Ok(VerifiedLanes::default())
             }
             Err(error) => Err(error.in_slots(name.slots)),
         }

@@ -5,7 +5,8 @@
 //! record that uses it, and freed by a later one than the last. So every cut, roll-back, look back
 //! and copy of a lane has the dictionaries of its records, with no help from outside.
 
-use compression::{Dictionary, DictionaryId};
+use compression::{Dictionary, DictionaryId, MAX_DICTIONARY_BYTES};
+use probes::{Rule, follows_rule};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::block::{ByteRange, DICTIONARY_TRAILER_BYTES, DictionarySlot, dictionary_trailer};
@@ -41,10 +42,19 @@ impl DictionaryEntry {
         DictionaryId(self.id)
     }
 
-    /// Where the content is, unless the entry is damaged so that it points beyond the lane.
-    pub fn content_within(&self, lane_bytes: u32) -> Option<ByteRange> {
-        let end = self.start.checked_add(self.content_bytes).filter(|&end| end <= lane_bytes)?;
-        Some(ByteRange { start: self.start, end })
+    /// Neither the entry nor the content has been verified. One flipped bit in a dictionary would
+    /// spoil many values, so it is used only if it has the hash that names it. [check-dictionary]
+    pub fn load(&self, memory: &dyn TxnMemory) -> Result<Dictionary, TxnAbort> {
+        let is_plausible = self.content_bytes as usize <= MAX_DICTIONARY_BYTES
+            && self.start.checked_add(self.content_bytes).is_some_and(|end| end <= memory.length());
+        if !is_plausible {
+            return Err(TxnAbort::DamagedValue);
+        }
+        let dictionary = Dictionary::new(memory.read(self.start, self.content_bytes)?);
+        if dictionary.id() != self.id() && follows_rule(Rule::CheckDictionary) {
+            return Err(TxnAbort::DamagedValue);
+        }
+        Ok(dictionary)
     }
 
     pub fn block(&self) -> ByteRange {

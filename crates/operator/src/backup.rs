@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use backup::{BackupSurvey, SlotSpan, SlotsError};
+use backup::{BackupSurvey, SlotSpan, SlotsError, VerifiedLanes};
 use backup_store::StoreUrl;
 use cluster::ClusterId;
 use controller::{AdminReply, AdminRequest};
@@ -68,6 +68,9 @@ struct BackupFindings {
     log_bytes: u64,
     /// The size of the lanes that `verify` has rebuilt and checked.
     verified_bytes: Option<u64>,
+    /// What the latest moment takes once it is restored, without parity, and its largest lane.
+    restored_bytes: Option<u64>,
+    largest_lane_bytes: Option<u64>,
     errors: Vec<String>,
     #[serde(skip)]
     text: String,
@@ -139,10 +142,10 @@ fn examine(
 ) -> anyhow::Result<BackupFindings> {
     let survey = BackupSurvey::read(&source.store, cluster)?;
     let mut plan = survey.plan(&[SlotSpan::ALL], None)?;
-    let mut verified_bytes = None;
+    let mut verified = None;
     if reads_through {
-        let (size_bytes, keys, errors) = verify(source, &survey)?;
-        (verified_bytes, plan.keys) = (Some(size_bytes), keys);
+        let (lanes, errors) = verify(source, &survey)?;
+        (verified, plan.keys) = (Some(lanes), lanes.keys);
         plan.errors = SlotsError::merge(plan.errors.into_iter().chain(errors));
     }
     let (checkpoints, (segments, log_bytes)) =
@@ -159,10 +162,11 @@ fn examine(
         format::count(checkpoints, "checkpoint"),
         format::bytes(log_bytes)
     ));
-    match (verified_bytes, plan.errors.is_empty()) {
+    match (verified, plan.errors.is_empty()) {
         (_, false) => lines.push(format!("  Cannot be restored:{}", describe_errors(&plan.errors))),
-        (Some(size), true) => {
-            lines.push(format!("  Verified  {}: all is sound", format::bytes(size)))
+        (Some(lanes), true) => {
+            lines.push(format!("  Needs     {}", describe_needs(lanes)));
+            lines.push(format!("  Verified  {}: all is sound", format::bytes(lanes.read_bytes)));
         }
         (None, true) => {}
     }
@@ -174,17 +178,30 @@ fn examine(
         checkpoints,
         segments,
         log_bytes,
-        verified_bytes,
+        verified_bytes: verified.map(|it| it.read_bytes),
+        restored_bytes: verified.map(|it| it.restored_bytes),
+        largest_lane_bytes: verified.map(|it| it.largest_lane_bytes),
         errors: plan.errors.iter().map(ToString::to_string).collect(),
         text: lines.join("\n"),
     })
 }
 
-/// Reads every checkpoint with its log. Returns the bytes and the keys that it read, and the damage.
+fn describe_needs(lanes: VerifiedLanes) -> String {
+    let VerifiedLanes { restored_bytes, largest_lane_bytes, saved_bytes, .. } = lanes;
+    let [data, largest, uncompressed] =
+        [restored_bytes, largest_lane_bytes, restored_bytes + saved_bytes].map(format::bytes);
+    let unless = match saved_bytes {
+        0 => String::new(),
+        _ => format!(" ({uncompressed} with --compress none)"),
+    };
+    format!("{data} of memory{unless} and its parity. The largest lane is {largest}")
+}
+
+/// Reads every checkpoint with its log. Returns what is sound, and the damage.
 fn verify(
     source: &BackupSource,
     survey: &BackupSurvey<'_>,
-) -> anyhow::Result<(u64, u64, Vec<SlotsError>)> {
+) -> anyhow::Result<(VerifiedLanes, Vec<SlotsError>)> {
     let steps = backup::verify_steps(&survey.catalog);
     let bar = progress::bar("Verifying", "{pos}/{len} checkpoints")?;
     bar.set_length(steps.len() as u64);
@@ -202,15 +219,13 @@ fn verify(
             });
         }
     });
-    let (mut size_bytes, mut keys, mut errors) = (0, 0, Vec::new());
+    let (mut lanes, mut errors) = (VerifiedLanes::default(), Vec::new());
     for outcome in outcomes.into_inner()? {
         match outcome {
-            Ok((more_bytes, more_keys)) => {
-                (size_bytes, keys) = (size_bytes + more_bytes, keys + more_keys)
-            }
+            Ok(more) => lanes.add(more),
             Err(error) if error.error.is_damage() => errors.push(error),
             Err(error) => bail!(error),
         }
     }
-    Ok((size_bytes, keys, errors))
+    Ok((lanes, errors))
 }

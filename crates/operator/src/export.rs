@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use backup::{BackupError, BackupKeys, KeySource, ObjectStore, SlotSpan, StoreError};
+use backup::{BackupError, BackupKeys, KeyPiece, KeySource, ObjectStore, SlotSpan, StoreError};
 use backup_store::StoreUrl;
 use cluster::{ClusterId, HashSlot, RestoreSource};
 use indicatif::ProgressBar;
@@ -151,12 +151,13 @@ fn write_file(
 
     // A collection's count comes before its members, so each key is written when the next begins.
     let (mut current, mut failure) = (None::<WholeKey>, None);
-    let outcome = keys.read(store, slots, &mut |name, is_first, piece, expires_at_ms| {
+    let outcome = keys.read(store, slots, &mut |piece| {
+        let KeyPiece { key: name, is_first, value, expires_at_ms, .. } = piece;
         if let Some(key) = current.as_mut().filter(|_| !is_first) {
-            key.value.append(piece.clone());
+            key.value.append(value.clone());
             return Ok(());
         }
-        let next = WholeKey { name: name.to_vec(), value: piece.clone(), expires_at_ms };
+        let next = WholeKey { name: name.to_vec(), value: value.clone(), expires_at_ms };
         current
             .replace(next)
             .map_or(Ok(()), &mut write_key)

@@ -4,7 +4,7 @@
 //! lane to another dictionary [dictionary-by-content]. Sharing one copy also keeps it in the
 //! processor's cache, and spares a cold lane the decoding of its own.
 
-use compression::{Dictionary, MAX_DICTIONARY_BYTES};
+use compression::Dictionary;
 use probes::{Rule, follows_rule};
 
 use crate::block::DictionarySlot;
@@ -46,18 +46,9 @@ impl DictionaryCache {
         self.0.retain_mut(|cached| std::mem::take(&mut cached.is_used));
     }
 
-    /// Neither the entry nor the content has been verified. One flipped bit in a dictionary would
-    /// spoil many values, so it is used only if it has the hash that names it. [check-dictionary]
     #[cold]
     fn load(&mut self, memory: &dyn TxnMemory, entry: DictionaryEntry) -> Result<usize, TxnAbort> {
-        let content = entry
-            .content_within(memory.length())
-            .filter(|it| it.size() as usize <= MAX_DICTIONARY_BYTES);
-        let content = content.ok_or(TxnAbort::DamagedValue)?;
-        let dictionary = Dictionary::new(memory.read(content.start, content.size())?);
-        if dictionary.id() != entry.id() && follows_rule(Rule::CheckDictionary) {
-            return Err(TxnAbort::DamagedValue);
-        }
+        let dictionary = entry.load(memory)?;
         if self.0.len() == MAX_DICTIONARIES {
             self.0.remove(0);
         }

@@ -73,7 +73,7 @@ impl HashTable<'_> {
         state.credit = state.credit.max(MAX_IDLE_CREDIT.min(state.credit + earned));
         let mut budget = StepBudget::FULL;
         while let Some(pass) = state.pass
-            && (state.credit > 0 || !retiring.is_empty())
+            && (state.credit > 0 || !retiring.is_empty() || compressor.is_thorough)
         {
             if budget.is_spent() {
                 return Ok(MaintenanceBacklog::Urgent);

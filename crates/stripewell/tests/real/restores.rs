@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use backup::{BackupKeys, BackupSurvey, KeySource, MemoryStore, SlotSpan};
+use backup::{BackupKeys, BackupSurvey, KeyPiece, KeySource, MemoryStore, SlotSpan};
 use redis::cmd;
 use status::{ClusterStatus, Health};
 use testkit::program::CapturedRun;
@@ -266,7 +266,7 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
             is_import: false,
         };
         let mut keys = Vec::new();
-        let visit = &mut |key: &[u8], _, value: &keyspace::Value, _| {
+        let visit = &mut |KeyPiece { key, value, .. }: KeyPiece<'_>| {
             keys.push((key.to_vec(), value.clone()));
             Ok(())
         };
@@ -321,6 +321,7 @@ fn compressed_data_takes_no_more_memory_once_it_is_restored() {
         bench(&source, "load")?;
         source.run(&["backup"])?;
         let raw_bytes = await_keys(&source, KEYS)?.memory.raw;
+        let needs = findings(&source, "verify", &url)?["restored_bytes"].as_f64();
         drop(source);
 
         let cluster = start(plan(4, (3, 1), &[]));
@@ -331,6 +332,7 @@ fn compressed_data_takes_no_more_memory_once_it_is_restored() {
             .and_then(|it| it.split(" MiB").next()?.parse::<f64>().ok());
         let written_bytes = mib.context(printed.clone())? * f64::from(1 << 20);
         ensure!(written_bytes < 0.7 * raw_bytes as f64, "{printed} of {raw_bytes} bytes");
+        ensure!(needs.is_some_and(|it| written_bytes < 1.25 * it), "{printed}, of {needs:?} bytes");
         bench(&cluster, "verify").map(drop)
     };
     scene().unwrap();
