@@ -1,5 +1,7 @@
 # A restore is a job in the map
 
+> **Replaced in part by [104](104-a-restore-that-fits.md):** a backup's values keep their dictionaries.
+
 **Problem.** A restore must fill a cluster of any shape at 200 MB/s a node, survive its command and its nodes, and never show a slot that is half restored.
 
 | question | options | chosen, and why |

@@ -101,6 +101,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [071 One tree for three types](071-one-tree-for-three-types.md). One tree stores large hashes, sets and sorted sets.
 - [072 The price of a large collection](072-the-price-of-a-large-collection.md). Small leaves keep a change's delta small.
 - [073 Fields that expire](073-fields-that-expire.md). One small write saves the expiry of any number of fields.
+- [105 Expiry that keeps pace](105-expiry-that-keeps-pace.md). Inserts reclaim expired keys, and expired fields go a leaf at a time.
 - [074 Sorted sets under the promise of memory](074-sorted-sets-under-the-promise.md). Shorter entries and larger leaves bring sorted sets under 1.7x, for more CPU.
 - [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md). The table of tracked keys never moves: a change of owner invalidates everything.
 - [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md). Sample commands' times, rather than read the clock for each.
@@ -113,12 +114,14 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [041 Strangers](041-strangers.md). One structure bounds the unauthenticated connections of every port.
 - [042 A relay at a dead node's address](042-a-relay-at-a-dead-nodes-address.md). Processes that have a secret always speak TLS to each other.
 - [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md). Users and credentials come from files that are reloaded.
+- [106 What a client or another user could still do](106-log-outs-prefixes-and-files.md). A killed client runs nothing, prefixes are found by hash, and files are private.
 
 ## Backups, and moving in
 
 - [065 A backup with no fork: checkpoints, and a log for each node](065-a-log-for-each-node.md). Back up with checkpoints and a log for each node, and no fork.
 - [066 Removing old backups with no lock and no trusted clock](066-retention-without-a-leader.md). Any node may remove old objects, with no lock and no trusted clock.
-- [067 A restore is a job in the map](067-restoring-through-the-map.md). A restore is a job in the map, which the nodes carry out.
+- [067 A restore is a job in the map](067-restoring-through-the-map.md). A restore is a job in the map, which the nodes carry out. *Replaced in part by [104](104-a-restore-that-fits.md).*
+- [104 A restore that fits](104-a-restore-that-fits.md). A restored value keeps its dictionary, and a lane is built within a bound.
 - [068 What a backup costs, and how fast it is restored](068-what-a-backup-costs.md). What a backup and a restore cost, and a real power cut.
 - [069 Redis's formats, in and out](069-redis-formats-in-and-out.md). Import RDB files by staging them as a backup.
 - [070 An estimate from a sample](070-an-estimate-from-a-sample.md). `estimate` stores its sample in a real keyspace, rather than model one.

@@ -337,3 +337,25 @@ fn compressed_data_takes_no_more_memory_once_it_is_restored() {
     };
     scene().unwrap();
 }
+
+#[test]
+fn a_lane_that_is_too_large_for_its_node_is_given_up_before_it_is_built() {
+    let (_dir, url) = backup_dir();
+    let scene = || {
+        let source = start(plan(3, (2, 1), &["--backup", &url]));
+        let (mut client, mut value) = (client_of(&source), vec![0; 1 << 20]);
+        for key in (0..40).map(|it| format!("{{one}}{it}")) {
+            fastrand::fill(&mut value);
+            ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(&value))?;
+        }
+        source.run(&["backup"])?;
+        let largest = findings(&source, "verify", &url)?["largest_lane_bytes"].as_u64();
+        ensure!(largest.is_some_and(|it| it >> 20 == 40), "the largest lane is {largest:?}");
+        drop(source);
+
+        let node_flags = vec!["--memory".into(), "64MiB".into()];
+        let cluster = start(ClusterPlan { node_flags, ..plan(3, (2, 1), &[]) });
+        expect_refusal(&cluster, &["restore", "--from", &url], "all that one lane has memory for")
+    };
+    scene().unwrap();
+}

@@ -56,6 +56,23 @@ fn a_directory_off_a_tmpfs_is_refused_and_a_small_tmpfs_draws_a_warning() -> Res
 }
 
 #[test]
+fn a_directory_that_anyone_may_write_to_is_refused_and_no_link_in_it_is_followed() -> Result<()> {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let (dir, elsewhere) = (tmpfs_dir()?, tmpfs_dir()?);
+    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o777))?;
+    for name in ["crashes", "up.lock"] {
+        symlink(elsewhere.path().join(name), dir.path().join(name))?;
+    }
+    for command in ["node --listen 0 --controller 127.0.0.1:1", "up"] {
+        let words = format!("{command} --state-dir {}", dir.path().display());
+        expect_failure(stripewell(&words), "another user owns")?;
+    }
+    ensure!(elsewhere.path().read_dir()?.next().is_none(), "a link was followed");
+    Ok(())
+}
+
+#[test]
 fn resident_memory_counts_the_files_once_whether_or_not_they_have_been_touched() {
     with_cluster(narrow_plan(), |cluster, oracle| {
         cluster.run(&["set", "compress", "none"])?;
