@@ -1,10 +1,28 @@
-//! Tracks which keys have unsaved writes, so that only the readers of those keys wait.
+//! Tracks which keys have unsaved writes, so that only the readers of those keys wait, and how much is
+//! unsaved in the whole node.
 
 use std::collections::VecDeque;
 
 use keyspace::KeyAccess;
 use rustc_hash::FxHashMap;
 use stripe::Position;
+
+/// The size of all the lanes' unsaved deltas. Each lane remembers how much of that is its own.
+#[derive(Default)]
+pub struct UnsavedTotal(usize);
+
+impl UnsavedTotal {
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.0
+    }
+
+    /// Changes one lane's part to `bytes`.
+    #[inline]
+    pub fn update(&mut self, lane_bytes: &mut usize, bytes: usize) {
+        self.0 = self.0 + bytes - std::mem::replace(lane_bytes, bytes);
+    }
+}
 
 #[derive(Default)]
 pub struct UnsavedKeys {

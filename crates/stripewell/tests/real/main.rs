@@ -17,6 +17,7 @@ mod leases;
 mod limits;
 mod loaded;
 mod many_clients;
+mod memory_bound;
 mod migration;
 mod monitoring;
 mod operator;

@@ -1,0 +1,177 @@
+//! One account of a node's memory, from which every queue and log gets its limit.
+//!
+//! Lanes take what the data needs. All else is paid for by one *allowance*, which has a fixed part and
+//! a quarter of the node's *surplus*: what is left under 1.7 times its raw data.
+//!
+//! ```text
+//!  |<------------------------------------- bound ---------------------------------->|
+//!  | lanes | process | clients' connections |               allowance               |
+//!                                           |     links     | backup | clients | rest |
+//! ```
+//!
+//! To find the surplus, a parity is charged to the owners of its data lanes, and not to its holder.
+//! The charges of all nodes then add up to the pages that they hold, so each node can keep the cluster's
+//! promise from what it knows itself. The other three quarters of a surplus cover the nodes that have
+//! none, such as one that has just joined (journal/109).
+
+use cluster::PROMISED_MEMORY_RATIO;
+
+use crate::limits::NodeLimits;
+
+/// One byte for each so many of the lanes pays for their free maps and the room that they claim ahead.
+/// As much again is added to the allowance, so that a large node has large queues whatever its data.
+const LANE_BYTES_PER_OVERHEAD_BYTE: u64 = 100;
+/// An unsaved byte lies in three logs and two links, each of which keeps spare room.
+const LINK_BYTES_PER_UNSAVED_BYTE: usize = 12;
+/// A byte of the backup's log lies in a buffer that has grown by doubling, and is used again.
+const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 2;
+
+/// What a node may take however little data it has.
+#[derive(Clone, Copy)]
+pub struct FixedCosts {
+    /// The program, its threads and its tables.
+    pub process_bytes: u64,
+    /// One client's connection, with its buffers full to their share.
+    pub connection_bytes: u64,
+    pub allowance_bytes: u64,
+}
+
+/// What a node holds now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemoryAccount {
+    /// The live keys and values of its data lanes, as clients wrote them.
+    pub raw_bytes: u64,
+    /// The pages of all its lanes, even those that are dormant or are being freed.
+    pub held_bytes: u64,
+    /// The same, less the parity that it holds for others, and with what they hold for it.
+    pub charged_bytes: u64,
+    /// Its open client connections.
+    pub clients: usize,
+    /// The clients' buffers.
+    pub client_bytes: usize,
+    /// The links' buffers, and the logs of unsaved deltas.
+    pub link_bytes: usize,
+    /// The deltas and pages that wait for the backup's store.
+    pub backup_bytes: usize,
+    /// The deltas that are kept for absent holders.
+    pub replay_log_bytes: usize,
+}
+
+/// The limits that follow from an account. They are worked out again once a second.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryBudget {
+    /// The most that the node takes while it keeps to the limits below.
+    pub bound_bytes: u64,
+    /// With more than this unsaved in all, a lane takes no write until its last is saved.
+    pub unsaved_bytes: usize,
+    /// Writes wait while the links to reachable peers together have more than this unacknowledged.
+    pub backlog_bytes: usize,
+    /// The links' buffers are shrunk once they take more than this.
+    pub link_buffer_bytes: usize,
+    /// The unused room that the lanes' logs may keep between them.
+    pub spare_log_bytes: usize,
+    /// With more than this in all clients' buffers, each client is held to an equal share.
+    pub client_bytes: usize,
+    /// With more than this in them, the largest of those whose clients have stalled are closed.
+    pub most_client_bytes: usize,
+    /// The deltas that wait for the backup's store.
+    pub backup_log_bytes: usize,
+    /// The deltas that are kept for absent holders.
+    pub replay_log_bytes: usize,
+    /// The same, once their stripes are whole again and they could only save planned moves.
+    pub idle_log_bytes: usize,
+    /// The holes, beyond the usual share, that the data lanes may have before writes pay for compaction.
+    pub hole_bytes: u64,
+}
+
+impl MemoryBudget {
+    /// The limits of an empty node.
+    pub fn least(limits: &NodeLimits) -> Self {
+        Self::of(&MemoryAccount::default(), limits)
+    }
+
+    /// Links and the backup have fixed shares of the allowance. A client that sends a long pipeline, and
+    /// the replay logs, may also use what the others leave.
+    pub fn of(account: &MemoryAccount, limits: &NodeLimits) -> Self {
+        let FixedCosts { process_bytes, connection_bytes, allowance_bytes } = limits.fixed_costs;
+        let overhead_bytes = account.held_bytes / LANE_BYTES_PER_OVERHEAD_BYTE;
+        let connection_bytes = account.clients as u64 * connection_bytes;
+        let assured_bytes = allowance_bytes + overhead_bytes;
+        let needed_bytes = process_bytes + overhead_bytes + connection_bytes + assured_bytes;
+        let credit_bytes = (account.raw_bytes as f64 * PROMISED_MEMORY_RATIO) as u64;
+        let surplus_bytes = credit_bytes.saturating_sub(account.charged_bytes + needed_bytes);
+
+        let allowance = (assured_bytes + surplus_bytes / 4) as usize;
+        let [links, backup, clients, rest] = [4, 2, 1, 1].map(|eighths| allowance / 8 * eighths);
+        let used_bytes = account.link_bytes + account.backup_bytes;
+        let unused = |other_bytes| allowance.saturating_sub(used_bytes + other_bytes);
+        let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
+        let client_bytes = (clients + connection_bytes as usize) / 2;
+        Self {
+            bound_bytes: account.held_bytes + needed_bytes + surplus_bytes / 4,
+            unsaved_bytes,
+            backlog_bytes: (links / 3).min(limits.backlog_bytes),
+            link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
+            spare_log_bytes: unsaved_bytes,
+            client_bytes: client_bytes.min(limits.client_bytes),
+            most_client_bytes: (unused(rest).max(clients) + connection_bytes as usize)
+                .min(2 * limits.client_bytes),
+            backup_log_bytes: backup / BACKUP_BYTES_PER_LOGGED_BYTE,
+            replay_log_bytes: unused(account.client_bytes).max(rest),
+            idle_log_bytes: rest,
+            hole_bytes: surplus_bytes / 16,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// A node of an even cluster, which holds as much parity as it causes.
+    fn account(raw_bytes: u64, coded_ratio: f64, clients: usize) -> MemoryAccount {
+        let held_bytes = (raw_bytes as f64 * coded_ratio) as u64;
+        let charged_bytes = held_bytes;
+        MemoryAccount { raw_bytes, held_bytes, charged_bytes, clients, ..MemoryAccount::default() }
+    }
+
+    fn budget(account: &MemoryAccount) -> MemoryBudget {
+        MemoryBudget::of(account, &NodeLimits::real(None))
+    }
+
+    #[test]
+    fn kestrels_nodes_are_bound_well_under_the_promise_and_keep_their_ceilings() {
+        let (account, limits) = (account(6_250_000_000, 1.41, 1000), NodeLimits::real(None));
+        let budget = budget(&account);
+        assert!((budget.bound_bytes as f64) < 1.52 * account.raw_bytes as f64);
+        assert_eq!(budget.backlog_bytes, limits.backlog_bytes);
+        assert!(budget.backup_log_bytes > 48 << 20);
+    }
+
+    proptest! {
+        #[test]
+        fn the_bound_is_the_promised_one_and_all_the_limits_together_fit_in_it(
+            raw_bytes in (0..33_u32, 1.0..2.0).prop_map(|(bits, it): (_, f64)| (it * (1_u64 << bits) as f64) as u64),
+            coded_ratio in 0.3..3.0,
+            clients in 0..10_000_usize,
+        ) {
+            let account = account(raw_bytes, coded_ratio, clients);
+            let budget = budget(&account);
+            let lane_bytes = account.held_bytes;
+            let least_bytes = lane_bytes + lane_bytes / 50 + 48 * MIB + clients as u64 * (32 << 10);
+            prop_assert!(budget.bound_bytes <= least_bytes.max(raw_bytes * 17 / 10));
+
+            let link_bytes = budget.unsaved_bytes * LINK_BYTES_PER_UNSAVED_BYTE;
+            let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
+            let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
+            let client_bytes = self::budget(&busy).most_client_bytes;
+            let replay_bytes = self::budget(&MemoryAccount { client_bytes, ..busy }).replay_log_bytes;
+            let queue_bytes = (link_bytes + backup_bytes + client_bytes + replay_bytes) as u64;
+            prop_assert!(lane_bytes + lane_bytes / 100 + 24 * MIB + queue_bytes <= budget.bound_bytes);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Nodes with no `--memory` keep to the promised bound, whatever fills their queues.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::net::sockopt::set_socket_recv_buffer_size;
+use testkit::program::CapturedRun;
+use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
+
+use crate::fixture::await_status;
+use crate::program::{BINARY, small_plan, stripewell};
+
+const MIB: u64 = 1 << 20;
+
+/// The bound of a node with little data, by docs/promises.md.
+fn promised_bytes(lane_bytes: u64, clients: u64) -> u64 {
+    lane_bytes + lane_bytes / 50 + 48 * MIB + clients * (32 << 10)
+}
+
+fn check_peak(cluster: &TestCluster, node: usize, bound_bytes: u64) -> Result<()> {
+    let peak_bytes = cluster.supervised(ProcessId::Node(node)).process().peak_resident_bytes()?;
+    println!("node{node} took {peak_bytes} of {bound_bytes} bytes");
+    ensure!(peak_bytes <= bound_bytes, "node{node} took {peak_bytes} bytes, over {bound_bytes}");
+    Ok(())
+}
+
+fn start_bench(cluster: &TestCluster, flags: &str) -> Result<CapturedRun> {
+    let at = cluster.address(0);
+    CapturedRun::start(stripewell(&format!("bench --at {at} --timeout 60s --threads 2 {flags}")))
+}
+
+fn bench(cluster: &TestCluster, flags: &str) -> Result<()> {
+    let mut run = start_bench(cluster, flags)?;
+    ensure!(run.finish()?.success(), "{}", run.process.log());
+    Ok(())
+}
+
+/// Clients of node 0 that have each asked for a value many times, and have read nothing.
+fn deaf_clients(
+    cluster: &TestCluster,
+    count: usize,
+    value: &str,
+    requests: usize,
+) -> Result<Vec<RawClient>> {
+    let mut writer = RawClient::connect(cluster.address(0))?;
+    let key = writer.own_key()?;
+    ensure!(writer.call(&["SET", &key, value])? == "OK");
+    let ask = |_| {
+        let mut client = RawClient::connect(cluster.address(0))?;
+        // Otherwise the kernel may take tens of megabytes off the node's hands.
+        set_socket_recv_buffer_size(&client.stream, 256 << 10)?;
+        client.send(&["GET", &key], requests)?;
+        Ok(client)
+    };
+    (0..count).map(ask).collect()
+}
+
+#[test]
+fn unread_replies_stay_within_the_bound_and_none_is_lost() -> Result<()> {
+    let (cluster, value) = (TestCluster::start(small_plan())?, "x".repeat(4000));
+    let clients = deaf_clients(&cluster, 200, &value, 2000)?;
+    let status = await_status(&cluster, "the clients to be counted", |it| {
+        it.nodes.iter().flat_map(|it| &it.stats).any(|it| it.clients >= 200)
+    })?;
+    ensure!(status.memory.resident <= status.memory.bound, "{:?}", status.memory);
+    ensure!(status.memory.bound <= 4 * promised_bytes(MIB, 51), "{:?}", status.memory);
+    for mut client in clients {
+        (0..2000).try_for_each(|_| client.reply().map(|reply| assert!(reply == value)))?;
+    }
+    check_peak(&cluster, 0, promised_bytes(MIB, 200))
+}
+
+#[test]
+fn clients_that_stall_with_large_replies_are_closed_until_the_rest_fit() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let _clients = deaf_clients(&cluster, 80, &"x".repeat(MIB as usize), 20)?;
+    let node = cluster.supervised(ProcessId::Node(0)).process();
+    testkit::program::wait_to_print(node, "closed a client that has stalled")?;
+    wait_for("the node to be within its bound", TEST_TIMEOUT, || {
+        let bytes = cluster.resident_bytes(0)?;
+        ensure!(bytes <= promised_bytes(2 * MIB, 80), "it takes {bytes} bytes");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_pipeline_of_megabytes_that_is_sent_before_any_reply_is_read_is_answered() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut client, word) = (RawClient::connect(cluster.address(0))?, "x".repeat(1000));
+    client.stream.set_write_timeout(Some(TEST_TIMEOUT))?;
+    client.send(&["ECHO", &word], 8000)?;
+    (0..8000).try_for_each(|_| client.reply().map(|reply| assert!(reply == word)))
+}
+
+#[test]
+fn an_overload_of_writes_stays_within_the_bound() -> Result<()> {
+    let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let values = "--keys 20000 --min-bytes 4000 --max-bytes 4000 --zipf 0";
+    let flood = "--read-share 0 --duration 6s --connections 128 --pipeline 64";
+    bench(&cluster, &format!("{values} {flood}"))?;
+    // The lanes take 16 MiB a node on average.
+    cluster.nodes().try_for_each(|node| check_peak(&cluster, node, promised_bytes(20 * MIB, 130)))
+}
+
+#[test]
+fn the_log_of_a_frozen_backup_stays_within_the_bound() -> Result<()> {
+    let mut s3 = S3Server::start()?;
+    let controller_flags = vec!["--stripes=6".to_owned(), format!("--backup={}", s3.url())];
+    let cluster =
+        TestCluster::start(ClusterPlan { env: s3.env(), controller_flags, ..small_plan() })?;
+    let load = "--keys 2000 --min-bytes 4000 --max-bytes 4000 --connections 4 --phases load";
+    bench(&cluster, load)?;
+    cluster.run(&["backup"])?;
+    s3.process.pause();
+    bench(&cluster, &format!("{load}{}", ",load".repeat(40)))?;
+    cluster.nodes().try_for_each(|node| check_peak(&cluster, node, promised_bytes(6 * MIB, 10)))
+}
+
+#[test]
+fn writes_that_shrink_every_value_pay_for_the_holes_that_they_make() -> Result<()> {
+    let controller_flags = vec!["--stripes=6".to_owned()];
+    let cluster = TestCluster::start(ClusterPlan { controller_flags, ..small_plan() })?;
+    let load = "--phases load --keys 400000 --connections 16 --pipeline 32";
+    bench(&cluster, &format!("{load} --min-bytes 1000 --max-bytes 3000"))?;
+    let mut shrink = start_bench(&cluster, &format!("{load} --min-bytes 500 --max-bytes 1500"))?;
+    while shrink.process.ended().is_none() {
+        let memory = await_status(&cluster, "a status", |_| true)?.memory;
+        println!("holes are {:.3} of the records", memory.holes as f64 / memory.records as f64);
+        ensure!(memory.holes < memory.records / 12, "{memory:?}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    ensure!(shrink.finish()?.success(), "{}", shrink.process.log());
+    Ok(())
+}
