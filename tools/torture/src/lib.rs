@@ -9,6 +9,7 @@ mod args;
 mod faults;
 mod history;
 mod load;
+mod memory;
 mod record;
 mod report;
 pub mod timeline;

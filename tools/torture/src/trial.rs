@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use testkit::{ClusterClient, ClusterTarget, OperatorCli, Slot, TestCluster, wait_for};
 
 use crate::faults::Nemesis;
-use crate::{KeyKind, RunRecord, RunningLoad, TortureArgs, Workload, report};
+use crate::{KeyKind, RunRecord, RunningLoad, TortureArgs, Workload, memory, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A request may go unanswered for as long as its node is frozen, and a little more.
@@ -60,8 +60,10 @@ impl TortureRun {
         let flags: String = flags.map(|flag| format!(" {flag}")).collect();
         let setting = format!("{} nodes at {}+{}{flags}, seed {seed}", plan.nodes, plan.k, plan.m);
         println!("Starting {setting}");
+        let coded_ratio = (plan.k + plan.m) as f64 / plan.k as f64;
         let mut cluster = TestCluster::start(plan)?;
-        self.record.require(|| self.direct(&mut cluster));
+        let direct = || self.record.require(|| self.direct(&mut cluster));
+        println!("{}", memory::watch_while(&self.record, coded_ratio, direct));
         if self.record.has_failed() {
             if let Err(crash) = cluster.check_alive() {
                 self.record.fail(format!("{crash:#}"));
