@@ -1,10 +1,13 @@
 //! The complete checkpoints of one cluster, and which to take for each slot.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use cluster::{ClusterId, HashSlot};
 use probes::{Rule, follows_rule};
 
 use crate::names::{self, LogName};
-use crate::{CheckpointName, ObjectStore, SlotSpan, StoreError};
+use crate::{BackupError, CheckpointName, KeptMoments, ObjectStore, SlotSpan, StoreError};
 
 /// The manifests of one cluster's backup, as a listing showed them.
 pub struct Catalog {
@@ -12,6 +15,8 @@ pub struct Catalog {
     pub cluster: ClusterId,
     /// Each checkpoint with its time, lowest rank first.
     pub checkpoints: Vec<(CheckpointName, u64)>,
+    /// The moments that can be restored to.
+    pub kept: KeptMoments,
 }
 
 /// Consecutive slots, and the checkpoint that they are restored from.
@@ -42,7 +47,8 @@ pub(crate) fn logs(
 }
 
 impl Catalog {
-    /// Lists a cluster's manifests.
+    /// Lists a cluster's manifests, and then its moments. Those are recorded before a manifest is
+    /// removed, so none is missing for a moment that they keep.
     pub fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, StoreError> {
         let objects = store.list_all(names::manifests_folder(cluster))?;
         let mut checkpoints: Vec<_> =
@@ -50,7 +56,35 @@ impl Catalog {
         checkpoints.sort_unstable_by_key(|&(name, taken_at_us)| {
             (if follows_rule(Rule::BackupRanksByMap) { 0 } else { taken_at_us }, name.rank, name)
         });
-        Ok(Self { cluster, checkpoints })
+        Ok(Self { cluster, checkpoints, kept: KeptMoments::read(store, cluster)?.0 })
+    }
+
+    /// The checkpoints for a restore to `until_us`, unless that moment is no longer kept.
+    pub fn choose_for_restore(
+        &self,
+        until_us: Option<u64>,
+    ) -> Result<Vec<ChosenCheckpoint>, BackupError> {
+        self.kept.check(until_us).map(|()| self.choose(until_us))
+    }
+
+    /// The checkpoints that only restore points need, each with the last of its points.
+    pub(crate) fn kept_for_points(&self) -> BTreeMap<CheckpointName, u64> {
+        let recent = self.choose(Some(self.kept.from_us));
+        let chosen_for = |&point_us: &u64| {
+            let chosen = self.choose(Some(point_us)).into_iter();
+            chosen.filter_map(move |it| Some((it.checkpoint?.0, point_us)))
+        };
+        let chosen = self.kept.points_us.iter().flat_map(chosen_for);
+        chosen.filter(|&(name, _)| is_superseded(name, &recent)).collect()
+    }
+
+    /// The earliest Unix time that every slot can be restored to, unless some have no checkpoint.
+    pub fn earliest_us(&self) -> Option<u64> {
+        let mut by_time: Vec<_> = self.checkpoints.iter().collect();
+        by_time.sort_unstable_by_key(|&&(_, taken_at_us)| Reverse(taken_at_us));
+        let first = last_for_each_slot(by_time.into_iter());
+        let times = first.into_iter().map(|it| Some(it.checkpoint?.1));
+        times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// Gives every slot the checkpoint of the highest rank that was taken by `until_us`.

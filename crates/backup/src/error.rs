@@ -16,6 +16,10 @@ pub enum BackupError {
     /// No checkpoint is old enough, or there is none at all.
     #[error("the backup has no checkpoint from before that moment")]
     NoCheckpoint,
+    /// The moment lies between two that are kept, which have these Unix times.
+    #[error("the log of that moment is no longer kept")]
+    #[allow(missing_docs, reason = "the variant explains them")]
+    NotKept { before_us: u64, after_us: u64 },
     /// The keys take more than this many bytes, which is all that one lane may.
     #[error(
         "their keys take over {} MiB, which is all that one lane has memory for: restore into a \

@@ -4,6 +4,7 @@
 //! CLUSTER/checkpoints/CHECKPOINT       a manifest, which is written last
 //! CLUSTER/pages/CHECKPOINT/NUMBER      a part of that checkpoint's pages
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
+//! CLUSTER/moments/FROM-POINT-POINT     nothing, but its name says which moments are kept
 //!
 //! CHECKPOINT = FIRST_SLOT-LAST_SLOT-INCARNATION-NUMBER-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
 //! LOG        = NODE-MAP_VERSION
@@ -217,6 +218,10 @@ pub(crate) fn logs_folder(cluster: ClusterId) -> String {
     format!("{cluster}/logs")
 }
 
-fn last_part(name: &str) -> &str {
+pub(crate) fn moments_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/moments")
+}
+
+pub(crate) fn last_part(name: &str) -> &str {
     name.rsplit('/').next().unwrap_or(name)
 }

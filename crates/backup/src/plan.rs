@@ -60,12 +60,6 @@ impl<'a> BackupSurvey<'a> {
         self.last_entries.is_empty() || self.last_entries.iter().any(|entry| entry.has_writes)
     }
 
-    /// The earliest Unix time that every slot can be restored to, unless some have no checkpoint.
-    pub fn earliest_us(&self) -> Option<u64> {
-        let times = self.catalog.oldest().into_iter().map(|it| Some(it.checkpoint?.1));
-        times.collect::<Option<Vec<_>>>()?.into_iter().max()
-    }
-
     /// How many segments the logs have, and their size.
     pub fn log_size(&self) -> (usize, u64) {
         let segments = || self.logs.values().flatten();
@@ -78,7 +72,7 @@ impl<'a> BackupSurvey<'a> {
         slots: &[SlotSpan],
         until_us: Option<u64>,
     ) -> Result<RestorePlan, BackupError> {
-        let all = self.catalog.choose(until_us);
+        let all = self.catalog.choose_for_restore(until_us)?;
         let chosen: Vec<_> = slots.iter().flat_map(|&it| catalog::overlapping(&all, it)).collect();
         let (mut plan, mut cache) = (RestorePlan::default(), EntryCache::new());
         let mut errors = self.lost_manifests(&chosen, until_us)?;

@@ -1,32 +1,67 @@
-//! Removes the objects that no restore within the retention needs.
+//! Removes the objects that no restore to a moment that is kept needs. `moments` says which those are.
 //!
-//! A checkpoint goes only when every slot of it has a complete one of a higher rank that is itself
-//! older than the retention. A segment goes only when no checkpoint, complete or under way, needs
+//! A checkpoint goes only when every slot of it has a complete one of a higher rank for each such
+//! moment that it could serve. A segment goes only when no checkpoint, complete or under way, needs
 //! it. Clocks decide only how far back a restore can go, and never whether the latest is kept.
 //!
 //! What is garbage stays garbage, so any nodes may do this at once, or pause midway.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use cluster::{ClusterId, NodeId};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use crate::catalog::{self, Catalog};
 use crate::reader::BackupReader;
-use crate::{BackupError, CheckpointName, LogName, ObjectFlaw, ObjectStore, names};
+use crate::{
+    BackupError, CheckpointName, KeptMoments, LogName, ObjectFlaw, ObjectStore, Retention,
+    SegmentName, names,
+};
 
-/// Removes the checkpoints that no restore to `horizon_us` or later needs, complete or abandoned,
-/// and then prunes the logs of the nodes that are no longer `members`.
+/// What one node does for the whole cluster, besides pruning its own log.
+#[derive(Clone)]
+pub struct ClusterPruning {
+    /// The Unix time.
+    pub now_us: u64,
+    /// How far back the backup must reach.
+    pub retention: Retention,
+    /// The nodes that prune their own logs.
+    pub members: Vec<NodeId>,
+}
+
+/// Records the moments to keep, removes the checkpoints that none of them needs, complete or abandoned,
+/// and then prunes the logs of the nodes that are no longer members.
 pub(crate) fn prune_cluster(
     store: &dyn ObjectStore,
     cluster: ClusterId,
-    horizon_us: u64,
-    members: &[NodeId],
+    ClusterPruning { now_us, retention, members }: &ClusterPruning,
 ) -> Result<(), BackupError> {
-    let catalog = Catalog::read(store, cluster)?;
-    let at_horizon = catalog.choose(Some(horizon_us));
-    let is_garbage = |name: &CheckpointName| catalog::is_superseded(*name, &at_horizon);
+    let mut catalog = Catalog::read(store, cluster)?;
+    let (former, mut records) = KeptMoments::read(store, cluster)?;
+    catalog.kept = former.advance(*now_us, *retention, catalog.earliest_us());
+    let record = catalog.kept.name(cluster);
+    if store.put(&record, Vec::new()).is_ok() {
+        records.retain(|it| *it != record);
+        store.delete(records)?;
+    } else {
+        // A full store must still lose what has passed the whole retention, which needs no record.
+        let unthinned = Retention { log: retention.whole, ..*retention };
+        catalog.kept = former.advance(*now_us, unthinned, None);
+    }
+
+    let KeptMoments { from_us, points_us } = &catalog.kept;
+    let (recent, for_points) = (catalog.choose(Some(*from_us)), catalog.kept_for_points());
+    let garbage = catalog.checkpoints.iter().filter(|(name, _)| {
+        catalog::is_superseded(*name, &recent) && !for_points.contains_key(name)
+    });
     // Manifests go first, so that no checkpoint is listed whose parts are gone.
-    let manifests = catalog.checkpoints.iter().filter(|(name, _)| is_garbage(name));
-    store.delete(manifests.map(|&(name, time)| name.manifest(cluster, time)).collect())?;
+    store.delete(garbage.clone().map(|&(name, time)| name.manifest(cluster, time)).collect())?;
+    let removed: BTreeSet<_> = garbage.map(|&(name, _)| name).collect();
+    // A checkpoint with no manifest may get one yet, of any time, and then be the best for a point.
+    let oldest = catalog.choose(Some(*points_us.first().unwrap_or(from_us)));
+    let is_garbage =
+        |name: &CheckpointName| removed.contains(name) || catalog::is_superseded(*name, &oldest);
     let folders = store.list_folders(&names::pages_folder(cluster))?;
     for name in folders.iter().filter_map(|it| CheckpointName::parse(it)).filter(is_garbage) {
         reach(RarePath::CheckpointRemoved);
@@ -39,7 +74,7 @@ pub(crate) fn prune_cluster(
     departed.into_iter().map(|log| prune_log(store, cluster, log)).fold(Ok(()), Result::and)
 }
 
-/// Removes the first segments of a log, as far as no checkpoint needs them.
+/// Removes the segments of a log that no checkpoint needs.
 ///
 /// The last segment is read before the manifests are listed. So a checkpoint is either pending in
 /// that segment, or is listed, or began later and needs only later segments. [backup-keeps-pending]
@@ -62,8 +97,30 @@ pub(crate) fn prune_log(
         !catalog::is_superseded(*name, &oldest) && follows_rule(Rule::BackupKeepsPending)
     };
     let pending = entries.iter().filter_map(|entry| entry.pending).filter(may_complete);
-    let complete = catalog.checkpoints.iter().map(|&(name, _)| name).filter(|it| it.log == log);
-    let first_needed = pending.chain(complete).map(|name| name.first_segment).min();
-    let garbage = segments.iter().filter(|(it, _)| first_needed.is_none_or(|n| it.number < n));
+    let mut needed: Vec<_> = pending.map(|name| name.first_segment..=u64::MAX).collect();
+    let for_points = catalog.kept_for_points();
+    for &checkpoint @ (name, _) in catalog.checkpoints.iter().filter(|(it, _)| it.log == log) {
+        needed.push(match for_points.get(&name) {
+            Some(&point_us) => segments_up_to(point_us, checkpoint, &segments, reader)?,
+            None => name.first_segment..=u64::MAX,
+        });
+    }
+    // Without the last segment, a restore that is overtaken would see the log end, and not a gap.
+    needed.extend((!needed.is_empty()).then_some(last.0.number..=u64::MAX));
+    let garbage = segments.iter().filter(|(it, _)| !needed.iter().any(|n| n.contains(&it.number)));
     Ok(store.delete(garbage.map(|(segment, _)| segment.object(cluster)).collect())?)
+}
+
+/// The segments that a restore from `checkpoint` to a point reads, or all from its first if damage hides that.
+fn segments_up_to(
+    point_us: u64,
+    checkpoint @ (name, _): (CheckpointName, u64),
+    listed: &[(SegmentName, u64)],
+    reader: BackupReader<'_>,
+) -> Result<RangeInclusive<u64>, BackupError> {
+    reach(RarePath::LogThinned);
+    let manifest = reader.manifests(&[checkpoint])?.remove(0);
+    let run = manifest.and_then(|it| reader.segment_run(name, it, listed, Some(point_us)));
+    let last = run.ok().and_then(|run| run.segments.last());
+    Ok(name.first_segment..=last.map_or(u64::MAX, |(segment, _)| segment.number))
 }

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use cluster::{ClusterId, NodeId};
+use cluster::ClusterId;
 use keyspace::Superblock;
 
-use crate::{BackupError, LaneLoader, LoadedLane, LogName, NewObject, ObjectStore, retention};
+use crate::{
+    BackupError, ClusterPruning, LaneLoader, LoadedLane, LogName, NewObject, ObjectStore, retention,
+};
 
 /// A task, and where to run it.
 #[derive(Clone)]
@@ -31,9 +33,8 @@ pub enum StoreTask {
         cluster: ClusterId,
         /// The node's own log.
         log: LogName,
-        /// Given by the one node that also prunes checkpoints, and the logs of former members: the
-        /// earliest Unix time that must stay restorable, and the present members.
-        whole_cluster: Option<(u64, Vec<NodeId>)>,
+        /// Given by the one node that also prunes checkpoints, and the logs of former members.
+        whole_cluster: Option<ClusterPruning>,
     },
     /// Builds a lane from a restore's source.
     Load {
@@ -78,9 +79,7 @@ impl StoreTask {
                 }
             }
             Self::Prune { cluster, log, whole_cluster } => {
-                let prune_cluster = |(horizon_us, members): &(u64, Vec<_>)| {
-                    retention::prune_cluster(store, *cluster, *horizon_us, members)
-                };
+                let prune_cluster = |it| retention::prune_cluster(store, *cluster, it);
                 let pruned: Result<(), BackupError> =
                     whole_cluster.as_ref().map_or(Ok(()), prune_cluster);
                 retention::prune_log(store, *cluster, *log).and(pruned)?;

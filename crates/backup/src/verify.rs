@@ -9,7 +9,7 @@ use crate::reader::BackupReader;
 use crate::segment_index::SegmentIndexCache;
 use crate::{Catalog, CheckpointName, ObjectStore, SlotsError};
 
-/// One checkpoint, with its log as far as the next checkpoint of the same slots.
+/// One checkpoint, with its log as far as its last restore point, or else the next checkpoint of its slots.
 #[derive(Clone, Copy, Debug)]
 pub struct VerifyStep {
     cluster: ClusterId,
@@ -47,9 +47,11 @@ impl VerifiedLanes {
 pub fn verify_steps(catalog: &Catalog) -> Vec<VerifyStep> {
     let mut checkpoints = catalog.checkpoints.clone();
     checkpoints.sort_unstable();
+    let for_points = catalog.kept_for_points();
     let step = |(index, &checkpoint): (usize, &(CheckpointName, u64))| {
         let next = checkpoints.get(index + 1).filter(|next| next.0.slots == checkpoint.0.slots);
-        VerifyStep { cluster: catalog.cluster, checkpoint, until_us: next.map(|next| next.1) }
+        let until_us = for_points.get(&checkpoint.0).copied().or(next.map(|next| next.1));
+        VerifyStep { cluster: catalog.cluster, checkpoint, until_us }
     };
     checkpoints.iter().enumerate().map(step).collect()
 }
@@ -88,7 +90,16 @@ impl VerifyStep {
             Err(_) if store.contains(&name.manifest(cluster, taken_at_us)) == Ok(false) => {
                 Ok(VerifiedLanes::default())
             }
-            Err(error) => Err(error.in_slots(name.slots)),
+            Err(error) => match self.new_point_us(store) {
+                Some(point_us) => Self { until_us: Some(point_us), ..self }.run(store, geometry),
+                None => Err(error.in_slots(name.slots)),
+            },
         }
+    }
+
+    /// The restore point that a running cluster has cut this checkpoint's log down to meanwhile.
+    fn new_point_us(self, store: &dyn ObjectStore) -> Option<u64> {
+        let for_points = Catalog::read(store, self.cluster).ok()?.kept_for_points();
+        for_points.get(&self.checkpoint.0).copied().filter(|&it| Some(it) != self.until_us)
     }
 }

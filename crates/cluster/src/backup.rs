@@ -15,6 +15,8 @@ pub struct BackupSettings {
     pub began: MapVersion,
     /// How far back a restore must be able to go.
     pub retention_s: u64,
+    /// How far back it must be able to go to any moment, which is no further.
+    pub log_retention_s: u64,
     /// Raising this makes every node store what it has at once, and report when it has.
     pub round: u64,
 }

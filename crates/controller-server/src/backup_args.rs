@@ -16,9 +16,12 @@ pub struct BackupArgs {
     /// remembers it until this is `off`
     #[arg(long, value_name = "URL", value_parser = parse_target)]
     backup: Option<BackupTarget>,
-    /// How far back `restore --until` must be able to go, such as 6h or 7d
+    /// How far back `restore --until` can go, such as 6h or 7d. Four restore points are kept in that time
     #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_retention)]
     backup_retention: Duration,
+    /// How far back it can go to any moment. Every write of that time is kept
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_retention)]
+    backup_log_retention: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -44,19 +47,22 @@ impl BackupArgs {
             BackupTarget::Url(url) => BackupConfig::To {
                 url: url.to_string(),
                 retention_s: self.backup_retention.as_secs(),
+                log_retention_s: self.backup_log_retention.as_secs(),
             },
         })
     }
 
     /// The same flags, for a controller's command line.
-    pub fn flags(&self) -> [(&'static str, Option<String>); 2] {
+    pub fn flags(&self) -> [(&'static str, Option<String>); 3] {
         let target = self.backup.as_ref().map(|target| match target {
             BackupTarget::Off => "off".to_owned(),
             BackupTarget::Url(url) => url.to_string(),
         });
+        let seconds = |span: Duration| Some(format!("{}s", span.as_secs()));
         [
             ("--backup", target),
-            ("--backup-retention", Some(format!("{}s", self.backup_retention.as_secs()))),
+            ("--backup-retention", seconds(self.backup_retention)),
+            ("--backup-log-retention", seconds(self.backup_log_retention)),
         ]
     }
 }

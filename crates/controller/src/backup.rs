@@ -21,6 +21,8 @@ pub enum BackupConfig {
         url: String,
         /// How far back a restore must be able to go.
         retention_s: u64,
+        /// How far back it must be able to go to any moment.
+        log_retention_s: u64,
     },
 }
 
@@ -31,9 +33,11 @@ impl BackupConfig {
         current: Option<&BackupSettings>,
         version: MapVersion,
     ) -> Option<BackupSettings> {
-        let Self::To { url, retention_s } = self.clone() else { return None };
+        let Self::To { url, retention_s, log_retention_s } = self.clone() else { return None };
         let began = current.filter(|it| it.url == url).map_or(version, |it| it.began);
-        Some(BackupSettings { url, began, retention_s, round: current.map_or(0, |it| it.round) })
+        let (log_retention_s, round) =
+            (log_retention_s.min(retention_s), current.map_or(0, |it| it.round));
+        Some(BackupSettings { url, began, retention_s, log_retention_s, round })
     }
 }
 

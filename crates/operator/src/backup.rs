@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use backup::{BackupSurvey, SlotSpan, SlotsError, VerifiedLanes};
+use backup::{BackupSurvey, KeptMoments, SlotSpan, SlotsError, VerifiedLanes};
 use backup_store::StoreUrl;
 use cluster::ClusterId;
 use controller::{AdminReply, AdminRequest};
@@ -58,8 +58,10 @@ struct ReadArgs {
 #[derive(Serialize)]
 struct BackupFindings {
     cluster: String,
-    /// The earliest moment that every slot can be restored to.
+    /// Every slot can be restored to any moment from this one on.
     earliest: Option<String>,
+    /// The earlier moments that can be restored to, in order.
+    points: Vec<String>,
     /// The moment that every restorable slot reaches by default.
     latest: Option<String>,
     keys: u64,
@@ -150,11 +152,18 @@ fn examine(
     }
     let (checkpoints, (segments, log_bytes)) =
         (survey.catalog.checkpoints.len(), survey.log_size());
-    let earliest = survey.earliest_us().map(format_time);
+    let KeptMoments { from_us, points_us } = &survey.catalog.kept;
+    let points: Vec<_> = points_us.iter().copied().map(format_time).collect();
+    let earliest_us = survey.catalog.earliest_us().map(|it| it.next_multiple_of(1000));
+    let earliest =
+        earliest_us.map(|it| if points.is_empty() { it } else { *from_us }).map(format_time);
 
     let mut lines = vec![format!("Cluster {cluster}")];
     lines.extend(describe_moments(&plan).map(|moments| format!("  Latest    {moments}")));
     lines.extend(earliest.iter().map(|time| format!("  Earliest  {time}, with --until")));
+    let labels = ["Points"].into_iter().chain(std::iter::repeat(""));
+    lines
+        .extend(labels.zip(points.iter().rev()).map(|(label, time)| format!("  {label:10}{time}")));
     let keys = format::count(plan.keys as usize, "key");
     lines.push(format!(
         "  Holds     {}{keys}, in {} and {} of log",
@@ -173,6 +182,7 @@ fn examine(
     Ok(BackupFindings {
         cluster: cluster.to_string(),
         earliest,
+        points,
         latest: plan.moment_range_us().map(|(earliest_us, _)| format_time(earliest_us)),
         keys: plan.keys,
         checkpoints,

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
-use backup::{BackupSurvey, RestorePlan};
+use anyhow::{Context, anyhow, bail, ensure};
+use backup::{BackupError, BackupSurvey, RestorePlan, SlotSpan};
 use backup_store::{BackupStore, StoreUrl};
 use cluster::ClusterId;
 use status::{ClusterStatus, format};
@@ -66,6 +66,22 @@ impl BackupSource {
         }
         Ok(surveys.remove(0))
     }
+}
+
+/// What a restore would bring back. If `until_us` is no longer kept, the error names the nearest that are.
+pub fn plan(
+    survey: &BackupSurvey<'_>,
+    slots: &[SlotSpan],
+    until_us: Option<u64>,
+) -> anyhow::Result<RestorePlan> {
+    survey.plan(slots, until_us).map_err(|error| match error {
+        BackupError::NotKept { before_us, after_us } => anyhow!(
+            "nothing was changed, because {error}. The nearest moments for --until are {} and {}",
+            format_time(before_us),
+            format_time(after_us)
+        ),
+        error => error.into(),
+    })
 }
 
 /// Where a running cluster is backed up to.

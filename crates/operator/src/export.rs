@@ -60,7 +60,8 @@ pub async fn run(args: ExportArgs) -> anyhow::Result<ExitCode> {
 
 fn export(source: &BackupSource, args: &ExportArgs) -> anyhow::Result<()> {
     let survey = source.survey(args.cluster)?;
-    let (cluster, plan) = (survey.catalog.cluster, survey.plan(&[SlotSpan::ALL], args.until)?);
+    let cluster = survey.catalog.cluster;
+    let plan = backup_source::plan(&survey, &[SlotSpan::ALL], args.until)?;
     let moments =
         describe_moments(&plan).filter(|_| plan.errors.is_empty()).with_context(|| {
             format!("some slots cannot be exported:{}", describe_errors(&plan.errors))

@@ -7,7 +7,7 @@ use crate::rig::ProcessState::Killed;
 use crate::rig::*;
 
 fn to(url: &str) -> Option<BackupConfig> {
-    Some(BackupConfig::To { url: url.to_owned(), retention_s: 60 })
+    Some(BackupConfig::To { url: url.to_owned(), retention_s: 60, log_retention_s: 10 })
 }
 
 fn url_in(cluster: &TestCluster) -> Option<String> {

@@ -14,8 +14,8 @@ use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::backup_load::{RecordedLoad, ask, client_of};
-use crate::backups::{backup_dir, expect_refusal, files_in, findings, plan, start};
-use crate::fixture::{await_status, lose};
+use crate::backups::{backup_dir, expect_refusal, files_in, findings, plan, start, time_in};
+use crate::fixture::{await_status, lose, noise};
 use crate::key_oracle::{self, KeyOracle};
 
 fn unix_seconds(time: SystemTime) -> String {
@@ -24,6 +24,51 @@ fn unix_seconds(time: SystemTime) -> String {
 
 fn await_keys(cluster: &TestCluster, keys: usize) -> Result<ClusterStatus> {
     await_status(cluster, "the keys to be counted", |status| status.traffic.keys == keys as u64)
+}
+
+#[test]
+fn old_logs_are_thinned_to_restore_points_and_those_are_restored_exactly() {
+    let (_dir, url) = backup_dir();
+    let mut cluster = start(plan(4, (2, 1), &["--backup-log-retention", "2s"]));
+    let mut scene = || {
+        let load = RecordedLoad::start(&cluster);
+        load.await_writes()?;
+        // The first restore point is the moment at which the backup is first complete.
+        cluster.set_env("STRIPEWELL_BACKUP", &url);
+        cluster.restart(ProcessId::Controller(0))?;
+        await_status(&cluster, "a backup", |status| status.backup.is_some())?;
+        cluster.run(&["backup"])?;
+        let between = SystemTime::now();
+        let point = wait_for("the first restore point", TEST_TIMEOUT, || {
+            let listed = findings(&cluster, "list", &url)?;
+            ensure!(time_in(&listed, "earliest")? > between);
+            Ok(listed["points"][0].as_str().context("there is none")?.to_owned())
+        })?;
+        // Large overwrites have every lane copied again, so that the log since the point can go.
+        let mut client = client_of(&cluster);
+        wait_for("a gap in every log", 2 * TEST_TIMEOUT, || {
+            for key in (0..64).map(|number| format!("filler:{number}")) {
+                let value = noise(fastrand::u64(..), 64 << 10);
+                ask::<()>(&mut client, &key, cmd("SET").arg(&key).arg(value))?;
+            }
+            let mut segments = files_in(Path::new(&url));
+            segments.retain(|it| it.to_string_lossy().contains("/logs/"));
+            let number = |path: &PathBuf| path.file_name()?.to_str()?[..12].parse::<u64>().ok();
+            for log in segments.chunk_by(|one, next| one.parent() == next.parent()) {
+                ensure!(number(&log[log.len() - 1]) > Some(log.len() as u64), "{log:?} is whole");
+            }
+            Ok(())
+        })?;
+        let record = load.stop();
+        findings(&cluster, "verify", &url)?;
+
+        let words = ["restore", "--replace", "--until", &unix_seconds(between)];
+        ensure!(expect_refusal(&cluster, &words, "no longer kept")?.contains("nearest moments"));
+        cluster.run(&["restore", "--replace", "--until", &point])?;
+        let point = humantime::parse_rfc3339(&point)?;
+        record.check(&cluster, point, point)
+    };
+    scene().unwrap();
 }
 
 #[test]

@@ -13,7 +13,10 @@ use crate::time::{EventQueue, TrueTime};
 /// How a seed's backup behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct BackupProfile {
+    /// How long every moment is kept.
     pub retention: Duration,
+    /// Restore points are kept for this many times as long.
+    pub reach: u32,
     pub latency: Duration,
     /// The probability that a request in a storm fails, or is held up.
     pub flakiness: f64,
@@ -47,6 +50,7 @@ impl BackupProfile {
             retention: Duration::from_secs(rng.pick(&[1, 1, 2, 3600])),
             latency: rng.micros(500, 60_000),
             flakiness: rng.pick(&[0.0, 0.02, 0.2]),
+            reach: rng.clone().pick(&[1, 4, 8]),
         }
     }
 }
