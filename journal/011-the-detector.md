@@ -1,5 +1,7 @@
 # A detector that is quick on proof and slow on doubt
 
+> **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
+
 > **Replaced in part by [030](030-overload-without-a-cascade.md):** the timeouts under congestion.
 
 **Problem.** A crash must cost milliseconds. But evicting a living node spends redundancy and adds a rebuild to

@@ -1,5 +1,7 @@
 # Overload without a cascade
 
+> **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
+
 **Problem.** On twelve small machines whose network dropped packets, living nodes were taken for silent 455 times in three
 minutes, and keys were refused for two (`journal/021`).
 

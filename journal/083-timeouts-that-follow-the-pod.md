@@ -1,5 +1,7 @@
 # Timeouts that follow the pod
 
+> **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
+
 > **Replaced in part by [100](100-the-plain-policy.md):** no node is replaced for under half a second of silence.
 
 **Problem.** One timeout was wrong in both directions. On a quiet network a frozen node kept its keys out for 0.71 s, half a second of which was the wait. On 240 crowded machines, four living nodes

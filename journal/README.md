@@ -33,12 +33,13 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 ## Nodes that fail, pause and come back
 
-- [011 A detector that is quick on proof and slow on doubt](011-the-detector.md). Proof of death replaces a node at once; silence needs witnesses and time. *Replaced in part by [030](030-overload-without-a-cascade.md).*
-- [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out.
+- [011 A detector that is quick on proof and slow on doubt](011-the-detector.md). Proof of death replaces a node at once; silence needs witnesses and time. *Replaced in part by [030](030-overload-without-a-cascade.md) and [101](101-one-estimate-of-trouble.md).*
+- [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out. *Replaced in part by [101](101-one-estimate-of-trouble.md).*
 - [033 Closing a killed node's ports first](033-closing-the-ports-first.md). A killed node's ports close before its memory is freed, so that it does not look frozen.
 - [082 Slow nodes: who is slow, and when to leave it alone](082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [100](100-the-plain-policy.md).*
-- [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](100-the-plain-policy.md).*
+- [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](100-the-plain-policy.md) and [101](101-one-estimate-of-trouble.md).*
 - [100 The plain policy](100-the-plain-policy.md). Half a second of silence replaces a node, and slowness never does.
+- [101 One estimate of a pod's trouble](101-one-estimate-of-trouble.md). One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
 - [054 Catching up: a replay of deltas, not a record of written pages](054-catching-up.md). A node that comes back is sent a replay of deltas, rather than the pages that changed.
 - [055 Lanes that outlive their process](055-lanes-in-files.md). Lanes live in files on a tmpfs, with an undo log.
 - [058 State directories, for operators](058-state-directories-for-operators.md). Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.

@@ -2,17 +2,14 @@
 //! Nodes send no heartbeats to each other, so without probes an idle link reveals nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use cluster::timeouts::{PROBE_AFTER_SILENCE, REPLACEMENT_TIMEOUT};
+use cluster::timeouts::{ACK_TIMEOUT, PAUSE_THRESHOLD, REPLACEMENT_TIMEOUT};
 use cluster::{MonoTime, NodeId, PodId};
 
 use crate::detector::FailureDetector;
 use crate::evidence::Evidence;
 use crate::plan::Liveness;
 
-/// How often one node is probed while it stays in doubt.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many peers are asked about a node that is in doubt.
 const PROBERS_PER_NODE: usize = 3;
 /// The most links that are probed for a node that is returning.
@@ -49,7 +46,7 @@ impl ProbeScheduler {
         evidence: &Evidence,
         detector: &FailureDetector,
     ) -> BTreeSet<IndirectProbe> {
-        self.probed_at.retain(|_, &mut at| evidence.now - at < PROBE_INTERVAL);
+        self.probed_at.retain(|_, &mut at| evidence.now - at < ACK_TIMEOUT);
         let mut reasons = probe_reasons(evidence, detector);
         reasons.retain(|(node, _)| !self.probed_at.contains_key(node));
         let mut probes = BTreeSet::new();
@@ -86,7 +83,7 @@ fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId
         stalls.filter(|&[a, b]| is_living(a) && is_living(b)).flatten().chain(slow).collect();
     let reason = |node| match detector.liveness(node) {
         Liveness::Dead { .. } => None,
-        _ if evidence.has_disconnected(node) || evidence.silence(node) >= PROBE_AFTER_SILENCE => {
+        _ if evidence.has_disconnected(node) || evidence.silence(node) >= PAUSE_THRESHOLD => {
             Some(ProbeReason::Unheard)
         }
         _ if !evidence.heard.contains_key(&node) => None,
@@ -112,7 +109,7 @@ impl<'a> ProberCandidates<'a> {
         if everyone.is_empty() {
             everyone = heard.collect();
         }
-        everyone.retain(|&node| evidence.silence(node) < PROBE_AFTER_SILENCE);
+        everyone.retain(|&node| evidence.silence(node) < PAUSE_THRESHOLD);
         let mut by_pod: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for &node in &everyone {
             by_pod.entry(evidence.map.members[&node].pod).or_default().push(node);

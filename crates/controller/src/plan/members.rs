@@ -1,17 +1,12 @@
 //! Adds and drops members, and keeps their states in the map up to date.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
+use cluster::timeouts::{DEAD_RETENTION, DEPARTURE_TIMEOUT};
 use cluster::{Member, MemberState, NodeId, NodeProfile, Stripe};
 
 use super::{AbsenceCause, Liveness, MapBuilder, PlanInput, pods};
 use crate::evidence::exclusive_ports;
-
-/// A dead node stays in the map this long, and while its pod rebuilds.
-const DEAD_RETENTION: Duration = Duration::from_secs(5);
-/// A silent node stays in the map this long, in case it returns.
-const SILENT_RETENTION: Duration = Duration::from_secs(30);
 
 /// Sets each member's state in the map from its liveness, and its probation.
 pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) {
@@ -53,7 +48,7 @@ pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
         // An operator may have to stop this node before accepting the loss, so it stays listed.
         Liveness::Absent { cause: AbsenceCause::Silent, .. } if has_halted => false,
         Liveness::Absent { since, cause: AbsenceCause::Silent } => {
-            input.now - since >= SILENT_RETENTION
+            input.now - since >= DEPARTURE_TIMEOUT
         }
         Liveness::Absent { cause: AbsenceCause::Blamed, .. }
         | Liveness::Living

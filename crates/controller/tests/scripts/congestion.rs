@@ -104,12 +104,10 @@ fn a_new_node_gets_its_share_only_once_the_network_is_calm() {
 }
 
 #[test]
-fn after_congestion_the_wait_for_silence_fades_back_to_half_a_second() {
-    for (calm_ms, longest_ms) in [(5500, 3100), (65_000, 700)] {
-        let (mut cluster, ..) = congested();
-        cluster.heal();
-        cluster.run(ms(calm_ms));
-        cluster.set([0], Paused);
-        assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(longest_ms));
-    }
+fn after_congestion_the_wait_for_silence_is_soon_half_a_second_again() {
+    let (mut cluster, ..) = congested();
+    cluster.heal();
+    cluster.run(ms(5500));
+    cluster.set([0], Paused);
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(700));
 }

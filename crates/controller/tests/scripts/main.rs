@@ -5,7 +5,7 @@ mod backups;
 mod congestion;
 mod detection;
 mod growth;
-mod jitter;
+mod hiccups;
 mod log;
 mod loss;
 mod peers;
