@@ -1,58 +1,20 @@
-//! Makes the profile-guided build that a release ships, as `target/dist/stripewell`.
-//!
-//! The program is built with counters, a cluster of it is put through `training`, and it is built
-//! again with the counts. They change only how the compiler lays out and inlines the code.
-
-mod training;
+//! `cargo xtask release`.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::Path;
 
-use anyhow::{Context, ensure};
-
-const BUILD_DIR: &str = "target/profile-guided";
-const PRODUCT: &str = "target/dist/stripewell";
+use stripewell_release::{package, profile_guided};
 
 fn main() -> anyhow::Result<()> {
-    let build_dir = std::path::absolute(BUILD_DIR)?;
-    let (counts_dir, profile) = (build_dir.join("counts"), build_dir.join("merged.profdata"));
-    let host = printed(Command::new("rustc").args(["--print", "host-tuple"]))?;
-
-    let generate = format!("-Cprofile-generate={}", counts_dir.display());
-    let instrumented = build(&host, &build_dir, &generate)?;
-    if counts_dir.exists() {
-        fs::remove_dir_all(&counts_dir)?;
+    let built = profile_guided::build()?;
+    let dist = Path::new("target/dist");
+    fs::create_dir_all(dist)?;
+    // The packages leave out the line tables. This copy has them, to read a crash's addresses by.
+    let program = dist.join("stripewell");
+    fs::copy(built, &program)?;
+    let package::Packages { debian, tarball } = package::pack(&program, dist)?;
+    for made in [program, debian, tarball] {
+        println!("Made {}", made.display());
     }
-    training::train(&instrumented).context("the training failed")?;
-
-    // Only the toolchain's own `llvm-profdata` is sure to read this compiler's counts.
-    let libraries = printed(Command::new("rustc").args(["--print", "target-libdir"]))?;
-    let mut merge = Command::new(Path::new(&libraries).with_file_name("bin/llvm-profdata"));
-    printed(merge.args(["merge", "--output"]).args([&profile, &counts_dir]))?;
-
-    let optimised = build(&host, &build_dir, &format!("-Cprofile-use={}", profile.display()))?;
-    fs::create_dir_all(Path::new(PRODUCT).with_file_name(""))?;
-    fs::copy(optimised, PRODUCT)?;
-    println!("{PRODUCT} is {}", printed(Command::new(PRODUCT).arg("--version"))?);
     Ok(())
-}
-
-/// Naming the target keeps `flag` from build scripts and macros, whose counts would be mixed in.
-fn build(host: &str, build_dir: &Path, flag: &str) -> anyhow::Result<PathBuf> {
-    let mut cargo = Command::new("cargo");
-    cargo.args(["build", "--release", "--locked", "--package", "stripewell", "--target", host]);
-    let given = std::env::var("RUSTFLAGS").unwrap_or_default();
-    let flags: Vec<_> = given.split_whitespace().chain([flag]).collect();
-    cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f")).env("PROFILE_GUIDED_BUILD", "1");
-    ensure!(cargo.arg("--target-dir").arg(build_dir).status()?.success(), "{cargo:?} failed");
-    Ok(build_dir.join(host).join("release/stripewell"))
-}
-
-/// Runs a command that must succeed, and returns what it printed.
-fn printed(command: &mut Command) -> anyhow::Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let [out, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    ensure!(output.status.success(), "{command:?} failed:\n{out}{errors}");
-    Ok(out.trim().to_owned())
 }

@@ -22,6 +22,9 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("npm", "npm"),
     ("javac", "default-jdk-headless"),
     ("mvn", "maven"),
+    ("fakeroot", "fakeroot"),
+    ("openssl", "openssl"),
+    ("systemd-analyze", "systemd"),
 ];
 
 /// Each cargo command that the checks run, and the rustup component that has it.

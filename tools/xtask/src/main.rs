@@ -33,7 +33,7 @@ enum Task {
     Reference,
     /// Install the programs and the clients that the tests need
     Install,
-    /// Make the profile-guided build that a release ships, as target/dist/stripewell
+    /// Make a profile-guided build, a Debian package and a tarball, in target/dist
     Release,
     /// Measure memory, speed and failover beside Redis and Valkey, and draw the results
     #[command(disable_help_flag = true)]

@@ -21,6 +21,7 @@ mod memory_bound;
 mod migration;
 mod monitoring;
 mod operator;
+mod package;
 mod program;
 mod restores;
 mod returns;
