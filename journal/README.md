@@ -138,6 +138,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [017 How to measure without flattering ourselves](017-measuring.md). The benchmark checks every answer, and hides no outage.
 - [019 The baseline](019-the-baseline.md). Compare speed with one fixed commit, `8b8ce71`.
 - [085 The benchmark's own queue](085-the-benchmarks-own-queue.md). An open loop sends when a request is due, whatever is in flight.
+- [132 A fair table beside Valkey](132-beside-valkey.md). Compare with asynchronous replicas, and with their timeout tuned as well as at its default.
 - [120 A guard with no clock](120-a-guard-with-no-clock.md). CI counts a request's instructions, allocations and packets.
 
 ## Runs on separate machines

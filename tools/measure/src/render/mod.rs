@@ -29,7 +29,7 @@ pub fn files(suite: &Suite, folder: &Path) -> anyhow::Result<()> {
         let runs =
             results.0.get(&experiment.name).and_then(|it| it.runs.get(&Contender::Stripewell));
         if let Some(timeline) = runs.and_then(|runs| worst(runs)?.timeline.as_ref()) {
-            let title = format!("{}: {} (the worst run)", suite.title, experiment.rows[0].case);
+            let title = format!("Stripewell: {} (the worst run)", experiment.rows[0].case);
             let name = format!("{}-{}.svg", suite.name, experiment.name);
             charts.push((name, timeline::chart(&title, timeline)));
         }

@@ -35,6 +35,29 @@ const BENCHMARKS: &str = "docs/benchmarks.md";
 
 const TABLES: &[Table] = &[
     Table {
+        page: "README.md",
+        suite: "valkey",
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Valkey, "Valkey"),
+            (ValkeyReplicated, "with two replicas"),
+            (ValkeyTuned, "and a 0.5 s timeout"),
+        ],
+        rows: &[
+            row("memory over raw data", "cost", MemoryRatio),
+            row("requests per CPU second", "cost", OperationsPerCpuSecond),
+            Row {
+                unmeasured: "all their keys",
+                ..row("two servers die: writes seen lost", "kill", WrongAnswers)
+            },
+            Row { unmeasured: "no failover", ..row("longest wait", "kill", OutageSeconds) },
+            Row {
+                unmeasured: "no failover",
+                ..row("one freezes: longest wait", "freeze", OutageSeconds)
+            },
+        ],
+    },
+    Table {
         page: BENCHMARKS,
         suite: "memory",
         columns: &[(Stripewell, "Stripewell"), (Valkey, "Valkey, no replicas")],
