@@ -41,3 +41,10 @@ Debian's packages usually restart their service on an upgrade. This one does not
 The manual and the completions are written by the program itself, through a hidden command. The alternative was to make the command line a library for the release's tool, which would then build the whole product a third time.
 
 **What the test does not show.** It installs with `dpkg` under a temporary root, has `systemd-analyze` verify the units, and runs their commands. No systemd runs them, so their sandboxing and the tmpfs's mount are not exercised.
+
+## Trying it as an operator
+
+The guide was then followed once on fourteen network namespaces with their own names: the package, the certificates, three controllers on etcd, and ten servers in five racks, as the user `stripewell`.
+A server was killed and replaced, another drained, and after everything had been killed and emptied, the backup was restored into a new cluster. All 100,000 keys were right each time.
+
+One thing got in the way. `backup list` and `backup verify` ignored the settings' file and the environment, since they declared their own copies of the flags, one level below where settings are applied. They now share `backup`'s.

@@ -50,8 +50,6 @@ struct ReadArgs {
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
-    #[command(flatten)]
-    target: TargetArgs,
 }
 
 /// What `list` and `verify` find of one cluster's backup.
@@ -81,8 +79,8 @@ struct BackupFindings {
 pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
     match args.command {
         None => store_everything(args.wait, &args.target).await,
-        Some(BackupCommand::List(args)) => read(args, false).await,
-        Some(BackupCommand::Verify(args)) => read(args, true).await,
+        Some(BackupCommand::List(what)) => read(what, &args.target, false).await,
+        Some(BackupCommand::Verify(what)) => read(what, &args.target, true).await,
     }
 }
 
@@ -112,11 +110,15 @@ async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result
     Ok(ExitCode::SUCCESS)
 }
 
-async fn read(args: ReadArgs, reads_through: bool) -> anyhow::Result<ExitCode> {
+async fn read(
+    args: ReadArgs,
+    target: &TargetArgs,
+    reads_through: bool,
+) -> anyhow::Result<ExitCode> {
     let url = match args.from {
         Some(url) => url,
         None => {
-            let status = async { args.target.controller_client().await?.status().await };
+            let status = async { target.controller_client().await?.status().await };
             backup_source::url_of(
                 &status.await.context("with no --from, a cluster must be asked")?,
             )?

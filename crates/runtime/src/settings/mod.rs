@@ -58,7 +58,10 @@ fn with_other_sources(command: Command) -> Command {
         .help("A TOML file of settings, named as the flags are");
     // A command that passes the file on to its children declares the flag itself.
     let has_config = command.get_arguments().any(|arg| arg.get_id() == "config");
-    command.args((!has_config).then_some(config)).mut_args(with_variable).after_help(
+    let command = command.args((!has_config).then_some(config)).mut_args(with_variable);
+    // The settings of `backup` are also those of `backup list`, and may be given after `list`.
+    let has_inner_commands = command.has_subcommands();
+    command.mut_args(|arg| arg.global(has_inner_commands)).after_help(
         "Each option can also be set in the environment: --tls-key is STRIPEWELL_TLS_KEY.\n\
          Flags override the environment, which overrides --config.",
     )

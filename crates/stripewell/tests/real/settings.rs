@@ -120,6 +120,18 @@ fn an_operator_goes_to_the_nodes_controllers_unless_it_is_given_a_node() -> Resu
 }
 
 #[test]
+fn an_inner_command_takes_settings_as_its_outer_one_does() -> Result<()> {
+    let file = file("[node]\ncontroller = ['127.0.0.1:1']")?;
+    let mut list = stripewell("backup list");
+    list.env("STRIPEWELL_CONFIG", file.path());
+    expect_failure(list, "127.0.0.1:1")?;
+    expect_failure(configured("backup verify", &file), "127.0.0.1:1")?;
+    let printed = expect_failure(configured("backup list --at 127.0.0.1:2", &file), "127.0.0.1:2")?;
+    assert!(!printed.contains("127.0.0.1:1"), "{printed}");
+    Ok(())
+}
+
+#[test]
 fn a_node_finds_its_controller_by_name_and_stops_on_a_signal() -> Result<()> {
     let (port, dir) = (ReservedPort::reserve()?, TempDir::new()?);
     let (address, dir) = (format!("localhost:{}", port.number()), dir.path().display());
