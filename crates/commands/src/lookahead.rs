@@ -87,7 +87,8 @@ impl Lookahead {
                 is_keeping = false;
                 continue;
             };
-            let is_write = command.has_flag(CommandFlag::Write);
+            let is_write =
+                command.has_flag(CommandFlag::Write) && command.direct_answer(args.len()).is_none();
             let peek =
                 |key| PeekedKey { slot: slot_of(key), hash: SeededHash::of(key, seed), is_write };
             let only_key = match command.keys {

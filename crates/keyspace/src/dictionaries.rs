@@ -12,7 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::block::{ByteRange, DICTIONARY_TRAILER_BYTES, DictionarySlot, dictionary_trailer};
 use crate::header::{DICTIONARY_ENTRY_BYTES, DICTIONARY_TABLE_OFFSET};
 use crate::heap::Heap;
-use crate::memory::{TxnAbort, TxnMemory};
+use crate::memory::{LaneBytes, TxnAbort};
 
 /// What a slot of the table says. It is valid only if the header says that the slot is occupied.
 #[derive(Clone, Copy, Debug, FromBytes, Immutable, IntoBytes)]
@@ -33,8 +33,11 @@ impl DictionaryEntry {
     }
 
     #[inline]
-    pub fn read(memory: &dyn TxnMemory, slot: DictionarySlot) -> Result<Self, TxnAbort> {
-        let bytes = memory.read(Self::offset(slot), DICTIONARY_ENTRY_BYTES)?;
+    pub fn read(
+        memory: &(impl LaneBytes + ?Sized),
+        slot: DictionarySlot,
+    ) -> Result<Self, TxnAbort> {
+        let bytes = memory.bytes_at(Self::offset(slot), DICTIONARY_ENTRY_BYTES)?;
         Ok(Self::read_from_bytes(bytes).expect("a read is as long as was asked"))
     }
 
@@ -44,13 +47,13 @@ impl DictionaryEntry {
 
     /// Neither the entry nor the content has been verified. One flipped bit in a dictionary would
     /// spoil many values, so it is used only if it has the hash that names it. [check-dictionary]
-    pub fn load(&self, memory: &dyn TxnMemory) -> Result<Dictionary, TxnAbort> {
+    pub fn load(&self, memory: &(impl LaneBytes + ?Sized)) -> Result<Dictionary, TxnAbort> {
         let is_plausible = self.content_bytes as usize <= MAX_DICTIONARY_BYTES
-            && self.start.checked_add(self.content_bytes).is_some_and(|end| end <= memory.length());
+            && self.start.checked_add(self.content_bytes).is_some_and(|end| end <= memory.size());
         if !is_plausible {
             return Err(TxnAbort::DamagedValue);
         }
-        let dictionary = Dictionary::new(memory.read(self.start, self.content_bytes)?);
+        let dictionary = Dictionary::new(memory.bytes_at(self.start, self.content_bytes)?);
         if dictionary.id() != self.id() && follows_rule(Rule::CheckDictionary) {
             return Err(TxnAbort::DamagedValue);
         }

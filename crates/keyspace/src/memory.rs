@@ -53,6 +53,36 @@ pub struct TransactionSize {
     pub key_accesses: usize,
 }
 
+/// A lane's bytes, whether in a transaction or bare.
+pub(crate) trait LaneBytes {
+    fn size(&self) -> u32;
+    fn bytes_at(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort>;
+}
+
+impl LaneBytes for dyn TxnMemory + '_ {
+    #[inline]
+    fn size(&self) -> u32 {
+        self.length()
+    }
+
+    #[inline]
+    fn bytes_at(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
+        self.read(offset, length)
+    }
+}
+
+impl LaneBytes for [u8] {
+    #[inline]
+    fn size(&self) -> u32 {
+        self.len() as u32
+    }
+
+    #[inline]
+    fn bytes_at(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
+        self.get(offset as usize..offset as usize + length as usize).ok_or(TxnAbort::DamagedValue)
+    }
+}
+
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
 /// Every changed byte is sent over the network, and every page that is accessed may have to be

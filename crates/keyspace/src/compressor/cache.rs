@@ -9,7 +9,7 @@ use probes::{Rule, follows_rule};
 
 use crate::block::DictionarySlot;
 use crate::dictionaries::DictionaryEntry;
-use crate::memory::{TxnAbort, TxnMemory};
+use crate::memory::{LaneBytes, TxnAbort};
 
 /// Enough for 64 lanes that share no dictionary. As a rule, a node uses two or three.
 const MAX_DICTIONARIES: usize = 64 * DictionarySlot::COUNT;
@@ -27,7 +27,7 @@ impl DictionaryCache {
     #[inline]
     pub fn get(
         &mut self,
-        memory: &dyn TxnMemory,
+        memory: &(impl LaneBytes + ?Sized),
         slot: DictionarySlot,
     ) -> Result<&Dictionary, TxnAbort> {
         let entry = DictionaryEntry::read(memory, slot)?;
@@ -47,7 +47,11 @@ impl DictionaryCache {
     }
 
     #[cold]
-    fn load(&mut self, memory: &dyn TxnMemory, entry: DictionaryEntry) -> Result<usize, TxnAbort> {
+    fn load(
+        &mut self,
+        memory: &(impl LaneBytes + ?Sized),
+        entry: DictionaryEntry,
+    ) -> Result<usize, TxnAbort> {
         let dictionary = entry.load(memory)?;
         if self.0.len() == MAX_DICTIONARIES {
             self.0.remove(0);

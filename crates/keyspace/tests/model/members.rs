@@ -25,7 +25,7 @@ pub type ModelMembers = BTreeMap<Vec<u8>, ModelMember>;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ModelMember {
-    value: Rc<[u8]>,
+    pub value: Rc<[u8]>,
     score: f64,
     pub expires_at_ms: Option<u64>,
 }
