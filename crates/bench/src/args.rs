@@ -139,6 +139,9 @@ pub(crate) struct ClientArgs {
     /// Threads; in open loop each keeps a core busy [default: a quarter of the cores]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
+    /// Never sleep in closed loop: over loopback, a server would pay for waking the client
+    #[arg(long)]
+    pub spin: bool,
     /// Connections to each node, shared out among the threads [default: 64, fewer above 32 nodes]
     #[arg(long)]
     pub connections: Option<NonZeroUsize>,

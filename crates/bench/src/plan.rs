@@ -28,6 +28,8 @@ pub(crate) enum LoadMode {
 pub(crate) struct PhasePlan {
     pub mode: LoadMode,
     pub threads: usize,
+    /// Whether a thread whose window is full polls, rather than sleeps.
+    pub spins: bool,
     /// How many connections each pool of each thread has.
     pub connections: usize,
     pub pipeline: usize,
@@ -66,6 +68,7 @@ impl PhasePlan {
         Self {
             mode,
             threads,
+            spins: client.spin,
             connections,
             pipeline,
             stride: coprime_to(args.data.keys.get().into()),

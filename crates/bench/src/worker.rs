@@ -107,6 +107,7 @@ impl<'a> Worker<'a> {
                 _ if finished => return Ok(()),
                 PauseReason::Until(due) if due - now < SPIN_BELOW => self.spin()?,
                 PauseReason::Until(due) => self.receive(TICK.min(due - now - SPIN_BELOW / 2))?,
+                PauseReason::WindowFull if self.plan.spins => self.spin()?,
                 PauseReason::WindowFull | PauseReason::Done => self.receive(TICK)?,
             }
         }

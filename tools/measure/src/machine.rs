@@ -77,6 +77,13 @@ impl ProcessGroup {
         Ok(())
     }
 
+    /// Lets the processes' first threads run on any of `cores`, and on no other.
+    pub fn confine_to(&self, cores: &CoreSet) -> anyhow::Result<()> {
+        let mut set = CpuSet::new();
+        cores.0.iter().for_each(|&core| set.set(core));
+        Ok(self.0.iter().try_for_each(|it| sched_setaffinity(Pid::from_raw(it.pid), &set))?)
+    }
+
     /// The member that was started with this flag and value.
     pub fn started_with(&self, flag: &str, value: &str) -> Option<i32> {
         let has_it = |words: Vec<String>| words.windows(2).any(|pair| pair == [flag, value]);

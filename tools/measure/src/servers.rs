@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use testkit::raw_client::RawClient;
 use testkit::{ChildProcess, OperatorCli, ReservedPort, StatusJson, up, wait_for};
 
 use crate::environment::Trial;
@@ -125,6 +126,12 @@ impl<'a> RunningCluster<'a> {
 
     pub fn address(&self) -> String {
         self.ports[0].to_string()
+    }
+
+    /// How many nodes have slots. Replicas and parity nodes have none.
+    pub fn serving_nodes(&self) -> anyhow::Result<usize> {
+        let listing = RawClient::connect(self.address())?.call(&["CLUSTER", "NODES"])?;
+        Ok(listing.lines().filter(|line| line.split_whitespace().count() > 8).count())
     }
 
     pub fn status(&self) -> anyhow::Result<StatusJson> {

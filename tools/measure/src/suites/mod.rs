@@ -6,6 +6,7 @@ mod compression;
 mod failover;
 mod failover_run;
 mod fleet;
+mod kestrel;
 mod memory;
 mod recovery;
 mod returning;
@@ -25,6 +26,7 @@ pub fn all() -> Vec<Suite> {
         memory::suite(),
         compression::suite(),
         collections::suite(),
+        kestrel::suite(),
         speed::suite(),
         server::suite(),
         speed::tls_suite(),

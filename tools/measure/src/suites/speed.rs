@@ -128,9 +128,16 @@ fn saturating(
 }
 
 pub fn saturate(servers: &RunningCluster, keys: u64, depth: usize) -> anyhow::Result<RunResult> {
+    saturate_with(servers, keys, &format!("--loaded --pipeline {depth}"))
+}
+
+pub fn saturate_with(
+    servers: &RunningCluster,
+    keys: u64,
+    flags: &str,
+) -> anyhow::Result<RunResult> {
     let cpu_before = servers.process_group.cpu_seconds();
-    let flags = format!("--loaded --pipeline {depth}");
-    let run = servers.bench(&run_flags(keys, servers.trial.seconds(4), &flags))?;
+    let run = servers.bench(&run_flags(keys, servers.trial.seconds(4), flags))?;
     let cpu_seconds = servers.process_group.cpu_seconds() - cpu_before;
     Ok(RunResult::default()
         .with(Figure::OperationsPerCpuSecond, run.total.answered() as f64 / cpu_seconds)
@@ -201,13 +208,14 @@ pub fn loaded<'a>(
     loaded_with(trial, shape, KEYS)
 }
 
-fn loaded_with<'a>(
+pub fn loaded_with<'a>(
     trial: &'a Trial,
     shape: ClusterShape,
     keys: u64,
 ) -> anyhow::Result<(RunningCluster<'a>, u64)> {
     let (servers, keys) = (RunningCluster::start(trial, shape)?, trial.keys(keys));
     servers.bench(&format!("--phases load --keys {keys} {EXPIRY}"))?;
+    servers.wait_for_replicas()?;
     Ok((servers, keys))
 }
 
