@@ -129,6 +129,10 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [069 Redis's formats, in and out](069-redis-formats-in-and-out.md). Import RDB files by staging them as a backup.
 - [070 An estimate from a sample](070-an-estimate-from-a-sample.md). `estimate` stores its sample in a real keyspace, rather than model one.
 
+## Operating
+
+- [113 A status that says only what it knows](113-a-status-that-says-only-what-it-knows.md). A node is living, away or neither; the third makes the health `unknown`, and the simulator judges every claim.
+
 ## Testing and measuring
 
 - [015 The simulator](015-the-simulator.md). Simulate the real code from a seed, and plant bugs to test the simulator.

@@ -127,10 +127,10 @@ fn stripe_status(
     let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
     let maybe_sound = placed().filter(|holder| holder.whole && !nodes[&holder.node].away);
-    let health = if stripe.halted || maybe_sound.count() < usize::from(map.code.k) {
-        Health::Unavailable
-    } else if slack < 0 {
+    let health = if slack < 0 && maybe_sound.count() >= usize::from(map.code.k) {
         Health::Unknown
+    } else if slack < 0 || stripe.halted {
+        Health::Unavailable
     } else if !stripe.places.iter().all(has_own_living_node) {
         Health::Degraded
     } else if !placed().all(|holder| holder.whole) {

@@ -288,6 +288,13 @@ impl SimNetwork {
         self.stalled_until.get(&(from, to)).copied().filter(|until| *until > self.now)
     }
 
+    /// Whether no path is stalled or slow, and no process paused.
+    pub fn is_clear(&self) -> bool {
+        let slow_until = self.delays.values().map(|(_, until)| until);
+        self.stalled_until.values().chain(slow_until).all(|&until| until <= self.now)
+            && self.scheduler.paused_until() <= self.now
+    }
+
     pub fn is_broken(&self, socket: SocketId) -> bool {
         matches!(
             self.ends[socket.0].state,

@@ -36,6 +36,11 @@ impl Scheduler {
         self.wake(actor, until);
     }
 
+    /// When the last pause ends.
+    pub fn paused_until(&self) -> TrueTime {
+        self.actors.values().map(|actor| actor.paused_until).max().unwrap_or_default()
+    }
+
     /// Forgets the alarm and the pause of a process that has ended.
     pub fn forget(&mut self, actor: ActorId) {
         self.actors.remove(&actor);

@@ -102,6 +102,15 @@ fn a_controller_that_hears_nobody_says_that_it_cannot_tell() {
 }
 
 #[test]
+fn a_controller_on_the_lesser_side_of_a_partition_calls_no_key_refused() {
+    let mut cluster = TestCluster::of(8);
+    cluster.controllers[0].deaf_to.extend(2..8);
+    (0..2).for_each(|near| (2..8).for_each(|far| cluster.cut(near, far)));
+    cluster.run(ms(20_000));
+    assert_eq!(cluster.status().health, Health::Unknown, "{}", cluster.status().summary);
+}
+
+#[test]
 fn a_known_loss_is_named_but_not_given_up_while_more_may_be_lost() {
     let mut cluster = TestCluster::of(8);
     cluster.set(0..3, Killed);
@@ -121,7 +130,14 @@ fn a_known_loss_is_named_but_not_given_up_while_more_may_be_lost() {
 fn a_store_that_takes_no_change_is_named_at_every_moment_and_hides_no_loss() {
     let mut cluster = TestCluster::of(8);
     cluster.store_is_full = true;
-    cluster.set(0..3, Paused);
+    cluster.set([0], Paused);
+    cluster.run(ms(2000));
+    assert!(cluster.status().suspended_reason.is_some());
+    // With the node back, no change is wanted, and only trial writes could tell.
+    cluster.set([0], Running);
+    cluster.until("the complaint ends", |cluster| cluster.status().suspended_reason.is_none());
+
+    cluster.set(0..3, Killed);
     cluster.run(ms(5000));
     for _ in 0..100 {
         cluster.run(ms(5));
@@ -129,10 +145,6 @@ fn a_store_that_takes_no_change_is_named_at_every_moment_and_hides_no_loss() {
         assert!(status.suspended_reason.is_some_and(|it| it.contains("cannot be written")));
         assert_eq!(status.health, Health::Unavailable);
     }
-
-    // With the nodes back, no change is wanted, and only trial writes could tell.
-    cluster.set(0..3, Running);
-    cluster.until("the complaint ends", |cluster| cluster.status().suspended_reason.is_none());
 }
 
 #[test]

@@ -245,6 +245,12 @@ impl SimClient {
         key.end(request.call, outcome.clone());
         debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
+        if let CallOutcome::Refused(error) = &outcome
+            && error.starts_with("MOVED")
+            && error.ends_with(&ActorId::Node(node_address).address(PortKind::Client))
+        {
+            workload.self_redirects += 1;
+        }
         match outcome {
             CallOutcome::Answered(ModelAnswer::Value(vault), _)
                 if request.watch == WatchState::Reading && workload.takes_writes(request.key) =>

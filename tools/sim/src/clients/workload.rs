@@ -54,6 +54,8 @@ pub struct Workload {
     pub burst_until: TrueTime,
     /// Where each lane was before its last change of owner.
     pub former_owners: BTreeMap<LaneId, NodeAddress>,
+    /// How often a node has redirected a client to that node's own address.
+    pub self_redirects: usize,
     /// The keys that are still written, the hottest first.
     current: Vec<KeyId>,
     /// The indexes in `current` of the few keys that get most requests for now.
@@ -83,6 +85,7 @@ impl Workload {
             current: (0..scenario.keys).map(KeyId).collect(),
             focused: Vec::new(),
             former_owners: BTreeMap::new(),
+            self_redirects: 0,
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             is_shrinking: false,

@@ -1,0 +1,228 @@
+//! Holds what each controller's status says against what is true, in storm and calm alike.
+//!
+//! A controller learns of a fault late, so a claim may be false for a moment. One that is false every
+//! time that a running controller is asked, for longer than [`GRACE_PERIOD`], fails the run. The truth
+//! is the simulator's own: the machines that it has destroyed, the faults that it has injected, and
+//! the answers that its clients have had.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::{ClusterMap, LaneId, LaneRoute, StripeId};
+use status::{ClusterStatus, Health, format};
+
+use super::quiescence::is_spare;
+use super::{CallOutcome, Op, Violation};
+use crate::actor::NodeAddress;
+use crate::time::{TrueTime, millis};
+use crate::world::World;
+
+const ASKING_INTERVAL: Duration = millis(250);
+/// Nodes report their lanes once a second, and a controller may have to read its store first.
+const GRACE_PERIOD: Duration = millis(2500);
+
+/// Something that a status says.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// The stripe has lost nothing, and would not if any so many hosts failed.
+    Bears(StripeId, usize),
+    /// The keys of the lane are refused.
+    Refused(LaneId),
+    /// They are refused while their owner reaches no node that is missing.
+    Stranded(LaneId),
+    /// The node at this address must be brought back, or started.
+    Absent(NodeAddress),
+    /// Keys may have to be given up.
+    BeyondRepair,
+    /// Only another node can end the cluster's degradation.
+    NeedsNode,
+}
+
+/// What each controller has been saying.
+#[derive(Default)]
+pub struct StatusClaims {
+    by_controller: BTreeMap<usize, StandingClaims>,
+    /// Changes each status before it is judged.
+    #[cfg(test)]
+    lie: Option<fn(&mut ClusterStatus)>,
+}
+
+#[derive(Default)]
+struct StandingClaims {
+    asked_at: TrueTime,
+    /// Since when each claim has been made, and been in doubt, without a break.
+    since: BTreeMap<Claim, TrueTime>,
+}
+
+impl World {
+    /// Asks a controller that has just had a turn for its status, if that is due, and judges it.
+    pub fn check_status_claims(&mut self, index: usize) -> Result<(), Violation> {
+        let now = self.network.now;
+        let standing = self.status_claims.by_controller.entry(index).or_default();
+        if now < standing.asked_at + ASKING_INTERVAL {
+            return Ok(());
+        }
+        let mut earlier = std::mem::take(standing);
+        standing.asked_at = now;
+        if now > earlier.asked_at + 2 * ASKING_INTERVAL {
+            // The controller has been paused or down.
+            earlier.since.clear();
+        }
+        let (Some(map), Some(status)) = (self.loss_oracle.map.clone(), self.status_at(index))
+        else {
+            return Ok(());
+        };
+        let mut since = BTreeMap::new();
+        for claim in claims_of(&status).into_iter().filter(|it| self.is_in_doubt(it, &map)) {
+            let first_at = earlier.since.get(&claim).copied().unwrap_or(now);
+            let is_false = match claim {
+                Claim::Refused(lane) | Claim::Stranded(lane) => {
+                    self.has_served(lane, first_at + GRACE_PERIOD / 2, &map)
+                }
+                _ => now > first_at + GRACE_PERIOD,
+            };
+            if is_false {
+                let said = format!("{claim:?} since {first_at:?}: {}", status.summary);
+                tracing::info!("{status:?}");
+                return Err(Violation::FalseStatus(index, said));
+            }
+            since.insert(claim, first_at);
+        }
+        self.status_claims.by_controller.insert(index, StandingClaims { asked_at: now, since });
+        Ok(())
+    }
+
+    /// After an audit, succeeds if every controller names the slot of each key that could not be read.
+    /// A halted stripe may also refuse a key that has expired, and a restore names its own slots.
+    pub fn check_refusals_are_named(&self, map: &ClusterMap) -> Result<(), String> {
+        let refused = self.workload.keys.iter().filter(|key| {
+            let read = key.calls.iter().rfind(|call| call.op == Op::Get);
+            !key.kind.expires()
+                && read.is_some_and(|it| {
+                    matches!(&it.outcome, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"))
+                })
+        });
+        let refused: BTreeSet<_> = refused.map(|key| map.lane_of(key.slot)).collect();
+        let indexes = self.processes.controllers.keys().filter(|_| !refused.is_empty());
+        for status in indexes.filter_map(|&index| self.status_at(index)) {
+            let named =
+                status.lost_slots.iter().chain(&status.stranded_slots).map(|it| it.lane).collect();
+            if let Some(lane) = refused.difference(&named).next() {
+                return Err(format!("the status does not say that lane {lane} is refused"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A controller's status, unless it is of no cluster or of a former one.
+    fn status_at(&self, index: usize) -> Option<ClusterStatus> {
+        #[allow(unused_mut, reason = "tests lie")]
+        let mut status = self.processes.controllers.get(&index)?.controller.status();
+        #[cfg(test)]
+        self.status_claims.lie.inspect(|lie| lie(&mut status));
+        let cluster = self.loss_oracle.map.as_ref()?.cluster.to_string();
+        Some(status).filter(|it| it.cluster == Some(cluster))
+    }
+
+    /// Whether a claim is false just now. For a refusal, only a later answer can show that.
+    fn is_in_doubt(&self, claim: &Claim, map: &ClusterMap) -> bool {
+        match *claim {
+            Claim::Bears(stripe, hosts) => {
+                !self.processes.failures.is_unsure(stripe) && !self.bears(stripe, hosts, map)
+            }
+            // A lane that was being rebuilt still serves the pages that it has, and an owner that
+            // the map sends no client to may serve those that come all the same.
+            Claim::Refused(lane) => map.owner(lane).whole && map.route(lane) != LaneRoute::Lost,
+            Claim::Stranded(_) => self.is_undisturbed(),
+            Claim::Absent(address) => self.is_undisturbed() && self.runs_as_member(address, map),
+            Claim::BeyondRepair => {
+                let is_running = |machines: &Vec<NodeAddress>| {
+                    machines.iter().all(|&address| self.runs_as_member(address, map))
+                };
+                let places = |stripe| self.processes.failures.surviving_places(stripe, map);
+                let is_at_hand =
+                    |(stripe, _)| places(stripe).filter(is_running).count() >= map.code.k.into();
+                self.is_undisturbed() && !self.flipped && map.stripes_with_ids().all(is_at_hand)
+            }
+            Claim::NeedsNode => {
+                let running =
+                    map.members.iter().filter(|(id, _)| self.processes.address_of(**id).is_some());
+                let has_spare = |stripe| running.clone().any(|(_, it)| is_spare(it, stripe, map));
+                self.scenario.memory_bytes.is_none()
+                    && map.stripes.iter().filter(|it| super::is_short(it)).all(has_spare)
+            }
+        }
+    }
+
+    /// Whether k places of a stripe would be left after the failure of any so many `hosts`.
+    fn bears(&self, stripe: StripeId, hosts: usize, map: &ClusterMap) -> bool {
+        let host = |address| self.scenario.layout.host(address);
+        let places = self.processes.failures.surviving_places(stripe, map);
+        let places: Vec<Vec<_>> = places.map(|it| it.into_iter().map(host).collect()).collect();
+        fewest_left(&places, hosts) >= map.code.k.into()
+    }
+
+    /// Whether the process at `address` is the only member there, and has the newest map.
+    fn runs_as_member(&self, address: NodeAddress, map: &ClusterMap) -> bool {
+        let Some(process) = self.processes.nodes.get(&address) else { return false };
+        let mut there = map.members.keys().filter(|&&id| NodeAddress::of(id, map) == address);
+        there.clone().count() == 1
+            && there.next() == Some(&process.node.id())
+            && process.node.map().is_some_and(|own| map.descends_from(own))
+    }
+
+    /// Whether no fault is in force, though processes may have ended.
+    fn is_undisturbed(&self) -> bool {
+        let now = self.network.now;
+        self.network.is_clear()
+            && self.store.flaky_until.max(self.store.frozen_until) <= now
+            && self.suspects.is_empty()
+    }
+
+    /// Whether a request that was made after `time` was answered so long ago that a status must know.
+    fn has_served(&self, lane: LaneId, time: TrueTime, map: &ClusterMap) -> bool {
+        let keys = self.workload.keys.iter().filter(|key| map.lane_of(key.slot) == lane);
+        let mut calls = keys.flat_map(|key| key.calls.iter().rev().take_while(|it| it.made > time));
+        let settled = self.network.now.saturating_sub(GRACE_PERIOD / 2);
+        calls.any(
+            |it| matches!(it.outcome, CallOutcome::Answered(_, returned) if returned < settled),
+        )
+    }
+}
+
+/// What a reader would take from a status: from its figures, and from its sentences.
+fn claims_of(status: &ClusterStatus) -> BTreeSet<Claim> {
+    let text = [format::headline(status), &status.summary, &status.warnings.join(" ")].join(" ");
+    let says = |phrases: &[&str]| phrases.iter().any(|phrase| text.contains(phrase));
+    let hosts_said = (2..=8).find(|hosts| says(&[&format!("Any {hosts} hosts can fail")]));
+    let hosts_said = hosts_said
+        .or(says(&["Any one host can fail", "fails, nothing is lost"]).then_some(1))
+        .or(says(&["Your data is safe", "Nothing is lost"]).then_some(0));
+
+    let mut claims =
+        BTreeSet::from_iter(status.lost_slots.iter().map(|it| Claim::Refused(it.lane)));
+    claims.extend(status.stranded_slots.iter().map(|it| Claim::Stranded(it.lane)));
+    for (stripe, it) in (0..).map(StripeId).zip(&status.stripes) {
+        let most = usize::try_from(it.slack.max(status.slack)).ok().max(hosts_said);
+        claims
+            .extend(most.into_iter().flat_map(|most| 0..=most).map(|it| Claim::Bears(stripe, it)));
+    }
+    if status.health >= Health::Unknown {
+        let words = status.summary.split([' ', ',']).map(|word| word.trim_end_matches('.'));
+        let named = words.filter(|word| status.nodes.iter().any(|node| node.address == *word));
+        claims.extend(named.map(NodeAddress::at).map(Claim::Absent));
+    }
+    claims.extend(says(&["accept-loss", "restore --lost"]).then_some(Claim::BeyondRepair));
+    claims.extend(says(&["add a node"]).then_some(Claim::NeedsNode));
+    claims
+}
+
+/// How few of the `places`, each given by the hosts that it needs, can be left by so many `failures`.
+fn fewest_left(places: &[Vec<usize>], failures: usize) -> usize {
+    let without = |host| Vec::from_iter(places.iter().filter(|it| !it.contains(host)).cloned());
+    let hosts = places.iter().flatten().filter(|_| failures > 0);
+    hosts.map(|host| fewest_left(&without(host), failures - 1)).min().unwrap_or(places.len())
+}

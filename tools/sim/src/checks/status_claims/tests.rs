@@ -1,0 +1,86 @@
+//! Each kind of false claim is caught, where the true status passes.
+
+use super::*;
+use crate::actor::ActorId;
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::regressions::cluster;
+
+/// Runs `scene` on a 2+2 stripe twice, and returns the claim that fails it once the status lies.
+fn caught(nodes: usize, scene: fn(&mut World), lie: fn(&mut ClusterStatus)) -> String {
+    let [honest, lying] = [None, Some(lie)].map(|lie| {
+        let mut world = cluster(nodes, |it| it.controllers = 1);
+        world.set_load_level(LoadLevel::Trickle);
+        world.status_claims.lie = lie;
+        scene(&mut world);
+        world.run_until(world.network.now + millis(9000))
+    });
+    assert_eq!(honest, Ok(()));
+    lying.expect_err("the lie passed").to_string()
+}
+
+fn cut_off_the_controller(world: &mut World) {
+    let until = world.network.now + millis(60_000);
+    for address in world.scenario.layout.initial_nodes() {
+        world.network.stall(ActorId::Node(address), ActorId::Controller(0), until);
+    }
+}
+
+#[test]
+fn a_failure_that_is_said_to_be_harmless_with_no_slack_is_caught() {
+    let lie =
+        |status: &mut ClusterStatus| status.warnings.push("If one fails, nothing is lost".into());
+    assert!(caught(4, |world| world.kill(&[2, 3]), lie).contains("Bears"));
+}
+
+#[test]
+fn slack_that_counts_a_stand_in_is_caught() {
+    let lie = |status: &mut ClusterStatus| status.stripes[0].slack += 1;
+    assert!(caught(4, |world| world.kill(&[0]), lie).contains("Bears"));
+}
+
+#[test]
+fn slots_that_are_served_and_said_to_be_refused_are_caught() {
+    let lie = |status: &mut ClusterStatus| status.lost_slots = status.slots_at_stake();
+    assert!(caught(4, cut_off_the_controller, lie).contains("Refused"));
+}
+
+#[test]
+fn advice_that_is_not_needed_is_caught() {
+    let give_up = |status: &mut ClusterStatus| status.summary.push_str("accept-loss");
+    assert!(caught(5, |world| world.kill(&[0]), give_up).contains("BeyondRepair"));
+    let add = |status: &mut ClusterStatus| status.summary.push_str("add a node");
+    assert!(caught(5, |world| world.kill(&[0]), add).contains("NeedsNode"));
+    let bring_back = |status: &mut ClusterStatus| {
+        status.summary = format::addresses(&Vec::from_iter(&status.nodes));
+    };
+    assert!(caught(4, |world| world.kill(&[0, 1, 2]), bring_back).contains("Absent"));
+}
+
+#[test]
+fn refused_slots_that_are_not_named_are_caught() {
+    let mut world = cluster(4, |_| {});
+    world.kill(&[1, 2, 3]);
+    world.await_recovery().unwrap();
+    world.audit().unwrap();
+    world.status_claims.lie = Some(|status| status.stranded_slots.clear());
+    assert!(world.audit().unwrap_err().to_string().contains("does not say"));
+}
+
+/// The node is kept from joining for a while, so that clients are sure to reach it first.
+#[test]
+fn a_node_that_is_restarted_refuses_no_client_and_sends_none_to_itself() {
+    let mut world = cluster(6, |it| (it.keeps_lanes, it.controllers) = (true, 1));
+    let actor @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
+    world.set_load_level(LoadLevel::Steady);
+    world.inject(Fault::StopForRestart(address));
+    world.inject(Fault::Start(actor));
+    world.network.stall(actor, ActorId::Controller(0), world.network.now + millis(150));
+    world.inject(Fault::LoadBurst(millis(500)));
+    world.run_until(world.network.now + millis(2000)).unwrap();
+    for call in world.workload.keys.iter().flat_map(|key| &key.calls) {
+        let CallOutcome::Refused(error) = &call.outcome else { continue };
+        assert!(!error.starts_with("CLUSTERDOWN"), "{call:?}");
+    }
+    assert_eq!(world.workload.self_redirects, 0);
+}
