@@ -1,5 +1,6 @@
 //! Runs `stripewell bench` against a cluster, on the load's cores.
 
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -46,6 +47,16 @@ impl RunningBench {
 
     /// The same, for any cluster that has a node at `address`.
     pub fn start_at(trial: &Trial, address: &str, flags: &str) -> anyhow::Result<Self> {
+        Self::start_with(trial.load_cores.command(trial.bench), trial, address, flags)
+    }
+
+    /// The same, by a `command` that runs `stripewell`.
+    pub fn start_with(
+        mut command: Command,
+        trial: &Trial,
+        address: &str,
+        flags: &str,
+    ) -> anyhow::Result<Self> {
         let cores = trial.load_cores.count();
         let threads = match trial.pinning {
             // In open loop the threads spin, so use only enough to keep the schedule.
@@ -56,7 +67,6 @@ impl RunningBench {
             CorePinning::WholeMachine => cores.div_ceil(4),
             CorePinning::SideBySide { .. } => cores.div_ceil(8),
         };
-        let mut command = trial.load_cores.command(trial.bench);
         command.args(["bench", "--json", "--at", address]);
         command.args(flags.split_whitespace());
         if !flags.contains("--threads") {

@@ -16,6 +16,7 @@ mod results;
 mod schedule;
 mod servers;
 mod suites;
+mod thin_network;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -11,6 +11,7 @@ use crate::shell::{output, run};
 const PROGRAMS: &[(&str, &str)] = &[
     ("redis-server", "redis-server"),
     ("setpriv", "util-linux"),
+    ("ip", "iproute2"),
     ("redis-cli", "redis-tools"),
     ("etcd", "etcd-server"),
     ("etcdctl", "etcd-client"),

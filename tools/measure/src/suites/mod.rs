@@ -14,6 +14,8 @@ mod returning_run;
 mod server;
 mod slowness;
 mod speed;
+mod thin_links;
+mod thin_links_run;
 mod valkey;
 
 use anyhow::ensure;
@@ -33,6 +35,7 @@ pub fn all() -> Vec<Suite> {
         failover::suite(),
         failover::rebuild_suite(),
         recovery::suite(),
+        thin_links::suite(),
         returning::suite(),
         slowness::suite(),
         backup::suite(),
