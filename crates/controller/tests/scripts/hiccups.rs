@@ -66,3 +66,22 @@ fn one_bad_host_does_not_put_off_the_replacement_of_another_beyond_half_a_second
     (0..20).for_each(|_| cluster.hiccup(&[1], ms(350)));
     assert!(cluster.time_to_replace(3) < ms(600));
 }
+
+#[test]
+fn the_queues_of_a_fill_do_not_put_off_the_next_replacement() {
+    let time_to_replace = |is_filling| {
+        let mut cluster = TestCluster::of(24);
+        if is_filling {
+            cluster.join();
+        }
+        cluster.hold_rebuilds(true);
+        cluster.run(ms(1000));
+        (0..12).for_each(|node| cluster.cut(node, node + 12));
+        cluster.run(ms(150));
+        cluster.heal();
+        cluster.run(ms(200));
+        cluster.time_to_replace(3)
+    };
+    assert!(time_to_replace(false) > ms(1000));
+    assert!(time_to_replace(true) < ms(600));
+}

@@ -129,6 +129,51 @@ fn a_node_with_a_hot_key_is_left_alone() {
 }
 
 #[test]
+fn no_host_is_named_for_the_queues_of_a_rebuild_a_fill_or_a_scrub() {
+    let transfers: [fn(&mut TestCluster); 3] = [
+        |cluster| cluster.set([0], Killed),
+        TestCluster::join,
+        |cluster| cluster.nodes[5].stats.scrub_pending_bytes = 1,
+    ];
+    for begin in transfers {
+        let mut cluster = TestCluster::of(9);
+        begin(&mut cluster);
+        cluster.hold_rebuilds(true);
+        cluster.run(ms(1000));
+        cluster.slow_down(cluster.nodes.len() - 1);
+        cluster.run(ms(60_000));
+
+        // The peers' reports outlast the queues by a moment.
+        cluster.hold_rebuilds(false);
+        cluster.nodes[5].stats.scrub_pending_bytes = 0;
+        cluster.run(ms(1900));
+        cluster.speed_up();
+        cluster.run(ms(3000));
+        cluster.settle();
+        assert_even(&cluster.map());
+        let mut members = cluster.stored.iter().flat_map(|(_, map)| map.members.values());
+        assert!(members.all(|member| member.slowness.is_none()));
+    }
+}
+
+#[test]
+fn a_long_fill_rests_so_that_a_host_that_is_truly_slow_is_named() {
+    let mut cluster = TestCluster::of(8);
+    cluster.join();
+    cluster.hold_rebuilds(true);
+    cluster.run(ms(1000));
+    cluster.slow_down(3);
+    // One batch of moves ends every second, and there are enough for a minute.
+    for _ in 0..24 {
+        cluster.hold_rebuilds(true);
+        cluster.run(ms(1000));
+        cluster.hold_rebuilds(false);
+        cluster.run(ms(100));
+    }
+    assert_eq!(cluster.slow_nodes(), [3]);
+}
+
+#[test]
 fn when_several_hosts_are_slow_at_once_none_is_named() {
     for (nodes, slow) in [(8, 2), (24, 3), (24, 11)] {
         let mut cluster = TestCluster::of(nodes);
