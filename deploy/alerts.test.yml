@@ -213,18 +213,6 @@ tests:
             exp_annotations:
               summary: "n has restarted three times in 30 minutes. Read its log."
 
-  - interval: 5m
-    input_series:
-      - { series: 'stripewell_node_replay_log_overflows_total{instance="n"}', values: 0 40x48 40+1x48 }
-    alert_rule_test:
-      - { alertname: StripewellReplayLogsOverflow, eval_time: 200m }
-      - alertname: StripewellReplayLogsOverflow
-        eval_time: 460m
-        exp_alerts:
-          - exp_labels: { severity: ticket }
-            exp_annotations:
-              summary: "For 3 hours, nodes have kept staying away too long to be caught up, and have been rebuilt."
-
   - interval: 1m
     input_series:
       - { series: 'stripewell_backup_lag_seconds{instance="a"}', values: 1 1 61 121 1 1 0+60x9 stale }

@@ -131,14 +131,6 @@ groups:
         annotations:
           summary: "Recent writes compress so much worse that rewriting the data would fill the cluster. Add nodes, or find the client that changed."
 
-      # A machine's death overflows the logs once, which is harmless. So this waits for it to recur.
-      - alert: StripewellReplayLogsOverflow
-        expr: sum by (cluster) (increase(stripewell_node_replay_log_overflows_total[1h])) > 0
-        for: 3h
-        labels: { severity: ticket }
-        annotations:
-          summary: "For 3 hours, nodes have kept staying away too long to be caught up, and have been rebuilt."
-
       - alert: StripewellRequestsRefused
         expr: sum by (cluster) (rate(stripewell_node_refusals_total[2m])) > 1
         for: 5m

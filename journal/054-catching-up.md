@@ -1,5 +1,7 @@
 # Catching up: a replay of deltas, not a record of written pages
 
+> **Replaced by [093](093-layers.md):** a holder that returns takes in its heirs' changed pages, and no log is kept.
+
 **Problem.** Every failure was treated as a machine's death. A node of 22 GiB that was paused for 5 s dropped its lanes when it woke, and stood empty through a
 rebuild that was at 91% after 380 s ([052](052-240-machines-and-large-nodes.md)). On 240 machines, four living nodes were evicted in 130 s. A cluster with no spare
 host refused writes for 2, 3, 5 and 9 s after four pauses of 0.8 s, because the node's probation doubled each time and it then had to be filled from nothing.

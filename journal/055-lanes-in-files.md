@@ -1,5 +1,7 @@
 # Lanes that outlive their process
 
+> **Replaced in part by [093](093-layers.md):** no stripe is reopened; each of its holders returns by itself.
+
 **Problem.** A bug or an OOM killer that took three processes lost data for good, though no machine had failed. And to upgrade 240 servers by draining each would take some 15 hours.
 
 Memcached and Aerospike keep shared memory over a clean stop. That is not enough here: the crash is the case that matters, and a parity that is one half-applied delta

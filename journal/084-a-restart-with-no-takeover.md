@@ -1,5 +1,7 @@
 # A restart with no takeover
 
+> **Replaced in part by [093](093-layers.md):** a restart is a return with no heir to take in.
+
 **Problem.** In a rolling upgrade no key should be out for over 0.3 s. With 4 GiB a node, keys were out for 1.1 to 1.7 s, although each node had its lanes back in about a second.
 
 **Where the time went,** for a node of 2.35 GiB, by its log and the controller's:

@@ -1,5 +1,7 @@
 # An empty node in a rebuild
 
+> **Replaced by [093](093-layers.md):** a node that joins takes no part in a rebuild.
+
 **Problem.** A node that is there at a failover is the lightest, and gets the lost lanes. One that comes a moment later, as a restarted process without a state directory does, stood
 empty through the whole rebuild ([052](052-240-machines-and-large-nodes.md)). Afterwards, lanes that had only just been rebuilt were moved to it.
 

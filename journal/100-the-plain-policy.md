@@ -1,5 +1,7 @@
 # The plain policy: half a second of silence, and planned moves for a slow node
 
+> **Replaced in part by [093](093-layers.md):** a replacement spends no protection, so a slow node's parities are replaced at once, and no wait guards a stripe's last slack.
+
 **Problem.** Two rules bought latency with protection. In a calm pod a node was replaced after 0.15 s of silence ([083](083-timeouts-that-follow-the-pod.md)), and a slow
 node was replaced in every stripe that kept k+1 whole lanes ([082](082-slow-nodes.md)). A living node that is replaced counts as a failure until its heir is whole or it has caught up.
 So two deaths at that moment, which the code is meant to survive, lost keys. bcef162, from before both rules, kept them.

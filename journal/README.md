@@ -11,6 +11,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 1. [Takeover and decode](003-takeover-and-decode.md): how a torn stripe is mended.
 1. [Where the built protocol departs from the modelled one](018-where-the-built-protocol-departs.md): what the model missed.
 1. [Leases from the stripe](045-leases-from-the-stripe.md): how a paused node is kept from stale reads.
+1. [Layers](093-layers.md): why a false death costs no protection.
 1. [The simulator](015-the-simulator.md): how we know that any of it works.
 1. [Where the CPU goes, and what would win it back](050-where-the-cpu-goes.md): what a write must cost.
 
@@ -33,20 +34,22 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 ## Nodes that fail, pause and come back
 
+- [093 Layers](093-layers.md). A replaced holder stays in the map, and comes back by taking in what its heirs changed.
+- [092 Saved writes that were lost with two machines dead](092-the-known-losses.md). Each loss lay between two ways back, and the checks believed the nodes. *Replaced in part by [093](093-layers.md).*
 - [011 A detector that is quick on proof and slow on doubt](011-the-detector.md). Proof of death replaces a node at once; silence needs witnesses and time. *Replaced in part by [030](030-overload-without-a-cascade.md) and [101](101-one-estimate-of-trouble.md).*
 - [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out. *Replaced in part by [101](101-one-estimate-of-trouble.md).*
 - [033 Closing a killed node's ports first](033-closing-the-ports-first.md). A killed node's ports close before its memory is freed, so that it does not look frozen.
 - [082 Slow nodes: who is slow, and when to leave it alone](082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [100](100-the-plain-policy.md).*
 - [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](100-the-plain-policy.md) and [101](101-one-estimate-of-trouble.md).*
-- [100 The plain policy](100-the-plain-policy.md). Half a second of silence replaces a node, and slowness never does.
+- [100 The plain policy](100-the-plain-policy.md). Half a second of silence replaces a node, and slowness never does. *Replaced in part by [093](093-layers.md).*
 - [101 One estimate of a pod's trouble](101-one-estimate-of-trouble.md). One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
 - [102 No host is blamed for the store's own traffic](102-the-stores-own-traffic.md). Nobody is named as slow during a transfer; a long fill rests so that a suspect can be judged.
-- [054 Catching up: a replay of deltas, not a record of written pages](054-catching-up.md). A node that comes back is sent a replay of deltas, rather than the pages that changed.
-- [055 Lanes that outlive their process](055-lanes-in-files.md). Lanes live in files on a tmpfs, with an undo log.
+- [054 Catching up: a replay of deltas, not a record of written pages](054-catching-up.md). A node that comes back is sent a replay of deltas, rather than the pages that changed. *Replaced by [093](093-layers.md).*
+- [055 Lanes that outlive their process](055-lanes-in-files.md). Lanes live in files on a tmpfs, with an undo log. *Replaced in part by [093](093-layers.md).*
 - [058 State directories, for operators](058-state-directories-for-operators.md). Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.
 - [059 The price of a state directory](059-the-price-of-a-state-directory.md). Three tunings of the undo log gained nothing. *Replaced in part by [060](060-a-delta-written-once.md).*
 - [060 A delta that is written once](060-a-delta-written-once.md). A lane's log is the only copy of its unsaved deltas.
-- [084 A restart with no takeover](084-a-restart-with-no-takeover.md). A stopped node that is back promptly resumes, with no takeover.
+- [084 A restart with no takeover](084-a-restart-with-no-takeover.md). A stopped node that is back promptly resumes, with no takeover. *Replaced in part by [093](093-layers.md).*
 
 ## Rebuilding
 
@@ -54,7 +57,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [035 Windows that follow the path, and who goes first](035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first.
 - [034 What is left of an outage: the lease and the queue](034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [087 What a rebuild costs](087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
-- [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting.
+- [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](093-layers.md).*
 - [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 
 ## The map and placement

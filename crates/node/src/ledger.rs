@@ -6,7 +6,7 @@
 //! ```text
 //!  |<------------------------------------- bound ---------------------------------->|
 //!  | lanes | process | clients' connections |               allowance               |
-//!                                           |     links     | backup | clients | rest |
+//!                                           |     links     | backup |    clients     |
 //! ```
 //!
 //! To find the surplus, a parity is charged to the owners of its data lanes, and not to its holder.
@@ -53,8 +53,6 @@ pub struct MemoryAccount {
     pub link_bytes: usize,
     /// The deltas and pages that wait for the backup's store.
     pub backup_bytes: usize,
-    /// The deltas that are kept for absent holders.
-    pub replay_log_bytes: usize,
 }
 
 /// The limits that follow from an account. They are worked out again once a second.
@@ -76,10 +74,6 @@ pub struct MemoryBudget {
     pub most_client_bytes: usize,
     /// The deltas that wait for the backup's store.
     pub backup_log_bytes: usize,
-    /// The deltas that are kept for absent holders.
-    pub replay_log_bytes: usize,
-    /// The same, once their stripes are whole again and they could only save planned moves.
-    pub idle_log_bytes: usize,
     /// The holes, beyond the usual share, that the data lanes may have before writes pay for compaction.
     pub hole_bytes: u64,
 }
@@ -90,8 +84,8 @@ impl MemoryBudget {
         Self::of(&MemoryAccount::default(), limits)
     }
 
-    /// Links and the backup have fixed shares of the allowance. A client that sends a long pipeline, and
-    /// the replay logs, may also use what the others leave.
+    /// Links and the backup have fixed shares of the allowance. A client that sends a long pipeline
+    /// may also use what the others leave.
     pub fn of(account: &MemoryAccount, limits: &NodeLimits) -> Self {
         let FixedCosts { process_bytes, connection_bytes, allowance_bytes } = limits.fixed_costs;
         let overhead_bytes = account.held_bytes / LANE_BYTES_PER_OVERHEAD_BYTE;
@@ -102,9 +96,8 @@ impl MemoryBudget {
         let surplus_bytes = credit_bytes.saturating_sub(account.charged_bytes + needed_bytes);
 
         let allowance = (assured_bytes + surplus_bytes / 4) as usize;
-        let [links, backup, clients, rest] = [4, 2, 1, 1].map(|eighths| allowance / 8 * eighths);
-        let used_bytes = account.link_bytes + account.backup_bytes;
-        let unused = |other_bytes| allowance.saturating_sub(used_bytes + other_bytes);
+        let [links, backup, clients] = [4, 2, 2].map(|eighths| allowance / 8 * eighths);
+        let unused_bytes = allowance.saturating_sub(account.link_bytes + account.backup_bytes);
         let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
@@ -114,11 +107,9 @@ impl MemoryBudget {
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
             spare_log_bytes: unsaved_bytes,
             client_bytes: client_bytes.min(limits.client_bytes),
-            most_client_bytes: (unused(rest).max(clients) + connection_bytes as usize)
+            most_client_bytes: (unused_bytes.max(clients) + connection_bytes as usize)
                 .min(2 * limits.client_bytes),
             backup_log_bytes: backup / BACKUP_BYTES_PER_LOGGED_BYTE,
-            replay_log_bytes: unused(account.client_bytes).max(rest),
-            idle_log_bytes: rest,
             hole_bytes: surplus_bytes / 16,
         }
     }
@@ -169,8 +160,7 @@ mod tests {
             let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
             let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
             let client_bytes = self::budget(&busy).most_client_bytes;
-            let replay_bytes = self::budget(&MemoryAccount { client_bytes, ..busy }).replay_log_bytes;
-            let queue_bytes = (link_bytes + backup_bytes + client_bytes + replay_bytes) as u64;
+            let queue_bytes = (link_bytes + backup_bytes + client_bytes) as u64;
             prop_assert!(lane_bytes + lane_bytes / 100 + 24 * MIB + queue_bytes <= budget.bound_bytes);
         }
     }

@@ -95,17 +95,12 @@ impl RepairProgress {
 
 /// What is being done for nodes that are away, or have come back.
 pub fn catch_up_facts(ClusterStatus { repair, memory, .. }: &ClusterStatus) -> Vec<String> {
-    let overflows = repair.replay_log_overflows as usize;
     let facts = [
         (repair.catching_up_lanes > 0).then(|| {
             format!("{} being given back, with no rebuild", count(repair.catching_up_lanes, "lane"))
         }),
         (memory.dormant > 0)
-            .then(|| format!("{} held by nodes that have come back", bytes(memory.dormant))),
-        (memory.replay_logs > 0)
-            .then(|| format!("{} of replay logs for absent nodes", bytes(memory.replay_logs))),
-        (overflows > 0)
-            .then(|| format!("{} dropped for want of room", count(overflows, "replay log"))),
+            .then(|| format!("{} kept for nodes to come back to", bytes(memory.dormant))),
     ];
     facts.into_iter().flatten().collect()
 }

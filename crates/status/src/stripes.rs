@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
+use cluster::{
+    ClusterMap, ErasureCode, HashSlot, Holder, LaneId, Layer, NodeId, SlotRange, Stripe,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Health, NodeStatus};
@@ -80,6 +82,8 @@ pub(crate) struct StripeSummary {
     pub stripes: Vec<StripeStatus>,
     pub lost_slots: Vec<SlotRange>,
     pub doubtful_slots: Vec<SlotRange>,
+    /// The lanes of halted stripes whose layers are all on living nodes, and wait to be put together.
+    pub layered_lanes: Vec<LaneId>,
 }
 
 pub(crate) fn summarize_stripes(
@@ -94,14 +98,19 @@ pub(crate) fn summarize_stripes(
         }
     }
     let undecodable: BTreeSet<_> = undecodable.iter().collect();
-    let (mut lost_slots, mut doubtful_slots) = (Vec::new(), Vec::new());
+    let (mut lost_slots, mut doubtful_slots, mut layered_lanes) =
+        (Vec::new(), Vec::new(), Vec::new());
     for &range in &map.slots {
-        let owner = map.owner(range.lane);
-        let NodeStatus { living, away, .. } = nodes[&owner.node];
+        let (stripe, owner) = (map.stripe(range.lane.stripe), map.owner(range.lane));
         match stripes[usize::from(range.lane.stripe.0)].health {
             _ if undecodable.contains(&range.lane) => lost_slots.push(range),
-            _ if owner.whole && living => {}
-            Health::Unavailable if away || !owner.whole => lost_slots.push(range),
+            _ if owner.whole && nodes[&owner.node].living => {}
+            Health::Unavailable if !is_at_hand(stripe, range.lane.place, |it| !nodes[&it].away) => {
+                lost_slots.push(range)
+            }
+            _ if stripe.halted && is_at_hand(stripe, range.lane.place, |it| nodes[&it].living) => {
+                layered_lanes.push(range.lane)
+            }
             Health::Unavailable | Health::Unknown => doubtful_slots.push(range),
             _ => {}
         }
@@ -109,7 +118,16 @@ pub(crate) fn summarize_stripes(
     for range in &lost_slots {
         stripes[usize::from(range.lane.stripe.0)].health = Health::Unavailable;
     }
-    StripeSummary { stripes, lost_slots, doubtful_slots }
+    StripeSummary { stripes, lost_slots, doubtful_slots, layered_lanes }
+}
+
+/// Whether a place is whole, or can be made so from its layers, on nodes that are `present`.
+fn is_at_hand(stripe: &Stripe, place: u8, present: impl Fn(NodeId) -> bool) -> bool {
+    // A holder that is still returning in a halted stripe may not be able to pass over a stand-in.
+    let is_returning = stripe.places[usize::from(place)].is_some_and(|it| it.is_returning());
+    let stack = stripe.stack(place);
+    let layers = if stripe.halted && is_returning { stack } else { Layer::needed(stack) };
+    !layers.is_empty() && layers.iter().all(|layer| present(layer.node))
 }
 
 fn stripe_status(
@@ -119,14 +137,16 @@ fn stripe_status(
 ) -> StripeStatus {
     let living = |node| nodes[&node].living;
     let placed = || stripe.places.iter().flatten();
-    let sound = || placed().filter(|holder| holder.whole && living(holder.node));
+    let places = || 0..stripe.places.len() as u8;
+    let sound = || places().filter(|&place| is_at_hand(stripe, place, living));
     let spare = sound().count() as i8 - map.code.k as i8;
     // A stand-in fails together with another lane, so it adds no slack.
-    let slack = (spare - sound().filter(|holder| holder.stand_in).count() as i8).max(spare.min(0));
+    let stand_ins = sound().filter(|&place| stripe.stack(place)[0].stand_in).count();
+    let slack = (spare - stand_ins as i8).max(spare.min(0));
 
     let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
-    let maybe_sound = placed().filter(|holder| holder.whole && !nodes[&holder.node].away);
+    let maybe_sound = places().filter(|&place| is_at_hand(stripe, place, |it| !nodes[&it].away));
     let health = if slack < 0 && maybe_sound.count() >= usize::from(map.code.k) {
         Health::Unknown
     } else if slack < 0 || stripe.halted {

@@ -55,12 +55,17 @@ pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
     }
 }
 
-/// The holders by place: `?` marks one that is not whole, `~` a stand-in, and `*` a new
-/// incarnation.
+/// The holders by place: `?` marks one that is not whole, `~` a stand-in, `^` one that has returned,
+/// and `*` a new incarnation. The layers below a holder follow it in brackets.
 fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     let name = |holder: Holder| {
         let new = holder.incarnation == map.version();
-        let marks = [(!holder.whole, '?'), (holder.stand_in, '~'), (new, '*')];
+        let marks = [
+            (!holder.whole, '?'),
+            (holder.stand_in, '~'),
+            (holder.has_returned(), '^'),
+            (new, '*'),
+        ];
         let marks: String = marks.iter().filter(|(on, _)| *on).map(|(_, mark)| mark).collect();
         format!("{:?}{marks}", NodeAddress::of(holder.node, map))
     };
@@ -68,6 +73,11 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     for (place, holder) in stripe.places.iter().enumerate() {
         let bar = if place == usize::from(map.code.k) { " |" } else { "" };
         let _ = write!(text, "{bar} {}", holder.map_or("-".into(), name));
+        let layers =
+            Vec::from_iter(stripe.layers_of(place as u8).map(|it| NodeAddress::of(it.node, map)));
+        if !layers.is_empty() {
+            let _ = write!(text, "{layers:?}");
+        }
     }
     if let Some(incoming) = stripe.incoming {
         let _ = write!(text, ", place {} moves to {}", incoming.place, name(incoming.holder));

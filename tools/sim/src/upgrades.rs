@@ -60,7 +60,12 @@ fn lanes_kept_by(world: &World, actor: ActorId) -> usize {
 fn roll_out(world: &mut World, actors: impl IntoIterator<Item = ActorId>, release: ReleaseMix) {
     for actor in actors {
         world.set_load_level(LoadLevel::Steady);
-        let taken_back = |world: &World| world.reached[RarePath::LaneTakenBack as usize];
+        let taken_back = |world: &World| {
+            [RarePath::LaneTakenBack, RarePath::LaneResumed]
+                .map(|it| world.reached[it as usize])
+                .iter()
+                .sum::<u64>()
+        };
         let (before, held) = (taken_back(world), lanes_kept_by(world, actor));
         restart(world, actor, release);
         world.await_recovery().unwrap();
@@ -93,7 +98,7 @@ fn a_cluster_is_upgraded_and_rolled_back_until_its_version_is_raised() {
 #[test]
 fn a_cluster_is_upgraded_and_rolled_back_in_place_on_its_state_directories() {
     let world = upgrade_and_roll_back(cluster(true));
-    assert!(world.reached[RarePath::LaneTakenBack as usize] > 0);
+    assert!(world.reached[RarePath::LaneResumed as usize] > 0);
 }
 
 fn upgrade_and_roll_back(mut world: World) -> World {

@@ -112,7 +112,6 @@ fn memory(
     report.field("mem_parity", memory.parity);
     report.field("mem_buffers", memory.buffers);
     report.field("mem_tracking", context.shared.observers.tracker.held_bytes());
-    report.field("mem_replay_logs", memory.replay_logs);
     report.field("mem_dormant", memory.dormant);
     report.field("mem_state_files", memory.state_files);
     if let Some(room) = memory.room {
@@ -166,7 +165,6 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("key_refusals", stats.refusals);
     report.field("repair_pending_bytes", stats.repair_pending_bytes);
     report.field("repair_done_bytes", stats.repair_done_bytes);
-    report.field("replay_log_overflows", stats.replay_log_overflows);
     report.field("unkept_lanes", stats.unkept_lanes);
     report.field("damaged_data_pages", stats.damaged_data_pages);
     report.field("damaged_parity_pages", stats.damaged_parity_pages);

@@ -99,13 +99,10 @@ fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
     let status = busy(&samples::troubled(samples::map(8, 64), 0));
     let document = browse("catching-up", samples::with_departed(samples::catching_up(status)));
     for text in
-        ["card catching-up", "card rebuilding", "40 lanes being given back", "2.00 GiB held by"]
+        ["card catching-up", "card rebuilding", "40 lanes being given back", "2.00 GiB kept for"]
     {
         assert!(document.contains(text), "the page lacks {text:?}");
     }
-    assert!(
-        document.contains("9.00 MiB of replay logs") && document.contains("3 replay logs dropped")
-    );
     assert_eq!(document.matches(">state directory<").count(), 7);
     assert!(document.contains("7 s left") && document.contains("dead</em> for 10 min"));
 }

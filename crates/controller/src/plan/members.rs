@@ -59,8 +59,8 @@ pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
     if departed.is_empty() {
         return;
     }
-    let lanes = builder.map.lane_counts();
-    for node in departed.iter().filter(|node| !lanes.contains_key(node)) {
+    let needed: BTreeSet<_> = builder.map.stripes.iter().flat_map(Stripe::nodes).collect();
+    for node in departed.iter().filter(|node| !needed.contains(node)) {
         builder.map.members.remove(node);
     }
 }

@@ -75,21 +75,16 @@ fn a_short_pause_costs_nothing() {
 }
 
 #[test]
-fn the_last_slack_goes_only_to_long_silence() {
-    let mut cluster = TestCluster::of(8);
+fn two_silent_nodes_are_both_replaced_and_two_others_may_still_die() {
+    let mut cluster = TestCluster::of(9);
     cluster.hold_rebuilds(true);
     cluster.set([0, 1], Paused);
-    cluster.run(ms(9000));
-    assert_eq!(holders_where(&cluster.map(), |it| it.node.0 == 0), cluster.lanes(0));
-    assert!(cluster.lanes(0) > 0);
-    assert!(
-        cluster.map().stripes.iter().all(|it| it.placed().filter(|(_, it)| it.whole).count() >= 5)
-    );
-
-    assert!(
-        cluster.until("both are replaced", |cluster| cluster.lanes(0) + cluster.lanes(1) == 0)
-            < ms(2000)
-    );
+    cluster.until("both are replaced", |cluster| cluster.lanes(0) + cluster.lanes(1) == 0);
+    cluster.set([2, 3], Killed);
+    cluster.run(ms(60_000));
+    cluster.set([0, 1], Running);
+    cluster.hold_rebuilds(false);
+    cluster.settle();
 }
 
 #[test]
@@ -186,6 +181,7 @@ fn a_node_that_keeps_failing_waits_longer_each_time() {
     let relapse = |cluster: &mut TestCluster| {
         cluster.set([3], Paused);
         cluster.until("it is replaced", |cluster| cluster.lanes(3) == 0);
+        cluster.nodes[3].pages.clear();
         cluster.set([3], Running);
         cluster.until("it has lanes again", |cluster| cluster.lanes(3) > 0)
     };
@@ -232,7 +228,7 @@ fn controllers_on_two_sides_of_a_partition_do_not_fight() {
 }
 
 #[test]
-fn an_unfinished_parity_restarts_when_a_data_lane_changes_owner() {
+fn an_unfinished_parity_goes_on_when_a_data_lane_changes_owner() {
     let mut cluster = TestCluster::of(9);
     cluster.hold_rebuilds(true);
     cluster.set([0], Killed);
@@ -241,18 +237,17 @@ fn an_unfinished_parity_restarts_when_a_data_lane_changes_owner() {
     cluster.set([1], Killed);
     cluster.until("it is replaced", |cluster| cluster.lanes(1) == 0);
 
-    let mut restarts = 0;
+    let mut survivors = 0;
     for (was, is) in first.stripes.iter().zip(&cluster.map().stripes) {
         let lost_owner = was.placed().any(|(place, it)| place < 4 && it.node == NodeId(1));
         for (place, parity) in
             was.placed().filter(|(place, it)| *place >= 4 && it.node != NodeId(1))
         {
-            let has_restarted = is.places[usize::from(place)] != Some(parity);
-            assert_eq!(has_restarted, lost_owner && !parity.whole);
-            restarts += usize::from(has_restarted);
+            assert_eq!(is.places[usize::from(place)], Some(parity));
+            survivors += usize::from(lost_owner && !parity.whole);
         }
     }
-    assert!(restarts > 0);
+    assert!(survivors > 0);
 }
 
 #[test]

@@ -129,7 +129,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
     let mut cluster = TestCluster::of(8);
     cluster.set(0..8, Killed);
     cluster.restart_controllers();
-    (0..8).for_each(|node| cluster.restart(node));
+    (0..8).for_each(|node| _ = cluster.restart(node));
     cluster.run(ms(20_000));
     assert_eq!(cluster.status().health, Health::Unavailable);
     assert_eq!(cluster.status().lost_slots, cluster.map().slots);

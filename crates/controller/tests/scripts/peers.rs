@@ -150,7 +150,7 @@ fn a_replaced_host_of_four_nodes_has_few_peers() {
     cluster.set(0..4, Killed);
     cluster.settle();
     assert_few_peers("without the host", &cluster, 10.0);
-    (0..4).for_each(|node| cluster.restart(node));
+    (0..4).for_each(|node| _ = cluster.restart(node));
     cluster.settle();
     assert_few_peers("with its replacement", &cluster, 10.0);
 }

@@ -26,12 +26,6 @@ impl TestCluster {
         let map = self.map();
         map.members.iter().filter(|(_, it)| it.slowness.is_some()).map(|(it, _)| it.0).collect()
     }
-
-    /// The fewest whole lanes that any stripe has had.
-    fn fewest_whole(&self) -> usize {
-        let stripes = self.stored.iter().flat_map(|(_, map)| &map.stripes);
-        stripes.map(|it| it.placed().filter(|(_, it)| it.whole).count()).min().unwrap()
-    }
 }
 
 #[test]
@@ -74,10 +68,17 @@ fn a_node_that_is_late_for_its_own_timers_is_told_from_one_with_a_slow_network()
 fn slowness_never_costs_protection() {
     for m in [1, 2] {
         let code = ErasureCode { k: 4, m };
-        let mut cluster = TestCluster::formed(code, (0..8).map(|n| profile(n, 1, None)));
-        cluster.slow_down(3);
-        cluster.until("it is empty", |cluster| cluster.lanes(3) == 0);
-        assert_eq!(cluster.fewest_whole(), code.width());
+        for (delay_ms, first) in [(200, 0), (400, 4), (2000, 1), (6000, 6)] {
+            let mut cluster = TestCluster::formed(code, (0..9).map(|n| profile(n, 1, None)));
+            cluster.hold_rebuilds(true);
+            cluster.slow_down(3);
+            cluster.run(ms(delay_ms));
+            assert_eq!(cluster.status().slack, m as i8);
+            cluster.set(first..first + usize::from(m), Killed);
+            cluster.run(ms(1000));
+            cluster.hold_rebuilds(false);
+            cluster.settle();
+        }
     }
 }
 

@@ -1,45 +1,78 @@
 //! One stripe's leases, against an adversary who runs the controller, the network and the clocks.
 //!
-//! No lane has any data, so only the lease rules make one holder wait for another. The controller
-//! makes any legal change to the map, however healthy the nodes are. If the erasure code is wide
-//! enough to tolerate it, the store is also restored from old copies, so that the map forks.
+//! No lane has any data, so only the lease rules make one holder wait for another. If the erasure code
+//! is wide enough to tolerate it, the store is also restored from old copies, so that the map forks.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cluster::{
-    ClusterId, ClusterMap, ClusterSettings, ErasureCode, Holder, LaneId, MapVersion, Member,
-    MemberState, MonoTime, NodeId, NodeProfile, PlannedMove, PodId, Stripe, StripeId,
-    VersionHistory,
-};
+use cluster::{ClusterMap, ErasureCode, LaneId, MapVersion, MonoTime, NodeId, StripeId};
 use fastrand::Rng;
 use stripewell_lease::{LeaseMessage, LeaseMode, LeaseTable};
+
+use crate::controller::first_map;
 
 /// How many microseconds a node's clock counts in a true millisecond. The fast rate is a sixth
 /// above the slow one.
 const CLOCK_RATES: [u64; 2] = [900, 1050];
 
-pub struct World {
-    rng: Rng,
-    now_ms: u64,
-    /// Every version so far. The map at index i has version i.
-    maps: Vec<ClusterMap>,
-    /// The version that the store holds.
-    stored: usize,
-    nodes: Vec<Node>,
-    links: BTreeMap<(usize, usize), VecDeque<LeaseMessage>>,
-    /// For each data place, the versions at which its owners were appointed, and when each of those
-    /// first served.
-    first_served_ms: Vec<BTreeMap<usize, Option<u64>>>,
-    pub served: u64,
-    pub served_by_successors: u64,
+/// The ways in which a holder may come back.
+#[derive(Clone, Copy, Debug)]
+pub struct Comebacks {
+    /// A node is restarted on its state directory. It keeps its pages and its map, has a new id, and
+    /// forgets what it has granted.
+    pub restarts: bool,
+    /// A replaced holder stays in the map as a layer, and may be given its place back.
+    pub returns: bool,
 }
 
-struct Node {
-    leases: LeaseTable,
-    map: usize,
+impl Comebacks {
+    pub fn any(self) -> bool {
+        self.restarts || self.returns
+    }
+}
+
+/// The messages in flight, each with its sender and its receiver.
+type Link = VecDeque<(NodeId, NodeId, Message)>;
+
+pub struct World {
+    pub rng: Rng,
+    pub comebacks: Comebacks,
+    now_ms: u64,
+    longest_step_ms: u64,
+    /// Every version so far. The map at index i has version i.
+    pub maps: Vec<ClusterMap>,
+    /// The version that the store holds.
+    pub stored: usize,
+    /// The process that runs on each machine.
+    pub nodes: Vec<Node>,
+    /// The messages between two machines, each with its sender and its addressee.
+    links: BTreeMap<(usize, usize), Link>,
+    /// For each data place, the versions at which its owners were appointed, and when each of those
+    /// first served.
+    pub first_served_ms: Vec<BTreeMap<usize, Option<u64>>>,
+    pub served: u64,
+    pub served_by_successors: u64,
+    pub served_after_comebacks: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Message {
+    Lease(LeaseMessage),
+    /// From a data lane's former owner to the holder of this incarnation, which the sender's map has.
+    Handover {
+        lane: LaneId,
+        incarnation: MapVersion,
+        map: MapVersion,
+    },
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub leases: LeaseTable,
+    pub map: usize,
     clock_rate: u64,
     /// Isolated nodes talk only to each other, and get no maps from the controller.
-    is_isolated: bool,
+    pub is_isolated: bool,
     /// The node receives no messages until this time.
     deaf_until_ms: u64,
 }
@@ -50,10 +83,11 @@ struct Node {
 pub struct StaleRead;
 
 impl World {
-    pub fn new(seed: u64, mode: LeaseMode) -> Self {
+    pub fn new(seed: u64, mode: LeaseMode, comebacks: Comebacks) -> Self {
         let mut rng = Rng::with_seed(seed);
         let code = ErasureCode { k: rng.u8(2..=4), m: rng.u8(1..=3) };
         let node = |index| Node {
+            id: NodeId(index as u64),
             leases: LeaseTable::new(NodeId(index as u64), mode),
             map: 0,
             clock_rate: match mode {
@@ -64,9 +98,13 @@ impl World {
             deaf_until_ms: 0,
         };
         let nodes: Vec<Node> = (0..code.width() + 3).map(node).collect();
+        // A comeback takes several changes of the map, which must fit in one lease to do harm.
+        let longest_step_ms = if comebacks.any() { [1, 1, 2, 7][rng.usize(..4)] } else { 7 };
         let mut world = Self {
             rng,
+            comebacks,
             now_ms: 1,
+            longest_step_ms,
             maps: vec![first_map(code, nodes.len())],
             stored: 0,
             nodes,
@@ -74,19 +112,24 @@ impl World {
             first_served_ms: vec![[(0, None)].into(); code.k.into()],
             served: 0,
             served_by_successors: 0,
+            served_after_comebacks: 0,
         };
         (0..world.nodes.len()).for_each(|node| _ = world.give_map(node, 0));
         world
     }
 
     pub fn step(&mut self) -> Result<(), StaleRead> {
-        self.now_ms += self.rng.u64(1..8);
+        self.now_ms += self.rng.u64(1..=self.longest_step_ms);
         let node = self.rng.usize(..self.nodes.len());
         match self.rng.usize(..100) {
             0..2 => self.nodes.iter_mut().for_each(|it| it.is_isolated = self.rng.usize(..3) == 0),
             2..6 => self.nodes[node].deaf_until_ms = self.now_ms + self.rng.u64(..150),
             6 if self.maps[0].code.bears_forks() => self.restore_store(),
-            7..30 => self.change_map(node),
+            7..30 => self.change_map(self.nodes[node].id),
+            30..32 if self.comebacks.restarts => self.restart(node),
+            32..48 if self.comebacks.any() => self.change_layers(),
+            48..50 if self.comebacks.any() => self.isolate_only(node),
+            50..80 if self.comebacks.any() => self.hurry(self.nodes[node].id),
             _ => {}
         }
         for node in 0..self.nodes.len() {
@@ -98,7 +141,7 @@ impl World {
             let now = self.clock(node);
             self.nodes[node].leases.handle_turn(now);
             while let Some((to, message)) = self.nodes[node].leases.poll_message() {
-                self.links.entry((node, to.0 as usize)).or_default().push_back(message);
+                self.send(node, to, Message::Lease(message));
             }
             while self.nodes[node].leases.poll_ready().is_some() {}
         }
@@ -109,20 +152,39 @@ impl World {
         MonoTime(self.now_ms * self.nodes[node].clock_rate)
     }
 
-    fn descends(&self, later: usize, earlier: usize) -> bool {
+    pub fn descends(&self, later: usize, earlier: usize) -> bool {
         self.maps[later].history.includes(MapVersion(earlier as u64))
     }
 
-    fn restore_store(&mut self) {
-        let steps = self.rng.usize(1..8);
-        let past = (0..=self.stored).rev().filter(|&version| self.descends(self.stored, version));
-        self.stored = past.take(steps).last().unwrap();
+    pub fn machine_of(&self, node: NodeId) -> usize {
+        node.0 as usize % self.nodes.len()
+    }
+
+    /// The id of the process that now has what `node` had.
+    pub fn present_id(&self, node: NodeId) -> NodeId {
+        self.nodes[self.machine_of(node)].id
+    }
+
+    fn isolate_only(&mut self, machine: usize) {
+        (0..).zip(&mut self.nodes).for_each(|(index, it)| it.is_isolated = index == machine);
+    }
+
+    fn restart(&mut self, machine: usize) {
+        let id = NodeId(self.nodes[machine].id.0 + self.nodes.len() as u64);
+        self.nodes[machine].id = id;
+        self.nodes[machine].leases.reset(id);
+    }
+
+    fn send(&mut self, from: usize, to: NodeId, message: Message) {
+        let link = self.links.entry((from, self.machine_of(to))).or_default();
+        link.push_back((self.nodes[from].id, to, message));
     }
 
     /// Offers a map to a node, which accepts only descendants of its own. Returns whether it then
     /// has `version`.
     fn give_map(&mut self, index: usize, version: usize) -> bool {
         if self.descends(version, self.nodes[index].map) {
+            (0..self.maps[0].code.k).for_each(|place| self.hand_over(index, place, version));
             let (now, node) = (self.clock(index), &mut self.nodes[index]);
             node.map = version;
             node.leases.handle_map(&self.maps[version], now);
@@ -130,19 +192,57 @@ impl World {
         self.descends(self.nodes[index].map, version)
     }
 
+    /// Sends a handover if `version` moves the node's lane, or gives it back from this established heir.
+    fn hand_over(&mut self, index: usize, place: u8, version: usize) {
+        let (node, lane) = (&self.nodes[index], LaneId { stripe: StripeId(0), place });
+        let (before, after) = (&self.maps[node.map], &self.maps[version]);
+        let (owner, successor) = (before.owner(lane), after.owner(lane));
+        let incarnation = successor.incarnation;
+        let is_move =
+            before.stripes[0].incoming.is_some_and(|it| it.holder.incarnation == incarnation);
+        let is_return = successor.is_returning()
+            && node.leases.is_established(lane)
+            && after.stripes[0].layers_of(place).last().is_some_and(|it| it.origin == owner.origin);
+        if owner.node == node.id && (is_move || is_return) {
+            let map = after.version();
+            self.send(index, successor.node, Message::Handover { lane, incarnation, map });
+        }
+    }
+
     fn take_messages(&mut self, to: usize) {
         for from in 0..self.nodes.len() {
             let is_open = self.nodes[from].is_isolated == self.nodes[to].is_isolated
                 && self.nodes[to].deaf_until_ms <= self.now_ms;
             while is_open
-                && let Some(&message) = self.links.entry((from, to)).or_default().front()
-                && message.min_map_version().is_none_or(|it| self.give_map(to, it.0 as usize))
+                && let Some(&(sender, addressee, message)) =
+                    self.links.entry((from, to)).or_default().front()
+                && (addressee != self.nodes[to].id || self.deliver(sender, to, message))
             {
                 self.links.entry((from, to)).or_default().pop_front();
-                let (now, node) = (self.clock(to), &mut self.nodes[to]);
-                node.leases.handle_message(NodeId(from as u64), message, &self.maps[node.map], now);
             }
         }
+    }
+
+    /// Returns false if the message is of a map that the node cannot follow.
+    fn deliver(&mut self, from: NodeId, to: usize, message: Message) -> bool {
+        let version = match message {
+            Message::Lease(message) => message.min_map_version(),
+            Message::Handover { map, .. } => Some(map),
+        };
+        if version.is_some_and(|it| !self.give_map(to, it.0 as usize)) {
+            return false;
+        }
+        let (now, node) = (self.clock(to), &mut self.nodes[to]);
+        let map = &self.maps[node.map];
+        match message {
+            Message::Lease(message) => node.leases.handle_message(from, message, map, now),
+            Message::Handover { lane, incarnation, .. } => {
+                if map.owner(lane).incarnation == incarnation {
+                    node.leases.handle_handover(lane, now);
+                }
+            }
+        }
+        true
     }
 
     /// Offers a request, which may have waited a while, to each lane that the node thinks it owns.
@@ -164,108 +264,9 @@ impl World {
             served.get_or_insert(self.now_ms);
             self.served += 1;
             self.served_by_successors += u64::from(appointed > 0);
+            self.served_after_comebacks +=
+                u64::from(self.maps[node.map].owner(lane).has_returned());
         }
         Ok(())
-    }
-
-    /// Makes one legal change to the map. If the change needs a new holder, that is `node`.
-    fn change_map(&mut self, node: usize) {
-        let mut map = self.maps[self.stored].clone();
-        let (version, k) = (self.maps.len(), usize::from(map.code.k));
-        let (node, incarnation) = (NodeId(node as u64), MapVersion(version as u64));
-        let stripe = &mut map.stripes[0];
-        let stand_in = stripe.holders().any(|(_, holder)| holder.node == node);
-        let newcomer = Holder { node, incarnation, whole: false, stand_in, reopened_from: None };
-        let place = self.rng.usize(..stripe.places.len());
-        let others_whole = stripe.placed().filter(|&(at, it)| it.whole && usize::from(at) != place);
-        let may_replace = others_whole.count() >= k;
-
-        match (self.rng.usize(..6), stripe.incoming) {
-            (0 | 1, _) if may_replace => {
-                stripe.incoming = None;
-                stripe.places[place] = Some(newcomer).filter(|_| place < k || !stand_in);
-            }
-            (2 | 3, None) if !stand_in && stripe.places[place].is_some() => {
-                stripe.incoming =
-                    Some(PlannedMove { place: place as u8, holder: newcomer, has_pages: false });
-            }
-            (_, Some(PlannedMove { place, holder, .. })) if self.reports_whole(place, holder) => {
-                stripe.places[usize::from(place)] = Some(Holder { whole: true, ..holder });
-                stripe.incoming = None;
-            }
-            _ => {
-                for (place, holder) in (0..).zip(&mut stripe.places) {
-                    holder.iter_mut().for_each(|it| it.whole |= self.reports_whole(place, *it));
-                }
-            }
-        }
-        let before = &self.maps[self.stored].stripes[0];
-        if stripe != before {
-            for (place, owners) in self.first_served_ms.iter_mut().enumerate() {
-                let incarnation = |stripe: &Stripe| stripe.places[place].map(|it| it.incarnation);
-                owners.extend(
-                    (incarnation(stripe) != incarnation(before)).then_some((version, None)),
-                );
-            }
-            stripe.epoch = incarnation;
-        }
-        let runs = [Vec::from(map.history), vec![(incarnation, incarnation)]].concat();
-        map.history = VersionHistory::try_from(runs).unwrap();
-        self.maps.push(map);
-        self.stored = version;
-    }
-
-    fn reports_whole(&self, place: u8, holder: Holder) -> bool {
-        let node = &self.nodes[holder.node.0 as usize];
-        self.descends(node.map, holder.incarnation.0 as usize)
-            && self.descends(self.stored, node.map)
-            && node.leases.is_recognized(LaneId { stripe: StripeId(0), place })
-    }
-}
-
-fn first_map(code: ErasureCode, nodes: usize) -> ClusterMap {
-    let [client_address, peer_address, host] = [(); 3].map(|()| String::new());
-    let profile = NodeProfile {
-        keeps_lanes: false,
-        client_address,
-        peer_address,
-        host,
-        rack: None,
-        memory_bytes: None,
-        versions: cluster::VersionRange::SUPPORTED,
-    };
-    let member =
-        Member { profile, pod: PodId(0), state: MemberState::Up, draining: false, slowness: None };
-    let holder = |node| Holder {
-        node,
-        incarnation: MapVersion(0),
-        whole: true,
-        stand_in: false,
-        reopened_from: None,
-    };
-    let places = (0..code.width() as u64).map(|node| Some(holder(NodeId(node)))).collect();
-    ClusterMap {
-        cluster: ClusterId(1),
-        history: VersionHistory::starting_at(MapVersion(0)),
-        code,
-        seed: 0,
-        settings: ClusterSettings {
-            repair_bytes_per_s: 1,
-            compression: cluster::CompressionMode::Fast,
-            scrub_round: 0,
-            cluster_version: cluster::ProtocolVersion::NEWEST,
-            backup: None,
-            restore: None,
-            departures: Default::default(),
-        },
-        members: (0..nodes as u64).map(|node| (NodeId(node), member.clone())).collect(),
-        stripes: vec![Stripe {
-            epoch: MapVersion(0),
-            pod: PodId(0),
-            places,
-            incoming: None,
-            halted: false,
-        }],
-        slots: Vec::new(),
     }
 }

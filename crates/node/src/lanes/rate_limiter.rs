@@ -6,8 +6,6 @@ use cluster::MonoTime;
 
 /// The bucket holds the tokens of this much time.
 const TOKEN_BUCKET_BURST: Duration = Duration::from_millis(4);
-/// How far replays may overdraw the bucket. It is more than the debt that one span of a rebuild leaves.
-const REPLAY_OVERDRAFT_BYTES: i64 = 512 << 10;
 
 pub struct RepairRateLimiter {
     /// The rate that the operator has set.
@@ -19,8 +17,6 @@ pub struct RepairRateLimiter {
     refilled_at: MonoTime,
     /// What may still be sent in this turn. It keeps turns short for the clients.
     turn_bytes: i64,
-    /// How much debt the sender that has its turn may leave before it is throttled.
-    overdraft_bytes: i64,
 }
 
 impl RepairRateLimiter {
@@ -31,7 +27,6 @@ impl RepairRateLimiter {
             token_bytes: 0,
             refilled_at: now,
             turn_bytes: 0,
-            overdraft_bytes: 0,
         }
     }
 
@@ -60,36 +55,12 @@ impl RepairRateLimiter {
         self.is_throttled().then(|| self.refilled_at + wait)
     }
 
-    /// Lets replays go ahead of the debt that a rebuild has left. At a low rate it takes seconds to pay,
-    /// and the replay is what makes the rest of the rebuild needless. The rebuild pays for both.
-    pub fn set_replaying(&mut self, is_replaying: bool) {
-        self.overdraft_bytes = if is_replaying { REPLAY_OVERDRAFT_BYTES } else { 0 };
-    }
-
     pub fn is_throttled(&self) -> bool {
-        self.token_bytes + self.overdraft_bytes <= 0 || self.turn_bytes <= 0
+        self.token_bytes <= 0 || self.turn_bytes <= 0
     }
 
     pub fn record_sent(&mut self, bytes: usize) {
         self.token_bytes -= bytes as i64;
         self.turn_bytes -= bytes as i64;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_replay_does_not_wait_for_the_debt_of_a_rebuild_but_its_own_is_bounded() {
-        let mut limiter = RepairRateLimiter::new(MonoTime::default());
-        limiter.begin_turn(1.0, 4 << 20, MonoTime::default());
-        limiter.record_sent(256 << 10);
-        assert!(limiter.is_throttled());
-
-        limiter.set_replaying(true);
-        assert!(!limiter.is_throttled());
-        limiter.record_sent(256 << 10);
-        assert!(limiter.is_throttled());
     }
 }

@@ -12,8 +12,10 @@
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::Owner;
+use crate::LaneIo;
 use crate::geometry::PageSpan;
-use crate::pages::{PageBuf, PageSlice};
+use crate::log::ALL_PAGES;
+use crate::pages::{PageBuf, PageSlice, checksum_range};
 
 pub struct Residual {
     /// The parity's row in the code's matrix: its place minus k.
@@ -48,7 +50,12 @@ impl Owner {
     /// For a group that n lanes lack, this tries every choice of n residuals that includes the
     /// latest. The other choices were tried when the earlier residuals arrived. So a corrupt parity
     /// is bypassed if enough others remain.
-    pub(super) fn solve(&mut self, residuals: &[Residual], wanted: u64) -> u64 {
+    pub(super) fn solve(
+        &mut self,
+        residuals: &[Residual],
+        wanted: u64,
+        io: &mut dyn LaneIo,
+    ) -> u64 {
         let (latest, mut untried, mut solved) = (residuals.len() - 1, wanted, 0);
         while untried != 0 {
             let (pages, lanes) =
@@ -58,7 +65,7 @@ impl Owner {
             for choice in (1 << latest..2 << latest).filter(is_enough) {
                 let chosen = residuals.iter().zip(0..).filter(|(_, i)| choice >> i & 1 != 0);
                 let chosen: Vec<_> = chosen.map(|(residual, _)| residual).collect();
-                solved |= self.solve_with(&chosen, &lanes, pages & !solved);
+                solved |= self.solve_with(&chosen, &lanes, pages & !solved, io);
             }
         }
         solved
@@ -66,7 +73,13 @@ impl Owner {
 
     /// Solves one choice of residuals for the pages in `pages` that exactly `lanes` lack in all of
     /// them. Installs the pages that pass their checksums, and returns their mask.
-    fn solve_with(&mut self, residuals: &[&Residual], lanes: &[usize], pages: u64) -> u64 {
+    fn solve_with(
+        &mut self,
+        residuals: &[&Residual],
+        lanes: &[usize],
+        pages: u64,
+        io: &mut dyn LaneIo,
+    ) -> u64 {
         let (place, span) = (usize::from(self.place), residuals[0].pages.span());
         let pages = residuals.iter().fold(pages, |pages, it| pages & it.pages_of(lanes, place));
         if pages == 0 {
@@ -81,15 +94,24 @@ impl Owner {
         {
             buf.add_slice(factor, residual.pages.slice(span));
         }
-        self.install_pages(&buf, pages)
+        self.install_pages(&buf, pages, io)
     }
 
     /// Installs those of the `pages` in `buf` that match their checksums, and returns their mask.
-    pub(super) fn install_pages(&mut self, buf: &PageBuf, pages: u64) -> u64 {
+    pub(super) fn install_pages(&mut self, buf: &PageBuf, pages: u64, io: &mut dyn LaneIo) -> u64 {
         let span = buf.span();
         self.pages.populate(span);
+        // With its old checksum a page stays absent after a kill, whatever its bytes are.
+        let checksums = span.pages_in(pages).map(checksum_range);
+        self.log.save_old_bytes(checksums, &mut self.pages, &mut io.shared_buffers().undo);
         let is_installed = |&page: &u32| self.install_page(page, buf.slice(PageSpan::page(page)));
-        span.pages_in(pages).filter(is_installed).fold(0, |mask, page| mask | span.bit(page))
+        let installed = span.pages_in(pages).filter(is_installed);
+        let mask = installed.fold(0, |mask, page| mask | span.bit(page));
+        if self.absent.is_empty() {
+            self.log.progress.filled_pages = ALL_PAGES;
+        }
+        self.log.checkpoint(&mut self.pages);
+        mask
     }
 
     /// Installs a decoded page if it matches its checksum. [check-pages]

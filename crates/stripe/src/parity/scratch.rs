@@ -20,6 +20,8 @@ pub enum ScratchPurpose {
     Decode { owner: HolderId, request: u64, priority: PagePriority },
     /// Every data lane is cancelled out, so the result should be zero.
     Scrub,
+    /// Every data lane is cancelled out, so the result is what an unfinished lane lacks.
+    Fill,
 }
 
 /// A copy of one span of the parity, from which the data lanes are being cancelled out.
@@ -62,18 +64,23 @@ impl Parity {
         let (requester, priority) = match purpose {
             ScratchPurpose::Decode { owner, priority, .. } => (Some(owner.place), priority),
             ScratchPurpose::Scrub => (None, PagePriority::Scrub),
+            ScratchPurpose::Fill => (None, PagePriority::Rebuild),
         };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
-        for owner in self.config.owners.iter().filter(|o| Some(o.id.place) != requester) {
+        for owner in self.sources().filter(|owner| Some(owner.id.place) != requester) {
             awaited |= 1 << owner.id.place;
             io.send(
                 owner.id,
                 &LaneMessage::ToOwner(ToOwner::PageRequest { scratch: id, span, priority }),
             );
         }
-        self.pages.allocate(span);
-        let pages = PageBuf::new(*self.pages.geometry(), span, self.pages.slice(span));
+        // To read pages that no delta has reached would fault them in, only to find zeros.
+        let is_zero = purpose == ScratchPurpose::Fill
+            && self.log.seam().is_some_and(|seam| seam.changed.mask(span) == 0);
+        let written = PageSpan { count: if is_zero { 0 } else { span.count }, ..span };
+        self.pages.allocate(written);
+        let pages = PageBuf::new(*self.pages.geometry(), span, self.pages.slice(written));
         let absent = vec![0; self.config.k()];
         self.scratches.push(Scratch { id, purpose, pages, awaited, absent });
     }
@@ -93,7 +100,14 @@ impl Parity {
         assert!(scratch.awaited >> lane & 1 != 0, "a lane answers once");
         scratch.awaited &= !(1 << lane);
         scratch.absent[lane] = absent;
-        scratch.pages.add_slice(self.log.stream(lane).factor, slice);
+        let (factor, span) = (self.log.stream(lane).factor, slice.span());
+        if absent == 0 {
+            scratch.pages.add_slice(factor, slice);
+        } else {
+            let present =
+                span.pages_in(!absent).map(|page| slice.page(page, self.pages.geometry()));
+            present.for_each(|page| scratch.pages.add_slice(factor, page));
+        }
         if scratch.awaited == 0 {
             let scratch = self.scratches.swap_remove(index);
             self.finish_scratch(scratch, io);
@@ -116,14 +130,10 @@ impl Parity {
     }
 
     fn finish_scratch(&mut self, scratch: Scratch, io: &mut dyn LaneIo) {
+        let absent = scratch.absent.iter().fold(0, |any, mask| any | mask);
         match scratch.purpose {
-            ScratchPurpose::Scrub => {
-                self.correct_errors(
-                    &scratch.pages,
-                    scratch.absent.iter().fold(0, |any, mask| any | mask),
-                    io,
-                );
-            }
+            ScratchPurpose::Scrub => self.correct_errors(&scratch.pages, absent, io),
+            ScratchPurpose::Fill => self.finish_fill(scratch.pages, absent, io),
             ScratchPurpose::Decode { owner, request, priority: PagePriority::Urgent } => {
                 io.send(owner, &self.residual(&scratch, request));
             }

@@ -3,11 +3,11 @@
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::file_region::FileRegion;
-use super::log_file::{LogError, LogHeader};
+use super::log_file::{LogContents, LogError, LogHeader};
 use super::undo;
 use crate::Geometry;
 use crate::delta::{Extent, Plane};
-use crate::log::StreamLog;
+use crate::log::ALL_PAGES;
 use crate::pages::{CHECKSUM_BYTES, digest_of};
 
 /// Undoes in the pages the change that was under way, if there was one. [undo-torn-change]
@@ -29,19 +29,31 @@ pub fn undo_torn_change(
     Ok(())
 }
 
-/// Checks that the files are as long as the lane, and have the checksums that the log expects. Each
-/// data page is later verified against its checksum, when it is first used. [check-restored]
+/// Checks that the files are as long as the lane, and have the checksums that the log expects. Returns
+/// how many pages the lane has. Each data page is later verified against its checksum, when it is
+/// first used. [check-restored]
 pub fn check(
     header: &LogHeader,
-    streams: &[StreamLog],
+    LogContents { streams, progress, .. }: &LogContents,
     geometry: &Geometry,
     [bytes, checksums]: [&FileRegion; 2],
-) -> Result<(), LogError> {
-    let pages = geometry.page_count(streams.iter().map(|it| it.length).max().unwrap_or(0));
+) -> Result<u32, LogError> {
+    // An heir may have been killed as it marked its pages absent. It had changed nothing.
+    if !streams.iter().any(|stream| stream.has_begun && stream.factor != 0) {
+        return Ok(0);
+    }
+    let mut pages = geometry.page_count(streams.iter().map(|it| it.length).max().unwrap_or(0));
+    // A difference, or a page that has yet to take a layer in, may lie beyond the lane's length.
+    if !progress.is_complete() {
+        let last = checksums.bytes().iter().rposition(|&byte| byte != 0);
+        pages = pages.max(last.map_or(0, |last| last / CHECKSUM_BYTES + 1) as u32);
+    }
     let (within, beyond) = (checksums.bytes().split_at_checked(CHECKSUM_BYTES * pages as usize))
+        .filter(|_| geometry.bytes_of(pages) <= geometry.capacity_bytes.into())
         .ok_or(LogError::Damaged)?;
-    let is_long_enough = bytes.bytes().len() as u64 >= geometry.bytes_of(pages);
+    let is_long_enough = bytes.bytes().len() as u64 >= geometry.bytes_of(pages)
+        || progress.filled_pages != ALL_PAGES;
     let is_sound = digest_of(within) == header.sums_digest && digest_of(beyond) == 0
         || !follows_rule(Rule::CheckRestored);
-    if is_long_enough && is_sound { Ok(()) } else { Err(LogError::Damaged) }
+    if is_long_enough && is_sound { Ok(pages) } else { Err(LogError::Damaged) }
 }

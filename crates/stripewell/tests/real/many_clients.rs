@@ -84,7 +84,8 @@ fn hold_back(node_flags: Vec<String>, most_growth_bytes: usize) -> Result<()> {
     let pushed_back = slow.send(&["PING"], 20_000_000).is_err();
     assert!(pushed_back, "the node took 280 MB of requests that it could not answer");
     assert_eq!(brisk.call(&["STRLEN", &key])?, value.len().to_string());
-    let growth = node(&cluster).peak_resident_bytes()? - before;
+    // The kernel's figure is an estimate, and can fall.
+    let growth = node(&cluster).peak_resident_bytes()?.saturating_sub(before);
     assert!(growth < most_growth_bytes as u64, "300 MiB of replies took {growth} bytes");
 
     for _ in 0..600 {

@@ -17,8 +17,7 @@ use crate::program::BINARY;
 /// At this rate a node's share of [`small_writes`] takes a minute to rebuild, as a real node's would.
 const SLOW_REPAIR_BYTES_PER_S: u64 = 128 << 10;
 
-/// Much data and small writes. What a node has missed is replayed at the rate of repair, so under
-/// [`with_slow_repair`] it must be little.
+/// Much data and small writes.
 pub fn small_writes() -> Workload {
     Workload { kinds: vec![KeyKind::Counter], cold_data_bytes: 64 << 20, ..usual_workload() }
 }
@@ -58,7 +57,7 @@ pub fn with_slow_repair<T>(
     Ok(outcome)
 }
 
-/// The bytes that the living nodes have decoded or folded, by reports that are newer than this call.
+/// The bytes that the living nodes have rebuilt, by reports that are newer than this call.
 pub fn rebuilt_bytes(cluster: &TestCluster) -> Result<u64> {
     let sum = |status: &ClusterStatus| {
         status.nodes.iter().filter_map(|it| it.stats.as_ref()).map(|it| it.repair_done_bytes).sum()
@@ -122,14 +121,16 @@ fn takes_its_lanes_back(
     leave: fn(&mut TestCluster, ProcessId),
     come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
 ) {
+    let (k, has_spare_host) = (plan.k, plan.nodes > plan.k + plan.m);
+    let is_replaceable = move |&(_, place): &(usize, usize)| has_spare_host || place < k;
     under_workload(plan, small_writes(), |cluster, load| {
         let held = Holdings::of(cluster, 1)?;
         let status = with_slow_repair(cluster, |cluster| {
             leave(cluster, ProcessId::Node(1));
             await_status(cluster, "the node to be replaced", |status| {
-                places_of(status, &cluster.address(1)).is_empty()
+                !places_of(status, &cluster.address(1)).iter().any(is_replaceable)
             })?;
-            if cluster.plan().nodes > cluster.plan().k + cluster.plan().m {
+            if has_spare_host {
                 await_writes(load)?;
             }
             come_back(cluster, ProcessId::Node(1))?;
@@ -137,7 +138,8 @@ fn takes_its_lanes_back(
         })?;
         ensure!(places_of(&status, &cluster.address(1)) == held.places, "it has other lanes");
         let (taken_back, rebuilt) = (cluster.lanes_taken_back(), rebuilt_bytes(cluster)?);
-        ensure!(taken_back >= held.places.len() as u64, "only {taken_back} were taken back");
+        let replaced = held.places.iter().copied().filter(is_replaceable).count();
+        ensure!(taken_back >= replaced as u64, "only {taken_back} were taken back");
         ensure!(rebuilt < held.size_bytes / 4, "{rebuilt} of {} were rebuilt", held.size_bytes);
         Ok(())
     });
@@ -174,9 +176,9 @@ fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_where_there_is_no_sp
 }
 
 #[test]
-fn when_the_replay_logs_run_out_the_rebuild_goes_on() {
+fn a_paused_node_takes_its_lanes_back_however_many_writes_it_has_missed() {
     const MEMORY_BYTES: usize = 64 << 20;
-    const REPLAY_LOG_BYTES: usize = MEMORY_BYTES / 32;
+    const WRITTEN_BYTES_PER_LANE: usize = MEMORY_BYTES / 32;
     const VALUE_BYTES: usize = 32 << 10;
 
     let node_flags = vec!["--memory".into(), "64MiB".into()];
@@ -198,25 +200,22 @@ fn when_the_replay_logs_run_out_the_rebuild_goes_on() {
         with_slow_repair(cluster, |cluster| {
             cluster.pause(ProcessId::Node(1));
             await_replacement(cluster, 1, load)?;
-            (1..=(REPLAY_LOG_BYTES / VALUE_BYTES) as u8)
+            (1..=(WRITTEN_BYTES_PER_LANE / VALUE_BYTES) as u8)
                 .try_for_each(&mut overwrite_in_every_lane)?;
             for stats in fresh_status(cluster)?.nodes.iter().filter_map(|it| it.stats.as_ref()) {
                 let kept = stats.memory.buffers;
-                ensure!(kept < 4 * REPLAY_LOG_BYTES as u64, "a node has {kept} bytes of buffers");
+                ensure!(
+                    kept < 4 * WRITTEN_BYTES_PER_LANE as u64,
+                    "a node has {kept} bytes of buffers"
+                );
             }
             cluster.resume(ProcessId::Node(1));
-            let status = await_status(cluster, "the node to give its lanes up", |status| {
-                let stats = member(status, &cluster.address(1)).filter(|it| it.living);
-                let stats = stats.and_then(|it| it.stats.as_ref());
-                stats.is_some_and(|it| lane_bytes(it) + it.memory.buffers < held.size_bytes / 2)
-            })?;
-            ensure!(status.health == Health::Repairing, "it is {}", status.health);
+            await_rest(cluster)?;
+            // Even a slow rebuild finishes a lane or two in this time.
+            let taken_back = cluster.lanes_taken_back() as usize;
+            ensure!(2 * taken_back > held.places.len(), "only {taken_back} were taken back");
             Ok(())
-        })?;
-        await_rest(cluster)?;
-        let rebuilt = rebuilt_bytes(cluster)?;
-        ensure!(rebuilt >= held.size_bytes, "only {rebuilt} of {} were rebuilt", held.size_bytes);
-        Ok(())
+        })
     });
 }
 
@@ -231,8 +230,8 @@ fn nothing_is_lost_when_every_node_is_killed_and_restarted() {
             await_rest(cluster)?;
             await_writes(load)?;
 
-            let reopened = cluster.lanes_reopened();
-            ensure!(reopened >= round * 16 * 4, "only {reopened} lanes were reopened");
+            let resumed = cluster.lanes_taken_back();
+            ensure!(resumed >= round * 16 * 4, "only {resumed} lanes resumed");
         }
         Ok(())
     });
@@ -246,7 +245,7 @@ fn nothing_is_lost_when_every_node_is_killed_and_m_machines_stay_dead() {
         start(cluster, 2..8)?;
         await_rest(cluster)?;
         await_writes(load)?;
-        ensure!(cluster.lanes_reopened() >= 16 * 4, "too few lanes were reopened");
+        ensure!(cluster.lanes_taken_back() >= 16 * 4, "too few lanes resumed");
         ensure!(rebuilt_bytes(cluster)? > 0, "the dead machines' lanes were not rebuilt");
         Ok(())
     });

@@ -143,7 +143,7 @@ fn a_node_that_is_slow_to_start_is_waited_for_beside_m_directories_that_are_roll
         for (node, snapshot) in RESTARTED_WITH_ALL.into_iter().zip(&snapshots) {
             snapshot.roll_back(&dir_of(cluster, node))?;
         }
-        // Stripes are reopened without the last nodes, which must not be replaced in favour of the
+        // Stripes resume without the last nodes, which must not be replaced in favour of the
         // old directories.
         start(cluster, 0..6)?;
         for node in RESTARTED_WITH_ALL {
@@ -260,9 +260,9 @@ fn a_directory_in_a_newer_format_is_refused_and_left_alone() {
     with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
         kill_at_once(cluster, cluster.nodes());
         let dir = dir_of(cluster, 0);
-        set_format(&dir, 2)?;
+        set_format(&dir, 3)?;
         expect_failure(node_on(cluster, &dir), "start the release that wrote them")?;
-        set_format(&dir, 1)?;
+        set_format(&dir, 2)?;
         restart_all_and_lose(cluster, 1)?;
         oracle.disconnect();
         oracle.churn()

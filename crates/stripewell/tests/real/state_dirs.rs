@@ -146,20 +146,13 @@ fn info_field(cluster: &TestCluster, name: &str) -> Result<u64> {
 }
 
 #[test]
-fn replay_logs_are_shown_while_a_node_is_away_and_counted_when_they_run_out() {
-    let node_flags = vec!["--memory".into(), "128MiB".into()];
-    with_cluster(ClusterPlan { nodes: 4, node_flags, ..narrow_plan() }, |cluster, oracle| {
+fn the_nodes_that_have_a_state_directory_are_counted() {
+    with_cluster(ClusterPlan { nodes: 4, ..narrow_plan() }, |cluster, _| {
         cluster.kill(ProcessId::Node(3));
-        oracle.churn()?;
-        await_status(cluster, "replay logs", |status| status.memory.replay_logs > 0)?;
-        let report = cluster.run(&["status"])?;
-        ensure!(report.contains("of replay logs for absent nodes"), "{report}");
-        ensure!(report.contains("3 nodes with a state directory"), "{report}");
         await_response(cluster, ProcessId::Controller(0), "/metrics", "keeping_lanes 3.0")?;
-
-        oracle.during(|| {
-            await_status(cluster, "an overflow", |it| it.repair.replay_log_overflows > 0).map(drop)
-        })
+        let report = cluster.run(&["status"])?;
+        ensure!(report.contains("3 nodes with a state directory"), "{report}");
+        Ok(())
     });
 }
 

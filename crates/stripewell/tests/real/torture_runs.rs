@@ -116,7 +116,9 @@ mod planted {
 
     #[test]
     fn a_write_acknowledged_before_every_parity_holds_it_is_caught() -> Result<()> {
-        catches("ack-all", "lagging-parity", TORN_STRIPE)
+        // A parity that lacks a saved write may be found out and dropped, which loses the stripe.
+        let signs = [TORN_STRIPE, &["has lost more lanes than its parity covers"]].concat();
+        catches("ack-all", "lagging-parity", &signs)
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub fn suite() -> Suite {
             .row(Figure::ProtectionSeconds, case, &[Goal::under(5.0)])
             .row(Figure::LanesBackSeconds, case, &[])
             .row(Figure::OutageMs, case, &[])
-            .row(Figure::ReplayPercent, case, &[Goal::under(2.0)])
+            .row(Figure::CatchUpPercent, case, &[Goal::under(2.0)])
             .row(Figure::AbandonedRebuildPercent, case, &[])
     };
     let events = [PAUSE, RESTART]
@@ -86,7 +86,7 @@ fn events(trial: &Trial) -> anyhow::Result<RunResult> {
             .with(Figure::ProtectionSeconds, event.until_protected.as_secs_f64())
             .with(Figure::LanesBackSeconds, event.until_lanes_back.as_secs_f64())
             .with(Figure::OutageMs, outage_ms)
-            .with(Figure::ReplayPercent, percent_of_rebuild(event.replay_bytes))
+            .with(Figure::CatchUpPercent, percent_of_rebuild(event.catch_up_bytes))
             .with(Figure::AbandonedRebuildPercent, percent_of_rebuild(event.repair_bytes))
     };
     // The requests that were made at the kill waited longest, so their answers mark the outage's end.

@@ -34,7 +34,7 @@ pub struct Event {
     pub until_protected: Duration,
     pub until_lanes_back: Duration,
     pub repair_bytes: u64,
-    pub replay_bytes: u64,
+    pub catch_up_bytes: u64,
     began_unix_ms: u64,
     ended_unix_ms: u64,
 }
@@ -148,10 +148,11 @@ impl<'a> LoadedCluster<'a> {
             sent_before.remove(&self.cluster.address(node));
         }
         let mut event = Event { began_unix_ms, ended_unix_ms: unix_ms(), ..event };
-        for (address, [repair, replay]) in sent_bytes(&self.status()?) {
-            let [repair_before, replay_before] = sent_before.remove(&address).unwrap_or_default();
+        for (address, [repair, caught_up]) in sent_bytes(&self.status()?) {
+            let [repair_before, caught_up_before] =
+                sent_before.remove(&address).unwrap_or_default();
             event.repair_bytes += repair - repair_before;
-            event.replay_bytes += replay - replay_before;
+            event.catch_up_bytes += caught_up - caught_up_before;
         }
         eprintln!("  {name}: {event:.2?}");
         Ok(event)
@@ -239,9 +240,9 @@ fn lane_counts(status: &ClusterStatus) -> BTreeMap<&str, (usize, usize)> {
     living.map(|it| (it.address.as_str(), (it.lanes(), it.incoming_lanes))).collect()
 }
 
-/// The bytes that the process at each address has sent for repairs, and for replays.
+/// The bytes that the process at each address has sent for repairs, and for returns.
 fn sent_bytes(status: &ClusterStatus) -> BTreeMap<String, [u64; 2]> {
     let living = status.nodes.iter().filter(|node| node.living);
     let counted = living.filter_map(|node| Some((node.address.clone(), node.stats.as_ref()?)));
-    counted.map(|(address, it)| (address, [it.repair_sent_bytes, it.replay_sent_bytes])).collect()
+    counted.map(|(address, it)| (address, [it.repair_sent_bytes, it.catch_up_sent_bytes])).collect()
 }

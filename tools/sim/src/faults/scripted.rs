@@ -39,7 +39,7 @@ pub enum ScriptedScenario {
     /// A new owner's cut reaches only the parity that has nothing to undo. The owner then writes,
     /// and dies.
     HalfCut,
-    /// A new parity is folded from pages with writes that the other parity lacks. Their owner dies.
+    /// A new parity is filled from pages with writes that the other parity lacks. Their owner dies.
     UnsavedFold,
     /// Two lanes are being rebuilt. One waits for a residual, while the other writes and is lost
     /// once more.

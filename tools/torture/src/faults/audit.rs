@@ -10,7 +10,6 @@ pub struct ReturnAudit {
     due_warnings: Vec<(ProcessId, &'static str, usize)>,
     seen_warnings: usize,
     expects_returns: bool,
-    expects_reopening: bool,
 }
 
 impl ReturnAudit {
@@ -24,11 +23,6 @@ impl ReturnAudit {
         self.expects_returns = true;
     }
 
-    /// Notes that no stripe can serve until it is reopened.
-    pub fn expect_reopening(&mut self) {
-        self.expects_reopening = true;
-    }
-
     pub fn check_episode(&mut self, cluster: &TestCluster) -> Result<()> {
         for (node, text, before) in self.due_warnings.drain(..) {
             ensure!(occurrences(cluster, node, text) > before, "{node} never said `{text}`");
@@ -39,12 +33,10 @@ impl ReturnAudit {
 
     /// Checks the whole run, and describes it.
     pub fn check_run(&self, cluster: &TestCluster) -> Result<String> {
-        let (taken_back, reopened) = (cluster.lanes_taken_back(), cluster.lanes_reopened());
+        let taken_back = cluster.lanes_taken_back();
         ensure!(taken_back > 0 || !self.expects_returns, "no lane was ever taken back");
-        ensure!(reopened > 0 || !self.expects_reopening, "no lane was ever reopened");
         Ok(format!(
-            "{taken_back} lanes were taken back, {reopened} were reopened, and {} spoilt directories \
-             were refused at the start",
+            "{taken_back} lanes were taken back, and {} spoilt directories were refused at the start",
             self.seen_warnings
         ))
     }

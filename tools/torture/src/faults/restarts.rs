@@ -95,7 +95,7 @@ impl FaultInjector<'_> {
     }
 
     /// Every node is killed at once, and perhaps the controllers too. It may happen again while the
-    /// stripes are being reopened.
+    /// lanes resume.
     pub fn restart_all(&mut self) -> Result<()> {
         let mut victims = self.running();
         if self.rng.u8(..3) == 0 {
@@ -104,7 +104,7 @@ impl FaultInjector<'_> {
         self.kill_processes(&victims);
         self.let_run(0..1500);
         self.start_in_any_order(&victims)?;
-        self.audit.expect_reopening();
+        self.audit.expect_returns();
         self.perhaps_kill_again(&victims)
     }
 
@@ -117,7 +117,7 @@ impl FaultInjector<'_> {
         restarted.retain(|node| !dead.contains(node));
         self.let_run(0..1000);
         self.start_in_any_order(&restarted)?;
-        self.audit.expect_reopening();
+        self.audit.expect_returns();
         self.await_service("GET", self.stall_limit())
     }
 

@@ -32,8 +32,8 @@ pub struct FakeNode {
     pub stats: NodeStats,
     /// Whether the node finishes its rebuilds.
     pub rebuilds: bool,
-    /// The lanes whose pages the node has kept, until the map gives it their places.
-    pub kept: Vec<(LaneId, MapVersion)>,
+    /// The lanes whose pages the node has, each with its origin, for as long as the map names them.
+    pub pages: BTreeSet<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
     pub probed: BTreeSet<NodeId>,
@@ -56,7 +56,7 @@ impl FakeNode {
             log: MapLog::default(),
             stats: NodeStats::default(),
             rebuilds: true,
-            kept: Vec::new(),
+            pages: BTreeSet::new(),
             slow_peers: Vec::new(),
             probed: BTreeSet::new(),
             cpu_percent: 0,
@@ -78,7 +78,7 @@ impl FakeNode {
             ToNode::Update(update) => {
                 self.whole_maps_received += usize::from(matches!(update, MapUpdate::Snapshot(_)));
                 if self.log.apply(update) == Ok(true) {
-                    self.find_unfinished();
+                    self.follow_map();
                 }
             }
             ToNode::Probe(peer) => {
@@ -111,7 +111,7 @@ impl FakeNode {
         Heartbeat {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
-            kept: self.kept.clone(),
+            kept: self.kept(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
@@ -122,15 +122,29 @@ impl FakeNode {
         }
     }
 
-    fn find_unfinished(&mut self) {
+    /// The pages that the node has of places that it does not hold, or is returning to.
+    fn kept(&self) -> Vec<(LaneId, MapVersion)> {
+        let is_in_use = |&(lane, origin): &(LaneId, MapVersion)| {
+            let stripe = self.log.map().map(|map| map.stripe(lane.stripe));
+            let holders = stripe.iter().flat_map(|it| it.holders());
+            let mut holders = holders.filter(|(_, it)| !it.is_returning());
+            holders.any(|(place, it)| (place, it.node, it.origin) == (lane.place, self.id, origin))
+        };
+        self.pages.iter().copied().filter(|it| !is_in_use(it)).collect()
+    }
+
+    fn follow_map(&mut self) {
+        let Some(map) = self.log.map() else { return };
+        self.pages.retain(|&(lane, origin)| {
+            map.stripe(lane.stripe).stack(lane.place).iter().any(|it| it.origin == origin)
+        });
         self.unfinished.clear();
-        for (id, stripe) in self.log.map().iter().flat_map(|map| map.stripes_with_ids()) {
-            if stripe.placed().any(|(_, it)| it.node == self.id) {
-                self.kept.retain(|(lane, _)| lane.stripe != id);
+        for (id, stripe) in map.stripes_with_ids() {
+            for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.id) {
+                let lane = LaneId { stripe: id, place };
+                self.pages.insert((lane, holder.origin));
+                self.unfinished.extend((!holder.whole).then_some((lane, holder.incarnation)));
             }
-            let own = stripe.holders().filter(|(_, it)| it.node == self.id && !it.whole);
-            self.unfinished
-                .extend(own.map(|(place, it)| (LaneId { stripe: id, place }, it.incarnation)));
         }
     }
 }

@@ -1,0 +1,49 @@
+# 093 Layers: one way back, and suspicion spends no protection
+
+**Problem.** Who held a place was spread over 8 enums and 14 flags, seven passes of the planner, three ways back and 42 timers. [Every known loss](092-the-known-losses.md) lay between two of them.
+And a living node that had been replaced counted as a failure, so each mistake of the detector spent a parity, and each gain in failover time was paid for in protection.
+
+| | the plain policy | a log at the heir | **layers** |
+|---|---|---|---|
+| A living node counts as failed | from 0.5 s until it has caught up | once the log overflows | only with no spare host |
+| Ways back | three | one, with learners | one |
+| Memory for an absent node | up to 3%, which runs out | the same | a bit for each page, and the seams |
+| A slow parity delays writes | until it is moved: minutes | a second | a second |
+| Built | yes ([100](100-the-plain-policy.md)) | no | yes |
+
+A fourth option was to keep the mechanisms, and give them one enum, one table and one handshake. It would have removed some 500 lines, and left the first row as it was.
+
+**Choice.** Layers. The idea is that an heir's unfinished lane already is the record of what its predecessor missed, so nothing need be logged. [The design](../docs/design.md#the-life-cycle-of-a-place) has the steps.
+An abstract model had held exhaustively at 2+1 with three needless replacements, and at 2+2 with two, each beside m deaths. The former design lost a write there with one.
+
+## What the model had left out
+
+| question | answer |
+|---|---|
+| Leases. A returning holder cannot wait to be recognized by owners that may be dead. | It freezes its heirs, and revokes only once their grants must have ended. A stand-in that can be passed over grants nothing. The adversary of the leases now restarts holders and gives places back, and finds a stale read without either rule. |
+| Planned moves | The copy is filled like a parity, and any change of holder in the stripe cancels the move. An heir whose place is given back hands over as after a move, so its writes in flight are not `UNCERTAIN`. |
+| Lengths | A tail carries them. A page beyond the heir's end counts as changed, to zeros. |
+| Retraction | It is one more delta, so it is in the tail. See the first bug below. |
+| Corrupt pages | They stay in the files as they are, and fail their checksums again after the return. An absent page has a checksum that no page can have. |
+| Forked maps | Layers survive a merge only where both sides agree. A place that one side has merely resumed now counts as agreed, or else an upgrade during a fork made the merge impossible (seed 243). |
+| Old files | An old copy fails to align with the seam, and is dropped. |
+
+## Bugs on the way
+
+The simulator's first run passed 300 seeds. Then 40 of 6,772 failed, for these reasons and their kin.
+
+- A stand-in showed writes that the owner below it had retracted, and the owner then came back without it. An owner with an unsaved retraction now needs the stand-in's layer.
+- A node that was admitted and restarted before it had seen any map could not say that its layer had never begun, and the way back waited for it for ever. The directory now lists its last 31 ids.
+- A halted stripe stayed out because the voters of its confirmed epoch had all been restarted. A holder now speaks for an earlier one on the same pages.
+- A stand-in whose layer had died was never marked whole, so neither the planner nor `accept-loss` would touch its stripe.
+
+## What is left of the exception
+
+With no spare host, a stand-in shares a host with another place. If the way back needed its layer, one death would take two places. So it writes nothing, and the former holder passes over it.
+That costs two things. Its keys cannot expire, so after 10 s the former holder is given up. And a holder that had not finished its own takeover may lack an unsaved write that the stand-in has shown.
+It then does need that layer. We could have made the stand-in refuse the keys of every delta above the stable mark, but those are the hottest keys, and would be out for 10 s in every such pause.
+
+## What went
+
+Replay logs, learners, lineages and folds; `Resume`, `Rewind` and `CannotReplay`; reopening, with its waits of 3, 5 and 10 s; the waits for a stripe's last slack and for a mass death; and the sharing of
+a rebuild with a node that joins ([088](088-an-empty-node-in-a-rebuild.md)), which no run had shown to shorten one. The last commit with all of them is the parent of the one that added this entry.
