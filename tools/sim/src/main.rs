@@ -1,20 +1,22 @@
-//! `cargo xtask sim`: runs many seeds, or replays one.
+//! `cargo xtask sim`: runs many seeds, or replays one, or searches every short history.
 
 use std::ops::ControlFlow;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Parser, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use probes::{RarePath, Rule};
-use stripewell_sim::{SeedReport, run, sweep, traced};
+use stripewell_sim::{Bounds, SeedReport, run, search, sweep, traced};
 use tracing::Level;
 
 /// Runs whole clusters from seeds, under faults, and checks every promise.
 #[derive(Parser)]
 #[command(name = "cargo xtask sim")]
 struct SimArgs {
+    #[command(subcommand)]
+    mode: Option<Mode>,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
@@ -28,14 +30,26 @@ struct SimArgs {
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
     /// Breaks this rule of the design, so that seeds should fail.
-    #[arg(long, value_name = "RULE", value_parser = rules())]
+    #[arg(long, global = true, value_name = "RULE", value_parser = rules())]
     plant: Option<Rule>,
-    /// Stops once this many seeds have failed.
-    #[arg(long, default_value_t = 10)]
+    /// Stops once this many seeds or histories have failed.
+    #[arg(long, global = true, default_value_t = 10)]
     max_failures: u64,
     /// How many threads to use [default: one for each core].
-    #[arg(long)]
+    #[arg(long, global = true)]
     threads: Option<std::num::NonZeroUsize>,
+}
+
+#[derive(Subcommand)]
+enum Mode {
+    /// Plays every history of one small stripe within some bounds, and logs the shortest that fails.
+    Search(Bounds),
+}
+
+impl SimArgs {
+    fn threads(&self) -> usize {
+        self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
 }
 
 fn rules() -> impl TypedValueParser<Value = Rule> {
@@ -61,9 +75,10 @@ fn main() -> ExitCode {
         eprintln!("the simulator needs debug assertions: build it without --release");
         return ExitCode::FAILURE;
     }
-    let passed = match args.seed {
-        Some(seed) => replay(seed, &args),
-        None => run_seeds(&args),
+    let passed = match (&args.mode, args.seed) {
+        (Some(Mode::Search(bounds)), _) => run_search(bounds, &args),
+        (None, Some(seed)) => replay(seed, &args),
+        (None, None) => run_seeds(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -78,11 +93,32 @@ fn replay(seed: u64, args: &SimArgs) -> bool {
     report.violation.is_none()
 }
 
+fn run_search(bounds: &Bounds, args: &SimArgs) -> bool {
+    let (start, threads) = (Instant::now(), args.threads());
+    let progress = progress_bar(1, "histories");
+    let report =
+        search(bounds, args.plant, threads, args.max_failures as usize, |played, known| {
+            progress.set_length(known);
+            progress.set_position(played);
+        });
+    progress.finish_and_clear();
+    if let Some((history, _)) = report.failures.first() {
+        _ = traced(Level::INFO, || history.replay(bounds, args.plant));
+    } else {
+        println!("{:32} {:>9}", "rare path", "histories");
+        for (path, count) in RarePath::ALL.iter().zip(report.reached).filter(|it| it.1 > 0) {
+            println!("{:32} {count:9}", path.name());
+        }
+    }
+    report.failures.iter().for_each(|(history, violation)| println!("{history}: {violation}"));
+    let (failed, all, elapsed) = (report.failures.len(), report.histories, start.elapsed());
+    println!("{failed} of {all} histories failed, in {elapsed:.1?} on {threads} threads.");
+    failed == 0
+}
+
 fn run_seeds(args: &SimArgs) -> bool {
-    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
-    let style =
-        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left");
-    let progress = ProgressBar::new(args.seeds).with_style(style.expect("the template is valid"));
+    let threads = args.threads();
+    let progress = progress_bar(args.seeds, "seeds");
     let (start, mut totals) = (Instant::now(), SweepTotals::default());
     sweep(args.from..args.from.saturating_add(args.seeds), args.plant, threads, |report| {
         progress.inc(1);
@@ -106,6 +142,12 @@ fn run_seeds(args: &SimArgs) -> bool {
         println!("Replay one with: cargo xtask sim{plant} --seed N");
     }
     totals.failures == 0
+}
+
+fn progress_bar(length: u64, units: &'static str) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg}, {eta} left");
+    ProgressBar::new(length).with_message(units).with_style(style.expect("the template is valid"))
 }
 
 impl SweepTotals {

@@ -107,6 +107,13 @@ pub struct SimNetwork {
     stalled_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     /// The extra latency of each slow path, and until when it is slow.
     delays: FxHashMap<(ActorId, ActorId), (Duration, TrueTime)>,
+    /// The paths that carry nothing until they are released, and the sockets that wait for them.
+    held_paths: Vec<(ActorId, ActorId)>,
+    held_sockets: Vec<SocketId>,
+    /// Whether every hop takes the same time, and a connection that breaks loses all that is in flight.
+    is_lockstep: bool,
+    /// How often one node has written to another.
+    pub peer_writes: u64,
     digest: FxHasher,
     /// The protocol versions of the process that last started at each actor.
     pub releases: FxHashMap<ActorId, VersionRange>,
@@ -124,9 +131,17 @@ impl SimNetwork {
             machines: FxHashMap::default(),
             stalled_until: FxHashMap::default(),
             delays: FxHashMap::default(),
+            held_paths: Vec::new(),
+            held_sockets: Vec::new(),
+            is_lockstep: false,
+            peer_writes: 0,
             digest: FxHasher::default(),
             releases: FxHashMap::default(),
         }
+    }
+
+    pub fn in_lockstep(self) -> Self {
+        Self { is_lockstep: true, ..self }
     }
 
     /// Advances time until it is some actor's turn, or until `limit`.
@@ -215,6 +230,8 @@ impl SimNetwork {
         if !sent.is_empty() {
             self.digest.write_u128(self.now.as_micros());
             self.digest.write(sent);
+            let path = (self.ends[socket.0].actor, self.remote(socket));
+            self.peer_writes += u64::from(matches!(path, (ActorId::Node(_), ActorId::Node(_))));
             self.ends[socket.other().0].input.extend(sent);
             self.schedule_delivery(socket.other());
         }
@@ -268,6 +285,19 @@ impl SimNetwork {
         *stall = until.max(*stall);
     }
 
+    /// Delays everything that `from` sends to `to`, until [`Self::release_holds`].
+    pub fn hold(&mut self, from: ActorId, to: ActorId) {
+        self.held_paths.push((from, to));
+    }
+
+    pub fn release_holds(&mut self) {
+        self.held_paths.clear();
+        for to in std::mem::take(&mut self.held_sockets) {
+            let due = self.now + self.latency();
+            self.events.add(due, NetworkEvent::Deliver { to });
+        }
+    }
+
     /// Makes what `from` sends to `to` take `delay` longer, until `until`.
     pub fn delay(&mut self, from: ActorId, to: ActorId, delay: Duration, until: TrueTime) {
         self.delays.insert((from, to), (delay, until));
@@ -317,7 +347,8 @@ impl SimNetwork {
         }
         let (from, to) = (self.ends[socket.0].actor, self.remote(socket));
         let unheard = self.machine_state(to) == MachineState::PoweredOff
-            || self.stall_ends(from, to).or(self.stall_ends(to, from)).is_some();
+            || self.stall_ends(from, to).or(self.stall_ends(to, from)).is_some()
+            || [(from, to), (to, from)].iter().any(|path| self.held_paths.contains(path));
         if unheard && self.now < give_up {
             return self
                 .events
@@ -346,6 +377,9 @@ impl SimNetwork {
 
     fn try_deliver(&mut self, to: SocketId) {
         let actor = self.ends[to.0].actor;
+        if self.held_paths.contains(&(self.remote(to), actor)) {
+            return self.held_sockets.push(to);
+        }
         if let Some(until) = self.stall_ends(self.remote(to), actor) {
             let due = until + self.latency();
             return self.events.add(due, NetworkEvent::Deliver { to });
@@ -390,7 +424,8 @@ impl SimNetwork {
             return self.notify_ready(to);
         }
         if end.state == SocketState::Open {
-            end.input.truncate(self.rng.between(end.arrived, end.input.len()));
+            let most = if self.is_lockstep { end.arrived } else { end.input.len() };
+            end.input.truncate(self.rng.between(end.arrived, most));
             end.coming = ending.or(end.coming);
             self.schedule_delivery(to);
         }
@@ -434,6 +469,9 @@ impl SimNetwork {
     }
 
     fn latency(&mut self) -> Duration {
+        if self.is_lockstep {
+            return self.profile.latency;
+        }
         self.profile.latency / 4 + self.rng.within(self.profile.latency * 3 / 4)
     }
 }

@@ -16,13 +16,23 @@ pub fn sweep<T>(
     threads: usize,
     visit: impl FnMut(SeedReport) -> ControlFlow<T>,
 ) -> Option<T> {
-    let next = AtomicU64::new(seeds.start);
+    in_parallel(seeds, threads, |seed| run(seed, bug), visit)
+}
+
+/// Does `work` for each of `numbers`, and passes the results to `visit` until it breaks.
+pub fn in_parallel<R: Send, T>(
+    numbers: Range<u64>,
+    threads: usize,
+    work: impl Fn(u64) -> R + Sync,
+    visit: impl FnMut(R) -> ControlFlow<T>,
+) -> Option<T> {
+    let (next, work) = (AtomicU64::new(numbers.start), &work);
     let (sender, reports) = mpsc::sync_channel(threads);
     thread::scope(|scope| {
         for sender in vec![sender; threads] {
             let unclaimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let mut mine = unclaimed.take_while(|seed| *seed < seeds.end);
-            scope.spawn(move || mine.try_for_each(|seed| sender.send(run(seed, bug)).ok()));
+            let mut mine = unclaimed.take_while(|number| *number < numbers.end);
+            scope.spawn(move || mine.try_for_each(|number| sender.send(work(number)).ok()));
         }
         reports.into_iter().try_for_each(visit).break_value()
     })

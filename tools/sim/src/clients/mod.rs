@@ -10,5 +10,5 @@ mod workload;
 pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
 pub use key::{KeyId, KeyUnderTest};
-pub use resp_codec::stored_value;
+pub use resp_codec::{failure, stored_value};
 pub use workload::{LoadLevel, Workload};

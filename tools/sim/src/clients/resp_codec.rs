@@ -163,7 +163,8 @@ pub fn outcome(
     Some(CallOutcome::Answered(answer, now))
 }
 
-fn failure(error: &str) -> Option<CallOutcome> {
+/// What an error says of its request, or `None` if no request should get it.
+pub fn failure(error: &str) -> Option<CallOutcome> {
     match error.split(' ').next()? {
         "UNCERTAIN" => Some(CallOutcome::Unknown),
         "ERR" if error.ends_with("of CPU time, and was rolled back") => {

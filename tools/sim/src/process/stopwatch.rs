@@ -29,7 +29,6 @@ impl Stopwatch {
         Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
     }
 
-    #[cfg(test)]
     pub fn stop_stalling(&mut self) {
         (self.gap_chance, self.slow_readings) = (0.0, 0);
     }
