@@ -2,6 +2,7 @@
 //! clusters see.
 
 mod controller;
+mod former_heir;
 mod world;
 
 use probes::Rule;
