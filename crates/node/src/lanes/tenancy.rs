@@ -4,7 +4,7 @@
 //! its lane. Only the heir's own memory, or its own state directory, can tell that lane from one whose
 //! pages are lost.
 
-use cluster::{MapVersion, NodeId};
+use cluster::{ClusterMap, MapVersion, NodeId};
 
 /// A node that is restarted more often than this without ever joining forgets its earliest ids. A
 /// place that counted on one is then rebuilt.
@@ -36,6 +36,11 @@ impl Tenancy {
 
     pub fn advance_to(&mut self, version: MapVersion) {
         self.version = self.version.max(version);
+    }
+
+    /// Whether `map` includes every version that has been followed here.
+    pub fn is_continued_by(&self, map: &ClusterMap) -> bool {
+        self.version == MapVersion(0) || map.history.includes(self.version)
     }
 
     /// Whether the lane that `node` was given in version `origin` is ours, and has never been begun.
