@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""A randomized model of one stripe (docs/design.md, "The stripe protocol"), with real GF(2^8) parity.
+"""History: a randomized model of the first stripe protocol (journal/003), with real GF(2^8) parity.
+
+It is from before moves, layers and today's leases, and no test runs it. `cargo xtask sim search`
+searches the real code instead (journal/098).
 
     protocol_model.py [RUNS]      runs the protocol, then each variant that drops one rule
 

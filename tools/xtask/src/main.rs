@@ -41,7 +41,7 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
-    /// Run whole simulated clusters from seeds, under faults, or replay one
+    /// Run whole simulated clusters from seeds, under faults; or replay one, or search
     #[command(disable_help_flag = true)]
     Sim {
         #[arg(allow_hyphen_values = true)]
