@@ -67,13 +67,21 @@ pub async fn run(args: ScrubArgs) -> anyhow::Result<ExitCode> {
 
 fn can_finish(status: &ClusterStatus) -> anyhow::Result<()> {
     let has_all = status.health != Health::Forming && status.slack >= 0;
-    ensure!(has_all, "a cluster that is {} cannot be scrubbed. {}", status.health, status.summary);
+    // A controller that has just been stalled hears nobody for a moment.
+    let may_have_all = has_all || status.health == Health::Unknown;
+    ensure!(
+        may_have_all,
+        "a cluster that is {} cannot be scrubbed. {}",
+        status.health,
+        status.summary
+    );
     Ok(())
 }
 
 fn progress(status: &ClusterStatus, round: u64) -> WorkProgress {
     // A lane that is being rebuilt has not been checked.
-    if status.scrub.finished_round >= round && status.repair.lanes == 0 {
+    let is_checked = status.scrub.finished_round >= round && status.repair.lanes == 0;
+    if is_checked && status.health != Health::Unknown {
         return WorkProgress::Finished;
     }
     let busy = status.nodes.iter().filter_map(|node| node.stats.as_ref());
