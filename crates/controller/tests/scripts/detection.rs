@@ -121,6 +121,17 @@ fn a_silent_pod_that_comes_back_over_100_ms_loses_no_lane() {
 }
 
 #[test]
+fn a_controller_that_keeps_stalling_drops_a_dead_member_all_the_same() {
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..8).map(|node| profile(node, 1, None)));
+    cluster.set([0], Killed);
+    for (is_paused, span_ms) in [(false, 2000), (true, 400)].repeat(5) {
+        cluster.controllers[0].paused = is_paused;
+        cluster.run(ms(span_ms));
+    }
+    assert_eq!(cluster.map().members.len(), 7);
+}
+
+#[test]
 fn a_pause_of_everything_costs_nothing() {
     let mut cluster = TestCluster::of(8);
     let before = cluster.map();
