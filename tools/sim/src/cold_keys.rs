@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use cluster::ErasureCode;
 use controller::AdminRequest;
-use resp::encode_request;
 
-use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
-use crate::network::{MachineState, NetworkProfile, SocketId};
+use crate::network::{MachineState, NetworkProfile};
 use crate::rng::SimRng;
 use crate::scenario::{ClusterLayout, Scenario};
 use crate::time::millis;
@@ -23,7 +22,7 @@ const VALUE: &str = "a value that fills most of a page, with its key";
 
 struct ColdLane {
     world: World,
-    socket: SocketId,
+    client: DirectClient,
 }
 
 fn key(index: usize) -> String {
@@ -54,18 +53,15 @@ impl ColdLane {
         world.set_load_level(LoadLevel::Idle);
         let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
         stopwatches.for_each(|it| it.stop_stalling());
-        let (owner, socket) = connect(&mut world);
-        let mut lane = Self { world, socket };
-        for first in (0..KEYS).step_by(20) {
-            let sets = (first..first + 20).map(|it| vec!["SET".into(), key(it), VALUE.into()]);
-            lane.exchange(sets, "+OK", 20);
-        }
+        let client = DirectClient::connect(&mut world, &key(0));
+        client.fill(&mut world, KEYS, key, VALUE);
+        let mut lane = Self { world, client };
 
         lane.set_repair_rate(50_000);
-        lane.world.inject(Fault::End(owner, MachineState::Stopped));
+        lane.world.inject(Fault::End(client.owner, MachineState::Stopped));
         lane.wait(millis(1200));
         lane.set_repair_rate(1);
-        lane.socket = connect(&mut lane.world).1;
+        lane.client = DirectClient::connect(&mut lane.world, &key(0));
         lane.get(0..1);
         lane
     }
@@ -86,31 +82,13 @@ impl ColdLane {
         reply: &str,
         count: usize,
     ) -> f64 {
-        let (mut output, mut input, began) = (Vec::new(), Vec::new(), self.world.network.now);
-        requests.for_each(|words| encode_request(&mut output, &words));
-        assert_eq!(self.world.network.write(self.socket, &output), output.len());
-        while String::from_utf8_lossy(&input).matches(reply).count() < count {
-            assert!(self.world.network.now - began < millis(3000), "{}", input.escape_ascii());
-            self.wait(HOP / 20);
-            self.world.network.read(self.socket, &mut input);
-        }
-        (self.world.network.now - began).div_duration_f64(HOP)
+        self.client.exchange(&mut self.world, requests, reply, count).div_duration_f64(HOP)
     }
 
     fn get(&mut self, keys: impl ExactSizeIterator<Item = usize>) -> f64 {
         let count = keys.len();
         self.exchange(keys.map(|it| vec!["GET".into(), key(it)]), VALUE, count)
     }
-}
-
-/// Connects to the owner of the keys, as an actor that ignores its sockets' events.
-fn connect(world: &mut World) -> (ActorId, SocketId) {
-    let map = world.map();
-    let node = map.owner(map.lane_of(commands::slot_of(key(0).as_bytes()))).node;
-    let owner = ActorId::Node(NodeAddress::of(node, &map));
-    let socket = world.network.dial(ActorId::Nemesis, owner, PortKind::Client);
-    world.run_until(world.network.now + 4 * HOP).unwrap();
-    (owner, socket)
 }
 
 /// Keys in the half of the lane that the rebuild has not reached, on pages far apart.

@@ -93,7 +93,8 @@ fn test() -> anyhow::Result<()> {
     install()?;
     lint()?;
     counts(&[])?;
-    // The tests would build torture themselves, but while other tests are timing real processes.
+    // The tests would build these themselves, but while other tests are timing real processes.
+    cargo("build --locked --release --package stripewell")?;
     cargo("build --locked --package stripewell-torture")?;
     cargo("test --workspace --locked --no-fail-fast")?;
     eprintln!("\nEvery check passed.");

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::Shutdown;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use testkit::raw_client::{RawClient, read_until_closed};
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -102,9 +102,14 @@ fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
     Ok(())
 }
 
+fn error_replies(info: &str) -> Result<usize> {
+    let count = info.lines().find_map(|line| line.strip_prefix("total_error_replies:"));
+    Ok(count.context("INFO has no count of errors")?.trim().parse()?)
+}
+
 #[test]
 fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
+    let mut cluster = TestCluster::start(small_plan())?;
     let (mut cheap, key) = connect(&cluster)?;
     assert_eq!(cheap.call(&["SET", &key, &"v".repeat(100_000)])?, "OK");
     let mget: Vec<_> = ["MGET"].into_iter().chain([&key[..]; 1000]).collect();
@@ -116,18 +121,22 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             (0..2).try_for_each(|_| hog.call(&["EVAL", "return 1", "0"]).map(drop))?;
             hogs.push(hog);
         }
-        for hog in &mut hogs {
-            hog.send(costly, 1)?;
-        }
+        // The crowd arrives at once, and the node itself counts the answers, each of which is an error.
+        // So it does not matter when this thread gets to run.
+        let before = error_replies(&cheap.call(&["INFO", "stats"])?)?;
+        cluster.pause(ProcessId::Node(0));
+        hogs.iter_mut().try_for_each(|hog| hog.send(costly, 1))?;
+        let mut newcomer = RawClient::connect(cluster.address(0))?;
+        newcomer.stream.write_all(b"PING\r\nINFO stats\r\n")?;
+        cluster.resume(ProcessId::Node(0));
 
-        assert_eq!(RawClient::connect(cluster.address(0))?.call(&["PING"])?, "PONG");
-        hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
-        let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+        assert_eq!(newcomer.reply()?, "PONG");
+        let answered = error_replies(&newcomer.reply()?)? - before;
         assert!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
         for hog in &mut hogs {
-            hog.stream.set_nonblocking(false)?;
             assert!(hog.reply()?.starts_with("-ERR"));
         }
+        assert_eq!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before, hogs.len());
     }
     Ok(())
 }

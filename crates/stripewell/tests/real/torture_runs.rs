@@ -21,7 +21,10 @@ static TORTURE: LazyLock<PathBuf> = LazyLock::new(|| build("--package stripewell
 
 fn torture(flags: &str, out: &TempDir) -> Command {
     let mut command = Command::new(&*TORTURE);
-    command.args(format!("{LOAD} {flags}").split_whitespace()).args(["--binary", BINARY]);
+    command.args(format!("{LOAD} {flags}").split_whitespace());
+    if !flags.contains("--binary") {
+        command.args(["--binary", BINARY]);
+    }
     command.arg("--out").arg(out.path());
     command
 }
@@ -53,6 +56,22 @@ fn restarts_and_spoilt_state_directories_break_no_promise() -> Result<()> {
         passes(&format!("{SMALL_CLUSTER} --state-dirs --seed 2 --duration 30s --faults {faults}"))?;
     ensure!(picture.contains("--state-dir"), "the nodes had no state directories");
     Ok(())
+}
+
+#[test]
+fn upgrades_and_false_alarms_beside_deaths_break_no_promise() -> Result<()> {
+    let faults = "stop-and-start,false-alarm";
+    passes(&format!("{SMALL_CLUSTER} --state-dirs --seed 2 --duration 45s --faults {faults}"))
+        .map(drop)
+}
+
+/// Every other test runs a build with debug assertions, overflow checks and probes.
+#[test]
+fn the_release_build_breaks_no_promise() -> Result<()> {
+    let release = build("--release --package stripewell");
+    let faults = "torn-stripe,lagging-parity,partition,stop-and-start,restart-all,replace-node";
+    let flags = format!("--state-dirs --seed 3 --duration 45s --faults {faults}");
+    passes(&format!("{SMALL_CLUSTER} {flags} --binary {}", release.display())).map(drop)
 }
 
 #[test]

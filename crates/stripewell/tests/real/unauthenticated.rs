@@ -80,7 +80,7 @@ fn half_sent_requests_get_no_client_closed_and_take_little_memory() -> Result<()
     let cluster = start("--memory=128MiB")?;
     let before = cluster.supervised(NODE).process().peak_resident_bytes()?;
     clients_outlast(&cluster, &[b"*2\r\n$4\r\nAUTH\r\n$16000\r\n", &[b'x'; 15_000][..]].concat())?;
-    let growth = cluster.supervised(NODE).process().peak_resident_bytes()? - before;
+    let growth = cluster.supervised(NODE).process().peak_resident_bytes()?.saturating_sub(before);
     assert!(growth < 12 << 20, "22 MB of half-sent requests took {growth} bytes");
     assert!(!cluster.supervised(NODE).process().log().contains("largest"));
     Ok(())

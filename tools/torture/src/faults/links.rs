@@ -69,21 +69,21 @@ impl FaultInjector<'_> {
     }
 
     /// For long enough to be put on probation, a node runs only now and then, or all its links or
-    /// one of them is slow. Then another node may die.
+    /// one of them is slow. Then up to m other nodes die.
     pub fn slow_node(&mut self) -> Result<()> {
-        let (pair, delay_ms) = (self.stripe_peers(2), self.rng.u64(30..220));
-        let (slow, lag) = (&pair[..1], LinkMode::Lagging(Duration::from_millis(delay_ms)));
+        let (holders, delay_ms) = (self.stripe_peers(1 + self.m()), self.rng.u64(30..220));
+        let (slow, lag) = (&holders[..1], LinkMode::Lagging(Duration::from_millis(delay_ms)));
         match self.rng.u8(..3) {
             0 => self.stutter(slow[0], delay_ms),
             kind => {
-                let peers = if kind == 1 { self.nodes_but(slow) } else { pair[1..].to_vec() };
+                let peers = if kind == 1 { self.nodes_but(slow) } else { vec![holders[1]] };
                 self.set_links(slow, &peers, lag);
                 self.let_run(1200..2500);
             }
         }
-        // Either end of a slow link may have been replaced, so the second failure is one of the pair.
-        if self.m() > 1 && self.rng.bool() {
-            self.kill(&pair[1..]);
+        let dead = &holders[1..=self.rng.usize(..=self.m())];
+        if !dead.is_empty() {
+            self.kill_machines(dead);
             self.let_run(100..600);
         }
         Ok(())

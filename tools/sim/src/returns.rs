@@ -1,0 +1,115 @@
+//! A holder that was replaced and comes back must win the race against its own rebuild. On real
+//! processes that race would be judged by the load of the machine.
+
+use std::time::Duration;
+
+use cluster::{ClusterMap, CompressionMode, ErasureCode};
+use controller::AdminRequest;
+
+use crate::actor::{ActorId, NodeAddress};
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::{MachineState, NetworkProfile};
+use crate::rng::SimRng;
+use crate::scenario::{ClusterLayout, Scenario};
+use crate::time::millis;
+use crate::world::World;
+
+const CODE: ErasureCode = ErasureCode { k: 4, m: 2 };
+const KEYS_PER_LANE: usize = 1000;
+const VALUE: &str = "a value that fills most of a page, with its key";
+/// At this rate a lane takes a minute to rebuild, as a real node's would.
+const SLOW_REPAIR_BYTES_PER_S: u64 = 1200;
+const ABSENCE: Duration = millis(2000);
+
+fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
+    let mut rng = SimRng::new(seed);
+    let random = Scenario::new(&mut rng);
+    let scenario = Scenario {
+        layout: ClusterLayout::of_one_stripe(CODE, hosts),
+        network: NetworkProfile { buffer_bytes: 1 << 16, ..random.network },
+        compression: CompressionMode::None,
+        memory_bytes: None,
+        keys: 8,
+        largest_value: 16,
+        keeps_lanes,
+        ..random
+    };
+    let mut world = World::new(scenario, rng);
+    world.bootstrap().unwrap();
+    world.stop_clients().unwrap();
+    world
+        .processes
+        .nodes
+        .values_mut()
+        .flat_map(|it| &mut it.stopwatch)
+        .for_each(|it| it.stop_stalling());
+    for range in world.map().slots.clone() {
+        let is_in_lane =
+            |tag: &String| (range.first..=range.last).contains(&commands::slot_of(tag.as_bytes()));
+        let tag = (0..).map(|it| format!("{{{it}}}")).find(is_in_lane).unwrap();
+        let client = DirectClient::connect(&mut world, &tag);
+        client.fill(&mut world, KEYS_PER_LANE, |index| format!("{tag}{index}"), VALUE);
+    }
+    let bytes_per_s = SLOW_REPAIR_BYTES_PER_S;
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s }).unwrap();
+    world
+}
+
+/// The machine that has each place whole.
+fn whole_holders(map: &ClusterMap) -> Vec<Option<NodeAddress>> {
+    let places = map.stripes[0].places.iter();
+    places.map(|it| it.filter(|it| it.whole).map(|it| NodeAddress::of(it.node, map))).collect()
+}
+
+/// Has the holder of each place leave under load, and be replaced. It must then have its place back
+/// within two seconds, before a quarter of the lane has been rebuilt.
+fn takes_its_lane_back(hosts: usize, keeps_lanes: bool, leave: fn(NodeAddress) -> Fault) {
+    for place in 0..CODE.width() {
+        let mut world = filled_cluster(place as u64, hosts, keeps_lanes);
+        let holders = whole_holders(&world.map());
+        let holder = holders[place].unwrap();
+        world.set_load_level(LoadLevel::Trickle);
+        world.inject(leave(holder));
+        world.run_until(world.network.now + ABSENCE).unwrap();
+        assert_eq!(whole_holders(&world.map())[place], None, "it was not replaced");
+
+        world.inject(Fault::Start(ActorId::Node(holder)));
+        let is_back = |world: &mut World| {
+            let now = whole_holders(&world.map());
+            (now == holders).then_some(()).ok_or(format!("place {place}: the holders are {now:?}"))
+        };
+        world.run_to(millis(2000), is_back).unwrap();
+        let nodes = world.processes.nodes.values_mut();
+        let rebuilt: u64 = nodes.map(|it| it.node.stats().repair_done_bytes).sum();
+        assert!(rebuilt < (KEYS_PER_LANE * VALUE.len() / 4) as u64, "{rebuilt} bytes were rebuilt");
+        world.audit().unwrap();
+        world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+    }
+}
+
+fn pause(holder: NodeAddress) -> Fault {
+    Fault::Pause(vec![ActorId::Node(holder)], ABSENCE)
+}
+
+fn kill(holder: NodeAddress) -> Fault {
+    Fault::End(ActorId::Node(holder), MachineState::Stopped)
+}
+
+#[test]
+fn a_paused_node_takes_its_lanes_back_with_little_rebuilt() {
+    takes_its_lane_back(8, false, pause);
+    takes_its_lane_back(CODE.width(), false, pause);
+}
+
+#[test]
+fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_with_little_rebuilt() {
+    takes_its_lane_back(8, true, kill);
+    takes_its_lane_back(CODE.width(), true, kill);
+}
+
+#[test]
+fn a_healthy_node_that_is_replaced_by_mistake_takes_its_lanes_back_with_little_rebuilt() {
+    takes_its_lane_back(8, false, |holder| Fault::Suspect(holder, ABSENCE));
+}
