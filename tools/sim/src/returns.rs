@@ -37,6 +37,8 @@ fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
         ..random
     };
     let mut world = World::new(scenario, rng);
+    // A scan would have the whole lane decoded, at the speed of a client.
+    world.workload.has_scans = false;
     world.bootstrap().unwrap();
     world.stop_clients().unwrap();
     world

@@ -311,6 +311,7 @@ impl NodeConn {
             commands.watch(key);
         }
         if watch == WatchState::None
+            && workload.has_scans
             && key.calls.len() % READS_PER_SCAN == READS_PER_SCAN - 1
             && op == Op::Get
         {

@@ -49,6 +49,8 @@ pub enum LoadLevel {
 pub struct Workload {
     pub keys: Vec<KeyUnderTest>,
     pub load_level: LoadLevel,
+    /// Whether a read now and then scans all of its node's keys too.
+    pub has_scans: bool,
     /// Until this time, clients send as fast as the network allows, so that faults hit work in
     /// flight.
     pub burst_until: TrueTime,
@@ -80,6 +82,7 @@ impl Workload {
         };
         Self {
             keys: (0..scenario.keys).map(new_key).collect(),
+            has_scans: true,
             load_level: LoadLevel::Idle,
             burst_until: TrueTime::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),
