@@ -1,5 +1,7 @@
 # The simulator
 
+> **Replaced in part by [117](117-an-oracle-that-asks-no-node.md):** which losses it excuses.
+
 **Problem.** The model of `journal/003` proves nothing of the code, and real processes give a few faults a second and
 never the same one twice. The simulator runs the real `Node` and `Controller` on byte pipes, so framing, reconnects and
 backpressure are under test too. A run is storms and calms by turns: in a storm only safety is asked for, and in a calm

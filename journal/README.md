@@ -139,9 +139,11 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 ## Testing and measuring
 
-- [015 The simulator](015-the-simulator.md). Simulate the real code from a seed, and plant bugs to test the simulator.
 - [098 Every short history, on the real code](098-searching-every-short-history.md). Search one small stripe exhaustively, by playing each history from the start.
 - [097 Leases beside returns](097-an-adversary-for-leases-with-layers.md). The leases' adversary hurries, and a voter counts only while its pages hold the same place.
+- [015 The simulator](015-the-simulator.md). Simulate the real code from a seed, and plant bugs to test the simulator. *Replaced in part by [117](117-an-oracle-that-asks-no-node.md).*
+- [117 An oracle that asks no node](117-an-oracle-that-asks-no-node.md). Judge losses by what the simulator destroyed, and by the maps.
+- [118 Tests on a crowded machine](118-tests-on-a-crowded-machine.md). Mend the system or the judging, and lengthen no timeout.
 - [016 Torturing real processes](016-torture.md). Inject faults into real processes through proxies, without root.
 - [020 Bugs that the fault tests found](020-bugs-found.md). Each bug that the fault tests found, with its test.
 - [044 A fuzzer of hostile requests](044-a-fuzzer-of-hostile-requests.md). Fuzz with well-formed requests, and time every turn.

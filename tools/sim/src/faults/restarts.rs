@@ -49,8 +49,9 @@ impl PatternWriter<'_, '_> {
         self.script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s }));
         self.leave_and_return(self.victim, millis(100), Departure::Crash, millis(400));
         let (first, delay) = (self.script.faults.len(), self.script.trips(2, 12));
+        self.script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 1 << 7 }));
         self.leave_and_return(self.victim, delay, Departure::Crash, millis(400));
-        let changes = self.script.rng.between(4, 7);
+        let changes = self.script.rng.between(3, 5);
         self.script.defer(first, changes);
     }
 

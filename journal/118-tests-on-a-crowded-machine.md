@@ -1,0 +1,19 @@
+# Tests on a crowded machine
+
+**Problem.** A test that fails by chance teaches people to run it again. To find such tests, the tests of real processes were run ten at a time on 32 cores with a load average of 100 to 200,
+where a controller stalled for 0.2 to 1.5 s about once a second.
+
+Longer timeouts and retries were not options: both would also hide a real stall. Each failure was a fault of the system, or a judgement that depended on who got to run.
+
+| what failed | why | mended |
+|---|---|---|
+| `stripewell scrub`, in two tests | It gave up when the controller heard nobody for a moment. | It waits, within its `--stall-timeout`. |
+| A wait for a dead member to be dropped | Each stall of the controller started the 5 s again. | A dead member with no lanes keeps its time. |
+| A return, with "under a quarter rebuilt" | 27% was. That is a race between two rates. | The simulator judges it, for every place, and also allows only 2 s. Real processes show that lanes come back. |
+| A `PING` ahead of a crowd | The test counted the crowd's answers when it next got to run. | The crowd is sent to a paused node, which counts them itself. |
+| A woken node must answer nothing | It got its lanes back first, and answered rightly. | The controller is paused meanwhile. |
+| Slack during a planned move | A controller that hears nobody vouches for none. | Every lane must be whole in every status, and the slack full whenever all nodes are heard. |
+| The growth of a peak of memory | The kernel's peak can fall by a few pages. | No growth. |
+
+Torture has two such races. A restart may take so long that the node is replaced, and m deaths are then one failure too many. Waiting for the node to resume would miss the very moment that matters. So torture looks at the map afterwards,
+and accepts the loss of a stripe only if it shows that replacement. And a halt can end a planned move before any status has shown it. Torture used to excuse every stranded slot if any stripe moved. It now reads from the controllers' logs which ones did.
