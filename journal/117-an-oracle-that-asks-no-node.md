@@ -16,38 +16,38 @@ and one death. It could also erase a state directory with no machine dead. Four 
 | **Record whose memory the simulator destroyed, and read who held each place from the maps** | Chosen. It knows nothing of how a holder comes back. |
 
 A place has failed if the memory of its last whole holder, or of any heir since, was destroyed. A stripe may be lost only if more than m places have. A node's word can convict it,
-when it no longer lists a lane that its place needs, and never excuses it. The exception for a node that was replaced while away is one function, `is_failed_by_replacement`.
+when it no longer lists a lane that its place needs, and never excuses it. The promises' exception for a node that was replaced while away was one function, which went with the exception ([093](093-layers.md)).
 
-Faults can now wait for the nth change of the map, which aims up to m deaths at each step of a restart. A lane is resumed in 199 of 1,000 seeds. A probe makes the controllers blame a healthy node.
+Faults can now wait for the nth change of the map, which aims up to m deaths at each step of a restart. A lane was then resumed in 199 of 1,000 seeds. A probe makes the controllers blame a healthy node.
 Hiding its heartbeats would not do, since its peers must confirm the silence, and cutting its links makes it unhealthy.
 
-**What it sees.** The first 1,000 seeds, on 75b45f2 with each of the later fixes left out in turn:
+**What it sees.** 49 of the first 1,000 seeds fail on 75b45f2. With the later fixes put in, and then left out in turn:
 
-| left out | what goes wrong | how seeds fail | seeds |
-|---|---|---|---|
-| A resumed parity keeps its origin | an upgrade and two deaths | halted, with k lanes on machines that have not failed | 17 |
-| That, and a missing lane spares the others | a directory is erased | pages thrown away | 4 of the next 3,000 |
-| Holders agree on a new author at once | a second crash is rebuilt | a needless rebuild, or pages thrown away | AUTHOR |
-| Reopen rather than spend the last slack | two crashes | last slack spent | 19, against 7 with that fix |
+| left out | what goes wrong | how seeds fail | seeds | with every fix |
+|---|---|---|---|---|
+| A resumed parity keeps its origin, and a missing lane spares the others | an upgrade and two deaths | halted, with k lanes on machines that have not failed | 14 | 0 |
+| The same | a directory is erased | pages thrown away | 1 | 0 |
+| Holders agree on a new author at once | a second crash is rebuilt | a needless rebuild | 5 | 1 |
+| Reopen rather than spend the last slack | two crashes | last slack spent | 33 | 23 |
 
-Those last 7 led to two more bugs. A parity that crashed while its owners were still fencing it could not resume until they served, and they could not serve without it: its stripe is now reopened.
+Most of the last column went once a crashed node could resume. The rest led to two more bugs. A parity that crashed while its owners were still fencing it could not resume until they served, and they could not serve without it.
 And no holder resumed while another was catching up. Each spent a stripe's slack with no machine dead.
 
 Torture's `stop-and-start` now kills up to m others, and stalls 75b45f2 in its fifth episode.
 
-**Six one-line bugs that the tests had missed.**
+**Six one-line bugs that the tests had missed.** They were tried before places had layers.
 
 | the bug | now |
 |---|---|
 | A rebuilt parity never marks its files complete. | 3 of the first 14 seeds fail. |
 | A dormant lane expires although the map lists it as whole. | 3 of the first 200 fail. |
 | A retraction saves no old bytes. | `a_kill_at_any_crash_point_keeps_every_commit_and_no_part_of_a_later_change` fails. |
-| A restarted holder does not wait out its predecessor's grants. | It is a rule, which the model of leases catches now that it restarts nodes. |
+| A restarted holder does not wait out its predecessor's grants. | The model of leases catches it, now that it restarts nodes. |
 | A promoted learner is taken to hold the owner's unsaved deltas. | Harmless. It is sent them before it is told that it is whole, and nothing counts on it until then. 2,000 seeds pass. |
 | A returning copy stays marked as its lane's owner. | Harmless. Its pages are the owner's until the rewind, which clears the mark. 2,000 seeds pass. |
 
 **Wrong guesses.** I first failed every seed in which a replaced holder dropped its pages before its place was whole, and every one in which a holder that was back cost a stripe its last slack. With all the fixes
-that was 3% of the seeds. Replay logs cannot always catch a holder up: an owner that is new, or is kept from serving, begins its log too late. And a holder cannot resume beside a dead or an unfinished one. The promises allow both,
-so those two checks ask only about a stripe with nothing else amiss. With the exception deleted, the first asks about every stripe, and the second is needless.
+that was 3% of the seeds. Replay logs could not always catch a holder up: an owner that was new, or was kept from serving, began its log too late. And a holder could not resume beside a dead or an unfinished one. The promises allowed both,
+so those two checks asked only about a stripe with nothing else amiss. With layers, the first asks about every stripe.
 
 **What it still excuses.** A directory with one damaged file counts as a failure of all its lanes. So does every place on which two timelines of the map differ, until the next audit.

@@ -15,5 +15,6 @@ Longer timeouts and retries were not options: both would also hide a real stall.
 | Slack during a planned move | A controller that hears nobody vouches for none. | Every lane must be whole in every status, and the slack full whenever all nodes are heard. |
 | The growth of a peak of memory | The kernel's peak can fall by a few pages. | No growth. |
 
-Torture has two such races. A restart may take so long that the node is replaced, and m deaths are then one failure too many. Waiting for the node to resume would miss the very moment that matters. So torture looks at the map afterwards,
-and accepts the loss of a stripe only if it shows that replacement. And a halt can end a planned move before any status has shown it. Torture used to excuse every stranded slot if any stripe moved. It now reads from the controllers' logs which ones did.
+A halt can end a planned move before any status has shown it. So torture used to excuse every stranded slot if any stripe moved. It now reads from the controllers' logs which ones did.
+
+**Not mended.** With seven runs of torture on under two cores, five stalled: every slot must answer a probe within half a second, and the cluster was `protected` but slower than that.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cluster::{ClusterMap, CompressionMode, ErasureCode};
+use cluster::{CompressionMode, ErasureCode, Holder, MemberState};
 use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
@@ -59,10 +59,12 @@ fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
     world
 }
 
-/// The machine that has each place whole.
-fn whole_holders(map: &ClusterMap) -> Vec<Option<NodeAddress>> {
+/// The machine that has each place whole, if its node runs and is up in the map.
+fn whole_holders(world: &World) -> Vec<Option<NodeAddress>> {
+    let map = world.map();
+    let is_sound = |it: &Holder| it.whole && map.members[&it.node].state == MemberState::Up;
     let places = map.stripes[0].places.iter();
-    places.map(|it| it.filter(|it| it.whole).map(|it| NodeAddress::of(it.node, map))).collect()
+    places.map(|it| world.processes.address_of(it.filter(is_sound)?.node)).collect()
 }
 
 /// Has the holder of each place leave under load, and be replaced. It must then have its place back
@@ -70,16 +72,18 @@ fn whole_holders(map: &ClusterMap) -> Vec<Option<NodeAddress>> {
 fn takes_its_lane_back(hosts: usize, keeps_lanes: bool, leave: fn(NodeAddress) -> Fault) {
     for place in 0..CODE.width() {
         let mut world = filled_cluster(place as u64, hosts, keeps_lanes);
-        let holders = whole_holders(&world.map());
+        let holders = whole_holders(&world);
         let holder = holders[place].unwrap();
         world.set_load_level(LoadLevel::Trickle);
         world.inject(leave(holder));
         world.run_until(world.network.now + ABSENCE).unwrap();
-        assert_eq!(whole_holders(&world.map())[place], None, "it was not replaced");
+        let is_replaced = world.map().stripes[0].places[place].is_none_or(|it| !it.whole);
+        let has_no_heir = hosts == CODE.width() && place >= CODE.k.into();
+        assert!(is_replaced || has_no_heir, "the holder of place {place} was not replaced");
 
         world.inject(Fault::Start(ActorId::Node(holder)));
         let is_back = |world: &mut World| {
-            let now = whole_holders(&world.map());
+            let now = whole_holders(world);
             (now == holders).then_some(()).ok_or(format!("place {place}: the holders are {now:?}"))
         };
         world.run_to(millis(2000), is_back).unwrap();
