@@ -12,6 +12,7 @@ Longer timeouts and retries were not options: both would also hide a real stall.
 | A return, with "under a quarter rebuilt" | 27% was. That is a race between two rates. | The simulator judges it, for every place, and also allows only 2 s. Real processes show that lanes come back. |
 | A `PING` ahead of a crowd | The test counted the crowd's answers when it next got to run. | The crowd is sent to a paused node, which counts them itself. |
 | A woken node must answer nothing | It got its lanes back first, and answered rightly. | The controller is paused meanwhile. |
+| 200 deaf clients that then read one after another | The last had been deaf for so long that TCP waited over a minute to retransmit. | One reads alone, and then the rest together. |
 | Slack during a planned move | A controller that hears nobody vouches for none. | Every lane must be whole in every status, and the slack full whenever all nodes are heard. |
 | The growth of a peak of memory | The kernel's peak can fall by a few pages. | No growth. |
 

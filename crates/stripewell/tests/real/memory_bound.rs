@@ -59,15 +59,22 @@ fn deaf_clients(
 #[test]
 fn unread_replies_stay_within_the_bound_and_none_is_lost() -> Result<()> {
     let (cluster, value) = (TestCluster::start(small_plan())?, "x".repeat(4000));
-    let clients = deaf_clients(&cluster, 200, &value, 2000)?;
+    let mut clients = deaf_clients(&cluster, 200, &value, 2000)?;
     let status = await_status(&cluster, "the clients to be counted", |it| {
         it.nodes.iter().flat_map(|it| &it.stats).any(|it| it.clients >= 200)
     })?;
     ensure!(status.memory.resident <= status.memory.bound, "{:?}", status.memory);
     ensure!(status.memory.bound <= 4 * promised_bytes(MIB, 51), "{:?}", status.memory);
-    for mut client in clients {
-        (0..2000).try_for_each(|_| client.reply().map(|reply| assert!(reply == value)))?;
-    }
+    let read_all = |client: &mut RawClient| {
+        (0..2000).try_for_each(|_| client.reply().map(|reply| assert!(reply == value)))
+    };
+    read_all(&mut clients[0])?;
+    // The rest read together, since TCP's wait before it sends to a deaf client again keeps doubling.
+    std::thread::scope(|scope| {
+        let readers =
+            Vec::from_iter(clients[1..].iter_mut().map(|it| scope.spawn(|| read_all(it))));
+        readers.into_iter().try_for_each(|it| it.join().expect("every reply is right"))
+    })?;
     check_peak(&cluster, 0, promised_bytes(MIB, 200))
 }
 
