@@ -32,16 +32,25 @@ An abstract model had held exhaustively at 2+1 with three needless replacements,
 
 The simulator's first run passed 300 seeds. Then 40 of 6,772 failed, for these reasons and their kin.
 
-- A stand-in showed writes that the owner below it had retracted, and the owner then came back without it. An owner with an unsaved retraction now needs the stand-in's layer.
+- A stand-in showed writes that the owner below it had retracted, and the owner then came back without it. See below.
 - A node that was admitted and restarted before it had seen any map could not say that its layer had never begun, and the way back waited for it for ever. The directory now lists its last 31 ids.
 - A halted stripe stayed out because the voters of its confirmed epoch had all been restarted. A holder now speaks for an earlier one on the same pages.
 - A stand-in whose layer had died was never marked whole, so neither the planner nor `accept-loss` would touch its stripe.
 
-## What is left of the exception
+## No spare host
 
-With no spare host, a stand-in shares a host with another place. If the way back needed its layer, one death would take two places. So it writes nothing, and the former holder passes over it.
-That costs two things. Its keys cannot expire, so after 10 s the former holder is given up. And a holder that had not finished its own takeover may lack an unsaved write that the stand-in has shown.
-It then does need that layer. We could have made the stand-in refuse the keys of every delta above the stable mark, but those are the hottest keys, and would be out for 10 s in every such pause.
+A stand-in shares a host with another place. If the way back needed its layer, one death would take two places. So the former holder must be able to pass over it.
+
+**The first design** (a623870) let a stand-in confirm its cut and show all of it, and kept an absent parity in its place for 10 s. That needed a second exception, for a holder that had not finished its own
+takeover, or had retracted: it might lack what the stand-in had shown. We thought that narrow. Then the exhaustive search lost keys by it with one death, `accept-loss` could not end that halt, and an outside check found
+that a takeover waited the whole 10 s for the absent parity: two deaths on 8 hosts at 6+2 kept keys out for 10 s, where it had been 1 s.
+
+**The second** has one rule for both. While a place is provisional nothing is saved, and a new owner serves all but the *bytes* that the unsaved deltas of its cut changed. Pages would not do, since every delta changes
+the first page. Even so the lane's counters must be left out, because every request reads them. A stand-in is then never a layer, which removed more code than the rule added.
+The price is that the keys of a lane's last write or two wait until the holder is back, or is given up after 10 s.
+
+The same check found two more losses. `drain` called a node empty while its layers were needed, and the 10 s were counted from the first holder's absence, though the place had had an heir since.
+And the simulator found that a lane which finishes catching up begins between two maps, and so was open while a restore had it closed.
 
 ## What went
 

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{
-    ClusterMap, ErasureCode, HashSlot, Holder, LaneId, Layer, NodeId, SlotRange, Stripe,
-};
+use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::{Health, NodeStatus};
@@ -123,10 +121,7 @@ pub(crate) fn summarize_stripes(
 
 /// Whether a place is whole, or can be made so from its layers, on nodes that are `present`.
 fn is_at_hand(stripe: &Stripe, place: u8, present: impl Fn(NodeId) -> bool) -> bool {
-    // A holder that is still returning in a halted stripe may not be able to pass over a stand-in.
-    let is_returning = stripe.places[usize::from(place)].is_some_and(|it| it.is_returning());
-    let stack = stripe.stack(place);
-    let layers = if stripe.halted && is_returning { stack } else { Layer::needed(stack) };
+    let layers = stripe.stack(place);
     !layers.is_empty() && layers.iter().all(|layer| present(layer.node))
 }
 

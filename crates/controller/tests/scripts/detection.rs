@@ -79,7 +79,8 @@ fn two_silent_nodes_are_both_replaced_and_two_others_may_still_die() {
     let mut cluster = TestCluster::of(9);
     cluster.hold_rebuilds(true);
     cluster.set([0, 1], Paused);
-    cluster.until("both are replaced", |cluster| cluster.lanes(0) + cluster.lanes(1) == 0);
+    let took = cluster.until("both are replaced", |it| it.lanes(0) + it.lanes(1) == 0);
+    assert!(took < ms(1000), "{took:?}");
     cluster.set([2, 3], Killed);
     cluster.run(ms(60_000));
     cluster.set([0, 1], Running);

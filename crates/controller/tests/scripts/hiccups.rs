@@ -34,7 +34,9 @@ fn however_calm_the_pod_a_short_pause_and_two_deaths_lose_nothing() {
         let mut cluster = TestCluster::of(8);
         cluster.hold_rebuilds(true);
         cluster.run(ms(60_000));
+        let before = cluster.map();
         cluster.hiccup(&[3], ms(pause_ms));
+        assert_eq!(cluster.map().stripes, before.stripes);
         cluster.set([0, 1], Killed);
         cluster.run(ms(1000));
         assert_eq!(cluster.status().lost_slots, []);

@@ -83,6 +83,18 @@ fn slowness_never_costs_protection() {
 }
 
 #[test]
+fn a_slow_parity_is_not_replaced_while_a_rebuild_needs_it() {
+    let mut cluster = TestCluster::of(9);
+    cluster.hold_rebuilds(true);
+    cluster.set([0, 1], Killed);
+    cluster.run(ms(1000));
+    cluster.slow_down(3);
+    cluster.run(ms(60_000));
+    let stripes = cluster.stored.iter().flat_map(|(_, map)| &map.stripes);
+    assert!({ stripes }.all(|it| !it.halted && it.placed().filter(|it| it.1.whole).count() >= 4));
+}
+
+#[test]
 fn a_slow_node_and_two_deaths_lose_nothing() {
     let mut cluster = TestCluster::of(8);
     cluster.hold_rebuilds(true);

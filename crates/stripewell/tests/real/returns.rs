@@ -102,13 +102,12 @@ fn takes_its_lanes_back(
     leave: fn(&mut TestCluster, ProcessId),
     come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
 ) {
-    let (k, has_spare_host) = (plan.k, plan.nodes > plan.k + plan.m);
-    let is_replaceable = move |&(_, place): &(usize, usize)| has_spare_host || place < k;
+    let has_spare_host = plan.nodes > plan.k + plan.m;
     under_workload(plan, small_writes(), |cluster, load| {
         with_slow_repair(cluster, |cluster| {
             leave(cluster, ProcessId::Node(1));
             await_status(cluster, "the node to be replaced", |status| {
-                !places_of(status, &cluster.address(1)).iter().any(is_replaceable)
+                places_of(status, &cluster.address(1)).is_empty()
             })?;
             if has_spare_host {
                 await_writes(load)?;

@@ -136,7 +136,12 @@ impl World {
             // A lane that was being rebuilt still serves the pages that it has, and an owner that
             // the map sends no client to may serve those that come all the same.
             Claim::Refused(lane) => map.owner(lane).whole && map.route(lane) != LaneRoute::Lost,
-            Claim::Stranded(lane) => map.owner(lane).whole && self.is_undisturbed(),
+            Claim::Stranded(lane) => {
+                let mut views = self.processes.living().flat_map(|(_, node)| node.lanes());
+                let is_partly_served =
+                    !map.owner(lane).whole || views.any(|it| it.lane == lane && !it.whole);
+                !is_partly_served && self.is_undisturbed()
+            }
             Claim::Absent(address) => self.is_undisturbed() && self.runs_as_member(address, map),
             Claim::BeyondRepair => {
                 let is_running = |machines: &Vec<NodeAddress>| {

@@ -54,14 +54,6 @@ impl World {
         info!("{fault:?}");
         let now = self.network.now;
         let ends = |span: Duration| (now + span).min(self.nemesis.all_clear());
-        if let Fault::Pause(_, span)
-        | Fault::Stall(.., span)
-        | Fault::Delay(.., span)
-        | Fault::Suspect(_, span) = fault
-        {
-            let until = &mut self.loss_oracle.hearing_impaired_until;
-            *until = ends(span).max(*until);
-        }
         match fault {
             Fault::End(actor, power) => self.processes.end(actor, power, &mut self.network),
             Fault::KillMidTurn(node_address) => self.processes.kill_mid_turn(node_address),

@@ -1,7 +1,7 @@
 //! Heirs and returning holders that are killed at every store.
 
 use super::*;
-use crate::{CatchUp, LayerEntry, RepairScope};
+use crate::{CatchUp, RepairScope};
 
 impl MirroredLane {
     /// Gives one of the two places to an heir, and freezes its former holder.
@@ -42,7 +42,7 @@ fn restart_and_return(snapshot: &Snapshot, path: &Path, place: u8) -> DormantLan
     let [(_, mut base), (_, mut heir)] =
         Vec::from_iter(lanes).try_into().ok().expect("both are kept");
     let layer = HolderId { node: 2, place, incarnation: Incarnation(7) };
-    let (layers, mut io) = ([LayerEntry { id: layer, stand_in: false }], TestIo::default());
+    let (layers, mut io) = ([layer], TestIo::default());
     io.buffers.undo = dir.take_undo_log();
     let mut state = base.catch_up(&layers, &mut io);
     while let Some(bytes) = io.sent[usize::from(place)].pop() {
