@@ -64,18 +64,18 @@ fn a_replay_stops_at_a_label_and_refuses_a_gap() {
 }
 
 #[test]
-fn a_write_that_is_retracted_is_never_in_a_backup_though_it_is_saved_first() {
+fn a_write_that_is_retracted_is_never_in_a_backup_though_every_parity_holds_it_first() {
     let mut stripe = TestStripe::new();
     let mut early = copy(&mut stripe, |_| {});
     stripe.stall(0, NODE_Q);
     let position = stripe.write(0, 10, &[9]).unwrap();
     assert!(stripe.retract(0));
     stripe.deliver();
-    while stripe.owner(0).stable() < position {
+    while stripe.in_flight(0, NODE_Q) > 1 {
         assert!(stripe.trickle(0, NODE_Q));
         stripe.deliver();
     }
-    assert_eq!(stripe.owner(0).stable(), position);
+    assert!(stripe.owner(0).stable() < position);
     early.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
     let mut late = copy(&mut stripe, |_| {});
     assert_eq!([&mut early, &mut late].map(|it| it.verified_bytes(0).unwrap()[10]), [1, 1]);
