@@ -11,10 +11,11 @@ use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressFinish};
 use keyspace::{HashField, MAX_VALUE_BYTES, Value};
 use resp::RespReply;
+use runtime::resp_stream::{Command, command};
 use tokio::time::{Instant, sleep_until};
 
 use crate::EstimateArgs;
-use crate::connection::{Command, ServerConnection, command};
+use crate::connection::ServerConnection;
 
 /// How many keys are asked about in one round trip.
 const BATCH_KEYS: usize = 16;
