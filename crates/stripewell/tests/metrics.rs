@@ -76,6 +76,15 @@ fn the_reference_of_metrics_is_current() -> anyhow::Result<()> {
     testkit::documents::expect_reference("metrics.md", &page)
 }
 
+/// Prometheus keeps only one of two such series, and newer releases warn at every scrape.
+#[test]
+fn no_metric_is_given_twice() {
+    let scraped = troubled_cluster() + &full_node();
+    let mut types = Vec::from_iter(scraped.lines().filter(|line| line.starts_with("# TYPE")));
+    types.sort_unstable();
+    assert_eq!(types.windows(2).find(|pair| pair[0] == pair[1]), None);
+}
+
 #[test]
 fn every_series_that_an_alert_names_exists() {
     let scraped = troubled_cluster() + &full_node();

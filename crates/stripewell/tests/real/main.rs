@@ -12,6 +12,7 @@ mod exporter;
 mod failover;
 mod fixture;
 mod flood;
+mod grafana;
 mod key_oracle;
 mod leases;
 mod limits;
