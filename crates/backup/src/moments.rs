@@ -20,6 +20,8 @@ use crate::{BackupError, ObjectStore, StoreError, names};
 
 /// Restore points are this many to a retention.
 pub const POINTS_PER_RETENTION: u32 = 4;
+/// Every lane is copied in this last part of the time between two points, so that a point needs little log.
+const LEAD_DIVISOR: u32 = 16;
 /// A file's name has room for this many. There are over six only after the retention has been raised.
 const MAX_POINTS: usize = 16;
 
@@ -30,6 +32,27 @@ pub struct Retention {
     pub whole: Duration,
     /// Every moment within this time can be.
     pub log: Duration,
+}
+
+impl Retention {
+    /// What a cluster has unless it is given another.
+    pub const DEFAULT: Self =
+        Self { whole: Duration::from_hours(24), log: Duration::from_hours(1) };
+
+    /// How long before a restore point its checkpoints are begun.
+    pub fn lead(self) -> Duration {
+        self.whole / POINTS_PER_RETENTION / LEAD_DIVISOR
+    }
+
+    /// The latest Unix time, up to `now_us`, at which the checkpoints for a restore point fell due.
+    pub fn checkpoints_due_us(self, now_us: u64) -> u64 {
+        let lead_us = self.lead().as_micros() as u64;
+        now_us.saturating_sub((now_us + lead_us) % self.spacing_us())
+    }
+
+    fn spacing_us(self) -> u64 {
+        (self.whole / POINTS_PER_RETENTION).as_millis().max(1) as u64 * 1000
+    }
 }
 
 /// Unix times in microseconds, each a whole millisecond. The default keeps every moment.
@@ -98,13 +121,13 @@ impl KeptMoments {
 
         let mut points_us = self.points_us.clone();
         if let Some(complete_us) = complete_us.map(|it| it.next_multiple_of(1000)) {
-            let spacing_us = (retention.whole / POINTS_PER_RETENTION).as_millis() as u64 * 1000;
+            let spacing_us = retention.spacing_us();
             let start_us = former_us.max(oldest_us.saturating_sub(spacing_us)).max(complete_us + 1);
             if points_us.is_empty() && complete_us >= former_us {
                 points_us.push(complete_us);
             }
-            let first_us = start_us.next_multiple_of(spacing_us.max(1000));
-            points_us.extend((first_us..from_us).step_by(spacing_us.max(1000) as usize));
+            let first_us = start_us.next_multiple_of(spacing_us);
+            points_us.extend((first_us..from_us).step_by(spacing_us as usize));
         }
         points_us.retain(|&it| it < from_us && oldest_us < from_us);
         points_us.drain(..points_us.partition_point(|&it| it <= oldest_us).saturating_sub(1));
@@ -121,8 +144,7 @@ mod tests {
 
     const MINUTE_US: u64 = 60_000_000;
     const HOUR_US: u64 = 60 * MINUTE_US;
-    const DAY: Retention =
-        Retention { whole: Duration::from_hours(24), log: Duration::from_hours(1) };
+    const DAY: Retention = Retention::DEFAULT;
 
     /// The moments of a backup that was complete at 00:20, and has been pruned every 15 minutes.
     fn after(hours: u64, retention: Retention) -> KeptMoments {

@@ -36,7 +36,7 @@ pub struct EstimateArgs {
     #[arg(long, value_name = "NAME", default_value = "default", help_heading = "Security")]
     user: String,
     #[command(flatten)]
-    auth: auth::AuthArgs,
+    auth: auth::CallerArgs,
 }
 
 /// Samples the servers, and prints the estimate.

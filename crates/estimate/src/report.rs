@@ -8,7 +8,7 @@ use serde::Serialize;
 use status::format::{amount, bytes, count, key};
 
 use crate::footprint::StoredBytes;
-use crate::sizing::{ClusterSize, NODE_BASE_BYTES};
+use crate::sizing::{BackupSize, ClusterSize, NODE_BASE_BYTES};
 use crate::survey::{SampledKey, Survey};
 
 const CODES: [ErasureCode; 4] = [
@@ -21,6 +21,8 @@ const CODES: [ErasureCode; 4] = [
 /// then a few large keys have probably been missed. Small servers say too little to judge by.
 const MIN_EXPLAINED_SHARE: f64 = 0.7;
 const MIN_JUDGED_BYTES_PER_MASTER: u64 = 8 << 20;
+/// The highest rate that a backup's size is given for rewrites every key in no less than this many seconds.
+const SHORTEST_TURNOVER_S: u64 = 100;
 
 #[derive(Serialize)]
 pub struct Estimate {
@@ -38,6 +40,8 @@ pub struct Estimate {
     server_bytes: u64,
     /// With the default compression.
     clusters: Vec<ClusterSize>,
+    /// At several rates of writes.
+    backups: Vec<BackupSize>,
     /// By what is wrong with the keys.
     unsupported: BTreeMap<String, UnsupportedKeys>,
     keys_in_other_databases: u64,
@@ -92,6 +96,12 @@ impl Estimate {
         let can_judge = survey.is_random
             && survey.keys_in_other_databases == 0
             && survey.dataset_bytes > MIN_JUDGED_BYTES_PER_MASTER * survey.masters as u64;
+        let data_bytes = stored_bytes.fast as f64;
+        let clusters = Vec::from(CODES.map(|it| ClusterSize::new(data_bytes, it, server_bytes)));
+        // The sample does not tell the busiest hour's rate, so the reader is given several.
+        let most = 10_u64.pow((survey.keys / SHORTEST_TURNOVER_S).max(100).ilog10());
+        let backup = |rate| BackupSize::new(data_bytes, survey.keys, clusters[0].servers, rate);
+        let backups = [most / 100, most / 10, most].map(backup).into();
         Self {
             masters: survey.masters,
             keys: survey.keys,
@@ -101,9 +111,8 @@ impl Estimate {
             sampling_error: sampling_error(survey, raw_bytes),
             stored_bytes,
             server_bytes,
-            clusters: CODES
-                .map(|it| ClusterSize::new(stored_bytes.fast as f64, it, server_bytes))
-                .into(),
+            clusters,
+            backups,
             unsupported: unsupported_keys(&survey.samples),
             keys_in_other_databases: survey.keys_in_other_databases,
             may_have_missed_large_keys: can_judge
@@ -138,7 +147,11 @@ impl Estimate {
         writeln!(
             out,
             "room for rewrites and for rebuilding two of them. Their CPU time is not considered."
-        )
+        )?;
+        writeln!(out, "\nwrites a second   backup, at the default retention")?;
+        self.backups.iter().try_for_each(|it| {
+            writeln!(out, "{:>15}   {}", amount(it.writes_per_s), bytes(it.bytes))
+        })
     }
 }
 
@@ -203,6 +216,14 @@ mod tests {
             ..Survey::default()
         };
         Estimate::new(&survey, 64 << 30).to_string()
+    }
+
+    #[test]
+    fn the_backup_is_sized_for_rates_that_suit_the_number_of_keys() {
+        let report = report_on(110_000_000);
+        let (_, table) = report.split_once("backup, at the default retention\n").unwrap();
+        let rates = table.lines().take(3).filter_map(|line| line.split_whitespace().next());
+        assert_eq!(Vec::from_iter(rates), ["100", "1.00k", "10.0k"]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! From the bytes of the data lanes to the memory and the servers of a cluster.
 
-use cluster::ErasureCode;
+use backup::Retention;
+use cluster::{ErasureCode, HashSlot};
 use serde::Serialize;
 
 /// A node's memory beside its lanes, at rest (journal 070).
@@ -12,7 +13,11 @@ const CHECKSUM_SHARE: f64 = 1.0 / 256.0;
 const CHURN_EXCESS: f64 = 1.05;
 /// The part of a server's memory that is given to its nodes, as docs/deploy.md advises.
 const NODES_SHARE: f64 = 7.0 / 8.0;
-const POD_HOSTS: u64 = 24;
+/// A write's deltas take this multiple of its record, with compaction's, and some bytes more (journal 114).
+const DELTA_EXCESS: f64 = 1.15;
+const DELTA_OVERHEAD_BYTES: f64 = 100.0;
+/// Four nodes of 80 each.
+const DATA_LANES_PER_SERVER: u64 = 320;
 
 /// What the data takes at one code.
 #[derive(Serialize)]
@@ -30,19 +35,43 @@ impl ClusterSize {
         let parity_share = f64::from(code.m) / f64::from(code.k) * PARITY_EXCESS;
         let lane_bytes = data_bytes * (1.0 + parity_share);
         let node_bytes = (server_bytes as f64 * NODES_SHARE) as u64;
+        let pod_hosts = code.pod_hosts() as u64;
         let room_of =
-            |servers: u64| node::room_for_lanes(node_bytes, servers.min(POD_HOSTS)) as f64;
+            |servers: u64| node::room_for_lanes(node_bytes, servers.min(pod_hosts)) as f64;
         let needed = |servers| (lane_bytes * CHURN_EXCESS / room_of(servers)).ceil() as u64;
         // A lane is rebuilt only on a server that has no other lane of its stripe.
         let minimum = (code.width() + node::SPARE_HOSTS) as u64;
-        let servers = (minimum..POD_HOSTS).find(|&servers| needed(servers) <= servers);
-        let servers = servers.unwrap_or(needed(POD_HOSTS).max(POD_HOSTS));
+        let servers = (minimum..pod_hosts).find(|&servers| needed(servers) <= servers);
+        let servers = servers.unwrap_or(needed(pod_hosts).max(pod_hosts));
         Self {
             code: code.to_string(),
             memory_bytes: (lane_bytes * (1.0 + CHECKSUM_SHARE)) as u64 + servers * NODE_BASE_BYTES,
             servers,
             is_minimum: servers == minimum,
         }
+    }
+}
+
+/// What a backup takes at the default retention.
+#[derive(Serialize)]
+pub struct BackupSize {
+    pub writes_per_s: u64,
+    pub bytes: u64,
+}
+
+impl BackupSize {
+    /// `keys` keys take `data_bytes` on so many `servers`, and each write replaces an average one.
+    pub fn new(data_bytes: f64, keys: u64, servers: u64, writes_per_s: u64) -> Self {
+        let delta_bytes = DELTA_EXCESS * data_bytes / keys.max(1) as f64 + DELTA_OVERHEAD_BYTES;
+        let lanes = (servers * DATA_LANES_PER_SERVER).min(HashSlot::COUNT.into());
+        let log_bytes_per_s = delta_bytes * writes_per_s as f64;
+        let bytes = node::backup_bytes(
+            data_bytes * CHURN_EXCESS,
+            lanes,
+            log_bytes_per_s,
+            Retention::DEFAULT,
+        );
+        Self { writes_per_s, bytes: bytes as u64 }
     }
 }
 
@@ -57,5 +86,13 @@ mod tests {
             ClusterSize::new((gib << 30) as f64, ErasureCode { k: 6, m: 2 }, 64 << 30).servers
         };
         assert_eq!([1, 300, 6_000].map(servers), [10, 12, 200]);
+    }
+
+    #[test]
+    fn a_backup_of_six_terabytes_under_heavy_writes_is_about_a_dozen_times_that() {
+        let terabytes = |writes_per_s| {
+            BackupSize::new(6e12, 5_500_000_000, 200, writes_per_s).bytes / 1_000_000_000_000
+        };
+        assert_eq!([0, 1_200_000].map(terabytes), [42, 70]);
     }
 }

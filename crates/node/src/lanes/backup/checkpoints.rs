@@ -8,13 +8,16 @@
 
 use std::time::Duration;
 
-use backup::{CheckpointName, CheckpointRank, Manifest, NewObject, SpareBuffer, StoreTask};
+use backup::{
+    CheckpointName, CheckpointRank, Manifest, NewObject, POINTS_PER_RETENTION, Retention,
+    SpareBuffer, StoreTask,
+};
 use cluster::{LaneId, MonoTime};
 use stripe::CopyProgress;
 
-use super::BackupContext;
 use super::chain::StoredCheckpoint;
 use super::requests::RequestPurpose;
+use super::{BackupContext, PRUNINGS_PER_RETENTION};
 use crate::lanes::data::DataLane;
 
 const MAX_PARTS_IN_FLIGHT: usize = 2;
@@ -30,8 +33,6 @@ const LOG_BYTES_PER_LANE_BYTE: u64 = 2;
 /// before [`MIN_SEGMENTS`].
 const LANE_BYTES_PER_SEGMENT: u64 = 64 << 10;
 const MIN_SEGMENTS: u64 = 600;
-/// A lane gets at least this many checkpoints within the retention, so that old logs can go.
-const CHECKPOINTS_PER_RETENTION: u32 = 4;
 
 struct Checkpoint {
     lane: LaneId,
@@ -266,10 +267,30 @@ fn needs_checkpoint(data: &DataLane, open_segment: u64, context: &BackupContext<
     };
     let lane_bytes = u64::from(data.owner.length());
     let least_bytes = context.table.limits.backup_object_bytes as u64;
-    let most_segments = MIN_SEGMENTS.max(lane_bytes / LANE_BYTES_PER_SEGMENT);
-    let most_age =
-        Duration::from_secs(context.target.settings.retention_s) / CHECKPOINTS_PER_RETENTION;
     chain.log_bytes > LOG_BYTES_PER_LANE_BYTE * lane_bytes.max(least_bytes)
-        || open_segment - latest.name.first_segment > most_segments
-        || context.now.instant - latest.stored_at > most_age
+        || open_segment - latest.name.first_segment > most_segments(lane_bytes)
+        || latest.taken_at_us < context.target.retention().checkpoints_due_us(context.now.unix_us)
+}
+
+fn most_segments(lane_bytes: u64) -> u64 {
+    MIN_SEGMENTS.max(lane_bytes / LANE_BYTES_PER_SEGMENT)
+}
+
+/// About the most that a backup takes, if so many data `lanes` hold `data_bytes` and their deltas
+/// come at a steady rate (`journal/114`).
+pub fn backup_bytes(
+    data_bytes: f64,
+    lanes: u64,
+    log_bytes_per_s: f64,
+    retention: Retention,
+) -> f64 {
+    let points = f64::from(POINTS_PER_RETENTION);
+    let between_checkpoints_s = (LOG_BYTES_PER_LANE_BYTE as f64 * data_bytes / log_bytes_per_s)
+        .min(most_segments(data_bytes as u64 / lanes) as f64)
+        .min(retention.whole.as_secs_f64() / points);
+    let recent_s = (retention.log + retention.log / PRUNINGS_PER_RETENTION).as_secs_f64();
+    let recent_bytes = data_bytes * (1.0 + recent_s / between_checkpoints_s)
+        + log_bytes_per_s * (recent_s + between_checkpoints_s);
+    let point_log_s = retention.lead().as_secs_f64().min(between_checkpoints_s);
+    recent_bytes + (points + 1.0) * (data_bytes + log_bytes_per_s * point_log_s)
 }
