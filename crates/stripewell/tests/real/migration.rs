@@ -103,7 +103,7 @@ fn export(backup: &TempDir, to: &Path, flags: &str) -> Command {
     stripewell(&format!("export --from {} --to {} {flags}", backup.path().display(), to.display()))
 }
 
-fn succeed(mut command: Command) -> Result<String> {
+pub fn succeed(mut command: Command) -> Result<String> {
     let output = command.output()?;
     let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     ensure!(output.status.success(), "{command:?} failed:\n{printed}");

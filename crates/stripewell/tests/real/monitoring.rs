@@ -7,6 +7,7 @@ use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
 
 use crate::fixture::{await_response, fetch, with_cluster};
 use crate::key_oracle::KEYS;
+use crate::migration::succeed;
 use crate::program::{small_plan, stripewell};
 
 const CONTROLLER: ProcessId = ProcessId::Controller(0);
@@ -44,6 +45,30 @@ fn the_commit_is_in_the_version_the_status_and_the_metrics() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn the_sources_build_without_git_and_an_archive_knows_its_commit() -> anyhow::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let commit_found_by = |script: &[u8]| {
+        std::fs::write(dir.path().join("build.rs"), script)?;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "rustc --edition 2024 $0/build.rs -o $0/build && cd $0 && ./build"]);
+        shell.arg(dir.path());
+        anyhow::Ok(succeed(shell)?.split_once("BUILT_FROM=").context("none")?.1.trim().to_owned())
+    };
+    let copied = commit_found_by(include_bytes!("../../build.rs"))?;
+    let in_checkout = |line: &str| Command::new("sh").args(["-c", line]).output();
+    let archived =
+        in_checkout("cd ../.. && git archive HEAD | tar -xO crates/stripewell/build.rs")?;
+    if archived.status.success() {
+        let (found, head) =
+            (commit_found_by(&archived.stdout)?, in_checkout("git rev-parse HEAD")?);
+        ensure!(
+            copied == "unknown" && found.len() == 12 && head.stdout.starts_with(found.as_bytes())
+        );
+    }
+    Ok(())
 }
 
 #[test]
