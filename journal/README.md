@@ -130,12 +130,14 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [067 A restore is a job in the map](067-restoring-through-the-map.md). A restore is a job in the map, which the nodes carry out. *Replaced in part by [104](104-a-restore-that-fits.md).*
 - [104 A restore that fits](104-a-restore-that-fits.md). A restored value keeps its dictionary, and a lane is built within a bound.
 - [068 What a backup costs, and how fast it is restored](068-what-a-backup-costs.md). What a backup and a restore cost, and a real power cut.
+- [114 A backup that is thinned with age](114-a-backup-that-is-thinned.md). Keep every moment for an hour, and exact restore points for a day.
 - [069 Redis's formats, in and out](069-redis-formats-in-and-out.md). Import RDB files by staging them as a backup.
 - [070 An estimate from a sample](070-an-estimate-from-a-sample.md). `estimate` stores its sample in a real keyspace, rather than model one.
 
 ## Operating
 
 - [113 A status that says only what it knows](113-a-status-that-says-only-what-it-knows.md). A node is living, away or neither; the third makes the health `unknown`, and the simulator judges every claim.
+- [115 A dashboard that is tested, and the flags that could go](115-a-dashboard-and-fewer-flags.md). Each query is put to a real Prometheus through failures; few flags could be worked out.
 
 ## Testing and measuring
 

@@ -16,20 +16,17 @@ pub const PASSWORD_VAR: &str = "STRIPEWELL_PASSWORD";
 /// An eavesdropper can run an offline guessing attack on a handshake, so the secret must be long.
 const MIN_SECRET_BYTES: usize = 16;
 
-/// Where the credentials are.
+/// Where the credentials are, for a command that only calls others.
 #[derive(clap::Args, Clone, Debug, Default)]
-#[group(id = "auth")]
+#[group(id = "caller")]
 #[command(next_help_heading = "Security", about = None, long_about = None)]
-pub struct AuthArgs {
+pub struct CallerArgs {
     /// Holds the secret that nodes, controllers and operators share (or set STRIPEWELL_SECRET)
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
     /// Holds the password that clients give to AUTH (or set STRIPEWELL_PASSWORD)
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
-    /// Holds users and their rights, in the format of Redis's ACL files
-    #[arg(long, value_name = "FILE")]
-    pub acl_file: Option<PathBuf>,
     /// Speak TLS on every connection, and trust the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
@@ -39,6 +36,19 @@ pub struct AuthArgs {
     /// The certificate's private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+}
+
+/// The same for a process that listens too.
+#[derive(clap::Args, Clone, Debug, Default)]
+#[group(id = "auth")]
+#[command(next_help_heading = "Security", about = None, long_about = None)]
+pub struct AuthArgs {
+    /// What the process shows to others.
+    #[command(flatten)]
+    pub caller: CallerArgs,
+    /// Holds users and their rights, in the format of Redis's ACL files
+    #[arg(long, value_name = "FILE")]
+    pub acl_file: Option<PathBuf>,
     /// Admit only clients with a certificate from one of the authorities in this PEM file
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_client_ca: Option<PathBuf>,
@@ -77,12 +87,23 @@ impl ClusterSecret {
     }
 }
 
+impl CallerArgs {
+    /// Reads and checks the credentials.
+    pub fn load(&self) -> anyhow::Result<Credentials> {
+        AuthArgs { caller: self.clone(), ..AuthArgs::default() }.load()
+    }
+}
+
 impl AuthArgs {
     /// Reads and checks the credentials.
     pub fn load(&self) -> anyhow::Result<Credentials> {
-        let secrets = credential_lines(self.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
-        let passwords =
-            credential_lines(self.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
+        let secrets =
+            credential_lines(self.caller.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
+        let passwords = credential_lines(
+            self.caller.password_file.as_deref(),
+            "--password-file",
+            PASSWORD_VAR,
+        )?;
         for secret in &secrets {
             ensure!(
                 secret.len() >= MIN_SECRET_BYTES,
@@ -95,7 +116,7 @@ impl AuthArgs {
                  node: change one of them"
             );
         }
-        let identity = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let identity = self.caller.tls_cert.as_deref().zip(self.caller.tls_key.as_deref());
         let load_tls = |ca| TlsConfig::load(ca, identity, self.tls_client_ca.as_deref());
         Ok(Credentials {
             secrets: secrets.iter().map(|secret| ClusterSecret::new(secret.as_bytes())).collect(),
@@ -105,7 +126,7 @@ impl AuthArgs {
                 .as_deref()
                 .map(|file| read_private(file, "--acl-file"))
                 .transpose()?,
-            tls: self.tls_ca.as_deref().map(load_tls).transpose()?,
+            tls: self.caller.tls_ca.as_deref().map(load_tls).transpose()?,
             insecure: self.insecure,
         })
     }
@@ -113,13 +134,13 @@ impl AuthArgs {
     /// The flags that give another process the same files.
     pub fn flags(&self) -> impl Iterator<Item = (&'static str, &Path)> {
         let files = [
-            ("--secret-file", &self.secret_file),
-            ("--password-file", &self.password_file),
+            ("--secret-file", &self.caller.secret_file),
+            ("--password-file", &self.caller.password_file),
             ("--acl-file", &self.acl_file),
             ("--tls-client-ca", &self.tls_client_ca),
-            ("--tls-ca", &self.tls_ca),
-            ("--tls-cert", &self.tls_cert),
-            ("--tls-key", &self.tls_key),
+            ("--tls-ca", &self.caller.tls_ca),
+            ("--tls-cert", &self.caller.tls_cert),
+            ("--tls-key", &self.caller.tls_key),
         ];
         files.into_iter().filter_map(|(flag, file)| Some((flag, file.as_deref()?)))
     }

@@ -168,12 +168,9 @@ pub(crate) struct OutputArgs {
     /// Print JSON, timeline and histograms included, instead of a table
     #[arg(long)]
     pub json: bool,
-    /// Print the timeline below the table
-    #[arg(long)]
-    pub timeline: bool,
-    /// The length of each step of the timeline
-    #[arg(long, default_value = "1s", value_parser = parse_interval)]
-    pub interval: Duration,
+    /// Print a timeline below the table, in steps of this length [default: none; 1s in JSON]
+    #[arg(long, value_parser = parse_interval)]
+    pub interval: Option<Duration>,
     /// Send nothing, and add up the JSON reports of instances that ran together
     #[arg(long, value_name = "FILE", num_args = 1..)]
     pub merge: Vec<PathBuf>,

@@ -44,7 +44,11 @@ pub fn run(args: BenchArgs) -> anyhow::Result<ExitCode> {
     if args.output.json {
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
-        write!(out, "{}", ReportTable { report: &report, with_timeline: args.output.timeline })?;
+        write!(
+            out,
+            "{}",
+            ReportTable { report: &report, with_timeline: args.output.interval.is_some() }
+        )?;
     }
     Ok(match report.total() {
         RequestStats { wrong: 1.., .. } => ExitCode::from(1),

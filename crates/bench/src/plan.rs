@@ -74,7 +74,7 @@ impl PhasePlan {
             stride: coprime_to(args.data.keys.get().into()),
             timeout: client.timeout,
             give_up_after: client.give_up_after,
-            interval: output.interval,
+            interval: output.interval.unwrap_or(Duration::from_secs(1)),
             wait: client.wait.map(|replicas| WaitCommand::new(replicas, client.timeout / 2)),
             dialer,
         }

@@ -57,7 +57,7 @@ struct TargetArgs {
     #[arg(long, value_name = "ADDRS", value_delimiter = ',', value_parser = values::address)]
     controller: Vec<String>,
     #[command(flatten)]
-    auth: auth::AuthArgs,
+    auth: auth::CallerArgs,
 }
 
 /// Runs one command to its end.

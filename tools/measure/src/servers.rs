@@ -26,7 +26,6 @@ pub struct ClusterShape {
     pub nodes: usize,
     pub code: &'static str,
     pub stripes: Option<usize>,
-    pub pod_hosts: Option<usize>,
     /// Whether the nodes have state directories, if the program has any.
     pub keeps_lanes: bool,
     /// The value of `--compress`, if not the default.
@@ -34,14 +33,8 @@ pub struct ClusterShape {
 }
 
 impl ClusterShape {
-    pub const USUAL: Self = Self {
-        nodes: 8,
-        code: "4+2",
-        stripes: None,
-        pod_hosts: None,
-        keeps_lanes: false,
-        compress: None,
-    };
+    pub const USUAL: Self =
+        Self { nodes: 8, code: "4+2", stripes: None, keeps_lanes: false, compress: None };
     /// The same with state directories, as the units in `deploy/` run it.
     pub const DEPLOYED: Self = Self { keeps_lanes: true, ..Self::USUAL };
     /// One pod of Kestrel's.
@@ -186,13 +179,11 @@ impl Drop for RunningCluster<'_> {
 }
 
 fn up_command(trial: &Trial, shape: ClusterShape, first: &ReservedPort, dir: &Path) -> Command {
-    let ClusterShape { nodes, code, stripes, pod_hosts, compress, .. } = shape;
+    let ClusterShape { nodes, code, stripes, compress, .. } = shape;
     let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
     command.args(compress.iter().flat_map(|codec| ["--compress", codec]));
-    for (flag, count) in [("--stripes", stripes), ("--pod-hosts", pod_hosts)] {
-        command.args(count.iter().flat_map(|count| [flag.to_owned(), count.to_string()]));
-    }
+    command.args(stripes.iter().flat_map(|count| ["--stripes".to_owned(), count.to_string()]));
     command
 }
 

@@ -63,14 +63,13 @@ impl<'a> LocalLayout<'a> {
 
     /// The command line of the controller.
     pub fn controller_args(&self, work_dir: &WorkDir) -> Vec<OsString> {
-        let UpArgs { code, nodes, stripes, pod_hosts, compress, .. } = self.args;
+        let UpArgs { code, nodes, stripes, compress, .. } = self.args;
         let flags = [
             ("--listen", Some(self.controller.to_string())),
             ("--http", Some(self.dashboard.to_string())),
             ("--code", Some(code.to_string())),
             ("--nodes", Some(nodes.to_string())),
             ("--stripes", stripes.map(|stripes| stripes.to_string())),
-            ("--pod-hosts", pod_hosts.map(|hosts| hosts.to_string())),
             ("--repair-rate", self.args.repair_rate.map(|rate| rate.to_string())),
             ("--compress", compress.map(|mode| mode.to_string())),
         ];
@@ -152,7 +151,7 @@ mod tests {
         let ports = testkit::ReservedPort::reserve_run(3)?;
         let words = format!(
             "stripewell up --port {} --nodes 3 --code 2+1 --memory 1GiB --racks 3 --stripes 4 \
-             --pod-hosts 3 --repair-rate 1MiB \
+             --repair-rate 1MiB \
              --confirm-reads --verify-reads --secret-file a --password-file b \
              --tls-ca c --tls-cert d --tls-key e --acl-file g --tls-client-ca h --state-dir f --backup i",
             ports[0].number()

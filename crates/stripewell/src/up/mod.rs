@@ -58,9 +58,6 @@ pub struct UpArgs {
     /// How many stripes to make [default: to suit the nodes]
     #[arg(long, value_name = "N", value_parser = values::count)]
     stripes: Option<usize>,
-    /// About how many hosts make a pod [default: as for `controller`]
-    #[arg(long, value_name = "N", value_parser = values::count)]
-    pod_hosts: Option<usize>,
     /// The most that a node sends a second for rebuilds [default: as for `controller`]
     #[arg(long, value_name = "SIZE", value_parser = values::rate)]
     repair_rate: Option<u64>,

@@ -88,7 +88,8 @@ fn suggestions(layout: &LocalLayout, pids: &[u32], credentials: &Credentials) ->
     };
     let files = args.auth.flags().map(|(flag, file)| format!(" {flag} {}", file.display()));
     let files: String = files.collect();
-    let tls = args.auth.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
+    let tls =
+        args.auth.caller.tls_ca.as_ref().map(|ca| format!(" --tls --cacert {}", ca.display()));
     let auth = credentials.password().map(|_| " --askpass");
     let client = format!("{}{}", tls.unwrap_or_default(), auth.unwrap_or_default());
     let victims: Vec<_> = pids.iter().rev().take(args.code.m.into()).map(u32::to_string).collect();

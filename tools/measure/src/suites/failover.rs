@@ -61,7 +61,7 @@ pub fn rebuild_suite() -> Suite {
         note: "One pod at 4+2 with 0.5 GB raw a node, and no other load. One node is killed, and \
                every key is read back afterwards. All nodes share one machine's cores.",
         pinning: CorePinning::WholeMachine,
-        experiments: [7, 12, 24, 48].map(pod).into(),
+        experiments: [7, 12, 24].map(pod).into(),
     }
 }
 
@@ -77,10 +77,7 @@ fn fail(trial: &Trial, fault: NodeFault) -> anyhow::Result<RunResult> {
 }
 
 fn rebuild(trial: &Trial, nodes: usize) -> anyhow::Result<RunResult> {
-    let servers = RunningCluster::start(
-        trial,
-        ClusterShape { nodes, pod_hosts: Some(nodes), ..ClusterShape::USUAL },
-    )?;
+    let servers = RunningCluster::start(trial, ClusterShape { nodes, ..ClusterShape::USUAL })?;
     let keys = trial.keys(nodes as u64 * KEYS_PER_GB / 2);
     servers.bench(&format!("--phases load --keys {keys}"))?;
     kill_and_rebuild(&servers, &format!("--keys {keys}"))
