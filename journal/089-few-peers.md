@@ -1,5 +1,7 @@
 # Few peers, and a rebuild that stays wide
 
+> **Replaced by [128](128-parity-nodes.md):** groups with parity nodes have taken the place of the ring.
+
 **Problem.** In each turn a node sends a packet to every peer for which it has deltas or acknowledgements. In a pod of 24 it had 23 such peers, and with four nodes
 a host 92, which cost 17% to 30% of its operations ([023](023-a-chain-and-the-number-of-peers.md)). Small pods have few peers, but a rebuild then reads from as few.
 

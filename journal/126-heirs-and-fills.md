@@ -18,7 +18,7 @@ Parities went first, since they settle a new node's peers ([089](089-few-peers.m
 host's bytes and two thirds of its fill. After 70 s a new host had three data lanes, and had relieved nobody of a request. Data lanes now go first.
 
 That did not suit the ring. With all 24 nodes replaced one at a time, a turn reached 13.8 peers rather than 9.2, and 12.9 if one round of parities went first.
-So a ring keeps the old order.
+The groups that have replaced it do not depend on the order ([128](128-parity-nodes.md)).
 
 ## The time left
 
@@ -27,3 +27,4 @@ a node's count began again whenever that node had nothing to send.
 
 Running the planner to its end would be exact, but takes tens of rounds over every lane, in the controller's loop. So the moves that wait are estimated from what the light nodes
 lack. `what_is_left_of_a_fill_or_a_drain_includes_the_moves_that_wait_their_turn` holds the estimate to an eighth of the moves that follow, and a sixth of their bytes.
+In three fills of 31 to 38 s over links of 170 Mbit/s, `status` said 37, 37 and 37 s at the start. Later it was mostly within a third, and at worst said 47 s for 19.

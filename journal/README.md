@@ -69,7 +69,8 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [031 Short turns and even nodes](031-short-turns-and-even-nodes.md). Keep the controller's turns short, and compare loads in whole lanes.
 - [032 Room when there is no choice](032-room-when-there-is-no-choice.md). In a narrow pod, each node bounds its parities so that a lost host's lanes will fit.
 - [127 Writes through two failures](127-writes-through-two-failures.md). The map remembers failed nodes for a week, so that a failure does not lower the limit on writes.
-- [089 Few peers, and a rebuild that stays wide](089-few-peers.md). Form a ring, and prefer existing links, so that a node has eight peers.
+- [089 Few peers, and a rebuild that stays wide](089-few-peers.md). Form a ring, and prefer existing links, so that a node has eight peers. *Replaced by [128](128-parity-nodes.md).*
+- [128 Parity nodes](128-parity-nodes.md). Cut a wide pod into groups of k data nodes and m parity nodes, so that a data node has two peers.
 - [090 What a large server runs](090-what-a-large-server-runs.md). A server runs one node for every four cores.
 
 ## Memory

@@ -24,7 +24,14 @@ pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) 
 /// Adds a member, with no lanes.
 pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile) {
     let pod = pods::pod_for(&builder.map, &profile);
-    let member = Member { profile, pod, state: MemberState::Up, draining: false, slowness: None };
+    let member = Member {
+        profile,
+        pod,
+        role: None,
+        state: MemberState::Up,
+        draining: false,
+        slowness: None,
+    };
     builder.map.members.insert(node, member);
 }
 

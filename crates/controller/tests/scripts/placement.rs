@@ -75,7 +75,7 @@ fn every_code_is_even_with_and_without_spare_nodes() {
 }
 
 #[test]
-fn every_code_is_even_in_the_narrowest_rings_and_planes() {
+fn every_code_is_even_in_the_narrowest_pods_with_groups() {
     for (k, m) in (2..=10).flat_map(|k| (1..=3).map(move |m| (k, m))) {
         let code = ErasureCode { k, m };
         for (extra, per_host) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
@@ -101,7 +101,8 @@ fn pods_have_about_the_hosts_that_were_asked_for() {
 fn a_nodes_slots_are_one_range() {
     let map = form(240, 1, Some(12));
     let ranges = map.slots.chunk_by(|a, b| map.owner(a.lane).node == map.owner(b.lane).node);
-    assert_eq!(ranges.count(), 240);
+    let owners: BTreeSet<_> = map.slots.iter().map(|range| map.owner(range.lane).node).collect();
+    assert_eq!(ranges.count(), owners.len());
 }
 
 #[test]

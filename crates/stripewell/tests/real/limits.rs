@@ -235,13 +235,18 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
 
 #[test]
 fn large_overwrites_keep_full_nodes_within_their_memory() {
-    // The values repeat eight bytes, and would otherwise take no room.
-    let plan = ClusterPlan { controller_flags: vec!["--compress=none".into()], ..bounded_plan(12) };
-    overwrite(&TestCluster::start(plan).unwrap()).unwrap();
+    // The widest pod in which every node holds both kinds of lane, and the narrowest with parity nodes.
+    // Few of these values share a stripe, so parity is two thirds of it all, and fills those nodes first.
+    for (nodes, least) in [(11, 200), (12, 100)] {
+        // The values repeat eight bytes, and would otherwise take no room.
+        let controller_flags = vec!["--compress=none".into()];
+        let plan = ClusterPlan { controller_flags, ..bounded_plan(nodes) };
+        overwrite(&TestCluster::start(plan).unwrap(), least).unwrap();
+    }
 }
 
 /// Every node gets large deltas from all its peers at once, and sends its own to all of them.
-fn overwrite(cluster: &TestCluster) -> Result<()> {
+fn overwrite(cluster: &TestCluster, least: usize) -> Result<()> {
     const OVERWRITE: &str = "return redis.call('set', KEYS[1], ARGV[1]:rep(125000))";
     let write = |client: &mut ClusterClient, index, round: u64| {
         let slot = Batch::spread(index).slot;
@@ -252,7 +257,7 @@ fn overwrite(cluster: &TestCluster) -> Result<()> {
     let target = cluster.target();
     let mut client = ClusterClient::new(&target, TEST_TIMEOUT);
     let saved: Vec<_> = (0..600).filter(|&index| write(&mut client, index, 0)).collect();
-    ensure!((200..600).contains(&saved.len()), "{} values fit", saved.len());
+    ensure!((least..600).contains(&saved.len()), "{} values fit", saved.len());
     let overwritten = thread::scope(|scope| {
         let writers = saved.chunks(saved.len() / 24).map(|indexes| {
             scope.spawn(|| {

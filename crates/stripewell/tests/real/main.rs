@@ -23,6 +23,7 @@ mod migration;
 mod monitoring;
 mod operator;
 mod package;
+mod parity_nodes;
 mod program;
 mod restores;
 mod returns;

@@ -49,6 +49,7 @@ pub fn assert_spread(map: &ClusterMap, per_rack: usize) {
 /// How far the worst node is from the mean, as a share of it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Imbalance {
+    /// With groups it is zero: a data node's slots are its memory, and a parity node has none.
     pub slots: f64,
     /// Assumes all slots equally full, and each parity as long as its longest data lane.
     pub memory: f64,
@@ -73,11 +74,17 @@ impl Imbalance {
             let mean = loads.values().map(measure).sum::<usize>() as f64 / loads.len() as f64;
             loads.values().map(|it| (measure(it) as f64 / mean - 1.0).abs()).fold(0.0, f64::max)
         };
-        Self { slots: worst(|load| load[0]), memory: worst(|load| load[0] + load[1]) }
+        let slots = if has_groups(map) { 0.0 } else { worst(|load| load[0]) };
+        Self { slots, memory: worst(|load| load[0] + load[1]) }
     }
 }
 
-/// Checks that each node is within 10% of even, or within one lane where that is more.
+fn has_groups(map: &ClusterMap) -> bool {
+    map.members.values().any(|member| member.role.is_some())
+}
+
+/// Checks that each node is within 10% of even, or within one lane where that is more. Without groups,
+/// that goes for each kind of lane.
 #[track_caller]
 pub fn assert_even(map: &ClusterMap) {
     let mut nodes = ClusterStatus::of_map(map).nodes;
@@ -94,6 +101,9 @@ pub fn assert_even(map: &ClusterMap) {
             );
         }
     };
+    if has_groups(map) {
+        return check("lanes", 1, |node| node.data_lanes + node.parity_lanes);
+    }
     check("data lanes", 1, |node| node.data_lanes);
     check("parity lanes", 1, |node| node.parity_lanes);
     check("slots", slots_per_lane, |node| node.slots);

@@ -1,0 +1,98 @@
+//! Chooses the moves that bring a stripe's lanes home to its group.
+//!
+//! Even memory comes first, so there is a band around a pod's mean load. No move here takes a node out
+//! of the band, and rebalancing undoes one only for a node that is outside it. So the two cannot cycle.
+
+use cluster::{LaneId, LaneKind, PodId, Stripe, StripeId};
+
+use super::Placement;
+use super::moves::{LaneMove, may_join_move};
+use super::placement::{Fit, MemberLoad};
+
+/// The band reaches this far from the mean.
+const BAND_SHARE: f64 = 0.07;
+/// Where lanes are few it reaches this many of them instead, so that two even nodes can trade lanes of
+/// slightly different weights.
+const BAND_LANES: f64 = 1.2;
+
+/// The loads that count as even in one pod.
+#[derive(Clone, Copy)]
+pub(super) struct EvenBand {
+    least: f64,
+    most: f64,
+}
+
+impl EvenBand {
+    pub fn of(placement: &Placement, pod: PodId) -> Self {
+        let loads = || placement.pod_nodes(pod).map(|it| f64::from(it.load(None)));
+        let mean = loads().sum::<f64>() / loads().count() as f64;
+        let reach = (BAND_LANES * f64::from(placement.heaviest_lane())).max(BAND_SHARE * mean);
+        Self { least: mean - reach, most: mean + reach }
+    }
+
+    fn allows(self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {
+        f64::from(from.load(None)) - f64::from(weight) >= self.least
+            && f64::from(to.load(None) + weight) <= self.most
+    }
+
+    /// Whether a move from one node to the other would relieve a node that is outside the band.
+    pub fn calls_for(self, from: &MemberLoad, to: &MemberLoad) -> bool {
+        f64::from(from.load(None)) > self.most || f64::from(to.load(None)) < self.least
+    }
+}
+
+/// One stripe that has a group, and in which a move may start.
+pub(super) struct Homecoming<'a> {
+    pub placement: &'a Placement,
+    pub band: EvenBand,
+    pub id: StripeId,
+    pub stripe: &'a Stripe,
+}
+
+impl Homecoming<'_> {
+    /// The next lane of this kind to go home. One on a host of the group goes first, since it bars that
+    /// host from any other. Then the heaviest node gives.
+    pub fn move_home(&self, kind: LaneKind) -> Option<LaneMove> {
+        let moves = self.away(kind).filter_map(|(lane, from)| {
+            let homes = self.placement.homes(lane, self.stripe);
+            let homes = homes.filter(|to| self.may_move(from, to));
+            let to = homes.min_by_key(|to| (to.host != from.host, to.load(None)))?;
+            let priority =
+                (self.placement.kind_at_home_on(from, self.stripe).is_some(), from.total());
+            Some((priority, LaneMove { lane, from: from.node, to: to.node }))
+        });
+        moves.max_by_key(|&(priority, _)| priority).map(|(_, next)| next)
+    }
+
+    /// Moves a lane off a host that is the home of the other kind. Without that, a data lane and a parity
+    /// on each other's hosts would wait for ever.
+    pub fn move_aside(&self) -> Option<LaneMove> {
+        let Self { placement, stripe, .. } = *self;
+        let mut away = LaneKind::ALL.into_iter().flat_map(|kind| {
+            let is_awaited = move |other| other != kind && self.away(other).next().is_some();
+            let kind_at_home = move |from| placement.kind_at_home_on(from, stripe);
+            self.away(kind).filter(move |&(_, from)| kind_at_home(from).is_some_and(is_awaited))
+        });
+        away.find_map(|(lane, from)| {
+            let others = placement.fitting(placement.pod_nodes(stripe.pod), lane, stripe);
+            let others = others.filter(|to| placement.kind_at_home_on(to, stripe).is_none());
+            let to = others.filter(|to| self.may_move(from, to)).min_by_key(|to| to.load(None))?;
+            Some(LaneMove { lane, from: from.node, to: to.node })
+        })
+    }
+
+    /// The lanes of this kind that are not at home, with their holders.
+    fn away(&self, kind: LaneKind) -> impl Iterator<Item = (LaneId, &MemberLoad)> {
+        let of_kind = self.stripe.placed().filter(move |it| self.placement.code.kind(it.0) == kind);
+        let lanes = of_kind.map(|(place, holder)| {
+            (LaneId { stripe: self.id, place }, self.placement.member_load(holder.node))
+        });
+        lanes.filter(|(lane, from)| self.placement.fit(from, lane.place, self.stripe) != Fit::Home)
+    }
+
+    fn may_move(&self, from: &MemberLoad, to: &MemberLoad) -> bool {
+        may_join_move(from)
+            && may_join_move(to)
+            && self.band.allows(from, to, self.placement.weight(self.id))
+    }
+}
