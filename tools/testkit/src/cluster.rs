@@ -336,7 +336,8 @@ impl TestCluster {
 
     /// Copies every log into `folder`.
     pub fn save_logs(&self, folder: &Path) -> Result<()> {
-        for process in self.parts() {
+        // A process that could not be started has no log.
+        for process in self.parts().into_iter().filter(|&it| self.log_path(it).exists()) {
             fs::copy(self.log_path(process), folder.join(format!("{process}.log")))?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use super::undo;
 use crate::Geometry;
 use crate::delta::{Extent, Plane};
 use crate::log::ALL_PAGES;
-use crate::pages::{CHECKSUM_BYTES, digest_of};
+use crate::pages::{ABSENT_CHECKSUM, CHECKSUM_BYTES, digest_of};
 
 /// Undoes in the pages the change that was under way, if there was one. [undo-torn-change]
 pub fn undo_torn_change(
@@ -51,8 +51,19 @@ pub fn check(
     let (within, beyond) = (checksums.bytes().split_at_checked(CHECKSUM_BYTES * pages as usize))
         .filter(|_| geometry.bytes_of(pages) <= geometry.capacity_bytes.into())
         .ok_or(LogError::Damaged)?;
-    let is_long_enough = bytes.bytes().len() as u64 >= geometry.bytes_of(pages)
-        || progress.filled_pages != ALL_PAGES;
+    // An unfinished lane has room only for the pages that it has been given.
+    let is_given =
+        |sum: &[u8; CHECKSUM_BYTES]| ![0, ABSENT_CHECKSUM].contains(&u32::from_le_bytes(*sum));
+    let needed_bytes = match progress.filled_pages {
+        ALL_PAGES => geometry.bytes_of(pages),
+        _ => within
+            .as_chunks()
+            .0
+            .iter()
+            .rposition(is_given)
+            .map_or(0, |last| geometry.bytes_of(last as u32) + 1),
+    };
+    let is_long_enough = bytes.bytes().len() as u64 >= needed_bytes;
     let is_sound = digest_of(within) == header.sums_digest && digest_of(beyond) == 0
         || !follows_rule(Rule::CheckRestored);
     if is_long_enough && is_sound { Ok(pages) } else { Err(LogError::Damaged) }
