@@ -79,11 +79,18 @@ fn the_usual_dashboard_has_its_figures_before_and_after_a_death() -> Result<()> 
     for (name, above) in [
         ("net_input_bytes_total", 100_000.0),
         ("net_output_bytes_total", 5_000_000.0),
-        ("cpu_user_seconds_total", 0.0),
         (r#"commands_duration_seconds_total{cmd="get"}"#, 0.0),
     ] {
         assert!(metric(&page, name)? > above, "{name}");
     }
+
+    // The kernel samples CPU time, and may have put all of so little down to the system.
+    let mut busy = RawClient::connect(cluster.address(0))?;
+    wait_for("CPU time to be counted", TEST_TIMEOUT, || {
+        busy.call(&["EVAL", "for i = 1, 1000000 do end", "0"])?;
+        ensure!(metric(&scrape(&port)?, "cpu_user_seconds_total")? > 0.0, "none is");
+        Ok(())
+    })?;
 
     cluster.kill(ProcessId::Node(1));
     cluster.wait_until("protected")?;
