@@ -13,6 +13,8 @@ Longer timeouts and retries were not options: both would also hide a real stall.
 | A `PING` ahead of a crowd | The test counted the crowd's answers when it next got to run. | The crowd is sent to a paused node, which counts them itself. |
 | A woken node must answer nothing | It got its lanes back first, and answered rightly. | The controller is paused meanwhile. |
 | 200 deaf clients that then read one after another | The last had been deaf for so long that TCP waited over a minute to retransmit. | One reads alone, and then the rest together. |
+| A `GET` ahead of a crowd that waited for a lease | The paused node was replaced, and redirected everybody. The test passed only when that was over before it looked. | The controller is paused too, and the `GET` must be served. |
+| `FLUSHALL` at a node that has yet to take its lanes up | It took them up too quickly to be seen refusing. | Too few nodes are started for it to do so. |
 | Slack during a planned move | A controller that hears nobody vouches for none. | Every lane must be whole in every status, and the slack full whenever all nodes are heard. |
 | The growth of a peak of memory | The kernel's peak can fall by a few pages. | No growth. |
 

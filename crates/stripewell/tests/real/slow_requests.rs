@@ -149,7 +149,8 @@ fn a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue() -> Result<(
     let mut hogs = hogs.collect::<Result<Vec<_>, _>>()?;
     hogs.iter_mut().try_for_each(|hog| hog.call(&["PING"]).map(drop))?;
 
-    // The node wakes without a lease, so every script has to wait for one.
+    // The node wakes without a lease, so every script has to wait for one. It must keep its lanes.
+    cluster.pause(ProcessId::Controller(0));
     cluster.pause(ProcessId::Node(0));
     for hog in &mut hogs {
         hog.send(&["EVAL", "while true do end", "1", &key], 1)?;
@@ -164,8 +165,9 @@ fn a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue() -> Result<(
     })?;
 
     let before = answered();
-    cheap.call(&["GET", &key])?;
+    let reply = cheap.call(&["GET", &key])?;
     let overtaken = answered() - before;
+    assert!(!reply.starts_with('-') && before < hogs.len() / 2, "{reply}, after {before} scripts");
     assert!(overtaken < hogs.len() / 4, "a GET waited for {overtaken} scripts");
     Ok(())
 }

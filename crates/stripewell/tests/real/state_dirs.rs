@@ -181,7 +181,8 @@ fn a_halted_cluster_advises_a_restart_of_each_node_that_is_still_away() {
 
 #[test]
 fn a_restarted_node_acknowledges_no_flush_until_it_has_taken_up_its_lanes() {
-    with_cluster(narrow_plan(), |cluster, oracle| {
+    // Three nodes are a majority for the controller, and too few for any stripe.
+    with_cluster(ClusterPlan { nodes: 5, k: 4, ..narrow_plan() }, |cluster, oracle| {
         let address = cluster.address(0);
         let is_refused = |with: &str| {
             testkit::wait_for(with, testkit::TEST_TIMEOUT, || {
@@ -198,10 +199,10 @@ fn a_restarted_node_acknowledges_no_flush_until_it_has_taken_up_its_lanes() {
         ensure!(is_refused("CLUSTERDOWN")?, "it answered from its old map");
 
         cluster.restart(ProcessId::Controller(0))?;
-        cluster.restart(ProcessId::Node(1))?;
+        (1..3).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
         ensure!(is_refused("TRYAGAIN")?, "it answered for lanes that it had not taken up");
 
-        cluster.restart(ProcessId::Node(2))?;
+        (3..5).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
         cluster.wait_until("protected")?;
         oracle.disconnect();
         oracle.check()
