@@ -22,7 +22,9 @@ const SHAPE: ClusterShape =
 /// Kestrel's servers would each run four nodes.
 const RATE: usize = SHAPE.nodes * NODE_RATE / 4;
 /// Every contender has as many in all, however many of its nodes serve clients.
-const CONNECTIONS_PER_NODE: usize = 48;
+const CONNECTIONS_PER_NODE: usize = 64;
+/// They share the connections out evenly, whether all nodes serve or three in four.
+const MAX_LOAD_THREADS: usize = 12;
 
 pub fn suite() -> Suite {
     let everyone = &[Stripewell, ProfileGuided, Baseline, Redis, Valkey, ValkeyReplicated];
@@ -40,7 +42,7 @@ pub fn suite() -> Suite {
         note: "Sixteen nodes at 6+2 with 46 stripes and state directories, or sixteen masters, hold \
                4 GB; the other clusters hold 0.5 GB. Zipf keys that expire, 77% reads, incompressible \
                values of 100 B to 4 KB, every answer checked. Under full load there is one core for \
-               every two nodes, and 48 connections for each; every server process's CPU counts. \
+               every two nodes, and about 64 connections for each; every server process's CPU counts. \
                Latencies are in open loop at 5,500 requests a second a node, with a core for each. \
                Valkey's replicas are asynchronous.",
         pinning: CorePinning::Pinned,
@@ -80,8 +82,10 @@ fn saturate(servers: &RunningCluster, keys: u64) -> anyhow::Result<RunResult> {
     let few = trial.server_cores.split(nodes / 2).map(|(few, _)| few);
     servers.process_group.confine_to(few.as_ref().unwrap_or(trial.server_cores))?;
     let connections = CONNECTIONS_PER_NODE * nodes / servers.serving_nodes()?;
+    let threads = MAX_LOAD_THREADS.min(trial.load_cores.count());
+    let load = format!("--loaded --spin --threads {threads} --connections {connections}");
     let per_cpu_second = |depth| {
-        let flags = format!("--loaded --spin --pipeline {depth} --connections {connections}");
+        let flags = format!("{load} --pipeline {depth}");
         let run = saturate_with(servers, keys, &flags)?;
         anyhow::Ok(run.figures[&Figure::OperationsPerCpuSecond])
     };
