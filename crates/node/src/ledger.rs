@@ -4,9 +4,9 @@
 //! a quarter of the node's *surplus*: what is left under 1.7 times its raw data.
 //!
 //! ```text
-//!  |<------------------------------------- bound ---------------------------------->|
-//!  | lanes | process | clients' connections |               allowance               |
-//!                                           |     links     | backup |    clients     |
+//!  |<-------------------------------------- bound ----------------------------------->|
+//!  | lanes | process | clients' connections |                allowance                |
+//!                                           |     links     | backup | clients | caches |
 //! ```
 //!
 //! To find the surplus, a parity is charged to the owners of its data lanes, and not to its holder.
@@ -23,8 +23,13 @@ use crate::limits::NodeLimits;
 const LANE_BYTES_PER_OVERHEAD_BYTE: u64 = 100;
 /// An unsaved byte lies in three logs and two links, each of which keeps spare room.
 const LINK_BYTES_PER_UNSAVED_BYTE: usize = 12;
-/// A byte of the backup's log lies in a buffer that has grown by doubling, and is used again.
-const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 2;
+/// A byte that a peer has yet to acknowledge lies in one link, and in a log at each end.
+const LINK_BYTES_PER_BACKLOG_BYTE: usize = 3;
+/// A byte of the backup's log lies in a buffer that has grown by doubling. The parts of checkpoints that
+/// are on their way take as much as the log itself.
+const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 3;
+/// Enough for a hundred logs to keep all their spare room.
+const MAX_LENDABLE_BYTES: u64 = 16 << 20;
 
 /// What a node may take however little data it has.
 #[derive(Clone, Copy)]
@@ -47,8 +52,6 @@ pub struct MemoryAccount {
     pub charged_bytes: u64,
     /// Its open client connections.
     pub clients: usize,
-    /// The clients' buffers.
-    pub client_bytes: usize,
     /// The links' buffers, and the logs of unsaved deltas.
     pub link_bytes: usize,
     /// The deltas and pages that wait for the backup's store.
@@ -72,8 +75,12 @@ pub struct MemoryBudget {
     pub client_bytes: usize,
     /// With more than this in them, the largest of those whose clients have stalled are closed.
     pub most_client_bytes: usize,
+    /// The tables of `CLIENT TRACKING`.
+    pub tracking_bytes: usize,
     /// The deltas that wait for the backup's store.
     pub backup_log_bytes: usize,
+    /// Whether the node has any surplus. If not, the backup keeps no buffers for reuse.
+    pub has_surplus: bool,
     /// The holes, beyond the usual share, that the data lanes may have before writes pay for compaction.
     pub hole_bytes: u64,
 }
@@ -84,8 +91,8 @@ impl MemoryBudget {
         Self::of(&MemoryAccount::default(), limits)
     }
 
-    /// Links and the backup have fixed shares of the allowance. A client that sends a long pipeline
-    /// may also use what the others leave.
+    /// Divides the allowance. The backup gets whatever the links could never use. A client that sends a long
+    /// pipeline may also take what the others are not using now.
     pub fn of(account: &MemoryAccount, limits: &NodeLimits) -> Self {
         let FixedCosts { process_bytes, connection_bytes, allowance_bytes } = limits.fixed_costs;
         let overhead_bytes = account.held_bytes / LANE_BYTES_PER_OVERHEAD_BYTE;
@@ -95,21 +102,28 @@ impl MemoryBudget {
         let credit_bytes = (account.raw_bytes as f64 * PROMISED_MEMORY_RATIO) as u64;
         let surplus_bytes = credit_bytes.saturating_sub(account.charged_bytes + needed_bytes);
 
-        let allowance = (assured_bytes + surplus_bytes / 4) as usize;
-        let [links, backup, clients] = [4, 2, 2].map(|eighths| allowance / 8 * eighths);
-        let unused_bytes = allowance.saturating_sub(account.link_bytes + account.backup_bytes);
+        // To fault a log's room in again costs a tenth of the speed of writes, so a surplus pays for that first.
+        let lendable_bytes = (surplus_bytes / 16).min(MAX_LENDABLE_BYTES);
+        let allowance = (assured_bytes + surplus_bytes / 4 - lendable_bytes) as usize;
+        let (clients, caches) = (allowance / 8, allowance / 8);
+        let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
+        let backup = allowance - links - clients - caches;
+        let unused_bytes =
+            allowance.saturating_sub(account.link_bytes + account.backup_bytes + caches);
         let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
             bound_bytes: account.held_bytes + needed_bytes + surplus_bytes / 4,
             unsaved_bytes,
-            backlog_bytes: (links / 3).min(limits.backlog_bytes),
+            backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
-            spare_log_bytes: unsaved_bytes,
+            spare_log_bytes: unsaved_bytes + lendable_bytes as usize,
             client_bytes: client_bytes.min(limits.client_bytes),
             most_client_bytes: (unused_bytes.max(clients) + connection_bytes as usize)
                 .min(2 * limits.client_bytes),
+            tracking_bytes: caches,
             backup_log_bytes: backup / BACKUP_BYTES_PER_LOGGED_BYTE,
+            has_surplus: surplus_bytes > 0,
             hole_bytes: surplus_bytes / 16,
         }
     }
@@ -140,7 +154,7 @@ mod tests {
         let budget = budget(&account);
         assert!((budget.bound_bytes as f64) < 1.52 * account.raw_bytes as f64);
         assert_eq!(budget.backlog_bytes, limits.backlog_bytes);
-        assert!(budget.backup_log_bytes > 48 << 20);
+        assert!(budget.backup_log_bytes >= limits.backup_log_bytes);
     }
 
     proptest! {
@@ -153,14 +167,14 @@ mod tests {
             let account = account(raw_bytes, coded_ratio, clients);
             let budget = budget(&account);
             let lane_bytes = account.held_bytes;
-            let least_bytes = lane_bytes + lane_bytes / 50 + 48 * MIB + clients as u64 * (32 << 10);
+            let least_bytes = lane_bytes + lane_bytes / 50 + 40 * MIB + clients as u64 * (32 << 10);
             prop_assert!(budget.bound_bytes <= least_bytes.max(raw_bytes * 17 / 10));
 
-            let link_bytes = budget.unsaved_bytes * LINK_BYTES_PER_UNSAVED_BYTE;
+            let link_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1) + budget.spare_log_bytes;
             let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
             let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
             let client_bytes = self::budget(&busy).most_client_bytes;
-            let queue_bytes = (link_bytes + backup_bytes + client_bytes) as u64;
+            let queue_bytes = (link_bytes + backup_bytes + client_bytes + budget.tracking_bytes) as u64;
             prop_assert!(lane_bytes + lane_bytes / 100 + 24 * MIB + queue_bytes <= budget.bound_bytes);
         }
     }

@@ -128,7 +128,7 @@ fn promised_bytes(metrics: &str, coded_ratio: f64) -> f64 {
     let part = |name| series(&format!("memory_bytes{{part=\"{name}\"}}"));
     let data_bytes = part("records") + part("index") + part("holes");
     let lane_bytes = data_bytes + part("parity") + series("dormant_bytes");
-    let beside_bytes = 0.02 * lane_bytes + 48.0 * MIB + series("clients") * MIB / 32.0;
+    let beside_bytes = 0.02 * lane_bytes + 40.0 * MIB + series("clients") * MIB / 32.0;
     let surplus_bytes = 1.7 * series("raw_bytes") - coded_ratio * data_bytes - beside_bytes;
     lane_bytes + beside_bytes + surplus_bytes.max(0.0) / 4.0
 }

@@ -15,7 +15,7 @@ const MIB: u64 = 1 << 20;
 
 /// The bound of a node with little data, by docs/promises.md.
 fn promised_bytes(lane_bytes: u64, clients: u64) -> u64 {
-    lane_bytes + lane_bytes / 50 + 48 * MIB + clients * (32 << 10)
+    lane_bytes + lane_bytes / 50 + 40 * MIB + clients * (32 << 10)
 }
 
 fn check_peak(cluster: &TestCluster, node: usize, bound_bytes: u64) -> Result<()> {
@@ -41,6 +41,7 @@ fn deaf_clients(
     cluster: &TestCluster,
     count: usize,
     value: &str,
+    (command, keys): (&str, usize),
     requests: usize,
 ) -> Result<Vec<RawClient>> {
     let mut writer = RawClient::connect(cluster.address(0))?;
@@ -50,7 +51,7 @@ fn deaf_clients(
         let mut client = RawClient::connect(cluster.address(0))?;
         // Otherwise the kernel may take tens of megabytes off the node's hands.
         set_socket_recv_buffer_size(&client.stream, 256 << 10)?;
-        client.send(&["GET", &key], requests)?;
+        client.send(&[vec![command], vec![&key; keys]].concat(), requests)?;
         Ok(client)
     };
     (0..count).map(ask).collect()
@@ -59,7 +60,7 @@ fn deaf_clients(
 #[test]
 fn unread_replies_stay_within_the_bound_and_none_is_lost() -> Result<()> {
     let (cluster, value) = (TestCluster::start(small_plan())?, "x".repeat(4000));
-    let mut clients = deaf_clients(&cluster, 200, &value, 2000)?;
+    let mut clients = deaf_clients(&cluster, 200, &value, ("GET", 1), 2000)?;
     let status = await_status(&cluster, "the clients to be counted", |it| {
         it.nodes.iter().flat_map(|it| &it.stats).any(|it| it.clients >= 200)
     })?;
@@ -81,12 +82,13 @@ fn unread_replies_stay_within_the_bound_and_none_is_lost() -> Result<()> {
 #[test]
 fn clients_that_stall_with_large_replies_are_closed_until_the_rest_fit() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    let _clients = deaf_clients(&cluster, 80, &"x".repeat(MIB as usize), 20)?;
+    // A socket takes up to 4 MiB of each reply, and the rest must be too much for the node.
+    let _clients = deaf_clients(&cluster, 12, &"x".repeat(MIB as usize), ("MGET", 10), 4)?;
     let node = cluster.supervised(ProcessId::Node(0)).process();
     testkit::program::wait_to_print(node, "closed a client that has stalled")?;
     wait_for("the node to be within its bound", TEST_TIMEOUT, || {
         let bytes = cluster.resident_bytes(0)?;
-        ensure!(bytes <= promised_bytes(2 * MIB, 80), "it takes {bytes} bytes");
+        ensure!(bytes <= promised_bytes(2 * MIB, 12), "it takes {bytes} bytes");
         Ok(())
     })
 }
@@ -98,6 +100,22 @@ fn a_pipeline_of_megabytes_that_is_sent_before_any_reply_is_read_is_answered() -
     client.stream.set_write_timeout(Some(TEST_TIMEOUT))?;
     client.send(&["ECHO", &word], 8000)?;
     (0..8000).try_for_each(|_| client.reply().map(|reply| assert!(reply == word)))
+}
+
+#[test]
+fn tracked_keys_stay_within_the_bound() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let (tag, padding) = (client.own_key()?, "x".repeat(900));
+    client.call(&["HELLO", "3"])?;
+    ensure!(client.call(&["CLIENT", "TRACKING", "ON"])? == "OK");
+    for batch in 0..600 {
+        let keys = Vec::from_iter((0..100).map(|key| format!("{{{tag}}}{batch}:{key}{padding}")));
+        let words = ["EXISTS"].into_iter().chain(keys.iter().map(String::as_str));
+        client.send(&Vec::from_iter(words), 1)?;
+        while client.exchange(b"")?.starts_with(b">") {}
+    }
+    check_peak(&cluster, 0, promised_bytes(0, 2))
 }
 
 #[test]

@@ -90,9 +90,13 @@ impl DataLane {
         lane: LaneId,
         pending: Option<CheckpointName>,
         unix_us: u64,
+        reuses_buffer: bool,
     ) -> Option<(SentEntry, (ChainEntry, Bytes))> {
         let (chain, moment) = (self.backup.chain.as_mut()?, self.backup.leased?);
         let log = chain.spare.lend(self.owner.take_backup_log(unix_us, chain.spare.take()));
+        if !reuses_buffer {
+            chain.spare = SpareBuffer::default();
+        }
         chain.log_bytes += log.len() as u64;
         let entry = ChainEntry {
             chain: chain.id,
