@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Figure {
     MemoryRatio,
+    PeakMemoryRatio,
+    PeakWithAbsentNode,
+    SettledMemoryRatio,
+    SecondsOverPromise,
     MemoryOverBest,
     CpuOverNone,
     RawBytes,
@@ -67,6 +71,10 @@ impl Figure {
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::MemoryRatio => ("Resident memory over raw data", "x"),
+            Self::PeakMemoryRatio => ("Peak memory over raw data, without an absent node", "x"),
+            Self::PeakWithAbsentNode => ("The same with what the absent node holds", "x"),
+            Self::SettledMemoryRatio => ("Memory over raw data, once it has settled", "x"),
+            Self::SecondsOverPromise => ("Time over 1.7x the data that is left", " s"),
             Self::MemoryOverBest => ("Resident memory over what it was", "x"),
             Self::CpuOverNone => ("Server CPU an operation, over no compression", "x"),
             Self::RawBytes => ("Bytes of raw data", ""),

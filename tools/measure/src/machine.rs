@@ -39,13 +39,16 @@ impl CoreSet {
 }
 
 /// Every process of one cluster. Those that have exited count as zero.
+#[derive(Default)]
 pub struct ProcessGroup(Vec<Process>);
 
 impl ProcessGroup {
-    /// These processes and their children.
+    /// These processes and their children. A node's child is left out, since it shares the node's memory.
     pub fn of(heads: &[u32]) -> anyhow::Result<Self> {
         let is_head = |id: i32| heads.contains(&id.unsigned_abs());
-        let belongs = |stat: Stat| is_head(stat.pid) || is_head(stat.ppid);
+        let is_node =
+            |id| Process::new(id).and_then(|it| it.cmdline()).is_ok_and(|it| is_node(&it));
+        let belongs = |stat: Stat| is_head(stat.pid) || is_head(stat.ppid) && !is_node(stat.ppid);
         let all = procfs::process::all_processes()?.flatten();
         Ok(Self(all.filter(|process| process.stat().is_ok_and(belongs)).collect()))
     }
@@ -62,7 +65,21 @@ impl ProcessGroup {
 
     /// The memory of the processes, and of the nodes' state directories.
     pub fn resident_bytes(&self) -> u64 {
-        self.0.iter().filter_map(resident_bytes_of).sum()
+        self.private_bytes() + self.program_bytes().sum::<u64>()
+    }
+
+    /// The same, with the pages of the program counted once, since the processes share them.
+    pub fn proportional_bytes(&self) -> u64 {
+        self.private_bytes() + self.program_bytes().max().unwrap_or(0)
+    }
+
+    /// The same, without those pages.
+    pub fn private_bytes(&self) -> u64 {
+        self.0.iter().filter_map(private_bytes_of).sum()
+    }
+
+    fn program_bytes(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().filter_map(|it| Some(it.status().ok()?.rssfile? << 10))
     }
 
     /// Pins the processes that serve requests to `cores`, round-robin.
@@ -97,14 +114,17 @@ fn cpu_seconds_of(stats: impl Iterator<Item = Stat>) -> f64 {
 
 /// A state directory counts by its files, since the kernel's figure for the process has only the
 /// pages that this process has touched.
-fn resident_bytes_of(process: &Process) -> Option<u64> {
+fn private_bytes_of(process: &Process) -> Option<u64> {
     let (status, words) = (process.status().ok()?, process.cmdline().ok()?);
-    let is_node = words.get(1).is_some_and(|verb| verb == "node");
-    let state_dir = words.windows(2).find(|pair| is_node && pair[0] == "--state-dir");
+    let state_dir = words.windows(2).find(|pair| is_node(&words) && pair[0] == "--state-dir");
     Some(match state_dir {
-        Some(pair) => ((status.rssanon? + status.rssfile?) << 10) + testkit::file_bytes(&pair[1]),
-        None => status.vmrss? << 10,
+        Some(pair) => (status.rssanon? << 10) + testkit::file_bytes(&pair[1]),
+        None => (status.vmrss? - status.rssfile?) << 10,
     })
+}
+
+fn is_node(command_line: &[String]) -> bool {
+    command_line.get(1).is_some_and(|verb| verb == "node")
 }
 
 pub fn describe(cores: &CoreSet) -> anyhow::Result<String> {

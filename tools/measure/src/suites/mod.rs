@@ -8,6 +8,8 @@ mod failover_run;
 mod fleet;
 mod kestrel;
 mod memory;
+mod peaks;
+mod peaks_run;
 mod recovery;
 mod returning;
 mod returning_run;
@@ -26,6 +28,7 @@ pub fn all() -> Vec<Suite> {
     vec![
         valkey::suite(),
         memory::suite(),
+        peaks::suite(),
         compression::suite(),
         collections::suite(),
         kestrel::suite(),
