@@ -28,6 +28,7 @@ simulator's own record of what it destroyed. A refusal is judged by the clients'
 2. We then trusted only the map. But such a controller may reach the store, and writes that silence into it. So silence now counts only at a controller that hears half the nodes. The price: when five machines of eight lose power,
    the status is `unknown`, which from there is the truth. Crashes are proven by closed ports, and need no majority.
 3. Slots that a halt had stranded were called refused, while their owner still got leases from a node that only others could not reach. The sentence now has that condition.
+4. A controller that was cut off from the store judged by an old map, whose dead holders had long been replaced. It now draws no such conclusion while a node has a later map, or while it hears too few to know.
 
 It does not judge slack after it has spoilt a state directory unseen, or forked the map, until the next audit: its own record is then only a bound.
 

@@ -111,6 +111,22 @@ fn a_controller_on_the_lesser_side_of_a_partition_calls_no_key_refused() {
 }
 
 #[test]
+fn a_controller_that_cannot_read_a_later_map_calls_no_key_refused() {
+    let mut cluster = TestCluster::of(10);
+    cluster.add_controller();
+    cluster.run(ms(500));
+    cluster.controllers[0].paused = true;
+    for node in 0..3 {
+        cluster.set([node], Killed);
+        cluster.run(ms(3000));
+    }
+    assert_eq!(cluster.controllers[1].controller.status().health, Health::Protected);
+    (cluster.store_is_down, cluster.controllers[0].paused) = (true, false);
+    cluster.run(ms(3000));
+    assert_eq!(cluster.status().health, Health::Unknown, "{}", cluster.status().summary);
+}
+
+#[test]
 fn a_known_loss_is_named_but_not_given_up_while_more_may_be_lost() {
     let mut cluster = TestCluster::of(8);
     cluster.set(0..3, Killed);
