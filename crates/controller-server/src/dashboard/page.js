@@ -3,7 +3,7 @@
 const MAX_CARDS = 24;
 const MAX_TROUBLED = 6;
 const PROMISED_RATIO = 1.7;
-const STRIPE_STATES = ["protected", "moving", "repairing", "degraded", "bare", "unavailable"];
+const STRIPE_STATES = ["protected", "moving", "repairing", "degraded", "bare", "unknown", "unavailable"];
 const NODE_STATES = ["up", "filling", "draining", "drained", "rebuilding", "catching-up", "slow", "silent", "dead"];
 const MEMORY_PARTS = ["records", "index", "holes", "parity", "buffers", "other"];
 

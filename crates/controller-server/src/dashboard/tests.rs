@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use cluster::ClusterMap;
-use status::{BackupStatus, LatencyPercentiles, MemoryStatus, RepairStatus, TrafficStatus};
+use status::{
+    BackupStatus, LatencyPercentiles, MemberObservation, MemoryStatus, RepairStatus, TrafficStatus,
+};
 use testkit::samples;
 
 use super::*;
@@ -118,4 +120,12 @@ fn the_page_says_how_far_behind_the_backup_is() {
 #[test]
 fn a_cluster_that_has_yet_to_form_says_so() {
     assert!(browse("forming", ClusterStatus::default()).contains("There is no cluster yet."));
+}
+
+#[test]
+fn a_controller_that_hears_nobody_shows_no_slack_and_no_refused_slot() {
+    let unheard = MemberObservation { heard: false, away: false, kept_lanes: 0, stats: None };
+    let document = browse("unknown", ClusterStatus::compose(&samples::map(8, 64), |_| unheard));
+    assert!(document.contains("no telling") && document.contains("id=\"slack\">?<"));
+    assert!(document.contains("64 unknown") && !document.contains("Refused slots"));
 }
