@@ -20,9 +20,8 @@ pub const MIN_LISTED_BYTES: u32 = 18;
 pub struct HoleSet {
     /// For each chunk of the lane, the edges in it, in ascending order.
     chunks: Vec<Vec<HoleEdge>>,
-    /// The listed holes, each as its size in the high half and its start in the low half. Each
-    /// size class has its own set, so that a search visits few nodes.
-    by_size: Vec<BTreeSet<u64>>,
+    /// The listed holes, each as its size in the high half and its start in the low half.
+    by_size: BTreeSet<u64>,
     bytes: u32,
 }
 
@@ -50,13 +49,6 @@ impl HoleEdge {
     fn position(self, chunk: usize) -> u32 {
         chunk as u32 * CHUNK_BYTES + u32::from(self.0 >> 1)
     }
-}
-
-/// Sixteen classes for each doubling of the size, from 16 B to 8 KiB.
-fn size_class(size: u32) -> usize {
-    let size = size.clamp(16, 8192);
-    let shift = size.ilog2() - 4;
-    (shift * 16 + (size >> shift & 15)) as usize
 }
 
 fn size_key(hole: ByteRange) -> u64 {
@@ -101,8 +93,7 @@ impl HoleSet {
 
     /// The listed holes of at least `size`, ordered by size and then by offset.
     pub fn fitting(&self, size: u32) -> impl Iterator<Item = ByteRange> {
-        let classes = self.by_size.iter().skip(size_class(size)).filter(|it| !it.is_empty());
-        let listings = classes.flat_map(move |class| class.range(u64::from(size) << 32..));
+        let listings = self.by_size.range(u64::from(size) << 32..);
         listings.map(|&listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
     }
 
@@ -118,9 +109,7 @@ impl HoleSet {
             edges.insert(edges.partition_point(|&other| other < edge), edge);
         }
         if is_listed {
-            let class = size_class(hole.size());
-            self.by_size.resize_with(self.by_size.len().max(class + 1), BTreeSet::new);
-            self.by_size[class].insert(size_key(hole));
+            self.by_size.insert(size_key(hole));
         }
         self.bytes += hole.size();
     }
@@ -135,8 +124,7 @@ impl HoleSet {
             }
         }
         self.bytes -= hole.size();
-        let class = self.by_size.get_mut(size_class(hole.size()));
-        hole.size() >= MIN_LISTED_BYTES && class.is_some_and(|it| it.remove(&size_key(hole)))
+        hole.size() >= MIN_LISTED_BYTES && self.by_size.remove(&size_key(hole))
     }
 
     /// Every hole, from the top down.
