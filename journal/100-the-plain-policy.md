@@ -20,7 +20,7 @@ and was not allowed to bring them back.
 |---|---|
 | Keep both rules, and state the exception in the promises | That is what we had. The promise of m failures then rests on the detector's guesses. |
 | Replace a slow node only in its parities, which are what slow the others' writes | Still spends a parity in a third of its stripes at 4+2. |
-| Let a replaced node's pages and its heir's count as one lane | Would make a needless replacement free. It is a redesign of how a place changes hands, and no policy of the detector. |
+| Let a replaced node's pages and its heir's count as one lane | Would make a needless replacement free. It is a redesign of how a place changes hands, and no policy of the detector. It was built next: [093](093-layers.md). |
 | **Silence replaces after half a second, and a slow node's lanes leave by planned moves** | Chosen. |
 
 A slow node that has lost its places in a pause now takes them back like any other, since that is the quickest way to protection. They then leave by planned moves.

@@ -77,3 +77,4 @@ for a slow one. A node that has kept its pages serves none, where it served 0.1 
 | gone with early replacement ([100](100-the-plain-policy.md)) | its timeout, its watch for calm, and the timeout of an answer |
 
 That is 16 for 33. The other nine belonged to a place's life cycle: seven waits of the planner, and the lifetimes of a dormant lane and of a replay log.
+[Layers](093-layers.md) left two of those, `RESTART_TIMEOUT` and `GIVE_UP_TIMEOUT`, in the same file. So there are 18 in all.

@@ -22,3 +22,19 @@ It now forgets any lateness after 2 s.
 
 On one machine none of this showed, since loopback never queues. Size is not the cause, though: the cause is traffic against a host's link. `cargo xtask measure thin` gives each of ten servers a network namespace and a twentieth of a real link,
 and offers a twentieth of Kestrel's load. A prototype of it gave a longest wait of 1.16 s after a pause, where the real machines gave 1.1 to 1.5 s. It needs no privilege.
+
+Three runs of each, alternately, on an otherwise idle machine of 32 cores. The experiments of one build ran side by side. a623870 also has [layers](093-layers.md). No answer was wrong.
+
+| | 75b45f2 | a623870 | goal |
+|---|---|---|---|
+| healthy hosts replaced or put on probation | the new host, in 3 of 3 fills; nobody in the other 9 runs | **nobody, in 15 runs** | none |
+| a tenth host has its share after | not within 300 s, in one run elsewhere | 40 to 42 s | |
+| longest wait after `kill -9` | 0.25 to 0.26 s | 0.08 to 0.09 s | 0.3 s |
+| after a pause of 5 s | 1.2 to 1.5 s | 1.2 to 1.4 s | 0.8 s: missed |
+| the same, while a host fills | 1.4 to 1.8 s | 1.4 to 1.7 s | 0.8 s: missed |
+| after a silent death | 1.2 to 1.5 s | 1.2 to 1.7 s | 0.8 s: missed |
+| read p99 over calm after that death: the first ten seconds | 33x to 52x | 50x to 63x | 6x: missed |
+| the rest of the rebuild | 13x to 18x | 15x | 2.5x: missed |
+| protected again, over the links' floor | 1.8x to 2.2x | 2.1x to 2.2x | 2x: missed |
+
+Half a second of each wait after silence is detection. The ratios of p99 are higher than the 19x and 4.6x of the real machines, whose calm p99 was 16 to 25 ms. Compare waits between the two, and not ratios.
