@@ -2,7 +2,7 @@
 //! clusters see.
 
 mod controller;
-mod former_heir;
+mod scripts;
 mod world;
 
 use probes::Rule;
