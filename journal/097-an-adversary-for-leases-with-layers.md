@@ -24,6 +24,9 @@ their saved map and no memory of their grants, and hand over after moves and ret
 A voter had counted while its *node* held any place. It now counts only while its *pages* hold the same one. That one rule also lets a restarted node speak for its predecessor.
 With it, 200,000 seeds with returns, and as many with restarts too, gave no stale read.
 
+**A second bug** came when stand-ins ceased to be layers: seed 186,772, alone in 200,000. An heir misses the map in which a stand-in has its place, sees the place given back, and hands over as the last layer.
+That established the returning holder while the stand-in had a lease. An heir now hands over only if the return is the very next version after its own.
+
 **A restarted node must keep its map.** With restarts that forgot it, 58 of 8,000 seeds gave a stale read: the node vouched for one side of a fork, and its successor for the other.
 A real node forgets its map if the file is lost, or if its directory had no room for the latest. The directory also records the last version that it followed, in place, so that needs no room.
 

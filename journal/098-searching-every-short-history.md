@@ -49,7 +49,9 @@ A client appends to each data lane at every fault and in every epoch, so no late
 | [layers-own-hosts] | At 2+2: a suspicion, a death, the suspect is back, a death. |
 
 **What it found.** At 2+1 with no spare host, `hold suspect kill` lost keys with one death. A halt made an owner retract a write that its parity already had, the owner was replaced by a stand-in on the parity's host, and that host died.
-The owner needed the stand-in's layer, which [093](093-layers.md) had left as an exception.
+The owner needed the stand-in's layer, which [093](093-layers.md) had left as an exception. Stand-ins now hold back what is in doubt, and are no layers. That search is in the suite, and misses [doubt-waits].
+Larger searches found nothing more: any three faults at 2+1 with no spare host (41,940 histories), a fault at every hop of a move or a takeover and then a death (25,747), and four faults at 2+2, with up to two deaths (19,727).
 
 **What it cannot see.** Messages on different links keep one order, unless a link is held. There is one stripe and one controller, whose store never fails, and no node is killed in mid-turn. Those are left to the seeds.
+It also missed a bug that reading found, since that needs five faults: a stable mark that rested between a write and its retraction let a second stand-in show the write.
 Faults end before a living node can be given up.

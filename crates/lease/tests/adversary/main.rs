@@ -68,6 +68,12 @@ fn returns_and_restarts_give_no_stale_read_on_any_clocks_if_each_request_is_conf
     assert_no_stale_read(LeaseMode::ConfirmEachRequest, BOTH);
 }
 
+/// In this seed an heir misses the map with a stand-in, and then sees its place given back.
+#[test]
+fn a_handover_past_a_stand_in_gives_no_stale_read() {
+    assert!(run(186_772, LeaseMode::Timed, BOTH).is_ok());
+}
+
 #[test]
 fn dropping_any_rule_of_the_leases_gives_a_stale_read() {
     for &rule in Rule::OF_LEASES {

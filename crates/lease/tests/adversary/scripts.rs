@@ -1,6 +1,9 @@
 //! Histories that only one seed in tens of thousands would find.
 
-use cluster::{ClusterMap, ErasureCode, Holder, LaneId, MapVersion, MonoTime, NodeId, StripeId};
+use cluster::{
+    ClusterMap, ErasureCode, Holder, LaneId, Layer, MapVersion, MonoTime, NodeId, StripeId,
+    VersionHistory,
+};
 use stripewell_lease::{LeaseMessage, LeaseMode, LeaseTable};
 
 use crate::controller::first_map;
@@ -49,6 +52,21 @@ fn a_former_heir_with_another_place_does_not_vote_for_its_old_one() {
     leases.handle_map(&forked, NOW);
     assert!(!is_covered_with(heir, &mut leases, &forked));
     assert!(is_covered_with(NodeId(2), &mut leases, &forked));
+}
+
+/// A handover establishes the holder that returns at once, while the stand-in may still have a lease.
+#[test]
+fn an_heir_that_may_have_missed_a_stand_in_does_not_hand_over() {
+    let mut map = first_map(ErasureCode { k: 2, m: 1 }, 4);
+    let (heir_since, returned_at) = (MapVersion(1), MapVersion(3));
+    map.history = VersionHistory::try_from(vec![(MapVersion(0), returned_at)]).unwrap();
+    let stripe = &mut map.stripes[0];
+    stripe.layers = stripe.stack(0);
+    stripe.layers.push(Layer { place: 0, node: NodeId(3), origin: heir_since, stand_in: false });
+    stripe.places[0] =
+        stripe.places[0].map(|it| Holder { incarnation: returned_at, whole: false, ..it });
+    assert!(!map.takes_back_directly(LANE, heir_since, heir_since));
+    assert!(map.takes_back_directly(LANE, heir_since, MapVersion(returned_at.0 - 1)));
 }
 
 /// The two parities could come back with no recognition, and would be enough to establish a rival.

@@ -200,9 +200,8 @@ impl World {
         let incarnation = successor.incarnation;
         let is_move =
             before.stripes[0].incoming.is_some_and(|it| it.holder.incarnation == incarnation);
-        let is_return = successor.is_returning()
-            && node.leases.is_established(lane)
-            && after.stripes[0].layers_of(place).last().is_some_and(|it| it.origin == owner.origin);
+        let is_return = node.leases.is_established(lane)
+            && after.takes_back_directly(lane, owner.origin, before.version());
         if owner.node == node.id && (is_move || is_return) {
             let map = after.version();
             self.send(index, successor.node, Message::Handover { lane, incarnation, map });

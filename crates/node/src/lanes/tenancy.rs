@@ -28,6 +28,11 @@ impl Tenancy {
         self.nodes[0]
     }
 
+    /// The last version that has been followed.
+    pub fn version(&self) -> MapVersion {
+        self.version
+    }
+
     /// Goes on as another node.
     pub fn pass_to(&mut self, node: NodeId) {
         self.nodes.rotate_right(1);
