@@ -8,7 +8,7 @@ A server's four nodes at 6+2 are three data nodes and a parity node, each in a d
 
 ## Against the ring
 
-The ring is `81e6559`. Both were run alternately three times, on one quiet virtual machine of 32 cores, at 6+2 with 23 lanes a node, state directories, encrypted links and 3 GB of noise.
+The ring is `81e6559`, and the groups are `c7df88e` as it stood on top of that. Both were run alternately three times, on one quiet virtual machine of 32 cores, at 6+2 with 23 lanes a node, state directories, encrypted links and 3 GB of noise.
 Keys were Zipf and expired, 77% of requests were reads, and every answer was checked. Cells are medians, with the range.
 
 | | ring | groups | ratio |
