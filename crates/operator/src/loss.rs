@@ -38,7 +38,7 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
                 "\nSome may still be served, by nodes that only this controller does not hear.",
             );
         }
-        let away = status.nodes.iter().filter(|node| !node.living && node.lanes() > 0);
+        let away = status.nodes.iter().filter(|node| !node.living && node.needed_lanes() > 0);
         let away: Vec<_> = away.map(|node| &*node.address).collect();
         if !away.is_empty() {
             print_line(format!(

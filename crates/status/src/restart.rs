@@ -8,7 +8,7 @@ use crate::{ClusterStatus, Health, NodeStatus, pluralize};
 impl ClusterStatus {
     /// The absent nodes whose state directories may hold lanes that the map still counts on.
     pub fn restartable_nodes(&self) -> Vec<&NodeStatus> {
-        self.awaited_nodes().filter(|node| node.away && node.lanes() > 0).collect()
+        self.awaited_nodes().filter(|node| node.away && node.needed_lanes() > 0).collect()
     }
 
     pub(crate) fn catching_up_nodes(&self) -> Vec<&NodeStatus> {
