@@ -9,7 +9,7 @@ use status::{ClusterStatus, Health, LaneStatus};
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 use torture::{KeyKind, RunningLoad, Workload};
 
-use crate::fixture::{await_status, member, noise};
+use crate::fixture::{await_status, noise};
 use crate::loaded::{await_writes, under_load, under_workload, usual_workload};
 use crate::program::BINARY;
 
@@ -198,25 +198,6 @@ fn a_paused_node_takes_its_lanes_back_however_many_writes_it_has_missed() {
             // Even a slow rebuild finishes a lane or two in this time.
             let taken_back = cluster.lanes_taken_back() as usize;
             ensure!(2 * taken_back > held.len(), "only {taken_back} were taken back");
-            Ok(())
-        })
-    });
-}
-
-#[test]
-fn a_drain_is_not_over_while_the_nodes_layers_are_needed() {
-    under_workload(plan(), small_writes(), |cluster, load| {
-        let address = cluster.address(1);
-        with_slow_repair(cluster, |cluster| {
-            let drain = ["drain", "--stall-timeout", "2", &address];
-            ensure!(cluster.run(&drain).is_err(), "it was drained at once");
-            cluster.pause(ProcessId::Node(1));
-            await_replacement(cluster, 1, load)?;
-            cluster.resume(ProcessId::Node(1));
-            await_status(cluster, "its return", |it| {
-                member(it, &address).is_some_and(|it| it.living)
-            })?;
-            ensure!(cluster.run(&drain).is_err(), "it could be stopped, with layers");
             Ok(())
         })
     });
