@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use status::{ClusterStatus, Health, NodeStatus};
+use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, LinkMode, ProcessId, TestCluster};
 
 use crate::fixture::{await_status, member};
 use crate::loaded::{await_writes, under_load};
-use crate::program::BINARY;
+use crate::program::{BINARY, stripewell};
 
 /// Eight hosts at 4+2, each with two data nodes and a parity node.
 fn plan() -> ClusterPlan {
@@ -57,22 +58,27 @@ fn groups_outlast_two_deaths_their_replacements_growth_and_drains() {
     });
 }
 
+/// A node that is short of requests asks all the holders of its stripes for leases, and so times them. This
+/// load is in open loop, and keeps every node busy.
 #[test]
-fn a_slow_data_node_is_named_though_it_is_nobodys_parity() {
+fn a_slow_data_node_is_named_though_it_is_nobodys_parity() -> Result<()> {
     let plan = ClusterPlan { nodes: 12, breakable_links: true, ..ClusterPlan::new(BINARY) };
-    under_load(plan, |cluster, _| {
-        let status = await_groups(cluster, 12)?;
-        let is_data_node =
-            |&node: &usize| member(&status, &cluster.address(node)).is_some_and(|it| it.slots > 0);
-        let slow = cluster.nodes().rev().find(is_data_node).context("no node has slots")?;
-        for peer in cluster.nodes().filter(|&peer| peer != slow) {
-            let lag = LinkMode::Lagging(Duration::from_millis(150));
-            cluster.network().set(ProcessId::Node(slow), ProcessId::Node(peer), lag);
-        }
-        await_status(cluster, "the slow node to be named", |status| {
-            member(status, &cluster.address(slow)).is_some_and(|it| it.slowness.is_some())
-        })?;
-        cluster.network().heal();
-        Ok(())
-    });
+    let mut cluster = TestCluster::start(plan)?;
+    let status = await_groups(&cluster, 12)?;
+    let flags = "--keys 10000 --zipf 0 --read-share 0.9 --rate 8000 --threads 1 --duration 10m";
+    let _load =
+        CapturedRun::start(stripewell(&format!("bench {flags} --at {}", cluster.address(0))))?;
+    await_status(&cluster, "the load to begin", |status| status.traffic.reads_per_s > 0)?;
+
+    let is_data_node =
+        |&node: &usize| member(&status, &cluster.address(node)).is_some_and(|it| it.slots > 0);
+    let slow = cluster.nodes().find(is_data_node).context("no node has slots")?;
+    for peer in cluster.nodes().filter(|&peer| peer != slow) {
+        let lag = LinkMode::Lagging(Duration::from_millis(150));
+        cluster.network().set(ProcessId::Node(slow), ProcessId::Node(peer), lag);
+    }
+    await_status(&cluster, "the slow node to be named", |status| {
+        member(status, &cluster.address(slow)).is_some_and(|it| it.slowness.is_some())
+    })?;
+    cluster.check_alive()
 }
