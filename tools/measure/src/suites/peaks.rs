@@ -246,7 +246,7 @@ impl PeakRun<'_> {
         let extra = self.load_extra("")?;
         let phase = self.servers.run(&format!("--phases delete --delete-share 1 {extra}"))?;
         self.servers.follow_raw(&phase, self.keys as f64 * pair_bytes(1.0));
-        self.began_unix_ms = phase.started_unix_ms;
+        self.began_unix_ms = unix_ms();
         Ok(())
     }
 
