@@ -57,7 +57,7 @@ impl SizeProfile {
 }
 
 /// A state directory, and what was found in it.
-pub struct RestoredState {
+pub struct RecoveredState {
     /// Where the node keeps its lanes.
     pub dir: StateDir,
     /// The lanes that an earlier process left there.

@@ -52,7 +52,7 @@ fn restart(world: &mut World, actor: ActorId, release: ReleaseMix) {
 /// How many lanes a process would find in its state directory, if it were restarted.
 fn lanes_kept_by(world: &World, actor: ActorId) -> usize {
     let ActorId::Node(address) = actor else { return 0 };
-    world.processes.nodes[&address].node.lanes().iter().filter(|lane| lane.restorable).count()
+    world.processes.nodes[&address].node.lanes().iter().filter(|lane| lane.recoverable).count()
 }
 
 /// Restarts each process in turn under load, and checks every key and every parity after each. A node

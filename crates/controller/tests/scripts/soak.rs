@@ -25,7 +25,7 @@ enum SoakEvent {
     PauseController(usize),
     RestartControllers,
     StoreDown(bool),
-    RestoreStore(usize),
+    SetStoreBack(usize),
 }
 
 fn event() -> impl Strategy<Value = SoakEvent> {
@@ -42,7 +42,7 @@ fn event() -> impl Strategy<Value = SoakEvent> {
         9 => SoakEvent::PauseController(a),
         10 => SoakEvent::RestartControllers,
         11 => SoakEvent::StoreDown(on),
-        _ => SoakEvent::RestoreStore(a),
+        _ => SoakEvent::SetStoreBack(a),
     })
 }
 
@@ -85,7 +85,7 @@ fn apply_event(event: SoakEvent, cluster: &mut TestCluster) {
             cluster.add_controller();
         }
         SoakEvent::StoreDown(down) => cluster.store_is_down = down,
-        SoakEvent::RestoreStore(n) => {
+        SoakEvent::SetStoreBack(n) => {
             cluster.store = Some(cluster.stored[n % cluster.stored.len()].1.clone())
         }
     }

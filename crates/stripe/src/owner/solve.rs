@@ -110,7 +110,7 @@ impl Owner {
         if self.absent.is_empty() {
             self.log.progress.filled_pages = ALL_PAGES;
         }
-        self.log.checkpoint(&mut self.pages);
+        self.log.commit_all(&mut self.pages);
         mask
     }
 

@@ -34,8 +34,8 @@ pub enum Fault {
     FlakyStore(Duration),
     /// The store answers reads, and fails every swap.
     FreezeStore(Duration),
-    /// Restores this version of the map, or with `None` a random earlier one.
-    RestoreStore(Option<MapVersion>),
+    /// Sets the store back to this version of the map, or with `None` to a random earlier one.
+    SetStoreBack(Option<MapVersion>),
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
@@ -93,9 +93,9 @@ impl World {
             Fault::StepClock(actor) => self.processes.step_clock(actor),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
             Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
-            Fault::RestoreStore(version) => {
+            Fault::SetStoreBack(version) => {
                 self.rolled_back = true;
-                self.store.restore(version);
+                self.store.set_back(version);
             }
             Fault::EmptyStore => self.store.empty(),
             Fault::Flip(lane) => self.flip(lane),

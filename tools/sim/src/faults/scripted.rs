@@ -144,7 +144,7 @@ impl ScriptedScenario {
                 let rest = rest.concat().into_iter().filter(|actor| *actor != owner).collect();
                 script.partition(vec![owner, ActorId::Controller(0)], rest, whole_run);
             }
-            Self::StoreForgetsReplacement => restore(owner, whole_run, script),
+            Self::StoreForgetsReplacement => forget_replacement(owner, whole_run, script),
             Self::ForkedMap => fork(roles, script),
             Self::ReplaceAfterHalt => halt(roles, whole_run, script),
             Self::HalfCut => {
@@ -257,24 +257,24 @@ fn blame_late(owner: ActorId, script: &mut FaultScript<'_>) {
     script.load_burst(back, 60);
 }
 
-fn restore(owner: ActorId, whole_run: Duration, script: &mut FaultScript<'_>) {
-    let (restore_at, controllers) = (millis(1700), script.controllers());
+fn forget_replacement(owner: ActorId, whole_run: Duration, script: &mut FaultScript<'_>) {
+    let (set_back_at, controllers) = (millis(1700), script.controllers());
     let others: Vec<ActorId> = script.nodes().into_iter().filter(|actor| *actor != owner).collect();
     script.partition(vec![owner], others.clone(), whole_run);
-    script.partition(vec![owner], controllers.clone(), restore_at);
-    script.at(restore_at, Fault::Stall(others, controllers.clone(), millis(1500)));
+    script.partition(vec![owner], controllers.clone(), set_back_at);
+    script.at(set_back_at, Fault::Stall(others, controllers.clone(), millis(1500)));
     for controller in controllers {
         script.now(Fault::Reset(owner, controller));
     }
-    forget(restore_at, script);
+    forget(set_back_at, script);
 }
 
 fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
     script.rng.shuffle(&mut many);
     let few = many.split_off(many.len() - script.rng.between(1, 3));
-    let (restore_at, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
-    script.now(Fault::Stall(controllers.clone(), many.clone(), restore_at));
+    let (set_back_at, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
+    script.now(Fault::Stall(controllers.clone(), many.clone(), set_back_at));
     script.partition(few.clone(), many.clone(), apart);
     let victim = script.rng.pick(&[roles.owner, roles.parities[0]]);
     let drain = AdminRequest::Drain { address: victim.address(PortKind::Client) };
@@ -283,18 +283,18 @@ fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         Fault::AdminRequest(drain),
         Fault::AdminRequest(AdminRequest::Scrub),
     ];
-    for delay in [Duration::ZERO, restore_at + millis(20)] {
+    for delay in [Duration::ZERO, set_back_at + millis(20)] {
         let cause = causes[script.rng.between(0, causes.len() - 1)].clone();
         script.at(delay, cause);
     }
-    script.at(restore_at, Fault::Stall(few, controllers, apart));
-    forget(restore_at, script);
+    script.at(set_back_at, Fault::Stall(few, controllers, apart));
+    forget(set_back_at, script);
 }
 
-/// After `delay`, restores the store to its present map and restarts the controllers, so that none
+/// After `delay`, sets the store back to its present map and restarts the controllers, so that none
 /// remembers a later one.
 fn forget(delay: Duration, script: &mut FaultScript<'_>) {
-    script.at(delay, Fault::RestoreStore(Some(script.map.version())));
+    script.at(delay, Fault::SetStoreBack(Some(script.map.version())));
     for controller in script.controllers() {
         script.at(delay, Fault::End(controller, MachineState::Stopped));
         script.at(delay + millis(10), Fault::Start(controller));

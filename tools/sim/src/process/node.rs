@@ -7,7 +7,7 @@ use backup::StoreOutcome;
 use cluster::{ClockReading, MonoTime};
 use compression::Dictionary;
 use node::{
-    CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RestoredState, TrainingOutcome,
+    CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings, RecoveredState, TrainingOutcome,
 };
 use rustc_hash::FxHashMap;
 
@@ -48,7 +48,7 @@ impl NodeProcess {
     pub fn new(
         actor: ActorId,
         settings: NodeSettings,
-        state: Option<RestoredState>,
+        state: Option<RecoveredState>,
         clock: MachineClock,
         network: &SimNetwork,
     ) -> Self {
@@ -56,7 +56,7 @@ impl NodeProcess {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             stopwatch: Some(Stopwatch::new(settings.seed)),
             node: match state {
-                Some(state) => Node::restored(settings, state, clock.read(network.now)),
+                Some(state) => Node::recovered(settings, state, clock.read(network.now)),
                 None => Node::new(settings, clock.read(network.now)),
             },
             kill: None,

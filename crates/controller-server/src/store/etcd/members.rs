@@ -103,7 +103,7 @@ impl EtcdMember {
         let attempt = async {
             let outcome = request(self.connection().await?).await;
             if outcome.is_err() {
-                // The login may have lapsed, or etcd been restored without it.
+                // The login may have lapsed, or etcd been set back without it.
                 *self.link() = None;
             }
             outcome.map_err(short_error)

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A swap compares the map's own version, never one of etcd's revisions: those start over when
-//! etcd is restored or emptied.
+//! etcd is set back or emptied.
 
 mod args;
 mod members;

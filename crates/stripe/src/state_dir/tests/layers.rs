@@ -37,8 +37,8 @@ impl MirroredLane {
 /// Opens the directory as `snapshot` has it, and has the former holder of `place` take its heir in.
 fn restart_and_return(snapshot: &Snapshot, path: &Path, place: u8) -> DormantLane {
     snapshot.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    let (mut dir, restored) = StateDir::open(path, GEOMETRY, BOOT).unwrap();
-    let lanes = restored.lanes.into_iter().filter(|(label, _)| label.place == place);
+    let (mut dir, recovered) = StateDir::open(path, GEOMETRY, BOOT).unwrap();
+    let lanes = recovered.lanes.into_iter().filter(|(label, _)| label.place == place);
     let [(_, mut base), (_, mut heir)] =
         Vec::from_iter(lanes).try_into().ok().expect("both are kept");
     let layer = HolderId { node: 2, place, incarnation: Incarnation(7) };
