@@ -48,6 +48,9 @@ A client appends to each data lane at every fault and in every epoch, so no late
 | [never-skip] | A holder is suspected, and then its heir. Another node dies. |
 | [layers-own-hosts] | At 2+2: a suspicion, a death, the suspect is back, a death. |
 
+Since stand-ins brought [doubt-waits], an owner that merely did not wait for its followers would hold the cut's deltas in doubt, and 12,177 histories showed no harm in that. So the bug planted for [cut-confirmed] shows those deltas too,
+as it did before. The wait itself may now be needless.
+
 **What it found.** At 2+1 with no spare host, `hold suspect kill` lost keys with one death. A halt made an owner retract a write that its parity already had, the owner was replaced by a stand-in on the parity's host, and that host died.
 The owner needed the stand-in's layer, which [093](093-layers.md) had left as an exception. Stand-ins now hold back what is in doubt, and are no layers. That search is in the suite, and misses [doubt-waits].
 Larger searches found nothing more: any three faults at 2+1 with no spare host (41,940 histories), a fault at every hop of a move or a takeover and then a death (25,747), and four faults at 2+2, with up to two deaths (19,727).
