@@ -35,7 +35,7 @@ The model is not kept, since it would drift from the code as the first one did.
 A history is a few faults, each at a moment. The faults are a false suspicion, an isolated node, one link held one way, a restart, a stop, a death, a drain, and the end of those that last. A moment is the last of an epoch, or any hop of a message between nodes.
 A client appends to each data lane at every fault and in every epoch, so no later write can hide a lost one. After the last fault every key must be read without the dead machines, and the stripe must get protected again, with a parity that matches.
 
-`tools/sim/tests/search.rs` has the bounds of every test run: 25,000 histories, which take about four minutes of CPU. Each rule is missed within them:
+`tools/sim/tests/search.rs` has the bounds of every test run: 27,000 histories, which take about five minutes of CPU. Each rule below is missed within them:
 
 | without | a shortest history that fails |
 |---|---|
@@ -43,11 +43,12 @@ A client appends to each data lane at every fault and in every epoch, so no late
 | [cut] | An owner is suspected, and a node restarts. |
 | [fence] | A link is held, and an owner is isolated. |
 | [ack-all] | At 2+2, a node is suspected and a link is held. |
-| [keep-layers], [replace-at-most-m] | One node is away, and another dies. |
+| [keep-layers] | One node is away, and another dies. |
 | [cut-confirmed] | An owner restarts with a delta in flight, and its link is held between the fence and the cut. A write is shown, and vanishes. |
 | [never-skip] | A holder is suspected, and then its heir. Another node dies. |
-| [layers-own-hosts] | At 2+2: a suspicion, a death, the suspect is back, a death. |
+| [layers-own-hosts] | At 2+2: a suspect is back just as another node is suspected, and two machines die. |
 
+[replace-at-most-m] is a miss. The search caught it while stand-ins were layers, and no bounds that we tried catch it now. It is left to the seeds.
 Since stand-ins brought [doubt-waits], an owner that merely did not wait for its followers would hold the cut's deltas in doubt, and 12,177 histories showed no harm in that. So the bug planted for [cut-confirmed] shows those deltas too,
 as it did before. The wait itself may now be needless.
 
