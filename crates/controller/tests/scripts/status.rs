@@ -126,6 +126,35 @@ fn a_controller_that_cannot_read_a_later_map_calls_no_key_refused() {
     assert_eq!(cluster.status().health, Health::Unknown, "{}", cluster.status().summary);
 }
 
+/// The stripes that the dead node had no part in are no exception, since their lanes may have moved.
+#[test]
+fn a_controller_that_cannot_read_a_later_map_vouches_for_no_stripe() {
+    let mut cluster = TestCluster::of(10);
+    cluster.add_controller();
+    cluster.run(ms(500));
+    cluster.controllers[0].paused = true;
+    cluster.set([0], Killed);
+    cluster.run(ms(3000));
+    (cluster.store_is_down, cluster.controllers[0].paused) = (true, false);
+    cluster.run(ms(3000));
+    let status = cluster.status();
+    assert_eq!(status.health, Health::Unknown, "{}", status.summary);
+    assert!(status.stripes.iter().all(|stripe| stripe.slack < 0));
+}
+
+#[test]
+fn no_node_is_asked_for_while_a_free_one_waits_for_a_rebuild() {
+    let mut cluster = TestCluster::of(6);
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(20_000));
+    assert!(cluster.status().summary.contains("add a node"), "{}", cluster.status().summary);
+    cluster.join();
+    cluster.run(ms(2000));
+    let ClusterStatus { health, summary, .. } = cluster.status();
+    assert!(health == Health::Degraded && summary.starts_with("A host is free"), "{summary}");
+}
+
 #[test]
 fn a_known_loss_is_named_but_not_given_up_while_more_may_be_lost() {
     let mut cluster = TestCluster::of(8);
