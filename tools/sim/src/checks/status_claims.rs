@@ -17,6 +17,7 @@ use status::{ClusterStatus, Health, format};
 use super::quiescence::is_spare;
 use super::{CallOutcome, Op, Violation};
 use crate::actor::NodeAddress;
+use crate::clients::KeyId;
 use crate::time::{TrueTime, millis};
 use crate::world::World;
 
@@ -95,17 +96,23 @@ impl World {
         Ok(())
     }
 
-    /// After an audit, succeeds if every controller names the slot of each key that could not be read.
+    /// The keys whose latest read was refused for want of nodes.
     /// A halted stripe may also refuse a key that has expired, and a restore names its own slots.
-    pub fn check_refusals_are_named(&self, map: &ClusterMap) -> Result<(), String> {
-        let refused = self.workload.keys.iter().filter(|key| {
+    pub fn refused_keys(&self) -> Vec<KeyId> {
+        let refused = self.workload.keys.iter().enumerate().filter(|(_, key)| {
             let read = key.calls.iter().rfind(|call| call.op == Op::Get);
             !key.kind.expires()
                 && read.is_some_and(|it| {
                     matches!(&it.outcome, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"))
                 })
         });
-        let refused: BTreeSet<_> = refused.map(|key| map.lane_of(key.slot)).collect();
+        refused.map(|(index, _)| KeyId(index)).collect()
+    }
+
+    /// After an audit, succeeds if every controller names the slot of each key that could not be read.
+    pub fn check_refusals_are_named(&self, map: &ClusterMap) -> Result<(), String> {
+        let lane_of = |key: KeyId| map.lane_of(self.workload.keys[key.0].slot);
+        let refused: BTreeSet<_> = self.refused_keys().into_iter().map(lane_of).collect();
         let indexes = self.processes.controllers.keys().filter(|_| !refused.is_empty());
         for status in indexes.filter_map(|&index| self.status_at(index)) {
             let named =
