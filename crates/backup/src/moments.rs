@@ -123,8 +123,9 @@ impl KeptMoments {
         if let Some(complete_us) = complete_us.map(|it| it.next_multiple_of(1000)) {
             let spacing_us = retention.spacing_us();
             let start_us = former_us.max(oldest_us.saturating_sub(spacing_us)).max(complete_us + 1);
-            if points_us.is_empty() && complete_us >= former_us {
-                points_us.push(complete_us);
+            if points_us.is_empty() {
+                // The manifest may have been late, or its clock behind. What was given up stays so.
+                points_us.push(complete_us.max(former_us));
             }
             let first_us = start_us.next_multiple_of(spacing_us);
             points_us.extend((first_us..from_us).step_by(spacing_us as usize));

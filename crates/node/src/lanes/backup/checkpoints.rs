@@ -82,6 +82,13 @@ impl CheckpointWriter {
         self.unfinished.iter().rfind(|it| it.lane == lane).map(|it| it.name)
     }
 
+    /// Whether the store may already list the unfinished checkpoint of a lane.
+    pub fn has_sent_manifest(&self, lane: LaneId) -> bool {
+        use CheckpointStage::{Confirming, ManifestSent};
+        let mut unfinished = self.unfinished.iter().filter(|it| it.lane == lane);
+        unfinished.any(|it| matches!(it.stage, ManifestSent { .. } | Confirming { .. }))
+    }
+
     /// Whether a manifest is still on its way although its chain has ended. No segment would name it
     /// as pending, so the log that it needs could be removed before it is listed.
     pub fn has_orphaned_manifest(&mut self, context: &BackupContext<'_>) -> bool {
