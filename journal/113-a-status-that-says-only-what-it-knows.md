@@ -28,7 +28,11 @@ simulator's own record of what it destroyed. A refusal is judged by the clients'
 2. We then trusted only the map. But such a controller may reach the store, and writes that silence into it. So silence now counts only at a controller that hears half the nodes. The price: when five machines of eight lose power,
    the status is `unknown`, which from there is the truth. Crashes are proven by closed ports, and need no majority.
 3. Slots that a halt had stranded were called refused, while their owner still got leases from a node that only others could not reach. The sentence now has that condition.
-4. A controller that was cut off from the store judged by an old map, whose dead holders had long been replaced. It now draws no such conclusion while a node has a later map, or while it hears too few to know.
+4. A controller that was cut off from the store judged by an old map, whose dead holders had long been replaced. At first we only withdrew its claims of harm. But its slack was false too, in 3 of 200,000 seeds, since lanes had moved to
+   nodes that then died. So every stripe is `unknown` if the store fails, or hangs for a second, while a node has a later map or too few are heard to know.
+5. It said "add a node" although one had been added: a stand-in is moved only once its stripe's rebuilds have ended. The status now asks the planner whether a host is free.
+
+One fault was the check's own. It wanted a refusal named after the halt had ended, so it now reads such a key again.
 
 It does not judge slack after it has spoilt a state directory unseen, or forked the map, until the next audit: its own record is then only a bound.
 

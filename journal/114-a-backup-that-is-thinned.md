@@ -23,6 +23,8 @@ Rounding down unasked could have undone six hours more than was meant. Points ar
 - A record from a clock that was far ahead is replaced. It would otherwise deny every `--until` until that day.
 
 In two thirds of the simulator's seeds with a backup, points reach four or eight times as far as the log. It checks that they reach far enough with no wide gap, and holds each against the keys' histories.
+With clocks further apart than the log's retention, 100,000 seeds found two faults. The first point was never recorded if the log's window had passed it before its manifests were listed: the oldest moment
+still kept now takes its place. And a checkpoint could be pruned before its node had confirmed the successor, so the node took the store for emptied, and copied every lane again.
 
 **The size that `estimate` prints** comes from the rules for checkpoints, in `backup_bytes`. We checked it with time scaled down: a retention of 240 s, a log of 10 s, 20,000 keys and 1,500 writes a second for 330 s, one run each.
 

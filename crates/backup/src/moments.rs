@@ -165,6 +165,12 @@ mod tests {
     }
 
     #[test]
+    fn a_backup_whose_first_manifests_come_late_gets_a_first_point_all_the_same() {
+        let incomplete = KeptMoments::default().advance(2 * HOUR_US, DAY, None);
+        assert_eq!(incomplete.advance(3 * HOUR_US, DAY, Some(MINUTE_US)).points_us, [HOUR_US]);
+    }
+
+    #[test]
     fn a_log_that_is_kept_for_the_whole_retention_needs_no_points() {
         let kept = after(50, Retention { log: Duration::from_hours(100), ..DAY });
         assert_eq!(kept, KeptMoments { from_us: 26 * HOUR_US, points_us: Vec::new() });

@@ -67,6 +67,16 @@ fn refused_slots_that_are_not_named_are_caught() {
     assert!(world.audit().unwrap_err().to_string().contains("does not say"));
 }
 
+/// No request to the store fails, since none is answered.
+#[test]
+fn a_controller_whose_store_hangs_does_not_judge_by_its_old_map() {
+    let mut world = cluster(6, |it| it.controllers = 2);
+    world.network.stall(ActorId::Store, ActorId::Controller(0), world.network.now + millis(9000));
+    world.kill(&[0]);
+    world.run_until(world.network.now + millis(3000)).unwrap();
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
+
 /// The node is kept from joining for a while, so that clients are sure to reach it first.
 #[test]
 fn a_node_that_is_restarted_refuses_no_client_and_sends_none_to_itself() {
