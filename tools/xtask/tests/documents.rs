@@ -49,6 +49,13 @@ fn identifiers(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
 }
 
+/// A table's cells count apart, and its rules and other punctuation not at all.
+fn word_count(path: impl AsRef<Path>) -> usize {
+    let text = read(path);
+    let words = text.split(|c: char| c.is_whitespace() || c == '|');
+    words.filter(|word| word.contains(char::is_alphanumeric)).count()
+}
+
 /// What a link may have after its `#`.
 fn anchors(markdown: &str) -> impl Iterator<Item = String> {
     markdown.lines().filter(|line| line.starts_with('#')).map(|heading| {
@@ -181,17 +188,19 @@ fn the_runbook_has_every_alert_and_no_other() {
 
 #[test]
 fn the_documents_stay_short() {
-    let words = |path: PathBuf| read(path).split_whitespace().count();
-    let readme = words("README.md".into());
-    assert!(readme < 800, "the README has {readme} words");
-    let is_guide = |path: &PathBuf| {
-        let is_specification =
-            ["design.md", "glossary.md", "promises.md"].map(|it| path.ends_with(it));
-        !path.parent().unwrap().ends_with("reference") && !is_specification.contains(&true)
-    };
-    let guides: usize = files("docs", "md").into_iter().filter(is_guide).map(words).sum();
-    assert!(
-        guides < 10_000,
-        "the guides have {guides} words: history, goals and misses go in the journal"
-    );
+    let [readme, design, glossary, promises] =
+        ["README.md", "docs/design.md", "docs/glossary.md", "docs/promises.md"].map(word_count);
+    let pages = files("docs", "md").into_iter();
+    let all = pages.filter(|path| !path.parent().unwrap().ends_with("reference")).map(word_count);
+    for (part, words, budget) in [
+        ("the README", readme, 800),
+        ("the design with its glossary", design + glossary, 5_500),
+        ("the promises", promises, 2_500),
+        ("the guides", all.sum::<usize>() - design - glossary - promises, 10_000),
+    ] {
+        assert!(
+            words < budget,
+            "{part}: {words} words of {budget}. Details go in the code, and history in the journal"
+        );
+    }
 }
