@@ -47,7 +47,8 @@ that a takeover waited the whole 10 s for the absent parity: two deaths on 8 hos
 
 **The second** has one rule for both. While a place is provisional nothing is saved, and a new owner serves all but the *bytes* that the unsaved deltas of its cut changed. Pages would not do, since every delta changes
 the first page. Even so the lane's counters must be left out, because every request reads them. A stand-in is then never a layer, which removed more code than the rule added.
-The price is that the keys of a lane's last write or two wait until the holder is back, or is given up after 10 s.
+The price was that the keys of a lane's last write or two waited until the holder was back, or was given up after 10 s. The outside check met that after every single death with no spare host.
+But an owner has every delta that it sent, unless a halt has made it retract some. So a stand-in now trusts a cut whose author is the layer just below it, and has seen no halt. The wait remains beside an absent parity.
 
 The same check found two more losses. `drain` called a node empty while its layers were needed, and the 10 s were counted from the first holder's absence, though the place had had an heir since.
 And the simulator found that a lane which finishes catching up begins between two maps, and so was open while a restore had it closed.

@@ -62,7 +62,13 @@ fn an_heir_that_may_have_missed_a_stand_in_does_not_hand_over() {
     map.history = VersionHistory::try_from(vec![(MapVersion(0), returned_at)]).unwrap();
     let stripe = &mut map.stripes[0];
     stripe.layers = stripe.stack(0);
-    stripe.layers.push(Layer { place: 0, node: NodeId(3), origin: heir_since, stand_in: false });
+    stripe.layers.push(Layer {
+        place: 0,
+        node: NodeId(3),
+        incarnation: heir_since,
+        origin: heir_since,
+        stand_in: false,
+    });
     stripe.places[0] =
         stripe.places[0].map(|it| Holder { incarnation: returned_at, whole: false, ..it });
     assert!(!map.takes_back_directly(LANE, heir_since, heir_since));

@@ -9,7 +9,7 @@ use status::{ClusterStatus, Health, LaneStatus};
 use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 use torture::{KeyKind, RunningLoad, Workload};
 
-use crate::fixture::{await_status, noise};
+use crate::fixture::{await_status, noise, with_cluster};
 use crate::loaded::{await_writes, under_load, under_workload, usual_workload};
 use crate::program::BINARY;
 
@@ -231,6 +231,30 @@ fn nothing_is_lost_when_every_node_is_killed_and_m_machines_stay_dead() {
         await_writes(load)?;
         ensure!(cluster.lanes_taken_back() >= 16 * 4, "too few lanes resumed");
         ensure!(rebuilt_bytes(cluster)? > 0, "the dead machines' lanes were not rebuilt");
+        Ok(())
+    });
+}
+
+#[test]
+fn with_no_spare_host_the_last_writes_to_a_dead_machine_are_read_while_it_is_still_awaited() {
+    with_cluster(ClusterPlan { nodes: 6, ..plan() }, |cluster, _| {
+        let lanes = cluster.statuses()?.stripes.into_iter().flat_map(|it| it.places).flatten();
+        let own = lanes.filter(|lane| lane.address == cluster.address(1));
+        let slots = Vec::from_iter(own.filter_map(|lane| Some(lane.slots.first()?.0)));
+        let mut client = ClusterClient::new(&cluster.target(), Duration::from_secs(2));
+        for &slot in &slots {
+            wait_for("a write", TEST_TIMEOUT, || {
+                Ok(client.ask(slot, cmd("SET").arg(slot.key("last")).arg(1))?)
+            })?;
+        }
+        cluster.kill_machine(1)?;
+        for &slot in &slots {
+            wait_for("a read", TEST_TIMEOUT, || {
+                Ok(client.ask(slot, cmd("GET").arg(slot.key("last")))?)
+            })?;
+        }
+        let status = await_status(cluster, "a status", |_| true)?;
+        ensure!(status.nodes.iter().any(|node| node.layers > 0), "it has been given up");
         Ok(())
     });
 }
