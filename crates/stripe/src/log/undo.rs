@@ -11,11 +11,10 @@
 //! A batch counts once `end` takes it in, which is a single store. The checksum is chained through the
 //! batches from the id of the change, so the log fits only the lane and the moment that it was for.
 
-use super::file_region::{FileRegion, publish_word};
-use super::log_file::hash;
+use super::file::hash;
 use crate::delta::{self, Extent, PlaneRange};
 use crate::pages::LanePages;
-use crate::region::MemoryRegion;
+use crate::region::{FileRegion, MemoryRegion, publish_word};
 
 const HEADER_BYTES: usize = 8;
 const SIZE_BYTES: usize = 4;
@@ -37,7 +36,7 @@ impl Default for UndoLog {
 
 impl UndoLog {
     /// Takes over a file whose contents are no longer needed.
-    pub(super) fn in_file(file: FileRegion) -> Self {
+    pub(crate) fn in_file(file: FileRegion) -> Self {
         Self { region: MemoryRegion::File(file), ..Self::default() }
     }
 

@@ -1,10 +1,12 @@
 //! Zeroed memory that grows without moving, and returns pages to the kernel when it shrinks.
 
+mod file;
+
 use std::ops::Range;
 
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
-use crate::state_dir::file_region::FileRegion;
+pub use self::file::{FileRegion, FileUsage, publish_word};
 
 /// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
 const MAX_HEAP_BYTES: usize = 1 << 20;
@@ -17,7 +19,7 @@ const MAX_LOG_GROWTH_BYTES: usize = 256 << 10;
 
 /// Padding for each mapping. With round sizes, every lane's hot first page would fall in the same
 /// few sets of the TLB.
-pub const STAGGER_BYTES: usize = 17 << 12;
+const STAGGER_BYTES: usize = 17 << 12;
 
 /// The size of a transparent huge page on most machines.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
