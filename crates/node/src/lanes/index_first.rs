@@ -2,11 +2,11 @@
 //! takes one decode, for its record.
 
 use cluster::LaneId;
-use keyspace::IndexWalk;
 use stripe::{RepairScope, VerifyPages};
 
-use super::TxnOptions;
+use super::progress::IndexFirst;
 use super::table::LaneTable;
+use super::txn::TxnOptions;
 
 /// The most blocks that a node starts to decode in one turn.
 const BLOCKS_PER_TURN: usize = 64;
@@ -15,13 +15,6 @@ const BLOCKS_PER_TURN: usize = 64;
 const PAGES_PER_BLOCK: u32 = 16;
 /// Even a short lane may list this many.
 const MIN_BLOCKS: u32 = 8;
-
-/// One lane's progress.
-#[derive(Default)]
-pub struct IndexFirst {
-    walk: IndexWalk,
-    blocks_listed: u32,
-}
 
 /// Starts to decode more index blocks of `lanes`, until `window` are in flight. Returns whether any
 /// of the lanes has more to come.

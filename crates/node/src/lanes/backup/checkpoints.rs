@@ -15,9 +15,9 @@ use backup::{
 use cluster::{LaneId, MonoTime};
 use stripe::CopyProgress;
 
-use super::chain::StoredCheckpoint;
 use super::requests::RequestPurpose;
 use super::{BackupContext, PRUNINGS_PER_RETENTION};
+use crate::lanes::chain::StoredCheckpoint;
 use crate::lanes::data::DataLane;
 
 const MAX_PARTS_IN_FLIGHT: usize = 2;
@@ -190,11 +190,10 @@ impl CheckpointWriter {
         let Some((earlier, lane)) = due.min().filter(|_| log.is_healthy) else { return false };
 
         let version = context.table.held[&lane].incarnation();
-        let rank = CheckpointRank { version, number: context.table.checkpoints_begun };
-        context.table.checkpoints_begun += 1;
+        let rank = CheckpointRank { version, number: context.table.next_checkpoint_number() };
         let (data, _) = context.table.data_mut(lane).expect("it has just been found");
         let slots = data.superblock.slots().into();
-        let chain = data.chain_or_start(rank.number);
+        let chain = data.backup.chain_or_start(rank.number, &mut data.owner);
         chain.log_bytes = 0;
         self.unfinished.push(Checkpoint {
             lane,

@@ -1,10 +1,9 @@
 //! One data lane's part of the backup. It ends with the lane's owner.
 
-use backup::{ChainEntry, CheckpointName, SpareBuffer};
+use backup::{CheckpointName, SpareBuffer};
 use bytes::Bytes;
 use cluster::{LaneBackupStats, LaneId, MonoTime};
-
-use crate::lanes::data::DataLane;
+use stripe::Owner;
 
 /// A moment at which the lane's lease held. No later owner had served by then, so every write that was
 /// acknowledged earlier is among those that this owner has saved. [backup-under-lease]
@@ -53,15 +52,27 @@ pub struct StoredCheckpoint {
 pub struct SentEntry {
     pub lane: LaneId,
     pub chain: u64,
-    moment: LeasedMoment,
-    had_checkpoint: bool,
+    pub moment: LeasedMoment,
+    pub had_checkpoint: bool,
 }
 
-impl DataLane {
+impl Chain {
+    /// Takes the deltas that `owner` has logged, for a segment that is closed at `unix_us`.
+    pub fn take_log(&mut self, owner: &mut Owner, unix_us: u64, reuses_buffer: bool) -> Bytes {
+        let log = self.spare.lend(owner.take_backup_log(unix_us, self.spare.take()));
+        if !reuses_buffer {
+            self.spare = SpareBuffer::default();
+        }
+        self.log_bytes += log.len() as u64;
+        log
+    }
+}
+
+impl LaneBackup {
     /// The lane's chain, which is started with this id if there is none.
-    pub fn chain_or_start(&mut self, id: u64) -> &mut Chain {
-        self.backup.chain.get_or_insert_with(|| {
-            self.owner.start_backup_log();
+    pub fn chain_or_start(&mut self, id: u64, owner: &mut Owner) -> &mut Chain {
+        self.chain.get_or_insert_with(|| {
+            owner.start_backup_log();
             Chain {
                 id,
                 checkpoint: None,
@@ -73,46 +84,17 @@ impl DataLane {
     }
 
     /// Stops logging. What the chain has stored can still be restored.
-    pub fn end_chain(&mut self) {
-        self.owner.stop_backup_log();
-        self.backup.chain = None;
+    pub fn end_chain(&mut self, owner: &mut Owner) {
+        owner.stop_backup_log();
+        self.chain = None;
     }
 
     /// Stops logging, and no longer counts on anything that has been stored.
-    pub fn forget_backup(&mut self) {
-        self.end_chain();
-        self.backup = LaneBackup::default();
+    pub fn forget(&mut self, owner: &mut Owner) {
+        self.end_chain(owner);
+        *self = Self::default();
     }
 
-    /// Takes the lane's part of a segment that is closed at `unix_us`.
-    pub fn take_segment_entry(
-        &mut self,
-        lane: LaneId,
-        pending: Option<CheckpointName>,
-        unix_us: u64,
-        reuses_buffer: bool,
-    ) -> Option<(SentEntry, (ChainEntry, Bytes))> {
-        let (chain, moment) = (self.backup.chain.as_mut()?, self.backup.leased?);
-        let log = chain.spare.lend(self.owner.take_backup_log(unix_us, chain.spare.take()));
-        if !reuses_buffer {
-            chain.spare = SpareBuffer::default();
-        }
-        chain.log_bytes += log.len() as u64;
-        let entry = ChainEntry {
-            chain: chain.id,
-            slots: self.superblock.slots().into(),
-            complete_at_us: moment.unix_us,
-            keys: self.usage.keys,
-            has_writes: self.owner.stable().0 > 0,
-            stored: chain.checkpoint.map(|it| (it.name, it.taken_at_us)),
-            pending,
-        };
-        let had_checkpoint = chain.checkpoint.is_some();
-        Some((SentEntry { lane, chain: chain.id, moment, had_checkpoint }, (entry, log)))
-    }
-}
-
-impl LaneBackup {
     /// Raises [`Self::leased`] to `moment`, or else to an earlier moment that was still awaited, as far
     /// as the lease `covers` them. Returns whether it has risen.
     ///

@@ -1,0 +1,35 @@
+//! How far a rebuild's walk of the index, or a restore, has got with one data lane.
+//!
+//! A lane carries its own progress, which so ends with it. The schedulers make every decision.
+
+use backup::LoadedLane;
+use cluster::{LaneRestoreState, MonoTime};
+use keyspace::IndexWalk;
+
+/// How much of a rebuilt lane's index has been decoded ahead of the rest.
+#[derive(Default)]
+pub struct IndexFirst {
+    pub walk: IndexWalk,
+    pub blocks_listed: u32,
+}
+
+/// How far a closed lane has got.
+pub enum RestoreStep {
+    Checking,
+    /// The lane waits for its turn, perhaps after an attempt that failed.
+    Queued {
+        ready_at: MonoTime,
+        error: Option<String>,
+    },
+    /// The driver is building the lane's bytes, for the request with this id.
+    Building(u64),
+    Writing(LaneWrite),
+    Reported(LaneRestoreState),
+}
+
+pub struct LaneWrite {
+    pub lane: LoadedLane,
+    pub written_bytes: usize,
+    /// The lane's generation at the first step. A change means that steps may have been retracted.
+    pub generation: u64,
+}
