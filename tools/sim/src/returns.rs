@@ -47,13 +47,7 @@ fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
         .values_mut()
         .flat_map(|it| &mut it.stopwatch)
         .for_each(|it| it.stop_stalling());
-    for range in world.map().slots.clone() {
-        let is_in_lane =
-            |tag: &String| (range.first..=range.last).contains(&commands::slot_of(tag.as_bytes()));
-        let tag = (0..).map(|it| format!("{{{it}}}")).find(is_in_lane).unwrap();
-        let client = DirectClient::connect(&mut world, &tag);
-        client.fill(&mut world, KEYS_PER_LANE, |index| format!("{tag}{index}"), VALUE);
-    }
+    DirectClient::fill_every_lane(&mut world, KEYS_PER_LANE, VALUE);
     let bytes_per_s = SLOW_REPAIR_BYTES_PER_S;
     world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s }).unwrap();
     world
