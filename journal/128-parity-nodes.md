@@ -49,7 +49,8 @@ The other prices:
 
 - A host that joins moves 1.5 to 1.8 times its own lanes, since a new group has room for only one of its nodes, and three older nodes must change groups. A replacement moves only its own.
   Reaching 2(k+m) nodes moves about two thirds of all lanes, once.
-- A parity node holds the longest lane of each of its stripes, so uneven lanes fill it first. With values of 1 MB, fewer than one to a lane, twelve nodes took 135 to 160 where eleven mixed ones take 215.
+- A parity node holds the longest lane of each of its stripes, so uneven lanes fill it first. With values of 1 MB, fewer than one to a lane, twelve nodes took 135 to 160 where eleven mixed ones took 215, even before the next point.
+- With one or two nodes a host, writes may fill up to a tenth less of each: see the first wrong guess.
 - With one node a host, a quarter of the machines serve no keys. With four, tight racks and drains can leave a host with no parity node and another with two. Each thread's load stays the same.
 
 ## Keeping the groups
@@ -65,6 +66,8 @@ A node that has been away takes the role that fits the lanes it has, so a restar
 
 ## Wrong guesses
 
+- That room for two lost hosts anywhere in the pod was still enough. A group's own hosts can take none of its lanes. Twelve full nodes at 4+2 lost two of one group, and eight stripes
+  found no room, while that group's parity nodes had a fifth free. Now the nodes outside any one group keep room for two of its nodes. With four nodes a host they always did.
 - That rebalancing need never take a lane from its home. A group's own nodes cannot hold the lanes of its vacancies, so they stayed up to 27% light. Now a lane leaves its home for a node that is
   outside a band of 7%, and no move home takes a node out of that band. So the two cannot cycle.
 - That vacancies might lie anywhere. Spread over seven groups they gave 25 nodes 9.6 peers. Kept in one group, with its stripes' lanes near each other, they give 6.4.

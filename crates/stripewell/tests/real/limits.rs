@@ -178,6 +178,12 @@ fn a_cluster_that_is_nearly_full_takes_new_keys_after_each_of_two_deaths() {
     grow_through_deaths(&mut bounded_cluster(10), capacity).unwrap();
 }
 
+#[test]
+fn a_nearly_full_pod_with_parity_nodes_takes_new_keys_after_each_of_two_deaths() {
+    let capacity = batches_until_refused(&bounded_cluster(12));
+    grow_through_deaths(&mut bounded_cluster(12), capacity).unwrap();
+}
+
 fn batches_until_refused(cluster: &TestCluster) -> u64 {
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     (0..).take_while(|&index| Batch::spread(index).write(&mut client).unwrap()).count() as u64
@@ -208,7 +214,19 @@ fn a_cluster_filled_through_a_few_hash_tags_survives_two_deaths() {
     lose_the_fullest(&mut bounded_cluster(8)).unwrap();
 }
 
-fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
+/// The lanes of both nodes can go only to the other group.
+#[test]
+fn a_pod_of_two_groups_that_is_filled_through_a_few_hash_tags_survives_two_deaths_in_one() {
+    let mut cluster = bounded_cluster(12);
+    let saved = fill_unevenly(&cluster).unwrap();
+    let status = await_status(&cluster, "a status", |_| true).unwrap();
+    for lane in status.stripes[0].places.iter().flatten().take(2) {
+        cluster.kill(ProcessId::Node(cluster.node_at(&lane.address).unwrap()));
+    }
+    check_repair(&mut cluster, &saved).unwrap();
+}
+
+fn fill_unevenly(cluster: &TestCluster) -> Result<Vec<Batch>> {
     let mut saved = Vec::new();
     for tag in 0..40 {
         let batches = fill(cluster, |index| Batch::tagged(tag, index))?;
@@ -218,6 +236,11 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
         saved.extend(batches);
     }
     saved.extend(fill(cluster, Batch::spread)?);
+    Ok(saved)
+}
+
+fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
+    let saved = fill_unevenly(cluster)?;
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     for slot in [0, 1].map(|tag| Batch::tagged(tag, 0).slot) {
         wait_for("a living owner", TEST_TIMEOUT, || {
@@ -228,6 +251,11 @@ fn lose_the_fullest(cluster: &mut TestCluster) -> Result<()> {
             Ok(())
         })?;
     }
+    check_repair(cluster, &saved)
+}
+
+fn check_repair(cluster: &mut TestCluster, saved: &[Batch]) -> Result<()> {
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     saved.iter().try_for_each(|batch| batch.check(&mut client))?;
     cluster.wait_until("protected")?;
     check_memory(cluster)
