@@ -22,16 +22,16 @@ A holder or its halted stripe *resumes*, and a paused process *wakes*. Scans and
 
 **The goal of a tenth fewer lines is missed.** It was for `stripe/src`, `node/src/lanes` and `controller/src`, apart from other features.
 
-| lines | 75b45f2 | now |
+| lines | 75b45f2 | a6450dc |
 |---|---|---|
-| all | 19,402 | 21,058 |
-| without tests | 18,484 | 19,986 |
-| without tests, comments or blanks | 14,128 | 15,303 |
+| all | 19,402 | 21,107 |
+| without tests | 18,484 | 20,020 |
+| without tests, comments or blanks | 14,128 | 15,329 |
 
-| of the 1,656 more, by `git log --numstat` | |
+| of the 1,705 more, by `git log --numstat` | |
 |---|---|
 | other work: groups, the ledger, the write path, backups, status, the plain policy, the known losses | 1,010 |
-| layers (458), and their later fixes | 579 |
+| layers (458), and their later fixes | 628 |
 | these moves: new files' headers and imports | 67 |
 
-So the like-for-like figure is 3% more, where 10% fewer was the goal. Layers removed 2,367 lines and added 2,825. We searched for what they had left behind, and found no unused function, no remains of folds, replay logs or learners, and no repeated logic longer than one short loop.
+So the like-for-like figure is 3.6% more, where 10% fewer was the goal. Layers removed 2,367 lines and added 2,825. We searched for what they had left behind, and found no unused function, no remains of folds, replay logs or learners, and no repeated logic longer than one short loop.
