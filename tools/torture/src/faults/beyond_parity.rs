@@ -1,7 +1,7 @@
 //! More failures than m: the keys of lost lanes are refused, and all others stay readable.
 
 use anyhow::{Context, Result, bail, ensure};
-use testkit::{ClusterClient, MoveWatch, ProcessId, RequestError, SlotSet};
+use testkit::{ClusterClient, LaneJson, MoveWatch, ProcessId, RequestError, SlotSet};
 
 use super::injector::FaultInjector;
 use crate::{ColdBatch, ColdData};
@@ -30,7 +30,7 @@ impl FaultInjector<'_> {
         let (theirs, moves) = self.beyond_repair(&victims, Self::kill_machines)?;
         self.heal()?;
         self.let_run(200..500);
-        let lost = self.await_refusals(&theirs, &moves)?;
+        let lost = self.await_refusals(&victims, &theirs, &moves)?;
         self.load.record().excuse_loss(&lost, || {
             self.cluster.run(&["accept-loss", "--yes"])?;
             self.load.cold_data().fill(&lost).context("stall")
@@ -51,7 +51,7 @@ impl FaultInjector<'_> {
         let before = self.slots_of(victims)?;
         strike(self, victims);
         let theirs = SlotSet([before.0, self.slots_of(victims)?.0].concat());
-        self.await_refusals(&theirs, &moves)?;
+        self.await_refusals(victims, &theirs, &moves)?;
         Ok((theirs, moves))
     }
 
@@ -69,7 +69,12 @@ impl FaultInjector<'_> {
     }
 
     /// Waits until the slots that `status` names are refused, and a sample of the rest are read.
-    fn await_refusals(&mut self, theirs: &SlotSet, moves: &MoveWatch) -> Result<SlotSet> {
+    fn await_refusals(
+        &mut self,
+        victims: &[ProcessId],
+        theirs: &SlotSet,
+        moves: &MoveWatch,
+    ) -> Result<SlotSet> {
         let cold_data = self.load.cold_data();
         let mut unread: Vec<_> = cold_data.batches().take(SAMPLED_BATCHES).collect();
         // A holder that was being moved may count as away too. That strands its own lane, and the
@@ -97,7 +102,14 @@ impl FaultInjector<'_> {
         if let Some(slot) = unexcused {
             bail!("slot {} is refused, although its owner did not fail", slot.0);
         }
-        if let Some(slot) = lost.iter().find(|&slot| !theirs.contains(slot)) {
+        // A move to a victim may be switched over just after the fault, on its last report.
+        let addresses = Vec::from_iter(victims.iter().map(|&victim| self.address(victim)));
+        let lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
+        let owned = lanes.filter(|lane| lane.whole && addresses.contains(&lane.address));
+        let owned = SlotSet(owned.flat_map(LaneJson::slot_ranges).collect());
+        if let Some(slot) =
+            lost.iter().find(|&slot| !theirs.contains(slot) && !owned.contains(slot))
+        {
             bail!("slot {} is lost, although its owner did not fail", slot.0);
         }
         Ok(lost)
