@@ -31,6 +31,7 @@ simulator's own record of what it destroyed. A refusal is judged by the clients'
 4. A controller that was cut off from the store judged by an old map, whose dead holders had long been replaced. At first we only withdrew its claims of harm. But its slack was false too, in 3 of 200,000 seeds, since lanes had moved to
    nodes that then died. So every stripe is `unknown` if the store fails, or hangs for a second, while a node has a later map or too few are heard to know.
 5. It said "add a node" although one had been added: a stand-in is moved only once its stripe's rebuilds have ended. The status now asks the planner whether a host is free.
+6. With the store down, a node that was back stayed silent in the map, and its keys were called refused. It now counts as neither living nor away.
 
 One fault was the check's own. It wanted a refusal named after the halt had ended, so it now reads such a key again.
 

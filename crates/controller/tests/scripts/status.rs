@@ -143,6 +143,19 @@ fn a_controller_that_cannot_read_a_later_map_vouches_for_no_stripe() {
 }
 
 #[test]
+fn nodes_that_are_back_while_the_store_is_down_are_not_called_away() {
+    let mut cluster = TestCluster::of(8);
+    cluster.set(0..3, Paused);
+    cluster.run(ms(5000));
+    assert!(!cluster.status().lost_slots.is_empty());
+    cluster.store_is_down = true;
+    cluster.set(0..3, Running);
+    cluster.run(ms(3000));
+    let status = cluster.status();
+    assert!(status.lost_slots.is_empty(), "{}", status.summary);
+}
+
+#[test]
 fn no_node_is_asked_for_while_a_free_one_waits_for_a_rebuild() {
     let mut cluster = TestCluster::of(6);
     cluster.hold_rebuilds(true);
