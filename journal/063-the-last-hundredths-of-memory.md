@@ -1,5 +1,7 @@
 # 063 The last hundredths of memory
 
+> **Replaced in part by [109](109-one-ledger.md):** the savings are back, the peaks of 2x are explained, and a ledger sets the shared room.
+
 ## The problem
 
 The promise is never over 1.7x. Its hardest case is 4+2 with only 2 GB on eight nodes, where parity alone makes 1.5x and a

@@ -42,6 +42,55 @@ but only for writes that outrun it, and the other choice was to give up one of t
 floor of tens of megabytes holds 80 replies of 1 MiB. Closing their clients at once would punish those who read them promptly, and refusing to run any request would let a
 deaf client stop the others. So a large one may pass the bound while it travels, and a client that stalls in one for 3 s is closed. That is an exception which we had hoped not to need.
 
-The price is paid by a client that sends a whole pipeline before it reads anything: a small node buffers 8 MiB of it, where it took 64 MiB.
+The price is paid by a client that sends a whole pipeline before it reads anything: a small node buffers about 8 MiB of it, where it took 64 MiB.
+
+**The floor** was first 24 MiB of allowance. These are single runs at 4+2 with 2 GB, side by side.
+
+| | a backup, with rewrites flat out | crowded |
+|---|---|---|
+| 24 MiB | 1.713x | 1.713x |
+| 16 MiB | 1.704x | 1.697x |
+| **16 MiB, and no buffers kept for the backup without a surplus** | 1.689x | 1.694x |
+
+Small lanes also claim 16 KiB ahead rather than 32, which took about 0.01x off a cluster at rest.
 
 **Planned moves.** A lane's pages are freed at the handover. The peak of a drain fell from 1.80x to 1.66x in the prototype.
+
+## Results
+
+`cargo xtask measure peaks` puts one cluster through 18 events. [Each is listed](results/peaks.md). These are single runs on a machine whose load average was 40 to 160.
+
+| | goal | highest peak | after all the events |
+|---|---|---|---|
+| 4+2, 8 nodes, 2 GB | 1.70x | **1.708x, missed** | 1.63x |
+| 6+2, 10 nodes, 12 GB | 1.50x, and 1.41x settled | 1.463x | 1.40x |
+| 10+2, 14 nodes, 4 GB | | 1.39x | 1.31x |
+
+At 4+2 the three overloads miss, by 2 MB a node: 1.706x to 1.708x. Two earlier builds gave 1.710x and 1.713x. All else stays under 1.69x. With the paused node's own memory, a pause peaks at 1.86x.
+When half the keys expire at once, memory is back under 1.7x in 9 s, and in up to 18 s when the machine is at its busiest. At 6+2 the cluster settled at 1.45x while its values were halved, since its surplus then pays for holes.
+
+After churn, with the program counted in every process, 2 GB take 1.65x at 4+2 and 1.48x at 6+2. The goals of 1.60x and 1.45x are **missed**. The program's own pages are about 0.04x of each.
+
+**The price.** One build ran with and without the limits, alternately three times, with state directories and 16 cores for the servers. These are medians, in thousands of requests a second.
+
+| without, then with | 6+2, 6 GB | 6+2, 0.1 GB | 4+2, 2 GB |
+|---|---|---|---|
+| loading | 443, 474 | 402, 349 | 376, 375 |
+| writes, 16 deep | 509, 460 | 649, 612 | 362, 311 |
+| Kestrel's mix, 16 deep | 1,242, 1,113 | 1,576, 1,467 | 1,053, 844 |
+| the mix, unpipelined | 419, 388 | 463, 411 | 316, 296 |
+| values of 64 to 256 KB | | 16, 9 | |
+| halving every value | | | 371, 230 |
+
+The goal was no price at 6+2, and it is **missed** by a tenth. We suspect the logs' spare room, which [063](063-the-last-hundredths-of-memory.md) priced at about that, and short reads of large requests.
+Since then a surplus pays for that room first, and a large request's reads grow with it. Neither change has been timed.
+
+## What went wrong
+
+- Torture with 2 GB found a node at 106% of its bound, while lanes moved beside a paused node. A lane that awaited its handover, or had yet to be read, was missing from the node's report. That is the likely cause, and is mended.
+- The first test of stalled clients passed or failed by how much of a 1 MiB reply the socket took.
+
+## What is left
+
+Of 1,100 bytes a key, lengths and expiries take 10, the index 9, checksums 4, and holes 25 to 35 under rewrites. New formats would win under 0.01x.
+Width is the lever. By the fit above, Kestrel's nodes of 6.25 GB would take 1.59x at 4+2, 1.41x at 6+2 and 1.27x at 10+2, and a cluster at rest 1.25x at 10+2.

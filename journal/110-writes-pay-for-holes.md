@@ -19,4 +19,4 @@ seldom does.
 | twice its delta, in compaction's deltas | over 0.087, and rising |
 | **up to six times** | 0.041 |
 
-Writes go at about half their speed while they pay.
+Halving every value of 2 GB at 4+2 then peaks at 1.68x, and goes at 230,000 writes a second rather than 371,000.

@@ -81,7 +81,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [027 A chart of free bytes, outside the lane](027-a-chart-outside-the-lane.md). Keep the map of free bytes outside the lane, where it costs no deltas.
 - [025 The last tenth of memory](025-the-last-tenth-of-memory.md). Trade some speed for memory under rewrites, since memory is the promise.
 - [037 The program's own pages](037-the-programs-own-pages.md). A linker script keeps cold code out of memory. *Replaced in part by [047](047-the-layout.md).*
-- [063 063 The last hundredths of memory](063-the-last-hundredths-of-memory.md). Fixed costs took a small cluster over 1.7x; a node's logs can share their spare room.
+- [063 063 The last hundredths of memory](063-the-last-hundredths-of-memory.md). Fixed costs took a small cluster over 1.7x; a node's logs can share their spare room. *Replaced in part by [109](109-one-ledger.md).*
 - [109 One ledger](109-one-ledger.md). Every queue and log gets its limit from one account of the node's memory.
 - [110 Writes pay for holes](110-writes-pay-for-holes.md). A write to a lane with too many holes pays for compaction, so that shrinking values cannot outrun it.
 - [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md). Compact further once a lane's sizes have settled.

@@ -63,11 +63,20 @@ const TABLES: &[Table] = &[
         columns: &[(Stripewell, "Stripewell"), (Valkey, "Valkey, no replicas")],
         rows: &[
             row("loaded", "loaded", MemoryRatio),
-            row("the peak of rewrites, flat out", "churn", MemoryRatio),
+            row("after every key is rewritten five times", "churn", MemoryRatio),
             row("20 s after half is deleted", "delete", MemoryRatio),
-            row("the peak of a rebuild", "rebuild", MemoryRatio),
             row("loaded, at 6+2", "wide", MemoryRatio),
             row("values of 100 B that expire, at 6+2", "small", MemoryRatio),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "peaks",
+        columns: &[(Stripewell, "the highest peak")],
+        rows: &[
+            row("4+2, 8 nodes, 2 GB", "4+2", PeakMemoryRatio),
+            row("6+2, 10 nodes, 12 GB", "6+2", PeakMemoryRatio),
+            row("10+2, 14 nodes, 4 GB", "10+2", PeakMemoryRatio),
         ],
     },
     Table {
