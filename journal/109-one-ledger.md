@@ -87,7 +87,7 @@ Since then a surplus pays for that room first, and a large request's reads grow 
 
 ## What went wrong
 
-- Torture with 2 GB found a node at 106% of its bound, while lanes moved beside a paused node. A lane that awaited its handover, or had yet to be read, was missing from the node's report. That is the likely cause, and is mended.
+- Torture with 2 GB first found nodes at up to 111% of their bounds, while lanes were moving to them. We blamed lanes that awaited a handover, which the report did leave out and now counts, and then room that fills reserve. The fault was the check's: series come in any order, so it took each scrape for a new report, and compared memory with lanes that were a second old.
 - The first test of stalled clients passed or failed by how much of a 1 MiB reply the socket took.
 
 ## What is left

@@ -110,8 +110,15 @@ impl NodeProcess {
         socket.read_to_string(&mut response)?;
         let (_, metrics) = response.split_once("\r\n\r\n").context("the response has no body")?;
         ensure!(metrics.contains("\nstripewell_node_ready 1"), "it has yet to join");
-        Ok(metrics.to_owned())
+        Ok(in_order(metrics))
     }
+}
+
+/// A family's series come in any order, and one report must not pass for two.
+fn in_order(metrics: &str) -> String {
+    let mut lines = Vec::from_iter(metrics.lines());
+    lines.sort_unstable();
+    lines.join("\n")
 }
 
 fn parts_of(metrics: &str) -> String {
