@@ -88,6 +88,8 @@ Since then a surplus pays for that room first, and a large request's reads grow 
 ## What went wrong
 
 - Torture with 2 GB first found nodes at up to 111% of their bounds, while lanes were moving to them. We blamed lanes that awaited a handover, which the report did leave out and now counts, and then room that fills reserve. The fault was the check's: series come in any order, so it took each scrape for a new report, and compared memory with lanes that were a second old.
+- With that mended, the next such run (`--cold-data 2000 --rate 30000 --state-dirs --seed 11`) still found a parity node at 303.1 MiB, against 299.8, once in 71 faults. **That is not explained.**
+  Each node is held to its own bound there, which is stricter than the promise: a parity's logs are paid for by the owners.
 - The first test of stalled clients passed or failed by how much of a 1 MiB reply the socket took.
 
 ## What is left
