@@ -58,6 +58,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [034 What is left of an outage: the lease and the queue](034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [087 What a rebuild costs](087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
 - [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](093-layers.md).*
+- [094 What layers cost](094-what-layers-cost.md). Four lanes share a node's window of spans. Fills against folds, and the time to heal a pause or a restart.
 - [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 - [129 The first second of a failover](129-the-first-second.md). Four changes to cold keys were tried, and none was kept.
 
