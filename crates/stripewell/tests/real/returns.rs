@@ -182,6 +182,8 @@ fn a_paused_node_takes_its_lanes_back_however_many_writes_it_has_missed() {
         overwrite_in_every_lane(0)?;
 
         with_slow_repair(cluster, |cluster| {
+            // No rebuild may end first, however long the writes take.
+            cluster.run(&["set", "repair-rate", "1KiB"])?;
             cluster.pause(ProcessId::Node(1));
             await_replacement(cluster, 1, load)?;
             (1..=(WRITTEN_BYTES_PER_LANE / VALUE_BYTES) as u8)
@@ -195,9 +197,8 @@ fn a_paused_node_takes_its_lanes_back_however_many_writes_it_has_missed() {
             }
             cluster.resume(ProcessId::Node(1));
             await_rest(cluster)?;
-            // Even a slow rebuild finishes a lane or two in this time.
             let taken_back = cluster.lanes_taken_back() as usize;
-            ensure!(2 * taken_back > held.len(), "only {taken_back} were taken back");
+            ensure!(taken_back >= held.len(), "only {taken_back} were taken back");
             Ok(())
         })
     });
