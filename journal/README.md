@@ -35,6 +35,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 ## Nodes that fail, pause and come back
 
 - [093 Layers](093-layers.md). A replaced holder stays in the map, and comes back by taking in what its heirs changed.
+- [096 Layers on ten machines](096-layers-on-ten-machines.md). A node is given back 8 MiB of changes at a time, which keeps waits short and heals a parity node in seconds.
 - [092 Saved writes that were lost with two machines dead](092-the-known-losses.md). Each loss lay between two ways back, and the checks believed the nodes. *Replaced in part by [093](093-layers.md).*
 - [011 A detector that is quick on proof and slow on doubt](011-the-detector.md). Proof of death replaces a node at once; silence needs witnesses and time. *Replaced in part by [030](030-overload-without-a-cascade.md) and [101](101-one-estimate-of-trouble.md).*
 - [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out. *Replaced in part by [101](101-one-estimate-of-trouble.md).*
