@@ -104,6 +104,8 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [050 Where the CPU goes, and what would win it back](050-where-the-cpu-goes.md). A floor for the CPU of a write, and what each prototype gained.
 - [062 The budget after the changes](062-the-budget-after-the-changes.md). Why a plain cache's CPU was still far off.
 - [091 Profile-guided releases](091-profile-guided-releases.md). Releases are profile-guided, on a training that is not the benchmark.
+- [122 Direct reads, and pipelines that stay together](122-direct-reads.md). Plain reads need no transaction; which prototypes were taken, and which were not.
+- [123 The last fifth of a SET](123-the-last-fifth-of-a-set.md). No step is left that would pay for its removal. Speed in Kestrel's shape, and the budget of the miss.
 
 ## Commands and clients
 

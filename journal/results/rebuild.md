@@ -10,7 +10,6 @@ Made by `cargo xtask measure rebuild`. Each cell is the median of its runs, then
 | a pod of 7 nodes | 1.74 s (1.73–1.75) |  |
 | a pod of 12 nodes | 1.12 s (1.10–1.17) |  |
 | a pod of 24 nodes | 0.64 s (0.63–0.69) | ≤ 10.0 s: met |
-| a pod of 48 nodes | 0.44 s (0.43–0.46) |  |
 
 ![Rebuild](rebuild.svg)
 

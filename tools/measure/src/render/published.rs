@@ -92,17 +92,19 @@ const TABLES: &[Table] = &[
     },
     Table {
         page: BENCHMARKS,
-        suite: "speed",
+        suite: "kestrel",
         columns: &[
             (Stripewell, "Stripewell"),
-            (Valkey, "Valkey, no replicas"),
-            (RedisWait, "Redis, two replicas and `WAIT 2`"),
+            (Redis, "Redis"),
+            (Valkey, "Valkey"),
+            (ValkeyReplicated, "Valkey, two replicas"),
         ],
         rows: &[
-            row("requests per CPU second", "unpipelined", OperationsPerCpuSecond),
-            row("the same, pipelined 16 deep", "pipelined", OperationsPerCpuSecond),
-            row("read p99", "latency", ReadP99Us),
-            row("write p99", "latency", WriteP99Us),
+            row("requests per CPU second", "pod", OperationsPerCpuSecond),
+            row("the same, pipelined 16 deep", "pod", PipelinedPerCpuSecond),
+            row("read p99", "pod", ReadP99Us),
+            row("write p99", "pod", WriteP99Us),
+            row("memory over raw data", "pod", MemoryRatio),
         ],
     },
     Table {
