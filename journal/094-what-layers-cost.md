@@ -59,12 +59,12 @@ Behind [thin links](102-the-stores-own-traffic.md), under load, with `cargo xtas
 
 ## A pause and a restart
 
-The same cluster, with state directories, 30,000 requests a second and a repair rate of 4 MiB/s, so that no rebuild can finish first. Seconds from the waking or the start until `status` says protected, in three alternate runs.
-After a start it was first asked at 0.1 s. These are of the first fill, and no answer was wrong.
+The same cluster, with state directories, 30,000 requests a second and a repair rate of 4 MiB/s, so that no rebuild can finish first. Seconds from the waking or the start until `status` says protected, in six alternate runs.
+After a start it was first asked at 0.1 s. The first three runs of layers had the first fill. No answer was wrong.
 
 | | replay logs, 75b45f2 | layers |
 |---|---|---|
-| a pause of 5 s | 1.45, 1.65, 1.39 | 0.20, 0.20, 0.21 |
-| `kill -9`, and a start after 5 s | 0.78, 0.65, 0.85 | 0.11, 0.13, 0.11 |
-| `kill -9`, and a start at once | 0.14, 0.14, 0.14 | 0.11, 0.11, 0.11 |
-| requests that the client gave up at a node that was replaced | 849, 870, 881 | 2,952, 2,265, 2,560 |
+| a pause of 5 s | 1.45, 1.65, 1.39, 1.29, 1.21, 1.51 | 0.20, 0.20, 0.21, 0.21, 0.22, 0.13 |
+| `kill -9`, and a start after 5 s | 0.78, 0.65, 0.85, 0.78, 0.71, 1.22 | 0.11, 0.13, 0.11, 0.11, 0.14, 0.11 |
+| `kill -9`, and a start at once | 0.14 each time | 0.11 each time |
+| requests that the client gave up at a node that was replaced | 849, 870, 881, 923, 841, 867 | 2,952, 2,265, 2,560, 2,945, 2,664, 2,652 |
