@@ -57,3 +57,6 @@ Reads are cheaper than Redis's. At 16 deep, with 23% of writes, a `SET` may take
 
 **The wrong guess** was that ten copies and ten hashes of a delta must add up. They are of bytes in the first-level cache. The time goes to the first touch of each page, and of the code itself, on three nodes.
 What would help is fewer lines touched, such as checksums that lie beside their pages. That changes the format of everything that is coded, and was not tried.
+
+**Is `up` slower than it was?** Its rounds above overlap the baseline's. So eff3532 and 75b45f2 were run twice each on 13 virtual machines of 8 cores, in random order, with the eight nodes on four cores.
+Each machine's ratio of operations a CPU second had a median of 1.09 unpipelined (0.90 to 1.59) and 1.17 at 16 deep (1.02 to 1.65). We had guessed that the ledger held these small nodes back, but a build with ten times the credit was no faster.
