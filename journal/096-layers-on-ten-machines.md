@@ -25,8 +25,11 @@ A parity takes the writes of six data lanes, so its node has the most to take in
 **Choice.** 8 MiB. Once the node is back its layers count, so the stripes bear m failures all that time, and only the word `protected` comes later. Players would feel the longer waits.
 That misses the goal of being protected in 1 s for a host with a parity node. Replaying a log did not make writes wait, and letting a parity take layers in while its heir goes on following would win that back.
 
+**Refused writes.** From 6 to 300 writes got `OOM` in most faults, though the nodes were at 85% of what the guide allows. We suspected the heirs, but the errors began only when a parity node came back, from a fault or from probation, and they ended once it had most of its lanes.
+Its limits went by the lanes that the map had given back, while its layers were charged against them too. So the first lanes to return could not grow. Now a layer brings the allowance of the lane that it was.
+Sixteen nodes on one machine showed the fault in most runs, and have not since. The ten machines were not run again.
+
 **Seen, and not mended.**
 
 - In the last pause, with one spare host that had 3 cores stolen, the heirs fell behind the cold reads. Waits grew to 6.8 s, and 19,584 requests got `TRYAGAIN`.
-- From 6 to 300 writes got `OOM` in each fault that had heirs, other than the first pause. The cause was not found.
 - Healthy nodes were put on probation twice: one for 38 s in a calm, for answers of 37 ms, and one host in the run with the death.

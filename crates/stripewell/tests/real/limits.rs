@@ -12,6 +12,7 @@ use testkit::{
 
 use crate::fixture::{await_status, noise};
 use crate::program::{BINARY, stripewell};
+use crate::returns::{await_rest, resume, with_slow_repair};
 
 const MEMORY_BYTES: u64 = 96 << 20;
 const KEYS_PER_BATCH: u64 = 32;
@@ -206,6 +207,64 @@ fn grow_through_deaths(cluster: &mut TestCluster, capacity: u64) -> Result<()> {
         }
     }
     (0..written).try_for_each(|index| Batch::spread(index).check(&mut client))?;
+    check_memory(cluster)
+}
+
+#[test]
+fn a_nearly_full_cluster_takes_new_keys_while_a_paused_parity_node_takes_its_lanes_back() {
+    let capacity = batches_until_refused(&cluster_of_pairs());
+    grow_through_a_return(&mut cluster_of_pairs(), capacity, TestCluster::pause, resume).unwrap();
+}
+
+#[test]
+fn a_nearly_full_cluster_takes_new_keys_while_a_restarted_parity_node_takes_its_lanes_back() {
+    let capacity = batches_until_refused(&cluster_of_pairs());
+    grow_through_a_return(
+        &mut cluster_of_pairs(),
+        capacity,
+        TestCluster::kill,
+        TestCluster::restart,
+    )
+    .unwrap();
+}
+
+fn cluster_of_pairs() -> TestCluster {
+    let plan = ClusterPlan { nodes_per_host: 2, keeps_lanes: true, ..bounded_plan(16) };
+    TestCluster::start(plan).unwrap()
+}
+
+/// Writes 90% of the batches that such a cluster takes. A parity node misses so many that it gets its
+/// lanes back a few at a time, while the last are written.
+fn grow_through_a_return(
+    cluster: &mut TestCluster,
+    capacity: u64,
+    leave: fn(&mut TestCluster, ProcessId),
+    come_back: fn(&mut TestCluster, ProcessId) -> Result<()>,
+) -> Result<()> {
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let batches = |percent: Range<u64>| {
+        (capacity * percent.start / 100..capacity * percent.end / 100).map(Batch::spread)
+    };
+    let mut write = |percent| {
+        batches(percent).try_for_each(|batch| {
+            ensure!(batch.write(&mut client)?, "OOM at {} of {capacity}", batch.index);
+            Ok(())
+        })
+    };
+    write(0..40)?;
+    let status = await_rest(cluster)?;
+    // The client would wait for a paused node that served any keys.
+    let parity = status.nodes.iter().find(|it| it.data_lanes == 0).context("no parity node")?;
+    let node = ProcessId::Node(cluster.node_at(&parity.address).context("no such node")?);
+    with_slow_repair(cluster, |cluster| {
+        leave(cluster, node);
+        write(40..80)?;
+        come_back(cluster, node)?;
+        write(80..90)
+    })?;
+    await_rest(cluster)?;
+    ensure!(cluster.lanes_taken_back() > 0, "no lane was taken back");
+    batches(0..90).try_for_each(|batch| batch.check(&mut client))?;
     check_memory(cluster)
 }
 

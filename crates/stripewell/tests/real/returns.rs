@@ -122,7 +122,7 @@ fn takes_its_lanes_back(
     });
 }
 
-fn resume(cluster: &mut TestCluster, node: ProcessId) -> Result<()> {
+pub fn resume(cluster: &mut TestCluster, node: ProcessId) -> Result<()> {
     cluster.resume(node);
     Ok(())
 }
