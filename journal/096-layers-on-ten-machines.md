@@ -27,7 +27,8 @@ That misses the goal of being protected in 1 s for a host with a parity node. Re
 
 **Refused writes.** From 6 to 300 writes got `OOM` in most faults, though the nodes were at 85% of what the guide allows. We suspected the heirs, but the errors began only when a parity node came back, from a fault or from probation, and they ended once it had most of its lanes.
 Its limits went by the lanes that the map had given back, while its layers were charged against them too. So the first lanes to return could not grow. Now a layer brings the allowance of the lane that it was.
-Sixteen nodes on one machine showed the fault in most runs, and have not since. The ten machines were not run again.
+Sixteen nodes on one machine showed the fault in four runs of six, and with that change in one of six, just as the return ended. An heir's limits fell with the map, while the lanes that had left it stayed charged until the next tick. Now each map recounts them.
+The ten machines were not run again.
 
 **Seen, and not mended.**
 
