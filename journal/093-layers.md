@@ -25,7 +25,7 @@ An abstract model had held exhaustively at 2+1 with three needless replacements,
 | Lengths | A tail carries them. A page beyond the heir's end counts as changed, to zeros. |
 | Retraction | It is one more delta, so it is in the tail. See the first bug below. |
 | Corrupt pages | They stay in the files as they are, and fail their checksums again after the return. An absent page has a checksum that no page can have. |
-| Forked maps | Layers survive a merge only where both sides agree. A place that one side has merely resumed now counts as agreed, or else an upgrade during a fork made the merge impossible (seed 243). And a timeline that one of the parities never followed has saved nothing, so it is overruled. We first asked for any m+1 holders instead, but an unconfirmed epoch only withholds acknowledgements: its stable marks still rise. |
+| Forked maps | Layers survive a merge only where both sides agree. A place that one side has merely resumed now counts as agreed, or else an upgrade during a fork made the merge impossible (seed 243). And a timeline that one of the parities never followed has saved nothing, so it is overruled. We first asked for any m+1 holders instead, but an unconfirmed epoch only withholds acknowledgements: its stable marks still rise. For that reason only the owners are kept: a parity that differs is rebuilt. |
 | Old files | An old copy fails to align with the seam, and is dropped. |
 
 ## Bugs on the way
