@@ -90,6 +90,8 @@ Since then a surplus pays for that room first, and a large request's reads grow 
 - Torture with 2 GB first found nodes at up to 111% of their bounds, while lanes were moving to them. We blamed lanes that awaited a handover, which the report did leave out and now counts, and then room that fills reserve. The fault was the check's: series come in any order, so it took each scrape for a new report, and compared memory with lanes that were a second old.
 - With that mended, the next such run (`--cold-data 2000 --rate 30000 --state-dirs --seed 11`) still found a parity node at 303.1 MiB, against 299.8, once in 71 faults. **That is not explained.**
   Each node is held to its own bound there, which is stricter than the promise: a parity's logs are paid for by the owners.
+- Under overwrites of 1 MB, parity nodes of 96 MiB peaked at 99,000 to 107,000 KiB, and only on a quiet machine. Holding writers back by their unsaved bytes still left three runs in ten over, and a reserve of 6 MiB an owner two in thirteen.
+  The cause was a log's right to keep 2 MiB after large deltas, which nothing paid for, on a node with many parity logs. That room is now borrowed like any other, and five runs peaked at 67,600 to 70,500 KiB. What this costs a restore has not been timed.
 - The first test of stalled clients passed or failed by how much of a 1 MiB reply the socket took.
 
 ## What is left
