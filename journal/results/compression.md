@@ -7,12 +7,12 @@ Made by `cargo xtask measure compression`. Each cell is the median of its runs, 
 |  | Stripewell | goal |
 | --- | --- | --- |
 | **Resident memory over raw data** |  |  |
-| JSON inventories and sessions, fast | 0.57x | ≤ 0.65x: met |
+| JSON inventories and sessions, fast | 0.55x (0.55–0.56) | ≤ 0.65x: met |
 | JSON inventories and sessions, tight | 0.56x |  |
-| JSON, MessagePack, protobuf and tokens, fast | 0.73x | ≤ 0.90x: met |
+| JSON, MessagePack, protobuf and tokens, fast | 0.72x (0.71–0.72) | ≤ 0.90x: met |
 | JSON, MessagePack, protobuf and tokens, tight | 0.73x |  |
-| real records of three games, fast | 0.55x |  |
-| real records of three games, tight | 0.48x |  |
+| real records of three games, fast | 0.53x |  |
+| real records of three games, tight | 0.47x |  |
 | incompressible, fast | 1.47x |  |
 | incompressible, none | 1.47x |  |
 | 14 nodes at 6+2, incompressible | 1.45x |  |
@@ -41,6 +41,8 @@ Made by `cargo xtask measure compression`. Each cell is the median of its runs, 
 | 14 nodes at 10+2, JSON inventories and sessions | 0.34 s |  |
 
 ![Compression, and wider codes](compression.svg)
+
+Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 2d1ff9f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
 
 Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 2e675e0.
 

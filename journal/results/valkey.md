@@ -7,12 +7,12 @@ Made by `cargo xtask measure valkey`. Each cell is the median of its runs, then 
 |  | Stripewell | Valkey | Valkey x3 | Valkey x3, tuned | goal |
 | --- | --- | --- | --- | --- | --- |
 | **Resident memory over raw data** |  |  |  |  |  |
-| loaded | 1.42x | 1.17x | 3.61x |  |  |
+| loaded | 1.41x | 1.17x | 3.61x |  |  |
 | **Operations per server CPU second** |  |  |  |  |  |
-| no pipelining | 22.2k (21.9k–22.6k) | 37.9k (32.7k–39.0k) | 23.7k (23.7k–24.2k) |  |  |
+| no pipelining | 22.7k (22.4k–27.2k) | 38.0k (35.0k–41.8k) | 24.7k (24.2k–25.8k) |  |  |
 | **Longest wait of any request** |  |  |  |  |  |
-| two servers are killed | 1.29 s (1.29–1.30) |  | 22.9 s (22.8–23.4) | 1.03 s (0.96–1.10) |  |
-| a server is frozen | 0.60 s (0.56–0.62) |  | 21.2 s (21.0–23.1) | 1.02 s (0.92–1.05) |  |
+| two servers are killed | 0.40 s (0.39–0.52) |  | 22.7 s (21.2–24.1) | 0.99 s (0.97–1.05) |  |
+| a server is frozen | 0.61 s (0.55–0.62) |  | 20.7 s (20.1–23.0) | 0.96 s (0.91–1.06) |  |
 | **Wrong answers and lost keys** |  |  |  |  |  |
 | two servers are killed | 0 |  | 0 | 0 | none: met |
 | a server is frozen | 0 |  | 0 | 0 | none: met |
@@ -21,4 +21,6 @@ Made by `cargo xtask measure valkey`. Each cell is the median of its runs, then 
 
 ![Beside Valkey](valkey-kill.svg)
 
-Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 5c9dc64, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
+![Beside Valkey](valkey-freeze.svg)
+
+Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 2d1ff9f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
