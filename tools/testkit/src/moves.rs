@@ -1,6 +1,8 @@
 //! Which lanes have been moving, as the controllers' logs tell it. A halt can end a move before any
 //! status has shown it.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 
 use crate::{LaneJson, ProcessId, SlotSet, StatusJson, TestCluster};
@@ -25,12 +27,12 @@ impl MoveWatch {
     /// The slots of the lanes that have been moving, or those of their `whole_stripes`. A move that
     /// has lasted all along is known only by its stripe.
     pub fn slots(&self, cluster: &TestCluster, now: &StatusJson, whole_stripes: bool) -> SlotSet {
-        let logs = logged_moves(cluster).zip(&self.logged);
-        let moves = Vec::from_iter(logs.flat_map(|(moves, &old)| moves.into_iter().skip(old)));
+        let moves = self.moves(cluster);
         let mut slots = Vec::new();
         for (id, (was, is)) in self.status.stripes.iter().zip(&now.stripes).enumerate() {
             for (place, lane) in is.places.iter().enumerate() {
-                let is_it = |&(stripe, at): &_| stripe == id && (whole_stripes || at == place);
+                let is_it =
+                    |it: &LoggedMove| it.stripe == id && (whole_stripes || it.place == place);
                 if moves.iter().any(is_it) || was.moving && is.moving {
                     slots.extend(lane.iter().flat_map(LaneJson::slot_ranges));
                 }
@@ -38,13 +40,39 @@ impl MoveWatch {
         }
         SlotSet(slots)
     }
+
+    /// The slots of the lanes whose latest move has left them with one of these nodes.
+    pub fn slots_left_with(&self, cluster: &TestCluster, addresses: &[String]) -> SlotSet {
+        let ends = self
+            .moves(cluster)
+            .into_iter()
+            .filter_map(|it| Some(((it.stripe, it.place), it.holder?)));
+        let latest = BTreeMap::from_iter(ends).into_iter().filter(|(_, it)| addresses.contains(it));
+        let lanes =
+            latest.flat_map(|((stripe, place), _)| &self.status.stripes[stripe].places[place]);
+        SlotSet(lanes.flat_map(LaneJson::slot_ranges).collect())
+    }
+
+    fn moves(&self, cluster: &TestCluster) -> Vec<LoggedMove> {
+        let logs = logged_moves(cluster).zip(&self.logged);
+        logs.flat_map(|(moves, &old)| moves.into_iter().skip(old)).collect()
+    }
 }
 
-/// For each controller, the stripe and the place of each move that it has seen begin or end.
-fn logged_moves(cluster: &TestCluster) -> impl Iterator<Item = Vec<(usize, usize)>> {
+struct LoggedMove {
+    stripe: usize,
+    place: usize,
+    /// Who has the lane, if the move has ended.
+    holder: Option<String>,
+}
+
+/// For each controller, each move that it has seen begin or end.
+fn logged_moves(cluster: &TestCluster) -> impl Iterator<Item = Vec<LoggedMove>> {
     let lane = |line: &str| {
         let (stripe, rest) = line.split_once("the move of lane ")?.1.split_once('.')?;
-        Some((stripe.parse().ok()?, rest.split(' ').next()?.parse().ok()?))
+        let holder = rest.split_once("it is with ").map(|(_, it)| it.trim().to_owned());
+        let place = rest.split(' ').next()?.parse().ok()?;
+        Some(LoggedMove { stripe: stripe.parse().ok()?, place, holder })
     };
     (0..cluster.plan().controllers()).map(move |index| {
         let log = cluster.supervised(ProcessId::Controller(index)).process().log();

@@ -107,9 +107,10 @@ impl FaultInjector<'_> {
         let lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
         let owned = lanes.filter(|lane| lane.whole && addresses.contains(&lane.address));
         let owned = SlotSet(owned.flat_map(LaneJson::slot_ranges).collect());
-        if let Some(slot) =
-            lost.iter().find(|&slot| !theirs.contains(slot) && !owned.contains(slot))
-        {
+        // One just before it may have been passed on to an heir before any node was asked again.
+        let brought = moves.slots_left_with(self.cluster, &addresses);
+        let is_theirs = |slot| [theirs, &owned, &brought].iter().any(|it| it.contains(slot));
+        if let Some(slot) = lost.iter().find(|&slot| !is_theirs(slot)) {
             bail!("slot {} is lost, although its owner did not fail", slot.0);
         }
         Ok(lost)
