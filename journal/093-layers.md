@@ -57,3 +57,13 @@ And the simulator found that a lane which finishes catching up begins between tw
 
 Replay logs, learners, lineages and folds; `Resume`, `Rewind` and `CannotReplay`; reopening, with its waits of 3, 5 and 10 s; the waits for a stripe's last slack and for a mass death; and the sharing of
 a rebuild with a node that joins ([088](088-an-empty-node-in-a-rebuild.md)), which no run had shown to shorten one. The last commit with all of them is the parent of the one that added this entry.
+
+## How it was checked
+
+| Check | Commit | Result |
+|---|---|---|
+| Seeds 0 to 100,099 | f202025 | All pass. |
+| An hour of torture with state directories, on 12 nodes and on 7 | b6dbd1b | Both pass, through 2,710 and 3,565 faults. |
+| Torture on 12 nodes with no state directories | 1ec7dde | Stopped after 25 minutes: three nodes were killed, and a slot was lost whose owner seemed to be none of them. Its lane's move had ended 22 ms before the first death, so by every sign it had just reached a victim. The log did not say where a move ends. It does now, and torture asks it. |
+
+Overruling a lost timeline took three attempts, and no seed showed the first two to be wrong. Both holes were found by reading the code, and each now has a scripted regression.

@@ -30,7 +30,7 @@ At `5c9dc64`, on a quiet virtual machine of 32 cores, three runs each in turn. T
 
 **Wrong guesses.**
 
-- That we would fail over sooner in every case. A tuned Valkey is quicker after two kills. A stripe with state directories waits a second before it spends its last slack, in case the dead are restarting, and that second is most of our wait.
+- That we would fail over sooner in every case. A tuned Valkey is quicker after two kills. A stripe with state directories waits a second before it spends its last slack, in case the dead are restarting, and that second is most of our wait. (That was at 5c9dc64. With [layers](093-layers.md) the wait has gone, and two kills cost 0.40 s against 0.99 s.)
   So the twentyfold gain is over Valkey's default, and no more than that. What a timeout of 0.5 s costs Valkey in false failovers was not measured.
 - That Valkey would lose writes. It lost none that we saw, in twelve failovers. Over loopback, what a killed master has written to a socket still arrives, and its replicas were never behind.
 - That we would take less CPU than three copies. We take about 7% more than asynchronous replicas, which are sent large batches. The older suite's lead is over `WAIT 2`.
