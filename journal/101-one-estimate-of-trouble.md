@@ -78,3 +78,9 @@ for a slow one. A node that has kept its pages serves none, where it served 0.1 
 
 That is 16 for 33. The other nine belonged to a place's life cycle: seven waits of the planner, and the lifetimes of a dormant lane and of a replay log.
 [Layers](093-layers.md) left two of those, `RESTART_TIMEOUT` and `GIVE_UP_TIMEOUT`, in the same file. So there are 18 in all.
+
+## Partitions that stopped replacing anyone
+
+Torture once failed to catch a planted read without a lease, in 285 faults. Its partitions lasted up to 1.8 s, and each left a hiccup, so after a few the detector waited longer than that and replaced almost nobody.
+The bug could be caught only in the first seconds, and a machine that was crowded then missed it three times in three. We first blamed congestion that keeps itself alive, but a change that ended it promptly caught nothing more, and was dropped.
+Half of the partitions now outlast the detector's 3 s.

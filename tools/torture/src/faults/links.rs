@@ -15,6 +15,10 @@ impl FaultInjector<'_> {
         let victims = self.victims(count);
         self.isolate(&victims);
         self.let_run(200..1800);
+        // After a few partitions the detector waits up to 3 s, and only a longer one gets a node replaced.
+        if self.rng.bool() {
+            self.let_run(3000..3500);
+        }
         if self.rng.bool() {
             self.reset(&victims, &self.nodes_but(&victims));
         }
