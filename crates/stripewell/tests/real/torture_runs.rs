@@ -117,6 +117,7 @@ mod planted {
     const WRONG_ANSWER: &str = "not linearizable";
     /// Nodes check their own invariants, and may notice first.
     const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "damage", "panicked"];
+    const LOST_STRIPE: &str = "has lost more lanes than its parity covers";
 
     /// The run ends at its first failure, which must be one of `signs`.
     fn catches(rule: &str, faults: &str, signs: &[&str]) -> Result<()> {
@@ -126,17 +127,26 @@ mod planted {
         let output = command.env("STRIPEWELL_PLANT", rule).output()?;
         let failure = fs::read_to_string(out.path().join("failure-0.txt"))
             .with_context(|| printed(&output))?;
-        ensure!(
-            !output.status.success() && signs.iter().any(|sign| failure.contains(sign)),
-            "{failure}"
-        );
+        // A lost stripe refuses a write in other words if the key's owner lives. The cause is then in a log.
+        let is_behind = |node| {
+            let log = fs::read_to_string(out.path().join(format!("node{node}.log")));
+            log.is_ok_and(|it| it.contains("Giving them up"))
+        };
+        let has_lost_slots = || {
+            let status = fs::read(out.path().join("status.json")).unwrap_or_default();
+            serde_json::from_slice::<testkit::StatusJson>(&status)
+                .is_ok_and(|it| !it.lost_slots().0.is_empty())
+        };
+        let is_lost = failure.contains("NOREPLICAS") && (0..8).any(is_behind) && has_lost_slots();
+        let shows = |sign: &&str| failure.contains(sign) || *sign == LOST_STRIPE && is_lost;
+        ensure!(!output.status.success() && signs.iter().any(shows), "{failure}");
         Ok(())
     }
 
     #[test]
     fn a_write_acknowledged_before_every_parity_holds_it_is_caught() -> Result<()> {
         // A parity that lacks a saved write may be found out and dropped, which loses the stripe.
-        let signs = [TORN_STRIPE, &["has lost more lanes than its parity covers"]].concat();
+        let signs = [TORN_STRIPE, &[LOST_STRIPE]].concat();
         catches("ack-all", "lagging-parity", &signs)
     }
 
