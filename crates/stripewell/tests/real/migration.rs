@@ -137,10 +137,11 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
     assert!(
         succeed(restore(&cluster, &file, "--skip-unsupported"))?.contains("Restored 6,001 keys")
     );
-    assert_eq!(files_in(backup.path())?.len(), 1, "the staged keys are gone");
     expect_failure(restore(&cluster, &file, "--skip-unsupported"), "--replace")?;
 
     cluster.run(&["backup"])?;
+    // Only now is the cluster's own directory sure to be there.
+    assert_eq!(files_in(backup.path())?.len(), 1, "the staged keys are gone");
     succeed(export(&backup, exported.path(), ""))?;
     expect_failure(export(&backup, exported.path(), ""), "exists already")?;
     let mut returned = Server::start("redis-server", Some(&files_in(exported.path())?[0]))?;
