@@ -64,6 +64,9 @@ a rebuild with a node that joins ([088](088-an-empty-node-in-a-rebuild.md)), whi
 |---|---|---|
 | Seeds 0 to 100,099 | f202025 | All pass. |
 | An hour of torture with state directories, on 12 nodes and on 7 | b6dbd1b | Both pass, through 2,710 and 3,565 faults. |
+| Shorter tortures: 45 minutes, 16 runs of 12 minutes, and 17 of 4 with long partitions | 1ec7dde, cb3efda, 3153a0f | All pass. |
 | Torture on 12 nodes with no state directories | 1ec7dde | Stopped after 25 minutes: three nodes were killed, and a slot was lost whose owner seemed to be none of them. Its lane's move had ended 22 ms before the first death, so by every sign it had just reached a victim. The log did not say where a move ends. It does now, and torture asks it. |
 
 Overruling a lost timeline took three attempts, and no seed showed the first two to be wrong. Both holes were found by reading the code, and each now has a scripted regression.
+A third was found the same way. A layer survived a merge if both sides trusted it equally, and so also if neither did. But one side's stand-in may have shown its last writes before a halt,
+while on the other it retracted them. It now survives only if no halt has ended on either side since the fork.
