@@ -95,6 +95,11 @@ pub trait TxnMemory {
     /// go on reading, to have more pages decoded at once, but it must then pass the abort up.
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort>;
 
+    /// Whether the bytes at `offset` can be read with no decode. This starts none.
+    fn is_present(&self, _offset: u32, _length: u32) -> bool {
+        true
+    }
+
     /// Whether the bytes at `offset` are present. Those that are absent are decoded, as after a read
     /// that fails, but the transaction may go on.
     fn request(&self, _offset: u32, _length: u32) -> bool {

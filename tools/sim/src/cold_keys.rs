@@ -16,8 +16,8 @@ use crate::world::World;
 
 /// The longest that one hop takes.
 const HOP: Duration = millis(2);
+const PAGE_BYTES: usize = 64;
 const KEYS: usize = 2000;
-/// Short enough to be covered by a miniature lane's read-ahead.
 const VALUE: &str = "a value that fills most of a page, with its key";
 
 struct ColdLane {
@@ -85,6 +85,18 @@ impl ColdLane {
         self.client.exchange(&mut self.world, requests, reply, count).div_duration_f64(HOP)
     }
 
+    /// How much the cluster decodes in the course of `requests`, and of the decodes that they leave behind.
+    fn decoded_bytes(&mut self, requests: impl FnOnce(&mut Self)) -> usize {
+        let total = |lane: &mut Self| {
+            lane.wait(millis(300));
+            let nodes = lane.world.processes.nodes.values_mut();
+            nodes.map(|it| it.node.stats().repair_done_bytes as usize).sum::<usize>()
+        };
+        let before = total(self);
+        requests(self);
+        total(self) - before
+    }
+
     fn get(&mut self, keys: impl ExactSizeIterator<Item = usize>) -> f64 {
         let count = keys.len();
         self.exchange(keys.map(|it| vec!["GET".into(), key(it)]), VALUE, count)
@@ -132,4 +144,18 @@ fn the_cold_keys_of_a_pipeline_or_of_one_request_are_decoded_together() {
     let mget = ["MGET".to_owned()].into_iter().chain(keys.map(key)).collect();
     let hops = lane.exchange([mget].into_iter(), VALUE, 500);
     assert!(hops < 100.0, "{hops:.1}");
+}
+
+/// A split takes the tails of one bucket's records, which is one tail for each insert.
+#[test]
+fn an_insert_decodes_no_record_to_look_for_expired_keys() {
+    const INSERTS: usize = 30;
+    let mut lane = ColdLane::new();
+    let bytes = lane.decoded_bytes(|lane| {
+        for index in KEYS..KEYS + INSERTS {
+            let set = ["SET", &key(index), "v", "PX", if index == KEYS { "1" } else { "99000" }];
+            lane.exchange([set.map(String::from).into()].into_iter(), "OK", 1);
+        }
+    });
+    assert!(bytes / INSERTS < 4 * PAGE_BYTES, "{bytes} bytes");
 }

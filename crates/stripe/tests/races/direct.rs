@@ -3,7 +3,7 @@
 use probes::{RarePath, take_reached};
 use stripewell_stripe::{RepairScope, TxnError};
 
-use crate::fixture::{LENGTH, TestStripe};
+use crate::fixture::{K, LENGTH, TestStripe};
 use crate::{NODE_P, NODE_Q};
 
 /// A stripe whose first lane has just been lost, and that lane's new owner. The other holders have
@@ -116,4 +116,15 @@ fn pages_beyond_the_limit_on_decodes_are_decoded_without_being_asked_for_again()
     assert!(take_reached()[RarePath::ClientDecodeQueued as usize] > 0);
     stripe.deliver();
     assert!(stripe.owner(successor).is_whole());
+}
+
+#[test]
+fn a_transaction_has_only_the_pages_that_it_asks_for_decoded_and_each_once() {
+    let (mut stripe, successor) = degraded();
+    stripe.owner(successor).take_repaired_bytes();
+    stripe.request(successor, &[(300, 10), (200, 110)]);
+    let requests = [1, 2, NODE_P, NODE_Q].map(|holder| stripe.in_flight(successor, holder));
+    assert_eq!(requests.iter().sum::<usize>(), usize::from(K));
+    stripe.deliver();
+    assert_eq!(stripe.owner(successor).take_repaired_bytes(), 2 * 64);
 }
