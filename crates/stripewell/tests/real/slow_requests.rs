@@ -122,19 +122,22 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
             hogs.push(hog);
         }
         // The crowd arrives at once, and the node itself counts the answers, each of which is an error.
-        // So it does not matter when this thread gets to run.
+        // So it does not matter when this thread gets to run, provided that the pause replaces nobody.
         let before = error_replies(&cheap.call(&["INFO", "stats"])?)?;
+        cluster.pause(ProcessId::Controller(0));
         cluster.pause(ProcessId::Node(0));
         hogs.iter_mut().try_for_each(|hog| hog.send(costly, 1))?;
         let mut newcomer = RawClient::connect(cluster.address(0))?;
         newcomer.stream.write_all(b"PING\r\nINFO stats\r\n")?;
         cluster.resume(ProcessId::Node(0));
+        cluster.resume(ProcessId::Controller(0));
 
         assert_eq!(newcomer.reply()?, "PONG");
         let answered = error_replies(&newcomer.reply()?)? - before;
         assert!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
         for hog in &mut hogs {
-            assert!(hog.reply()?.starts_with("-ERR"));
+            let reply = hog.reply()?;
+            assert!(reply.starts_with("-ERR"), "{} gave {reply:.80}", costly[0]);
         }
         assert_eq!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before, hogs.len());
     }
