@@ -42,6 +42,8 @@ pub enum Figure {
     LaterP99OverCalm,
     CpuSecondsPerGib,
     EventLoopSecondsPerGib,
+    FloorSecondsPerGib,
+    CpuOverFloor,
     ProtectionSeconds,
     ProtectionOverFloor,
     FillSeconds,
@@ -111,6 +113,10 @@ impl Figure {
             Self::LaterP99OverCalm => ("Read p99 in the rest of the rebuild over calm", "x"),
             Self::CpuSecondsPerGib => ("CPU for each GiB rebuilt", " s"),
             Self::EventLoopSecondsPerGib => ("The event loops' part of that", " s"),
+            Self::FloorSecondsPerGib => {
+                ("The floor: only to send, encrypt, add and store it", " s")
+            }
+            Self::CpuOverFloor => ("CPU for each GiB, over that floor", "x"),
             Self::KestrelHostSeconds => ("That time, extrapolated to a host of 32 GiB", " s"),
             Self::NoSlackSeconds => ("Time with no slack", " s"),
             Self::LanesBackSeconds => ("Time until it has its lanes back", " s"),

@@ -53,6 +53,11 @@ impl ProcessGroup {
         Ok(Self(all.filter(|process| process.stat().is_ok_and(belongs)).collect()))
     }
 
+    /// This process alone.
+    pub fn myself() -> anyhow::Result<Self> {
+        Ok(Self(vec![Process::myself()?]))
+    }
+
     /// User and system time together.
     pub fn cpu_seconds(&self) -> f64 {
         cpu_seconds_of(self.0.iter().flat_map(Process::stat))

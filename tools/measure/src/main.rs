@@ -10,6 +10,7 @@ mod figure;
 mod load;
 mod machine;
 mod real_records;
+mod rebuild_floor;
 mod redis_cluster;
 mod render;
 mod results;

@@ -12,6 +12,7 @@ use super::returning_run::LoadedCluster;
 use crate::environment::Trial;
 use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
+use crate::rebuild_floor;
 use crate::results::RunResult;
 
 const GIB: f64 = (1 << 30) as f64;
@@ -26,15 +27,17 @@ const MGET_KEYS: usize = 5000;
 /// The keys of the `MGET` are one in this many, so that they share no page.
 const MGET_KEY_SPACING: usize = 8;
 
-const IDLE: &str = "4+2, no other load";
+const IDLE: &str = "ten at 6+2 as deployed, no other load";
 const DELAYED: &str = "2 ms between nodes";
 const POD: &str = "a pod of 24 at 6+2";
 const MGET: &str = "MGET of 5,000 cold keys";
 
 pub fn suite() -> Suite {
     let cpu = Experiment::new("cpu", Contender::OURS, cpu)
-        .row(Figure::CpuSecondsPerGib, IDLE, &[Goal::under(3.0)])
+        .row(Figure::CpuSecondsPerGib, IDLE, &[])
         .row(Figure::EventLoopSecondsPerGib, IDLE, &[])
+        .row(Figure::FloorSecondsPerGib, IDLE, &[])
+        .row(Figure::CpuOverFloor, IDLE, &[Goal::under(1.5)])
         .row(Figure::ProtectionSeconds, IDLE, &[])
         .row(Figure::NodeGib, IDLE, &[]);
     let loaded = |name, case, procedure: fn(&Trial) -> _| {
@@ -62,15 +65,22 @@ pub fn suite() -> Suite {
     }
 }
 
+/// The nodes have state directories, and the secret has their links encrypted.
 fn cpu(trial: &Trial) -> anyhow::Result<RunResult> {
-    let mut cluster =
-        LoadedCluster::fill(trial, ClusterPlan::new(trial.stripewell), trial.node_gib)?;
+    let (k, env) = (6, vec![("STRIPEWELL_SECRET".to_owned(), "5e".repeat(32))]);
+    let floor = rebuild_floor::cpu_seconds_per_gib(k)?;
+    let plan =
+        ClusterPlan { nodes: 10, k, keeps_lanes: true, env, ..ClusterPlan::new(trial.stripewell) };
+    let mut cluster = LoadedCluster::fill(trial, plan, trial.node_gib)?;
     let (gib, processes) =
         (cluster.lane_bytes(VICTIM)? as f64 / GIB, cluster.processes_but(VICTIM)?);
     let before = (processes.cpu_seconds(), processes.main_thread_cpu_seconds());
     let death = cluster.kill_for_good(VICTIM)?;
+    let seconds_per_gib = (processes.cpu_seconds() - before.0) / gib;
     Ok(RunResult::default()
-        .with(Figure::CpuSecondsPerGib, (processes.cpu_seconds() - before.0) / gib)
+        .with(Figure::CpuSecondsPerGib, seconds_per_gib)
+        .with(Figure::FloorSecondsPerGib, floor)
+        .with(Figure::CpuOverFloor, seconds_per_gib / floor)
         .with(
             Figure::EventLoopSecondsPerGib,
             (processes.main_thread_cpu_seconds() - before.1) / gib,
