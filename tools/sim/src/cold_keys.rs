@@ -19,6 +19,7 @@ const HOP: Duration = millis(2);
 const PAGE_BYTES: usize = 64;
 const KEYS: usize = 2000;
 const VALUE: &str = "a value that fills most of a page, with its key";
+const LONG_KEY: &str = "{cold}long";
 
 struct ColdLane {
     world: World,
@@ -55,6 +56,7 @@ impl ColdLane {
         stopwatches.for_each(|it| it.stop_stalling());
         let client = DirectClient::connect(&mut world, &key(0));
         client.fill(&mut world, KEYS, key, VALUE);
+        client.fill(&mut world, 1, |_| LONG_KEY.into(), &VALUE.repeat(40));
         let mut lane = Self { world, client };
 
         lane.set_repair_rate(50_000);
@@ -158,4 +160,17 @@ fn an_insert_decodes_no_record_to_look_for_expired_keys() {
         }
     });
     assert!(bytes / INSERTS < 4 * PAGE_BYTES, "{bytes} bytes");
+}
+
+/// No dry run can foresee which hole a write will take, so such waits would come one after another.
+#[test]
+fn a_write_does_not_wait_for_a_hole_to_be_decoded() {
+    let mut lane = ColdLane::new();
+    let mut run = |words: &[&str], reply| {
+        lane.exchange([words.iter().map(|&it| it.into()).collect()].into_iter(), reply, 1)
+    };
+    run(&["SET", &key(KEYS), VALUE], "OK");
+    run(&["DEL", LONG_KEY], ":1");
+    let hops = Vec::from_iter((1..=20).map(|it| run(&["SET", &key(KEYS + it), VALUE], "OK")));
+    assert_within(&hops, 4.2);
 }
