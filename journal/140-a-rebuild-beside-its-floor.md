@@ -21,11 +21,11 @@ Shares of the survivors' samples, with ten nodes of 0.4 GiB and no clients:
 **What was kept.**
 
 - TLS took 64 KiB at a time, and a span with its header is a little more. So 2.6 GiB took some 60,000 writes, of which a third were such tails. A link to a peer now takes 512 KiB.
-- AES-128 is preferred to AES-256. The key exchange, X25519, has 128 bits of strength either way.
 - Decrypted bytes are no longer zeroed before they are copied.
 
-| not built | would save | why not |
+| not kept, or not built | would save | why not |
 |---|---|---|
 | The unbuffered interface of rustls | Nothing | It saves a copy of what is received, and adds one of what is sent. |
+| AES-128 rather than AES-256 | Under 2% | It was tried, and is in the profile above. It takes 0.11 s a GiB against 0.125 s, which is too little to change a cipher for. |
 | A record layer of our own, in place | About 6% | It would be our own cryptographic code, with its own changes of keys. |
 | No checksum of frames within TLS, or none of pages in the survey | 3%, and 2.5% | Each finds damage to memory that nothing else would. |

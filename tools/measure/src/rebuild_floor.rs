@@ -8,7 +8,7 @@ use std::net::{TcpListener, TcpStream};
 use std::thread;
 
 use anyhow::anyhow;
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 
 use crate::machine::ProcessGroup;
 
@@ -69,7 +69,7 @@ fn receive(k: usize, mut socket: TcpStream, lane: &mut impl Write) -> anyhow::Re
 
 /// Only the cipher's cost matters here, so its key and its nonce are constants.
 fn key() -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[0; 16]).expect("the key has 128 bits"))
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &[0; 32]).expect("the key has 256 bits"))
 }
 
 fn nonce() -> Nonce {
