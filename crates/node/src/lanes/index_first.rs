@@ -10,20 +10,23 @@ use super::txn::TxnOptions;
 
 /// The most blocks that a node starts to decode in one turn.
 const BLOCKS_PER_TURN: usize = 64;
+/// The most that it decodes at once.
+const MAX_BLOCKS_IN_FLIGHT: usize = 512;
 /// The blocks are scattered, and each takes a page or two that the rebuild will decode again. So
 /// where records are small, the walk ends once it has listed a block for each this many pages.
 const PAGES_PER_BLOCK: u32 = 16;
+const PAGES_OF_A_BLOCK: u32 = 2;
 /// Even a short lane may list this many.
 const MIN_BLOCKS: u32 = 8;
 
-/// Starts to decode more index blocks of `lanes`, until `window` are in flight. Returns whether any
-/// of the lanes has more to come.
+/// Starts to decode more index blocks of `lanes`, with about `most_pages` in all. Returns how many pages
+/// it has asked for, or `None` if no lane has more to come.
 pub fn decode_indexes(
     table: &mut LaneTable,
     lanes: impl Iterator<Item = LaneId>,
-    window: usize,
+    most_pages: u32,
     options: TxnOptions,
-) -> bool {
+) -> Option<u32> {
     // The walk follows pointers, and may have been started by a page that is damaged.
     let options = TxnOptions { verify: VerifyPages::Always, ..options };
     let (mut unfinished, mut in_flight) = (Vec::new(), 0);
@@ -42,8 +45,11 @@ pub fn decode_indexes(
         }
     }
     unfinished.sort_unstable();
-    let mut room = window.saturating_sub(in_flight).min(BLOCKS_PER_TURN);
-    let mut has_more = in_flight > 0;
+    let mut room = MAX_BLOCKS_IN_FLIGHT
+        .saturating_sub(in_flight)
+        .min(BLOCKS_PER_TURN)
+        .min(most_pages.div_ceil(PAGES_OF_A_BLOCK) as usize);
+    let (mut has_more, mut pages) = (in_flight > 0, 0);
     for &(_, id, _) in unfinished.iter().filter(|&&(.., awaits_last_pass)| !awaits_last_pass) {
         if room == 0 {
             break;
@@ -55,11 +61,11 @@ pub fn decode_indexes(
         has_more |= walk != std::mem::replace(&mut data.index_first.walk, walk);
         data.index_first.blocks_listed += blocks.len() as u32;
         room -= blocks.len();
-        blocks.into_iter().for_each(|block| data.owner.decode_ahead(block, &mut io));
+        pages += blocks.into_iter().map(|it| data.owner.decode_ahead(it, &mut io)).sum::<u32>();
         // The next step is due even if this one has sent nothing that will be answered.
         if has_more {
             table.mark_dirty(id);
         }
     }
-    has_more
+    has_more.then_some(pages)
 }

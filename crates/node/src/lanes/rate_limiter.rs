@@ -9,8 +9,6 @@ const TOKEN_BUCKET_BURST: Duration = Duration::from_millis(4);
 
 pub struct RepairRateLimiter {
     /// The rate that the operator has set.
-    limit_bytes_per_s: u64,
-    /// The present rate, which is lower while the node is busy with clients.
     bytes_per_s: u64,
     /// A message is sent whole if any token is left, so this can go below zero.
     token_bytes: i64,
@@ -21,29 +19,22 @@ pub struct RepairRateLimiter {
 
 impl RepairRateLimiter {
     pub fn new(now: MonoTime) -> Self {
-        Self {
-            limit_bytes_per_s: 1,
-            bytes_per_s: 1,
-            token_bytes: 0,
-            refilled_at: now,
-            turn_bytes: 0,
-        }
+        Self { bytes_per_s: 1, token_bytes: 0, refilled_at: now, turn_bytes: 0 }
     }
 
     pub fn set_limit(&mut self, bytes_per_s: u64) {
-        self.limit_bytes_per_s = bytes_per_s;
+        self.bytes_per_s = bytes_per_s;
     }
 
-    /// Refills the bucket. `rate_share` scales both the rate and the turn's allowance.
-    pub fn begin_turn(&mut self, rate_share: f32, turn_bytes: usize, now: MonoTime) {
-        self.bytes_per_s = (self.limit_bytes_per_s as f64 * f64::from(rate_share)).ceil() as u64;
+    /// Refills the bucket, and allows the turn to send `turn_bytes`.
+    pub fn begin_turn(&mut self, turn_bytes: usize, now: MonoTime) {
         let earned = |span: Duration| (span.as_secs_f64() * self.bytes_per_s as f64) as i64;
         if earned(now - self.refilled_at) > 0 {
             let allowance = self.token_bytes.saturating_add(earned(now - self.refilled_at));
             (self.token_bytes, self.refilled_at) =
                 (allowance.min(earned(TOKEN_BUCKET_BURST).max(1)), now);
         }
-        self.turn_bytes = (turn_bytes as f32 * rate_share) as i64;
+        self.turn_bytes = turn_bytes as i64;
     }
 
     /// When to try again, if there is no bandwidth now. A node with nothing else to do sleeps until

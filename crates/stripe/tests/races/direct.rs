@@ -3,7 +3,7 @@
 use probes::{RarePath, take_reached};
 use stripewell_stripe::{RepairScope, TxnError};
 
-use crate::fixture::{K, LENGTH, TestStripe};
+use crate::fixture::{K, LENGTH, TestStripe, spans};
 use crate::{NODE_P, NODE_Q};
 
 /// A stripe whose first lane has just been lost, and that lane's new owner. The other holders have
@@ -103,7 +103,7 @@ fn a_holder_that_is_slow_to_reply_does_not_set_the_pace_of_a_rebuild() {
             stripe.answer_rebuild_requests();
         }
         assert_eq!(stripe.in_flight(slow, successor), 1);
-        assert_eq!(stripe.owner(successor).rebuild_decodes_in_flight(), 1);
+        assert_eq!(stripe.owner(successor).background_pages_in_flight(), spans(1).pages);
     }
 }
 

@@ -66,7 +66,7 @@ pub fn suite() -> Suite {
                 "death",
                 Event::Death,
                 "a silent death",
-                &[outage, first, later, healed, over_floor],
+                &[outage, (Figure::CalmReadP99Us, &[]), first, later, healed, over_floor],
             ),
             experiment("fill", Event::Fill, "a tenth host joins", &fill),
             experiment(
@@ -111,6 +111,7 @@ fn measure(trial: &Trial, event: Event) -> anyhow::Result<RunResult> {
     let run = run
         .with(Figure::OutageSeconds, all.read_outage_ms.max(all.write_outage_ms) / 1e3)
         .with(Figure::FirstSecondsP99OverCalm, read_p99(struck, later) / calm)
+        .with(Figure::CalmReadP99Us, calm)
         .with(Figure::FalseVerdicts, false_verdicts as f64)
         .with(Figure::WrongAnswers, report.total().wrong as f64);
     Ok(match event {

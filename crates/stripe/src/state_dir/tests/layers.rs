@@ -1,7 +1,7 @@
 //! Heirs and returning holders that are killed at every store.
 
 use super::*;
-use crate::{CatchUp, RepairScope};
+use crate::{CatchUp, RepairScope, SpanAllowance};
 
 impl MirroredLane {
     /// Gives one of the two places to an heir, and freezes its former holder.
@@ -25,8 +25,9 @@ impl MirroredLane {
 
     /// Decodes or fills one more span.
     fn repair_a_little(&mut self) {
-        self.owner.start_rebuild_decodes(RepairScope::All, 1, &mut self.io);
-        self.parity.start_fills(RepairScope::All, 1, &mut self.io);
+        let span = SpanAllowance::full_spans(1, &Geometry::MINIATURE);
+        self.owner.start_rebuild_decodes(RepairScope::All, span, &mut self.io);
+        self.parity.start_fills(RepairScope::All, span, &mut self.io);
         self.deliver();
         self.owner.answer_rebuild_requests(&mut self.io);
         self.parity.answer_rebuild_requests(&mut self.io);
