@@ -120,8 +120,7 @@ impl Owner {
             reach(RarePath::DecodedPageCorrupt);
             return false;
         }
-        self.pages.clear(page);
-        slice.extents(self.pages.geometry()).into_iter().for_each(|it| self.pages.add(1, it));
+        self.pages.overwrite(slice);
         self.absent.remove(page);
         self.fetches.record_installed(page);
         self.repaired_pages += 1;
