@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::ErasureCode;
 use controller::AdminRequest;
 
+use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -173,4 +174,18 @@ fn a_write_does_not_wait_for_a_hole_to_be_decoded() {
     run(&["DEL", LONG_KEY], ":1");
     let hops = Vec::from_iter((1..=20).map(|it| run(&["SET", &key(KEYS + it), VALUE], "OK")));
     assert_within(&hops, 4.2);
+}
+
+/// One of the four other holders is spare.
+#[test]
+fn cold_reads_pass_over_a_holder_that_answers_late() {
+    let mut lane = ColdLane::new();
+    let map = lane.world.map();
+    let place = (map.lane_of(commands::slot_of(key(0).as_bytes())).place + 1) % map.code.k;
+    let holder = map.stripes[0].places[usize::from(place)].unwrap();
+    let late = vec![ActorId::Node(NodeAddress::of(holder.node, &map))];
+    lane.world.inject(Fault::Delay(late, vec![lane.client.owner], 20 * HOP, millis(10_000)));
+    let hops = Vec::from_iter(cold_keys().map(|it| lane.get(it..it + 1)));
+    assert!(hops.iter().filter(|&&it| it > 10.0).count() < 8, "{hops:.1?}");
+    assert!(hops[..5].iter().any(|&it| it > 10.0), "the holder was not late: {hops:.1?}");
 }
