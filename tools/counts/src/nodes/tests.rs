@@ -48,6 +48,16 @@ fn a_read_that_waits_for_its_own_pipelines_write_does_not_look_back() {
 }
 
 #[test]
+fn a_direct_read_that_does_not_look_back_waits_for_the_write_that_it_saw() {
+    let (mut nodes, _folder) = with_unsaved_writes();
+    // No parity ever answers, so a reply that was not held would leave after 40 ms at most.
+    assert_eq!(nodes.run_owner(nodes.client, &["GET s", "HGET h f", "SET t new"]), "");
+    nodes.advance(Duration::from_millis(41));
+    assert_eq!(nodes.run_owner(nodes.client, &[]), "");
+    nodes.exchange(b"", b"$3\r\nnew\r\n$3\r\nnew\r\n+OK\r\n");
+}
+
+#[test]
 fn a_pipelines_replies_wait_for_its_write_but_not_for_long() {
     let (mut nodes, _folder) = with_unsaved_writes();
     assert_eq!(nodes.run_owner(nodes.client, &["GET quiet", "SET t new"]), "");
