@@ -106,6 +106,9 @@ pub trait TxnMemory {
         true
     }
 
+    /// Says that these bytes, which are free, are about to be allocated and written. It is only a hint.
+    fn prefetch(&mut self, _offset: u32, _length: u32) {}
+
     /// Replaces bytes within the length. Long runs of bytes that stay the same cost nothing.
     fn write(&mut self, offset: u32, bytes: &[u8]) -> Result<(), TxnAbort>;
 

@@ -256,7 +256,7 @@ impl<'a> ReplyWriter<'a> {
         if self.protocol == RespVersion::Resp2 { resp2 } else { resp3 }
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self, marker: u8, value: impl itoa::Integer) {
         self.raw(&[marker]);
         self.raw(itoa::Buffer::new().format(value).as_bytes());

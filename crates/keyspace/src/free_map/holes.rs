@@ -1,9 +1,8 @@
 //! A set of holes, found by where they lie or by their size.
 
-use std::collections::BTreeSet;
+use smallvec::SmallVec;
 
-use zerocopy::{Immutable, IntoBytes};
-
+use super::sorted_set::SortedSet;
 use crate::block::ByteRange;
 
 /// The lane is divided into chunks of this size. A chunk holds a few dozen records, so the edges of
@@ -18,17 +17,23 @@ pub const MIN_LISTED_BYTES: u32 = 18;
 /// only four bytes each.
 #[derive(Clone, Debug, Default)]
 pub struct HoleSet {
-    /// For each chunk of the lane, the edges in it, in ascending order.
-    chunks: Vec<Vec<HoleEdge>>,
+    chunks: Vec<ChunkEdges>,
     /// The listed holes, each as its size in the high half and its start in the low half.
-    by_size: BTreeSet<u64>,
+    by_size: SortedSet,
     bytes: u32,
 }
 
+/// The edges in one chunk of the lane, in ascending order. Those that fit lie in this one cache line, whose
+/// address is known without a load, so that it can be prefetched.
+#[derive(Clone, Debug, Default)]
+#[repr(align(64))]
+struct ChunkEdges(SmallVec<[HoleEdge; 28]>);
+
+const _: () = assert!(size_of::<ChunkEdges>() == 64);
+
 /// The start or the end of a hole: an offset within a chunk, followed by a bit that is set for a
 /// start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Immutable, IntoBytes)]
-#[repr(transparent)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct HoleEdge(u16);
 
 impl HoleEdge {
@@ -63,10 +68,10 @@ impl HoleSet {
 
     pub fn starting_at(&self, start: u32) -> Option<ByteRange> {
         let (chunk, rank) = self.find(start, true)?;
-        let within = self.chunks[chunk].get(rank + 1).map(|edge| edge.position(chunk));
+        let within = self.chunks[chunk].0.get(rank + 1).map(|edge| edge.position(chunk));
         let beyond = || {
             let mut later = self.chunks.iter().enumerate().skip(chunk + 1);
-            later.find_map(|(chunk, edges)| Some(edges.first()?.position(chunk)))
+            later.find_map(|(chunk, edges)| Some(edges.0.first()?.position(chunk)))
         };
         Some(ByteRange { start, end: within.or_else(beyond)? })
     }
@@ -79,30 +84,30 @@ impl HoleSet {
 
     /// The memory that a search for a hole near `at` reads.
     #[inline]
-    pub fn edges_near(&self, at: u32) -> &[u8] {
-        self.chunks.get((at / CHUNK_BYTES) as usize).map_or(&[], |edges| edges.as_bytes())
+    pub fn edges_near(&self, at: u32) -> Option<&impl Sized> {
+        self.chunks.get((at / CHUNK_BYTES) as usize)
     }
 
     /// The highest hole that ends at or below `ceiling`.
     pub fn below(&self, ceiling: u32) -> Option<ByteRange> {
         let (chunk, edge) = HoleEdge::at(ceiling, true);
-        let rank = self.chunks.get(chunk).map_or(0, |it| it.partition_point(|&it| it < edge));
+        let rank = self.chunks.get(chunk).map_or(0, |it| it.0.partition_point(|&it| it < edge));
         let mut edges = self.down_from(chunk, rank).skip_while(|(_, edge)| edge.is_start());
         Some(ByteRange { end: edges.next()?.0, start: edges.next()?.0 })
     }
 
     /// The listed holes of at least `size`, ordered by size and then by offset.
     pub fn fitting(&self, size: u32) -> impl Iterator<Item = ByteRange> {
-        let listings = self.by_size.range(u64::from(size) << 32..);
-        listings.map(|&listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
+        let listings = self.by_size.from(u64::from(size) << 32);
+        listings.map(|listing| ByteRange::starting_at(listing as u32, (listing >> 32) as u32))
     }
 
     pub fn insert(&mut self, hole: ByteRange, is_listed: bool) {
         for (chunk, edge) in HoleEdge::both_of(hole) {
             if self.chunks.len() <= chunk {
-                self.chunks.resize_with(chunk + 1, Vec::new);
+                self.chunks.resize_with(chunk + 1, ChunkEdges::default);
             }
-            let edges = &mut self.chunks[chunk];
+            let edges = &mut self.chunks[chunk].0;
             if edges.len() == edges.capacity() {
                 edges.reserve_exact(EDGE_LIST_GROWTH);
             }
@@ -117,14 +122,14 @@ impl HoleSet {
     /// Returns whether the hole was listed.
     pub fn remove(&mut self, hole: ByteRange) -> bool {
         for (chunk, edge) in HoleEdge::both_of(hole) {
-            let edges = &mut self.chunks[chunk];
+            let edges = &mut self.chunks[chunk].0;
             edges.remove(edges.binary_search(&edge).expect("the hole is in the set"));
             if edges.capacity() > edges.len() + 3 * EDGE_LIST_GROWTH {
-                edges.shrink_to(edges.len() + EDGE_LIST_GROWTH);
+                edges.grow(edges.len() + EDGE_LIST_GROWTH);
             }
         }
         self.bytes -= hole.size();
-        hole.size() >= MIN_LISTED_BYTES && self.by_size.remove(&size_key(hole))
+        hole.size() >= MIN_LISTED_BYTES && self.by_size.remove(size_key(hole))
     }
 
     /// Every hole, from the top down.
@@ -135,13 +140,13 @@ impl HoleSet {
     /// The chunk of an edge and its index in that chunk, if the edge exists.
     fn find(&self, at: u32, is_start: bool) -> Option<(usize, usize)> {
         let (chunk, edge) = HoleEdge::at(at, is_start);
-        Some((chunk, self.chunks.get(chunk)?.binary_search(&edge).ok()?))
+        Some((chunk, self.chunks.get(chunk)?.0.binary_search(&edge).ok()?))
     }
 
     /// The edges below the one at `rank` in `chunk`, going down, with their positions.
     fn down_from(&self, chunk: usize, rank: usize) -> impl Iterator<Item = (u32, HoleEdge)> {
         let chunks = self.chunks.iter().enumerate().take(chunk + 1).rev();
-        chunks.flat_map(move |(number, edges)| {
+        chunks.flat_map(move |(number, ChunkEdges(edges))| {
             let below = if number == chunk { &edges[..rank] } else { edges };
             below.iter().rev().map(move |&edge| (edge.position(number), edge))
         })

@@ -43,10 +43,14 @@ impl IndexBlockId {
         self,
         word: &impl Fn(u32) -> Result<u32, TxnAbort>,
     ) -> Result<u32, TxnAbort> {
-        match self.parent() {
-            None => Ok(ROOTS_OFFSET + 4 * (self.level as u32 * ROOTS_PER_LEVEL + self.number)),
-            Some((parent, rank)) => Ok(word(parent.pointer(word)?)?.wrapping_add(4 * rank)),
-        }
+        let root = |it: Self| ROOTS_OFFSET + 4 * (it.level as u32 * ROOTS_PER_LEVEL + it.number);
+        let within = |block_pointer, rank: u32| Ok(word(block_pointer)?.wrapping_add(4 * rank));
+        let Some((parent, rank)) = self.parent() else { return Ok(root(self)) };
+        let to_parent = match parent.parent() {
+            None => root(parent),
+            Some((top, rank)) => within(root(top), rank)?,
+        };
+        within(to_parent, rank)
     }
 
     /// The parent, if this is its first child. A parent is allocated and freed together with its
