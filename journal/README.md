@@ -109,6 +109,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [091 Profile-guided releases](091-profile-guided-releases.md). Releases are profile-guided, on a training that is not the benchmark.
 - [122 Direct reads, and pipelines that stay together](122-direct-reads.md). Plain reads need no transaction; which prototypes were taken, and which were not.
 - [123 The last fifth of a SET](123-the-last-fifth-of-a-set.md). No step is left that would pay for its removal. Speed in Kestrel's shape, and the budget of the miss.
+- [142 Fewer waits at the owner](142-fewer-waits-at-the-owner.md). Direct reads that hold their reply, spare room that throttles nobody, and a free map with fewer cache misses. How to measure one per cent.
 
 ## Commands and clients
 
