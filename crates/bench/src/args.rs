@@ -128,6 +128,9 @@ pub(crate) struct TrafficArgs {
     /// The share of requests that go to one hot key, which is reported apart
     #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
     pub hot_share: f64,
+    /// Report apart, as the hot key is, the keys that this node has at the start
+    #[arg(long, value_name = "HOST:PORT")]
+    pub apart: Option<String>,
     /// Start at this moment, so that instances on several machines run together
     #[arg(long, value_name = "UNIX_MS")]
     pub start_at: Option<u64>,

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
+use anyhow::Context;
+
 use crate::args::{BenchArgs, BenchPhase};
-use crate::dial::Dialer;
+use crate::dial::{Dialer, NodeAddress};
 use crate::map::SlotMapWatcher;
 use crate::plan::PhasePlan;
 use crate::report::{BenchReport, PhaseReport, RequestStats, add_at};
@@ -17,10 +19,15 @@ use crate::worker::{IntervalStats, Worker};
 use crate::workload::{Workload, unix_ms, until};
 
 pub(crate) fn drive(args: &BenchArgs) -> anyhow::Result<BenchReport> {
-    let workload = Workload::new(args)?;
+    let mut workload = Workload::new(args)?;
     signal_hook::flag::register(signal_hook::consts::SIGUSR1, workload.should_end_run.clone())?;
     let dialer = Arc::new(Dialer::new(&args.client)?);
     let watch = SlotMapWatcher::start(&args.at, dialer.clone())?;
+    if let Some(address) = &args.traffic.apart {
+        let slots = watch.latest().get(&NodeAddress(address.clone())).cloned();
+        workload.slots_apart =
+            slots.with_context(|| format!("--apart: no node at {address} has keys"))?;
+    }
     let phases = args.phases.iter().map(|&phase| {
         let plan = PhasePlan::new(phase, args, watch.latest().len(), dialer.clone());
         PhaseDriver { phase, args, workload: &workload, watch: &watch, plan: &plan }.run()

@@ -213,7 +213,8 @@ impl<'a> ReplyVerifier<'a> {
     }
 
     fn record(&mut self, request: BenchRequest, waited: Duration) {
-        let hot = self.workload.hot_key == Some(request.key);
+        let hot = self.workload.hot_key == Some(request.key)
+            || self.workload.slots_apart.iter().any(|slots| slots.contains(&request.slot.0));
         match (request.operation, hot) {
             (Operation::Get, false) => self.stats.reads.record(waited),
             (Operation::Get, true) => self.stats.hot_reads.record(waited),

@@ -1,5 +1,6 @@
 //! What all threads share from one phase to the next: the data, and what is known of it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -16,6 +17,8 @@ pub(crate) struct Workload {
     pub oracle: VersionOracle,
     pub expiry: ExpiryPolicy,
     pub hot_key: Option<KeyRank>,
+    /// The slots whose keys are reported along with the hot key.
+    pub slots_apart: Vec<RangeInclusive<u16>>,
     /// Set by `SIGUSR1`, which ends the run phase early.
     pub should_end_run: Arc<AtomicBool>,
     began: Instant,
@@ -60,6 +63,7 @@ impl Workload {
             expiry,
             // Use the least popular key as the hot one, so that the others keep their popularity.
             hot_key: (traffic.hot_share > 0.0).then_some(KeyRank(keys - 1)),
+            slots_apart: Vec::new(),
             should_end_run: Arc::default(),
             began: Instant::now(),
         })

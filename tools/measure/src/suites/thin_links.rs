@@ -4,12 +4,13 @@
 //! host's link. So the links and the load are both cut to a twentieth, and the waits stay as they were
 //! on separate machines (`journal/102`).
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
 use bench::{unix_ms, until};
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use status::Health;
 
 use super::thin_links_run::{BriefNode, DATA_LANES, HOSTS, LINK_MBIT_PER_S, ThinCluster};
@@ -26,6 +27,11 @@ const FILL_HEAD_START: Duration = Duration::from_secs(3);
 /// A fill is over once no lane has been on the move for this long.
 const FILL_QUIET_MS: u64 = 5000;
 const FIRST_SECONDS_MS: u64 = 10_000;
+/// What a slow host does over and over.
+const STUTTER: [(Signal, Duration); 2] =
+    [(Signal::STOP, Duration::from_millis(80)), (Signal::CONT, Duration::from_millis(20))];
+/// The cluster has this long to route around a slow host.
+const ALLOWED_MS: u64 = 3000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Event {
@@ -50,6 +56,7 @@ pub fn suite() -> Suite {
     let over_floor = (Figure::ProtectionOverFloor, &[Goal::under(2.0)][..]);
     let quick_outage = (Figure::OutageSeconds, &[Goal::under(0.3)][..]);
     let fill = [(Figure::FillSeconds, &[][..]), (Figure::OutageSeconds, &[]), first];
+    let slow = "a host runs for 20 ms in every 100";
     Suite {
         name: "thin",
         title: "Failures behind thin links",
@@ -75,6 +82,12 @@ pub fn suite() -> Suite {
                 "a pause while it fills",
                 &[outage, first, healed],
             ),
+            Experiment::new("slow", Contender::OURS, measure_slow_host)
+                .row(Figure::ProbationSeconds, slow, &[])
+                .row(Figure::OthersWriteP99OverCalm, slow, &[Goal::under(2.0)])
+                .row(Figure::EmptiedSeconds, slow, &[])
+                .row(Figure::FalseVerdicts, slow, &[Goal::under(0.0)])
+                .row(Figure::WrongAnswers, slow, &[Goal::under(0.0)]),
         ],
     }
 }
@@ -82,7 +95,7 @@ pub fn suite() -> Suite {
 fn measure(trial: &Trial, event: Event) -> anyhow::Result<RunResult> {
     let has_newcomer = matches!(event, Event::Fill | Event::PauseInFill);
     let mut cluster = ThinCluster::fill(trial, HOSTS - usize::from(has_newcomer))?;
-    let load = cluster.start_traffic()?;
+    let load = cluster.start_traffic(None)?;
     thread::sleep(trial.seconds(5));
     let calm_from = unix_ms();
     thread::sleep(trial.seconds(6));
@@ -122,16 +135,61 @@ fn measure(trial: &Trial, event: Event) -> anyhow::Result<RunResult> {
     })
 }
 
+/// Times the other hosts' writes from [`ALLOWED_MS`] after a host turns slow until it holds no lane.
+fn measure_slow_host(trial: &Trial) -> anyhow::Result<RunResult> {
+    let cluster = ThinCluster::fill(trial, HOSTS)?;
+    let load = cluster.start_traffic(Some(VICTIM))?;
+    thread::sleep(trial.seconds(5));
+    let calm_from = unix_ms();
+    thread::sleep(trial.seconds(6));
+
+    let (struck, mut named) = (unix_ms(), None);
+    let (victim, is_over) = (cluster.node_pid(VICTIM)?, AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                for (signal, time) in STUTTER {
+                    _ = kill_process(victim, signal);
+                    thread::sleep(time);
+                }
+            }
+        });
+        let emptied = cluster.await_status("empty slow host", |status| {
+            let victim = status.node_on(VICTIM).filter(|it| it.slowness.is_some());
+            named = named.or(victim.map(|_| unix_ms()));
+            status.health == Health::Protected
+                && victim.is_some_and(|it| !it.has_lanes())
+                && unix_ms() > struck + 2 * ALLOWED_MS
+        });
+        is_over.store(true, Ordering::Relaxed);
+        emptied
+    })?;
+    let (ended, report) = (unix_ms(), load.stop()?);
+
+    let p99 = |from, to| report.phases[0].between(from, to).writes.percentiles().p99_us;
+    let seconds_until = |moment: u64| (moment - struck) as f64 / 1e3;
+    Ok(RunResult::default()
+        .with(Figure::ProbationSeconds, seconds_until(named.unwrap_or(ended)))
+        .with(
+            Figure::OthersWriteP99OverCalm,
+            p99(struck + ALLOWED_MS, ended) / p99(calm_from, struck),
+        )
+        .with(Figure::EmptiedSeconds, seconds_until(ended))
+        .with(Figure::FalseVerdicts, cluster.false_verdicts(Some(VICTIM)) as f64)
+        .with(Figure::WrongAnswers, report.total().wrong as f64))
+}
+
 fn fail_and_heal(
     cluster: &ThinCluster,
     event: Event,
     victim: &BriefNode,
 ) -> anyhow::Result<RunResult> {
-    cluster.signal_node(VICTIM, if event == Event::Crash { Signal::KILL } else { Signal::STOP })?;
+    let pid = cluster.node_pid(VICTIM)?;
+    kill_process(pid, if event == Event::Crash { Signal::KILL } else { Signal::STOP })?;
     let wakes = matches!(event, Event::Pause | Event::PauseInFill);
     if wakes {
         thread::sleep(PAUSE);
-        cluster.signal_node(VICTIM, Signal::CONT)?;
+        kill_process(pid, Signal::CONT)?;
     }
     let began = unix_ms();
     // A status that still counts on a process that has ended or is frozen is out of date.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use procfs::process::Process;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Pid;
 use serde::Deserialize;
 use serde_json::Value;
 use status::Health;
@@ -106,21 +106,23 @@ impl<'a> ThinCluster<'a> {
         Ok(())
     }
 
-    /// Starts a load that goes on until it is stopped.
-    pub fn start_traffic(&self) -> anyhow::Result<RunningBench> {
+    /// Starts a load that goes on until it is stopped. The keys of the host `apart` are left out of its percentiles.
+    pub fn start_traffic(&self, apart: Option<usize>) -> anyhow::Result<RunningBench> {
+        let apart = apart.map(|host| format!("--apart {}", client_address(host)));
         self.bench(&format!(
             "--phases run --loaded --rate {} --connections 16 --interval 100ms --duration 1h \
-             --give-up-after 60s",
-            HOST_RATE * HOSTS
+             --give-up-after 60s {}",
+            HOST_RATE * HOSTS,
+            apart.unwrap_or_default()
         ))
     }
 
-    /// Signals a host's node, and not the server that supervises it.
-    pub fn signal_node(&self, host: usize, signal: Signal) -> anyhow::Result<()> {
+    /// The process of a host's node, and not the server that supervises it.
+    pub fn node_pid(&self, host: usize) -> anyhow::Result<Pid> {
         let server = Process::new(self.servers[host].id() as i32)?;
         let children = server.task_main_thread()?.children()?;
         let node = children.first().and_then(|&pid| Pid::from_raw(pid as i32));
-        Ok(kill_process(node.context("the server has no node")?, signal)?)
+        node.context("the server has no node")
     }
 
     /// How often a host other than `victim` has been called absent or slow.
