@@ -73,5 +73,7 @@ A node that has been away takes the role that fits the lanes it has, so a restar
 - That vacancies might lie anywhere. Spread over seven groups they gave 25 nodes 9.6 peers. Kept in one group, with its stripes' lanes near each other, they give 6.4.
 - That either of two lanes in a crowded rack may move. When the one at home did, a replacement cost 65% more moves, and left 5 peers.
 - That every lane could go straight home. After drains in a pod of eight hosts, a data lane and a parity each sat on the host that the other needed. One now moves aside first.
+- That the band left room for that. In 12 of 300 random orders of those moves, light nodes at its lower edge each held a lane that barred another from its home, and none might give. The band now
+  reaches one lane lower in a pod with no vacancy, where every lane has a home. None of 400 orders is left stuck.
 - That slow nodes would still be found. Only lease requests are timed, and a parity node sends none, so nobody timed a data node. A parity node now pings those that ask it.
 - That the first map was evened out by moves. None could start in the version that had placed the lanes, and the ring had been even enough to hide that.

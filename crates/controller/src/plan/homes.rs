@@ -27,7 +27,10 @@ impl EvenBand {
         let loads = || placement.pod_nodes(pod).map(|it| f64::from(it.load(None)));
         let mean = loads().sum::<f64>() / loads().count() as f64;
         let reach = (BAND_LANES * f64::from(placement.heaviest_lane())).max(BAND_SHARE * mean);
-        Self { least: mean - reach, most: mean + reach }
+        // Light nodes may each hold a lane that bars another's from its home, so one must give before it
+        // gets. That evens out only if every lane has a home to go to.
+        let loan = if placement.has_vacancies(pod) { 0 } else { placement.heaviest_lane() };
+        Self { least: mean - reach - f64::from(loan), most: mean + reach }
     }
 
     fn allows(self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {

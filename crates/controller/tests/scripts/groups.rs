@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cluster::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use status::{ClusterStatus, Health};
 use stripewell_controller::*;
 
@@ -125,6 +127,16 @@ impl Pod {
         for node in self.nodes(hosts) {
             self.cluster.admin_request(AdminRequest::Drain { address: format!("n{node}:7000") });
         }
+        self.cluster.settle();
+    }
+
+    /// Settles, with the moves ending in a random order.
+    fn settle_at_random(&mut self, rng: &mut SmallRng) {
+        for _ in 0..60 {
+            self.cluster.nodes.iter_mut().for_each(|node| node.rebuilds = rng.random());
+            self.cluster.run(ms(50));
+        }
+        self.cluster.hold_rebuilds(false);
         self.cluster.settle();
     }
 
@@ -265,5 +277,26 @@ fn lanes_that_are_on_each_others_hosts_get_home_in_a_pod_with_few_to_spare() {
         let nodes = pod.cluster.status().nodes;
         assert!(nodes.iter().all(|node| node.data_lanes == 0 || node.parity_lanes == 0));
         assert_few_peers("at 4+2", &pod.cluster, 8.0 / 3.0);
+    }
+}
+
+#[test]
+fn every_lane_gets_home_in_whatever_order_the_moves_end() {
+    for seed in 0..30 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let config = BootstrapConfig { stripes: Some(48), ..bootstrap_config(FOUR_TWO, 24) };
+        let mut pod = Pod { cluster: TestCluster::new(config), per_host: 3, racks: None };
+        pod.start(0..8);
+        for node in pod.nodes(8..10) {
+            pod.cluster.start(profile(node, 3, None));
+            pod.cluster.run(ms(rng.random_range(0..150)));
+        }
+        pod.settle_at_random(&mut rng);
+        let first = rng.random_range(0..7);
+        for node in pod.nodes(first..first + 2) {
+            pod.cluster.admin_request(AdminRequest::Drain { address: format!("n{node}:7000") });
+            pod.settle_at_random(&mut rng);
+        }
+        assert_few_peers(&format!("seed {seed}"), &pod.cluster, 8.0 / 3.0);
     }
 }
