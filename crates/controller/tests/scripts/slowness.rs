@@ -1,5 +1,7 @@
 //! Nodes that answer late, and nodes that only look as if they did.
 
+use std::time::Duration;
+
 use cluster::*;
 use status::format::NodeCondition;
 use status::*;
@@ -10,12 +12,28 @@ use crate::rig::*;
 impl TestCluster {
     /// Has each of the `reporters` wait 100 ms for `node`.
     fn report_slow(&mut self, reporters: impl IntoIterator<Item = usize>, node: usize) {
+        self.report_wait(reporters, node, ms(100));
+    }
+
+    fn report_wait(
+        &mut self,
+        reporters: impl IntoIterator<Item = usize>,
+        node: usize,
+        wait: Duration,
+    ) {
         let peer = self.nodes[node].id;
-        reporters.into_iter().for_each(|it| self.nodes[it].slow_peers.push((peer, ms(100))));
+        reporters.into_iter().for_each(|it| self.nodes[it].slow_peers.push((peer, wait)));
     }
 
     fn slow_down(&mut self, node: usize) {
         self.report_slow(0..self.nodes.len(), node);
+    }
+
+    /// Has every node wait this long for some answer in each tick.
+    fn make_noisy(&mut self, wait_ms: u64) {
+        for index in 0..self.nodes.len() {
+            self.nodes[index].usual_wait = Some((self.nodes[index ^ 1].id, ms(wait_ms)));
+        }
     }
 
     fn speed_up(&mut self) {
@@ -215,6 +233,35 @@ fn in_a_saturated_pod_only_a_node_that_stays_the_slowest_is_named() {
     cluster.slow_down(0);
     saturate(&mut cluster, 22);
     assert_eq!(cluster.slow_nodes(), [0]);
+}
+
+#[test]
+fn on_noisy_machines_a_node_is_named_only_for_waits_that_the_others_do_not_have() {
+    for (slow_ms, named_after_s) in [(37, None), (70, Some(20)), (120, Some(0))] {
+        let mut cluster = TestCluster::of(10);
+        cluster.make_noisy(55);
+        cluster.run(ms(1000));
+        cluster.report_wait(0..10, 3, ms(slow_ms));
+        let named = (0..120).find(|_| {
+            cluster.run(ms(1000));
+            !cluster.slow_nodes().is_empty()
+        });
+        assert_eq!(named, named_after_s, "{slow_ms} ms");
+    }
+}
+
+#[test]
+fn the_noise_of_a_pod_is_still_known_when_a_rebuild_ends() {
+    let mut cluster = TestCluster::of(10);
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(1000));
+    cluster.make_noisy(55);
+    cluster.report_wait(0..10, 3, ms(37));
+    cluster.run(ms(60_000));
+    cluster.hold_rebuilds(false);
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.slow_nodes(), [0; 0]);
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub struct FakeNode {
     /// The lanes whose pages the node has, each with its origin, for as long as the map names them.
     pub pages: BTreeSet<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
+    /// What the node reports as its longest wait, unless a real one has been longer.
+    pub usual_wait: Option<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
     pub probed: BTreeSet<NodeId>,
     pub cpu_percent: u8,
@@ -58,6 +60,7 @@ impl FakeNode {
             rebuilds: true,
             pages: BTreeSet::new(),
             slow_peers: Vec::new(),
+            usual_wait: None,
             probed: BTreeSet::new(),
             cpu_percent: 0,
             tick_lateness: Duration::ZERO,
@@ -98,7 +101,10 @@ impl FakeNode {
 
     pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
         let answered = self.awaited.extract_if(.., |&peer, _| echo(peer) == SendOutcome::Answer);
-        let longest_wait = answered.map(|(peer, at)| (peer, now - at)).max_by_key(|it| it.1);
+        let longest_wait = answered
+            .map(|(peer, at)| (peer, now - at))
+            .chain(self.usual_wait)
+            .max_by_key(|it| it.1);
         let stalls_at = self.awaited.values().map(|&sent_at| sent_at + ACK_TIMEOUT);
         self.heartbeat_at =
             stalls_at.filter(|&at| at > now).fold(now + HEARTBEAT_INTERVAL, MonoTime::min);
