@@ -1,5 +1,7 @@
 # The first second of a failover: four changes that were not kept
 
+> **Replaced by [139](139-what-a-cold-key-fetches.md),** which kept two of them once background pages no longer hid their gain.
+
 **Problem.** The heirs serve within 30 ms of a replacement, but the requests that have piled up take another half second. On separate machines a cold key took up to four
 decodes in a row, each of 30 KB, behind the index's pages and the rebuild's. Four changes together took the longest wait there from 0.95–1.23 s to 0.61–0.81 s, in four runs each.
 They were not timed apart.

@@ -20,12 +20,21 @@ Shares of the survivors' samples, with ten nodes of 0.4 GiB and no clients:
 
 **What was kept.**
 
-- TLS took 64 KiB at a time, and a span with its header is a little more. So 2.6 GiB took some 60,000 writes, of which a third were such tails. A link to a peer now takes 512 KiB.
+- TLS took 64 KiB at a time, and a span with its header is a little more. So 2.6 GiB took some 60,000 writes, of which up to a third were such tails. A link to a peer now takes 512 KiB.
 - Decrypted bytes are no longer zeroed before they are copied.
+- A decoded page is copied into its lane, where the page was zeroed and then added to.
 
 | not kept, or not built | would save | why not |
 |---|---|---|
 | The unbuffered interface of rustls | Nothing | It saves a copy of what is received, and adds one of what is sent. |
 | AES-128 rather than AES-256 | Under 2% | It was tried, and is in the profile above. It takes 0.11 s a GiB against 0.125 s, which is too little to change a cipher for. |
+| No call to populate pages that the other thread has faulted in | 2% by the profile | Eight runs side by side gave 9.2 s against 9.6 s, and ranged from 8.5 to 11.7 s. If that thread falls behind, each page takes a fault. |
+| A pool of buffers for spans | Under 2% | An allocator that gave nothing back for a second, which bounds the gain, gave 9.4 s. |
+| Writes of 160 KiB rather than 512 | Nothing | 9.7 s. |
 | A record layer of our own, in place | About 6% | It would be our own cryptographic code, with its own changes of keys. |
 | No checksum of frames within TLS, or none of pages in the survey | 3%, and 2.5% | Each finds damage to memory that nothing else would. |
+
+**Result.** Old and new clusters, the new also with [one window](136-one-window-steered-by-delay.md), rebuilt at the same moment on a busy machine, ten times. The new took less CPU each time, by 0.4% to 7%: a mean of 10.5 s a GiB against 11.0 s.
+The floor there was 4.9 to 6.3 s, and the benchmark gave 1.8 times that in two runs of three, and 2.5 in the other. So the goal is **missed**. What remains above the floor is many steps of 1% to 5% each.
+
+**Wrong guess.** That the copies within TLS were most of the copying. The largest is the first, which waits for cold memory, and the floor has that too.

@@ -62,10 +62,11 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](093-layers.md).*
 - [094 What layers cost](094-what-layers-cost.md). Four lanes share a node's window of spans. Fills against folds, and the time to heal a pause or a restart.
 - [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
-- [129 The first second of a failover](129-the-first-second.md). Four changes to cold keys were tried, and none was kept.
+- [129 The first second of a failover](129-the-first-second.md). Four changes to cold keys were tried, and none was kept. *Replaced by [139](139-what-a-cold-key-fetches.md).*
 - [136 One window of background pages, steered by delay](136-one-window-steered-by-delay.md). The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
 - [139 What a cold key fetches](139-what-a-cold-key-fetches.md). No read-ahead in the stripe, and no wait for a hole or for expired keys.
 - [140 A rebuild's CPU beside its floor](140-a-rebuild-beside-its-floor.md). The benchmark measures the floor too; larger writes through TLS.
+- [141 Why a return keeps keys out](141-why-a-return-keeps-keys-out.md). The wait is the time to fetch the changed pages; nothing was changed.
 
 ## The map and placement
 

@@ -1,5 +1,6 @@
 //! How long a lane is, and what it costs to keep it short.
 
+mod cold_holes;
 mod collections;
 mod costs;
 mod maintenance;
