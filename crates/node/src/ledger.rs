@@ -103,11 +103,17 @@ impl MemoryBudget {
         let surplus_bytes = credit_bytes.saturating_sub(account.charged_bytes + needed_bytes);
 
         // To fault a log's room in again costs a tenth of the speed of writes, so a surplus pays for that first.
-        let lendable_bytes = (surplus_bytes / 16).min(MAX_LENDABLE_BYTES);
+        let mut lendable_bytes = (surplus_bytes / 16).min(MAX_LENDABLE_BYTES);
         let allowance = (assured_bytes + surplus_bytes / 4 - lendable_bytes) as usize;
         let (clients, caches) = (allowance / 8, allowance / 8);
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
-        let backup = allowance - links - clients - caches;
+        let mut backup = allowance - links - clients - caches;
+        // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up.
+        if account.charged_bytes < account.held_bytes / 4 {
+            let lent_bytes = (backup as u64 * 3 / 4).min(MAX_LENDABLE_BYTES - lendable_bytes);
+            lendable_bytes += lent_bytes;
+            backup -= lent_bytes as usize;
+        }
         let unused_bytes =
             allowance.saturating_sub(account.link_bytes + account.backup_bytes + caches);
         let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
@@ -157,18 +163,30 @@ mod tests {
         assert!(budget.backup_log_bytes >= limits.backup_log_bytes);
     }
 
+    #[test]
+    fn a_parity_node_lends_its_logs_at_least_as_much_as_each_of_its_data_nodes() {
+        let data = MemoryAccount { held_bytes: 350 * MIB, ..account(330 * MIB, 1.41, 64) };
+        let parity =
+            MemoryAccount { held_bytes: 350 * MIB, charged_bytes: MIB, ..account(0, 0.0, 0) };
+        assert!(budget(&parity).spare_log_bytes >= budget(&data).spare_log_bytes);
+    }
+
     proptest! {
         #[test]
         fn the_bound_is_the_promised_one_and_all_the_limits_together_fit_in_it(
             raw_bytes in (0..33_u32, 1.0..2.0).prop_map(|(bits, it): (_, f64)| (it * (1_u64 << bits) as f64) as u64),
             coded_ratio in 0.3..3.0,
             clients in 0..10_000_usize,
+            is_parity_node: bool,
         ) {
-            let account = account(raw_bytes, coded_ratio, clients);
+            let mut account = account(raw_bytes, coded_ratio, clients);
+            if is_parity_node {
+                (account.raw_bytes, account.charged_bytes) = (0, 0);
+            }
             let budget = budget(&account);
             let lane_bytes = account.held_bytes;
             let least_bytes = lane_bytes + lane_bytes / 50 + 40 * MIB + clients as u64 * (32 << 10);
-            prop_assert!(budget.bound_bytes <= least_bytes.max(raw_bytes * 17 / 10));
+            prop_assert!(budget.bound_bytes <= least_bytes.max(account.raw_bytes * 17 / 10));
 
             let link_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1) + budget.spare_log_bytes;
             let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
