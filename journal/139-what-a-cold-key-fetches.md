@@ -40,6 +40,8 @@ So the backlog itself takes under 0.1 s, where it took 0.35. The rest was the qu
 
 **Wrong guess.** That fewer pages would shorten the wait by themselves. Nor could 129 have seen their gain, for the same reason.
 
+With all of this, `cargo xtask measure thin/pause` gave a longest wait of 0.66, 0.59 and 0.61 s, against a goal of 0.8. Read p99 in the first ten seconds was 9 to 12 times calm, which **misses** the goal of 6.
+
 **What is left.**
 
 - With 30 ms between nodes and no limit on the links, the wait was 0.92 and 0.96 s. So a takeover and its first cold key take about 13 round trips in all.

@@ -35,6 +35,6 @@ Shares of the survivors' samples, with ten nodes of 0.4 GiB and no clients:
 | No checksum of frames within TLS, or none of pages in the survey | 3%, and 2.5% | Each finds damage to memory that nothing else would. |
 
 **Result.** Old and new clusters, the new also with [one window](136-one-window-steered-by-delay.md), rebuilt at the same moment on a busy machine, ten times. The new took less CPU each time, by 0.4% to 7%: a mean of 10.5 s a GiB against 11.0 s.
-The floor there was 4.9 to 6.3 s, and the benchmark gave 1.8 times that in two runs of three, and 2.5 in the other. So the goal is **missed**. What remains above the floor is many steps of 1% to 5% each.
+The floor there was 4.9 to 6.3 s, and the benchmark gave 2.2, 1.5 and 1.7 times the floor. So the goal is **missed**. What remains above the floor is many steps of 1% to 5% each.
 
 **Wrong guess.** That the copies within TLS were most of the copying. The largest is the first, which waits for cold memory, and the floor has that too.
