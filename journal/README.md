@@ -46,6 +46,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [101 One estimate of a pod's trouble](101-one-estimate-of-trouble.md). One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
 - [102 No host is blamed for the store's own traffic](102-the-stores-own-traffic.md). Nobody is named as slow during a transfer; a long fill rests so that a suspect can be judged.
 - [137 Noise is not slowness](137-noise-is-not-slowness.md). A short wait that other hosts have too names nobody. What one slow host costs the others.
+- [138 A congestion that narrows](138-a-congestion-that-narrows.md). Two links keep a congestion going, since all of a group's links end at two parity nodes.
 - [054 Catching up: a replay of deltas, not a record of written pages](054-catching-up.md). A node that comes back is sent a replay of deltas, rather than the pages that changed. *Replaced by [093](093-layers.md).*
 - [055 Lanes that outlive their process](055-lanes-in-files.md). Lanes live in files on a tmpfs, with an undo log. *Replaced in part by [093](093-layers.md).*
 - [058 State directories, for operators](058-state-directories-for-operators.md). Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.

@@ -92,6 +92,37 @@ fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_replaced() 
     assert!((1..NODES).all(|node| cluster.member_state(node) == Some(MemberState::Up)));
 }
 
+/// Clients in closed loop soon all wait for the slowest group, whose links all end at its two parity nodes.
+#[test]
+fn congestion_that_narrows_to_the_parities_of_one_group_costs_no_lane() {
+    let (mut cluster, _, before) = congested();
+    cluster.heal();
+    let links = (SPARED..SPARED + 6).flat_map(|data_node| [(0, data_node), (1, data_node)]);
+    links.clone().for_each(|(parity, data_node)| cluster.cut(parity, data_node));
+    for (parity, data_node) in links.cycle().take(100) {
+        cluster.restore_link(parity, data_node);
+        cluster.run(ms(300));
+        cluster.cut(parity, data_node);
+    }
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(*cluster.map(), before);
+}
+
+#[test]
+fn one_bad_host_does_not_keep_a_pod_congested() {
+    let (mut cluster, ..) = congested();
+    cluster.heal();
+    for _ in 0..5 {
+        (SPARED..SPARED + 6).for_each(|peer| cluster.cut(0, peer));
+        cluster.run(ms(1500));
+        cluster.heal();
+        cluster.run(ms(200));
+    }
+    cluster.set([1], Paused);
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(1) == 0) < ms(1500));
+}
+
 #[test]
 fn a_new_node_gets_its_share_only_once_the_network_is_calm() {
     let (mut cluster, mut jam, _) = congested();
