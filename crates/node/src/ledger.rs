@@ -108,7 +108,8 @@ impl MemoryBudget {
         let (clients, caches) = (allowance / 8, allowance / 8);
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
         let mut backup = allowance - links - clients - caches;
-        // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up.
+        // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up
+        // (journal/144).
         if account.charged_bytes < account.held_bytes / 4 {
             let lent_bytes = (backup as u64 * 3 / 4).min(MAX_LENDABLE_BYTES - lendable_bytes);
             lendable_bytes += lent_bytes;
