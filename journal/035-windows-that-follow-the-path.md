@@ -1,5 +1,7 @@
 # Windows that follow the path, and who goes first
 
+> **Replaced in part by [136](136-one-window-steered-by-delay.md):** the windows, and the lower rate of a busy node.
+
 **Problem.** On separate machines a survivor rebuilt at 24 to 79 MiB/s, against a limit of 300 (`021`). A relay that delayed the peer ports
 told the suspects apart: the time grew with the round trip and the CPU did not, so it was the windows. Those were 128 KiB for a link, two
 decodes for a lane and eight for a node. Twelve nodes of 0.5 GB raw, with no other load, one run each:

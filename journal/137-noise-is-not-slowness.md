@@ -20,3 +20,18 @@ The tenth was put on probation twice in a minute, for answers of 28 and 32 ms. T
 Waits under 0.1 s are now recorded during transfers too, since they lengthen no timeout.
 
 **The price.** On noisy machines a host that adds less than the noise keeps its lanes. It cannot double the others' p99. Where the waits of a healthy host pass 0.1 s for 20 s, it is still named.
+
+In three more runs of a minute with the same noise, each with a death and its rebuild, nobody was named.
+
+## What one slow host costs the others
+
+`cargo xtask measure thin/slow` lets one host of ten run for 20 ms in every 100. It times the writes to the other hosts' keys from 3 s on, until that host holds no lane. Three alternate runs, on a machine that was shared with builds:
+
+| | cdd1945f | with [one window](136-one-window-steered-by-delay.md) and this rule | goal |
+|---|---|---|---|
+| on probation after | 1.0, 1.6, 1.3 s | 1.1, 1.2, 1.1 s | |
+| the others' write p99 over calm | 6.9x, 5.9x, 5.2x | 1.8x, 1.4x, 1.5x | 2x |
+| it holds no lane after | 27, 29, 28 s | 30, 31, 30 s | |
+
+What was left after probation was the queue of the repair itself. The goal holds for the whole time, but not for each second: in one run, seconds 3 to 11 had 1.7x to 3.9x, while the parities were filled.
+A host with delayed links was not tried, since the kernel had no `netem`.

@@ -57,7 +57,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 ## Rebuilding
 
 - [026 Pacing a rebuild, and the width of a pod](026-pacing-a-rebuild.md). Pace a rebuild at its senders, and give a pod 24 hosts. *Replaced in part by [035](035-windows-that-follow-the-path.md).*
-- [035 Windows that follow the path, and who goes first](035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first.
+- [035 Windows that follow the path, and who goes first](035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first. *Replaced in part by [136](136-one-window-steered-by-delay.md).*
 - [034 What is left of an outage: the lease and the queue](034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [087 What a rebuild costs](087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
 - [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](093-layers.md).*
