@@ -55,6 +55,9 @@ With 8 or 12 pings the window lagged, and p99 in the rest of a thin rebuild was 
 
 Four rules keep a repair going. The floor grows with the calm round trip. A target that holds the window at its floor doubles each second. A window that has been full for a whole tick grows a little. And a stripe with no slack bears eight times the delay.
 
+**Seen, and not mended.** On 16 hosts with links of 30 Mbit/s, each filled by another flow, two deaths of about 20 MiB took 45 to 93 s to rebuild. The old windows took 55 and 91 s. The window was 150 to 300 pages, and mostly empty.
+Links kept stalling, and a lane asks for nothing while one of its stripe's owners is stalled, which is the likely cause.
+
 **Wrong guesses.**
 
 - That a raised target could decay steadily. In a model with a lasting delay of others' making, the window then fell to its floor every 20 s, and used 63% of the link. The target now decays only while the delay is well under it.
