@@ -183,6 +183,19 @@ impl RequestMeter {
         }
     }
 
+    /// How many commands the request has begun.
+    #[inline]
+    pub fn commands_begun(&self) -> usize {
+        self.commands.get()
+    }
+
+    /// Forgets the later commands, which were rolled back. A lone read that runs again to look back is
+    /// then still the first, and reads no clock.
+    #[inline]
+    pub fn rewind_commands(&self, begun: usize) {
+        self.commands.set(begun);
+    }
+
     /// Counts the time from now on, rather than from when enough work has been charged.
     pub fn start_clock(&self) {
         self.read_stopwatch();

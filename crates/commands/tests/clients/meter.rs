@@ -180,6 +180,8 @@ fn a_small_request_reads_no_clock() {
     let mut clients =
         TestClients::with_clocks(cluster::WorkClocks { stopwatch_us: unread, cpu_time_us: unread });
     assert_eq!(clients.ask("set k v; incr {k}n; hset {k}h f v; mget k {k}n; get k"), "v");
+    clients.host.reruns = true;
+    assert_eq!(clients.ask("mget k {k}n; strlen k"), "1");
 }
 
 #[test]
