@@ -23,7 +23,7 @@ Shares are of all the servers' CPU time.
 
 | guess | what we found | decision |
 |---|---|---|
-| Page faults in state directories | At 16 deep, parity nodes cut their logs short and grew them again, several times in a tick: 2.5%, and 4.2% in a noisier run. A log keeps spare room only out of its node's surplus ([109](109-one-ledger.md)), and a node that owns no keys has none, however large it is. | **A parity node lends its logs three quarters of the backup's share**, which it has no use for. Under 0.5% is left, and the node's bound is the same. |
+| Page faults in state directories | At 16 deep, parity nodes cut their logs short and grew them again, several times in a tick: 2.5%, and 4.2% in a noisier run. A log keeps spare room only out of its node's surplus ([109](109-one-ledger.md)), and a node that owns no keys has none, however large it is. | **A parity node lends its logs three quarters of the backup's share**, which it has no use for. Under 0.5% is left. The node's bound is the same, but flat out the logs of 16 nodes took 22 MB for 19, beside 2,430 MB of lanes. |
 | A turn's fixed costs | Each turn flushed the lanes twice and read its own messages, with nothing to do. Each read of a peer looked for one more frame in no bytes. | **Removed**: 150 instructions of a lone `GET`, and 680 of a lone `SET`. |
 | Deltas wait while a peer is late with its answer | See below. | No. |
 | `send` and `recv` without the C library's wrappers | The wrappers fell from 2.0% to 0.7%, and their callers rose by as much. It is the return from the kernel that is slow. | No. |
