@@ -13,7 +13,7 @@ That first made one change look like 15%, twice, when it was 2%. Two methods did
 
 ## What was tried
 
-Shares are of all the servers' CPU time, in the usual mix at 16 deep.
+Shares are of all the servers' CPU time, in the usual mix at 16 deep. Gains are in operations a CPU second, with their standard errors. [143](143-the-owners-budget.md) has the outcome.
 
 | guess | what we found | decision |
 |---|---|---|
@@ -32,6 +32,7 @@ Shares are of all the servers' CPU time, in the usual mix at 16 deep.
 | The undo log's copy and hash | 0.5% at the owner | Left. |
 | Sweeps for expired keys, or attempts to compress noise, in each write | Neither is in the profile. | |
 | Compaction, which the guard does not count | 1.4% | Left. |
+| A small read reads no clock | One that looked back did. Its second run counted as a second command, which took a system call: 0.4%, unpipelined. | **A rerun forgets the commands that were rolled back.** |
 | A path of its own for a plain `SET` | The layers between the parser and the keyspace take about 1,700 instructions, or 2%. | Not built. |
 
 The sorted set moves a vector of blocks when one splits. For a million listed holes, as just after half of a large lane is deleted, that is about half a megabyte once in 32 changes.

@@ -113,6 +113,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [122 Direct reads, and pipelines that stay together](122-direct-reads.md). Plain reads need no transaction; which prototypes were taken, and which were not.
 - [123 The last fifth of a SET](123-the-last-fifth-of-a-set.md). No step is left that would pay for its removal. Speed in Kestrel's shape, and the budget of the miss.
 - [142 Fewer waits at the owner](142-fewer-waits-at-the-owner.md). Direct reads that hold their reply, spare room that throttles nobody, and a free map with fewer cache misses. How to measure one per cent.
+- [143 The owner's budget, and why `up` gains little](143-the-owners-budget.md). The goals for CPU are still missed, and would be even if a write's transaction were free.
 - [144 What a write costs beyond its commit](144-a-write-beyond-its-commit.md). The kernel does little more than for a bare server; parity nodes' logs keep their room. The budget of what is left.
 
 ## Commands and clients
