@@ -3,7 +3,7 @@
 **Problem.** [123](123-the-last-fifth-of-a-set.md) blamed most of the unpipelined gap to Redis on the kernel: more segments, and waking the parities.
 So we counted what the kernel does for a request, beside a *bare server*: a hundred lines of C that send each value to two peers, add it to a parity there, and wait for the answers. It checks nothing, and survives nothing.
 
-## The kernel has little to give
+## Where it stands
 
 Eight nodes at 6+2 on four cores, saturated and unpipelined, in the usual mix:
 
@@ -15,7 +15,21 @@ Eight nodes at 6+2 on four cores, saturated and unpipelined, in the usual mix:
 | sends, receives and waits | | 1.22, 1.16, 0.21 | 1.33, 1.22, 0.18 |
 | all other system calls | | 0 | 0.03 |
 
-Leases and stable marks are included. **The premise was wrong**: a lone `SET` does cost four segments between nodes, but under load they are shared, and what remains is nearly the bare server's.
+Leases and stable marks are included. A lone `SET` does cost four segments between nodes, but under load they are shared.
+
+The same shape with 1.6 GB, at `8c77824c` on a quiet machine. Each cell is the median of three runs of three alternating rounds, with the runs' range. Latencies are at 5,417 requests a second a node, with a core each and 0.8 GB.
+
+| | Redis 7.0 | the bare server | Stripewell | the least that counts |
+|---|---|---|---|---|
+| µs a request, user + kernel | 4.3 + 11.1 | 1.6 + 13.2 | 7.0 + 16.0 | |
+| the same, 16 deep | 2.8 + 1.1 | 1.1 + 1.8 | 3.5 + 2.2 | |
+| operations a CPU second | 1 | 1.05 (0.99–1.06) | **0.67** (0.63–0.73) | 0.88 |
+| the same, 16 deep | 1 | 1.38 (1.24–1.38) | **0.68** (0.67–0.68) | 1.0 |
+| read p99 | 1 | 0.84 (0.76–1.23) | **1.14** (1.13–1.22) | 1.1 |
+| write p99 | 1 | 1.94 (1.83–2.90) | **2.96** (2.88–3.10) | 2.5 |
+
+**With eight nodes, all four goals are missed.** The premise was mostly wrong: of what we take beyond the bare server, two thirds is in user space, and five sixths at 16 deep.
+Even with the bare server's kernel time, 0.88 would leave 4.3 µs for the 7.0 that we take.
 
 ## What was tried
 
