@@ -7,12 +7,12 @@ Made by `cargo xtask measure rebuild`. Each cell is the median of its runs, then
 |  | Stripewell | goal |
 | --- | --- | --- |
 | **Time to full protection** |  |  |
-| a pod of 7 nodes | 0.80 s (0.79–0.85) |  |
-| a pod of 12 nodes | 0.70 s (0.69–0.76) |  |
-| a pod of 24 nodes | 0.80 s (0.71–0.83) | ≤ 10.0 s: met |
+| a pod of 7 nodes | 0.70 s (0.65–0.72) |  |
+| a pod of 12 nodes | 0.68 s (0.68–0.73) |  |
+| a pod of 24 nodes | 0.72 s (0.68–0.83) | ≤ 10.0 s: met |
 
 ![Rebuild](rebuild.svg)
 
-Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 2d1ff9f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
-
 Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 7.3; 24 cores for pinned servers; Stripewell 06c66f0; Redis 7.0.15.
+
+Measured on 2027-01-02; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell ffe3a8f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
