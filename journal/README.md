@@ -19,7 +19,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 - [results/](results) has every run of `cargo xtask measure`, with its goals, baselines and misses.
 - [records/](records) has the goals and misses as they stood before the first release: [memory and speed](records/performance.md), [scale](records/scale.md) and [operating](records/operating.md).
-- [studies/](studies) has the models that the first entries cite.
+- [studies/](studies) has the models that the first entries cite, and the scripts for separate machines.
 
 ## The idea, and the stripe's protocol
 
@@ -65,6 +65,8 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 - [129 The first second of a failover](129-the-first-second.md). Four changes to cold keys were tried, and none was kept. *Replaced by [139](139-what-a-cold-key-fetches.md).*
 - [136 One window of background pages, steered by delay](136-one-window-steered-by-delay.md). The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
+- [134 Each link's share of the room for background pages](134-shares-of-the-room-for-pages.md). Equal shares stay, since larger ones rebuilt no sooner.
+- [133 Failures at real size, and a run on 240 machines that collapsed](133-real-size-and-240-machines.md). Ten hosts of 16 GiB miss most goals, and the guide's layout is still unproven on 240.
 - [139 What a cold key fetches](139-what-a-cold-key-fetches.md). No read-ahead in the stripe, and no wait for a hole or for expired keys.
 - [140 A rebuild's CPU beside its floor](140-a-rebuild-beside-its-floor.md). The benchmark measures the floor too; larger writes through TLS.
 - [141 Why a return keeps keys out](141-why-a-return-keeps-keys-out.md). The wait is the time to fetch the changed pages; nothing was changed.
