@@ -7,75 +7,73 @@ Made by `cargo xtask measure peaks`. Each cell is the median of its runs, then t
 |  | Stripewell | goal |
 | --- | --- | --- |
 | **Peak memory over raw data, without an absent node** |  |  |
-| 4+2: loaded | 1.60x | ≤ 1.70x: met |
-| 4+2: rewrites flat out | 1.69x | ≤ 1.70x: met |
+| 4+2: loaded | 1.59x | ≤ 1.70x: met |
+| 4+2: rewrites flat out | 1.68x | ≤ 1.70x: met |
 | 4+2: 5,000 rewrites a second a node | 1.65x | ≤ 1.70x: met |
-| 4+2: replies left unread | 1.68x | ≤ 1.70x: met |
+| 4+2: replies left unread | 1.67x | ≤ 1.70x: met |
 | 4+2: sizes double | 1.65x | ≤ 1.70x: met |
 | 4+2: sizes halve | 1.68x | ≤ 1.70x: met |
 | 4+2: drain | 1.66x | ≤ 1.70x: met |
-| 4+2: drain undone | 1.65x | ≤ 1.70x: met |
+| 4+2: drain undone | 1.66x | ≤ 1.70x: met |
 | 4+2: first backup | 1.66x | ≤ 1.70x: met |
 | 4+2: backup, with rewrites flat out | 1.71x | ≤ 1.70x: **missed** |
-| 4+2: pause of 5 s | 1.67x | ≤ 1.70x: met |
-| 4+2: restart | 1.66x | ≤ 1.70x: met |
+| 4+2: pause of 5 s | 1.68x | ≤ 1.70x: met |
+| 4+2: restart | 1.67x | ≤ 1.70x: met |
 | 4+2: death and rebuild | 1.66x | ≤ 1.70x: met |
 | 4+2: growth | 1.66x | ≤ 1.70x: met |
 | 4+2: 22,000 rewrites a second a node | 1.71x | ≤ 1.70x: **missed** |
 | 4+2: the same on crowded cores | 1.71x | ≤ 1.70x: **missed** |
 | 6+2: loaded | 1.38x | ≤ 1.50x: met |
-| 6+2: rewrites flat out | 1.42x | ≤ 1.50x: met |
+| 6+2: rewrites flat out | 1.43x | ≤ 1.50x: met |
 | 6+2: 5,000 rewrites a second a node | 1.41x | ≤ 1.50x: met |
-| 6+2: replies left unread | 1.42x | ≤ 1.50x: met |
-| 6+2: sizes double | 1.45x | ≤ 1.50x: met |
-| 6+2: sizes halve | 1.46x | ≤ 1.50x: met |
-| 6+2: drain | 1.42x | ≤ 1.50x: met |
-| 6+2: drain undone | 1.42x | ≤ 1.50x: met |
+| 6+2: replies left unread | 1.41x | ≤ 1.50x: met |
+| 6+2: sizes double | 1.44x | ≤ 1.50x: met |
+| 6+2: sizes halve | 1.47x | ≤ 1.50x: met |
+| 6+2: drain | 1.41x | ≤ 1.50x: met |
+| 6+2: drain undone | 1.41x | ≤ 1.50x: met |
 | 6+2: first backup | 1.42x | ≤ 1.50x: met |
-| 6+2: backup, with rewrites flat out | 1.43x | ≤ 1.50x: met |
+| 6+2: backup, with rewrites flat out | 1.45x | ≤ 1.50x: met |
 | 6+2: pause of 5 s | 1.42x | ≤ 1.50x: met |
-| 6+2: restart | 1.41x | ≤ 1.50x: met |
-| 6+2: death and rebuild | 1.43x | ≤ 1.50x: met |
-| 6+2: growth | 1.43x | ≤ 1.50x: met |
-| 6+2: 22,000 rewrites a second a node | 1.45x | ≤ 1.50x: met |
+| 6+2: restart | 1.42x | ≤ 1.50x: met |
+| 6+2: death and rebuild | 1.41x | ≤ 1.50x: met |
+| 6+2: growth | 1.42x | ≤ 1.50x: met |
+| 6+2: 22,000 rewrites a second a node | 1.43x | ≤ 1.50x: met |
 | 6+2: the same on crowded cores | 1.43x | ≤ 1.50x: met |
 | 10+2: loaded | 1.28x | ≤ 1.50x: met |
 | 10+2: rewrites flat out | 1.36x | ≤ 1.50x: met |
 | 10+2: 5,000 rewrites a second a node | 1.33x | ≤ 1.50x: met |
-| 10+2: replies left unread | 1.39x | ≤ 1.50x: met |
+| 10+2: replies left unread | 1.36x | ≤ 1.50x: met |
 | 10+2: sizes double | 1.32x | ≤ 1.50x: met |
-| 10+2: sizes halve | 1.36x | ≤ 1.50x: met |
-| 10+2: drain | 1.35x | ≤ 1.50x: met |
+| 10+2: sizes halve | 1.37x | ≤ 1.50x: met |
+| 10+2: drain | 1.34x | ≤ 1.50x: met |
 | 10+2: drain undone | 1.34x | ≤ 1.50x: met |
-| 10+2: first backup | 1.35x | ≤ 1.50x: met |
-| 10+2: backup, with rewrites flat out | 1.38x | ≤ 1.50x: met |
+| 10+2: first backup | 1.36x | ≤ 1.50x: met |
+| 10+2: backup, with rewrites flat out | 1.40x | ≤ 1.50x: met |
 | 10+2: pause of 5 s | 1.35x | ≤ 1.50x: met |
 | 10+2: restart | 1.35x | ≤ 1.50x: met |
-| 10+2: death and rebuild | 1.37x | ≤ 1.50x: met |
-| 10+2: growth | 1.37x | ≤ 1.50x: met |
-| 10+2: 22,000 rewrites a second a node | 1.39x | ≤ 1.50x: met |
-| 10+2: the same on crowded cores | 1.38x | ≤ 1.50x: met |
+| 10+2: death and rebuild | 1.34x | ≤ 1.50x: met |
+| 10+2: growth | 1.34x | ≤ 1.50x: met |
+| 10+2: 22,000 rewrites a second a node | 1.38x | ≤ 1.50x: met |
+| 10+2: the same on crowded cores | 1.39x | ≤ 1.50x: met |
 | **The same with what the absent node holds** |  |  |
-| 4+2: pause of 5 s | 1.86x |  |
+| 4+2: pause of 5 s | 1.88x |  |
 | 4+2: restart | 1.67x |  |
-| 6+2: pause of 5 s | 1.46x |  |
-| 6+2: restart | 1.44x |  |
-| 10+2: pause of 5 s | 1.44x |  |
-| 10+2: restart | 1.37x |  |
+| 6+2: pause of 5 s | 1.52x |  |
+| 6+2: restart | 1.45x |  |
+| 10+2: pause of 5 s | 1.43x |  |
+| 10+2: restart | 1.35x |  |
 | **Memory over raw data, once it has settled** |  |  |
 | 4+2: after all the events | 1.63x |  |
 | 6+2: after all the events | 1.40x | ≤ 1.41x: met |
-| 10+2: after all the events | 1.31x |  |
+| 10+2: after all the events | 1.30x |  |
 | **Time over 1.7x the data that is left** |  |  |
-| 4+2: extra keys are deleted | 2.04 s | ≤ 20.0 s: met |
-| 4+2: extra keys expire at once | 8.91 s | ≤ 20.0 s: met |
+| 4+2: extra keys are deleted | 2.28 s | ≤ 20.0 s: met |
+| 4+2: extra keys expire at once | 14.4 s | ≤ 20.0 s: met |
 | 6+2: extra keys are deleted | 0 s | ≤ 20.0 s: met |
-| 6+2: extra keys expire at once | 13.4 s | ≤ 20.0 s: met |
+| 6+2: extra keys expire at once | 6.85 s | ≤ 20.0 s: met |
 | 10+2: extra keys are deleted | 0 s | ≤ 20.0 s: met |
-| 10+2: extra keys expire at once | 15.4 s | ≤ 20.0 s: met |
+| 10+2: extra keys expire at once | 9.29 s | ≤ 20.0 s: met |
 
 ![Peaks of memory](peaks.svg)
 
-Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 7.3; 16 cores for pinned servers; Stripewell 2999f88 with ad6048c, on a busy machine; Redis 7.0.15; Valkey 9.1.2.
-
-Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 7.3; 16 cores for pinned servers; Stripewell between a623870 and 4b2b0ec, on a busy machine; Redis 7.0.15; Valkey 9.1.2.
+Measured on 2027-01-02; 12 cores of AMD EPYC, 125 GiB, Linux 7.3; 6 cores for pinned servers; Stripewell ffe3a8f, on a busy machine, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.

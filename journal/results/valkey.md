@@ -7,12 +7,12 @@ Made by `cargo xtask measure valkey`. Each cell is the median of its runs, then 
 |  | Stripewell | Valkey | Valkey x3 | Valkey x3, tuned | goal |
 | --- | --- | --- | --- | --- | --- |
 | **Resident memory over raw data** |  |  |  |  |  |
-| loaded | 1.41x | 1.17x | 3.61x |  |  |
+| loaded | 1.42x (1.41–1.42) | 1.17x | 3.61x |  |  |
 | **Operations per server CPU second** |  |  |  |  |  |
-| no pipelining | 22.7k (22.4k–27.2k) | 38.0k (35.0k–41.8k) | 24.7k (24.2k–25.8k) |  |  |
+| no pipelining | 25.8k (23.6k–27.1k) | 40.5k (38.5k–41.3k) | 24.5k (24.1k–25.1k) |  |  |
 | **Longest wait of any request** |  |  |  |  |  |
-| two servers are killed | 0.40 s (0.39–0.52) |  | 22.7 s (21.2–24.1) | 0.99 s (0.97–1.05) |  |
-| a server is frozen | 0.61 s (0.55–0.62) |  | 20.7 s (20.1–23.0) | 0.96 s (0.91–1.06) |  |
+| two servers are killed | 0.35 s (0.34–0.45) |  | 22.3 s (21.1–23.5) | 1.03 s (1.01–1.06) |  |
+| a server is frozen | 0.57 s (0.48–0.59) |  | 22.1 s (21.1–22.3) | 0.95 s (0.88–0.98) |  |
 | **Wrong answers and lost keys** |  |  |  |  |  |
 | two servers are killed | 0 |  | 0 | 0 | none: met |
 | a server is frozen | 0 |  | 0 | 0 | none: met |
@@ -23,4 +23,4 @@ Made by `cargo xtask measure valkey`. Each cell is the median of its runs, then 
 
 ![Beside Valkey](valkey-freeze.svg)
 
-Measured on 2027-01-01; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell 2d1ff9f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
+Measured on 2027-01-02; 32 cores of AMD EPYC, 125 GiB, Linux 6.18; 16 cores for pinned servers; Stripewell ffe3a8f, a plain `cargo build --release`; Redis 7.0.15; Valkey 9.1.2.
