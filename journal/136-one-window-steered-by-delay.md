@@ -63,3 +63,27 @@ Links kept stalling, and a lane asks for nothing while one of its stripe's owner
 - That a raised target could decay steadily. In a model with a lasting delay of others' making, the window then fell to its floor every 20 s, and used 63% of the link. The target now decays only while the delay is well under it.
 - That a window need not grow while its requests wait for the rate limit. Its one span then sat at a busy source, and the node's other lanes stood still.
 - That a link's room for pages could count all its unacknowledged bytes, as it always had. On 24 machines the deltas alone were over that, and a rebuild never ended. Only background bytes count now.
+
+## Goals and results
+
+`cargo xtask measure thin` at `ffe3a8f`: the median of three runs, and their range ([results/thin.md](results/thin.md)). The three ran at once, each on ten cores of an otherwise idle machine.
+The goals were set for separate machines, which thin links only imitate.
+
+| | goal | result | |
+|---|---|---|---|
+| longest wait after `kill -9` | 0.3 s | 0.08 s | met |
+| after a pause | 0.8 s | 0.66 s (0.63–0.71) | met |
+| after a silent death | 0.8 s | 0.65 s (0.64–0.66) | met |
+| after a pause while a host fills | 0.8 s | 0.69 s (0.60–0.72) | met |
+| read p99 over calm in the first ten seconds: a death | 6x | 4.2x (3.7–13.8) | **missed in one run** |
+| a pause | 6x | 14.6x (11.7–15.6) | **missed** |
+| a pause while a host fills | 6x | 22.5x (13.4–26.6) | **missed** |
+| a fill alone | 6x | 1.0x | met |
+| read p99 in the rest of a rebuild | 2.5x | 2.06x (1.97–2.54) | **missed in one run** |
+| the others' write p99 with one slow host | 2x | 1.42x (1.29–1.50) | met |
+| protected again, over the links' floor | 2x | 1.90x (1.84–2.26) | **missed in one run** |
+| healthy hosts evicted or put on probation | none | none in 18 runs | met; ten calm minutes were not run |
+| healed after a pause; after a restart | 1 s | 0.58 s (at worst 0.69); 0.12 s | met |
+| [CPU a GiB](140-a-rebuild-beside-its-floor.md), over the floor | 1.5x | 3.0x (2.6–3.3) | **missed** |
+
+No answer was wrong. Calm read p99 was 8 to 10 ms, and each ratio of latencies is over that.

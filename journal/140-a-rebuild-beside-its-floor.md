@@ -38,3 +38,16 @@ Shares of the survivors' samples, with ten nodes of 0.4 GiB and no clients:
 The floor there was 4.9 to 6.3 s, and the benchmark gave 2.2, 1.5 and 1.7 times the floor. So the goal is **missed**. What remains above the floor is many steps of 1% to 5% each.
 
 **Wrong guess.** That the copies within TLS were most of the copying. The largest is the first, which waits for cold memory, and the floor has that too.
+
+## Goal and result
+
+`cargo xtask measure recovery/cpu --node-gib 2` at `ffe3a8f`, on a quiet machine ([results/recovery.md](results/recovery.md)):
+
+| run | CPU seconds a GiB | the floor | over the floor | the goal of 1.5 |
+|---|---|---|---|---|
+| 1 | 22.1 | 7.4 | 3.0 | **missed** |
+| 2 | 19.4 | 5.9 | 3.3 | **missed** |
+| 3 | 16.2 | 6.3 | 2.6 | **missed** |
+
+That is worse than the figures above, and no better than the problem's. The machine and its kernel differ (Linux 6.18, against 7.3), and the cause was not looked for.
+`75b45f2` took turns with it, but gave no figure: its runs ended with "missing field `bound`", so the tool can no longer read all that it prints.

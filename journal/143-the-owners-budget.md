@@ -62,3 +62,21 @@ Its logs are also cut short and grown again, for 2% at 16 deep, since so little 
 
 **It spends little that the other shape does not. It lacks that shape's gain.** Unpipelined, two thirds of its time is the kernel's, and it makes the same 1.33 sends and 2.42 segments a request as `75b45f2` did.
 To be 1.15 times as fast, it would have to lose two fifths of all its time in the program. Kestrel's shape got there with two peers a node, and `up` would need twelve nodes for that.
+
+## Goals and results
+
+At `ffe3a8f`, a plain build on a quiet machine: ratios of the medians of three alternating rounds, and the range of the rounds' own ratios. [results/kestrel.md](results/kestrel.md) has the sizes.
+
+| | goal | the least that counts | result | |
+|---|---|---|---|---|
+| operations a CPU second over Redis's, unpipelined | 1.0 | 0.88 | 0.81 (0.75–0.85) | **missed** |
+| the same, 16 deep | 1.2 | 1.0 | 0.80 (0.66–0.80) | **missed** |
+| read p99 over Redis's | 1.0 | 1.1 | 0.69 (0.68–0.70) | met |
+| write p99 over Redis's | 2.2 | 2.5 | 0.97 (0.95–0.98) | met |
+| `stripewell up` over `75b45f2`, unpipelined | 1.3 | 1.15 | 0.98 (0.90–1.04) | **missed** |
+| the same, 16 deep | 1.3 | 1.15 | 1.24 (1.07–1.33) | **missed**, but over the least |
+| 24 nodes over `75b45f2`, unpipelined | 1.3 | 1.15 | 1.21 (1.19–1.24) | **missed**, but over the least |
+| the same, 16 deep | 1.3 | 1.15 | 1.42 (1.36–1.42) | met |
+| memory over `75b45f2`'s | 1.0 | | 0.99 | met |
+
+In Kestrel's shape that is 1.44 and 1.66 times `75b45f2`. The latencies are mostly the machine's: in these rounds `75b45f2` met both goals too, at 0.74 and 1.14.
