@@ -11,11 +11,17 @@ whose checkpoints were pruned as soon as they were written. That would have gone
 | Smaller jumps | Narrows the window, but forks would pick the same version more often, which is worse. |
 | An hour's margin when a loss is accepted | Fails again if the forgotten timeline had accepted one too, as this seed's had. |
 | An owner lists the backup under its lease, and ranks above what it finds | Needs no clock, but takes a new format and another step for each lane. |
-| **The version that accepts a loss is the clock's in nanoseconds, where all others go by microseconds** | Chosen. A forgotten timeline's jumps, of 17 ms each by that measure, are soon passed. |
+| The clock in nanoseconds, but only for the version that accepts a loss (`b76e9fb`) | Built, and wrong: see below. |
+| **The clock in nanoseconds for every run of versions but a cluster's first** | Chosen. A jump is then at most 17 ms, over as many numbers as before. |
 
-These were reasoned, and only the last was built. A timeline is forgotten only when its nodes are gone, and then nothing is written before a loss is accepted.
-It rests on clocks: a controller that is behind the one which accepted an earlier, forgotten loss, by more than the time between the two, would still rank too low.
-After a loss a version exceeds 2^53, so JavaScript and `jq` may round it.
+**The wrong guess** was that a forgotten timeline is always followed by an accepted loss. An independent check stopped every node, accepted the loss on fresh ones, and then set the store back and started the first nodes
+on their state directories. Their microseconds could never pass the other timeline's nanoseconds.
+
+It rests on clocks. A controller whose clock is behind a forgotten one's, by more than the time between their changes, still ranks too low. So does an owner that was only paused while its loss was accepted, and
+whose timeline is then restored. Only the third option would close those. A version now exceeds 2^53, so JavaScript and `jq` may round it.
+
+A cluster's id is a hash of its first version, and breaks the ties of placement. When a trial changed that version too, two scripts in `groups.rs` failed: the busiest source of a rebuild had 0.5625 where they allow 0.56,
+and a pod without a host had 7.2 peers a turn where they allow 5.5. So those bounds hold for the id that the scripts draw, and not for every cluster. That is left to look into.
 
 In seed 22775 a controller woke with an old map, beside a store that was empty and could not be written. It asks nodes for their later map only once the store agrees with its own, so it went on
 describing the old one, and called keys refused that were being served. It now says that it cannot tell, as it does when the store cannot be read.

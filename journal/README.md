@@ -76,7 +76,7 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [004 Leases, the control plane and placement](004-control-plane-and-placement.md). Controllers keep one map in a store, and stripes stay within pods. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [010 Placement: lightest first, ties by lot](010-placement.md). One rule places every lane: the lightest node that the failure domains allow.
 - [012 A store that forgets](012-a-store-that-forgets.md). Nodes are the map's backup, and forked maps are merged stripe by stripe. *Replaced in part by [045](045-leases-from-the-stripe.md).*
-- [135 A backup that remembered versions which the cluster had forgotten](135-versions-that-outlive-a-timeline.md). The version that accepts a loss outranks those of any timeline that nobody remembers.
+- [135 A backup that remembered versions which the cluster had forgotten](135-versions-that-outlive-a-timeline.md). Versions follow the clock in nanoseconds, so that they pass those of a timeline that nobody remembers.
 - [014 The stores, and the controller's process](014-the-stores-and-the-controllers-process.md). etcd gets changes and snapshots; a file gets the whole map. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [031 Short turns and even nodes](031-short-turns-and-even-nodes.md). Keep the controller's turns short, and compare loads in whole lanes.
 - [032 Room when there is no choice](032-room-when-there-is-no-choice.md). In a narrow pod, each node bounds its parities so that a lost host's lanes will fit.
