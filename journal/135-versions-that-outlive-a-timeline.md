@@ -27,3 +27,6 @@ In seed 22775 a controller woke with an old map, beside a store that was empty a
 describing the old one, and called keys refused that were being served. It now says that it cannot tell, as it does when the store cannot be read.
 
 Each has a script in `crates/controller/tests/scripts/stores.rs` that fails without its fix.
+
+**Still open.** At `858fd7f`, seed 74953 fails: `status` calls all of a lane's keys refused, and names a node to bring back, while some of them are served. No client had a wrong answer.
+Seeds 0 to 59,999 passed at `b76e9fb`. Of those from 60,000 on, only an unfinished sweep was run.
