@@ -189,3 +189,8 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [049 Formats with versions that code acts on](049-formats-with-versions.md). Every codec acts on a protocol version, and its bytes are pinned.
 - [095 Imports that run one way](095-imports-that-run-one-way.md). A lane carries its schedulers' progress, in types that lie below both; each verb has one meaning.
 - [131 Documents for their readers, and a release](131-documents-for-readers.md). A page for each reader, generated or tested wherever it repeats the code; one tree in two packages.
+
+## Bugs
+
+Each tells how a bug showed, its cause, its fix and its test.
+

@@ -18,6 +18,7 @@ mod client;
 mod cluster;
 pub mod documents;
 mod etcd;
+pub mod known_bug;
 mod launch;
 mod moves;
 mod network;
