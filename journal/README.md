@@ -194,3 +194,5 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 Each tells how a bug showed, its cause, its fix and its test.
 
+- [305 Tests that passed with their promise broken](305-tests-that-passed-with-their-promise-broken.md). Promises 1 to 4 now name tests that fail under a breach of one line.
+- [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.

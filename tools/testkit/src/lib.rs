@@ -16,6 +16,7 @@
 
 mod client;
 mod cluster;
+mod core_waits;
 pub mod documents;
 mod etcd;
 pub mod known_bug;
@@ -49,6 +50,7 @@ use tempfile::TempDir;
 
 pub use self::cluster::TestCluster;
 pub use client::{ClusterClient, ClusterTarget, RequestError, SlotRoutes, classify_reply};
+pub use core_waits::{CoreWaitWatch, CoreWaits};
 pub use moves::MoveWatch;
 pub use network::{FaultProxy, LinkMode};
 pub use operator::OperatorCli;

@@ -4,26 +4,59 @@ use std::io::Write;
 use std::net::Shutdown;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use cluster::timeouts::{HEARTBEAT_INTERVAL, MAX_TURN, REPLACEMENT_TIMEOUT};
 use testkit::raw_client::{RawClient, read_until_closed};
-use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ClusterPlan, CoreWaitWatch, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::with_cluster;
+use crate::key_oracle::KeyOracle;
 use crate::program::{BINARY, small_plan};
 
 /// Tens of milliseconds, and well within a script's budget.
 const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 
+/// Plays a scene in which no node may be found silent.
+///
+/// A turn is bounded in CPU time, but silence is measured in real time, so a node that gets no core is
+/// rightly replaced. A failed round is void only if the kernel shows that of every node that was found
+/// silent: it waited for all of a silence but what a sound node takes between two heartbeats.
+fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<()>) -> Result<()> {
+    const ROUNDS: usize = 8;
+    let excess = REPLACEMENT_TIMEOUT - HEARTBEAT_INTERVAL - MAX_TURN;
+    for _ in 0..ROUNDS {
+        let mut cluster = TestCluster::start(plan.clone())?;
+        let log =
+            |cluster: &TestCluster| cluster.supervised(ProcessId::Controller(0)).process().log();
+        let (watch, logged) = (CoreWaitWatch::start(&cluster), log(&cluster).len());
+        let outcome = scene(&mut cluster);
+        let (waits, log) = (watch.finish(), log(&cluster).split_off(logged));
+        cluster.check_alive()?;
+        let Err(error) = outcome else { return Ok(()) };
+
+        let was_silent =
+            |&node: &usize| log.contains(&format!("{} is silent", cluster.address(node)));
+        let silent = Vec::from_iter(cluster.nodes().filter(was_silent));
+        let was_starved = |&node: &usize| waits[node].reached(excess, REPLACEMENT_TIMEOUT);
+        if silent.is_empty() || !silent.iter().all(was_starved) {
+            return Err(error.context(format!("the controller logged:\n{log}")));
+        }
+        eprintln!("a void round, since the nodes {silent:?} got no core: {error:#}");
+    }
+    bail!("the machine starved a node in each of {ROUNDS} rounds")
+}
+
 /// Has a client `hog` one node, while others write. No node may be replaced.
-fn replaces_nobody(hog: impl FnOnce(&mut RawClient, &str) -> Result<()>) {
+fn replaces_nobody(hog: impl Fn(&mut RawClient, &str) -> Result<()>) -> Result<()> {
     // Brief silence replaces only where a stripe has slack to spare.
-    with_cluster(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster, oracle| {
+    unless_starved(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster| {
+        let mut oracle = KeyOracle::fill(cluster)?;
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;
         oracle.during(|| hog(&mut client, &key))?;
         ensure!(cluster.status()?["version"] == version, "the map has changed");
         Ok(())
-    });
+    })
 }
 
 fn connect(cluster: &TestCluster) -> Result<(RawClient, String)> {
@@ -44,20 +77,20 @@ fn overrun(client: &mut RawClient, key: &str) -> Result<()> {
 }
 
 #[test]
-fn a_pipeline_of_slow_scripts_replaces_nobody() {
+fn a_pipeline_of_slow_scripts_replaces_nobody() -> Result<()> {
     replaces_nobody(|client, key| {
         client.send(&["EVAL", SLOW_SCRIPT, "1", key], 150)?;
         (0..150).try_for_each(|_| client.reply().map(drop))
-    });
+    })
 }
 
 #[test]
-fn a_transaction_of_slow_scripts_is_rolled_back_and_replaces_nobody() {
+fn a_transaction_of_slow_scripts_is_rolled_back_and_replaces_nobody() -> Result<()> {
     replaces_nobody(|client, key| {
         overrun(client, key)?;
         ensure!(client.call(&["EXISTS", key])? == "0", "its write was kept");
         Ok(())
-    });
+    })
 }
 
 #[test]
@@ -79,27 +112,31 @@ fn a_write_that_grows_its_lane_by_megabytes_succeeds() {
 
 #[test]
 fn cheap_requests_go_ahead_of_a_crowd_of_costly_ones() -> Result<()> {
-    let cluster = TestCluster::start(small_plan())?;
-    let (mut cheap, key) = connect(&cluster)?;
-    let cheap_script = ["EVAL", "return 1", "0"];
-    assert_eq!(cheap.call(&cheap_script)?, "1");
-    let mut hogs = Vec::new();
-    for _ in 0..300 {
-        let mut hog = RawClient::connect(cluster.address(0))?;
-        hog.call(&["CLIENT", "SETNAME", "hog"])?;
-        hogs.push(hog);
-    }
-    for hog in &mut hogs {
-        hog.send(&["EVAL", "while true do end", "0"], 1)?;
-        hog.stream.set_nonblocking(true)?;
-    }
+    unless_starved(small_plan(), |cluster| {
+        let (mut cheap, key) = connect(cluster)?;
+        let cheap_script = ["EVAL", "return 1", "0"];
+        ensure!(cheap.call(&cheap_script)? == "1");
+        let mut hogs = Vec::new();
+        for _ in 0..300 {
+            let mut hog = RawClient::connect(cluster.address(0))?;
+            hog.call(&["CLIENT", "SETNAME", "hog"])?;
+            hogs.push(hog);
+        }
+        for hog in &mut hogs {
+            hog.send(&["EVAL", "while true do end", "0"], 1)?;
+            hog.stream.set_nonblocking(true)?;
+        }
 
-    assert_eq!(RawClient::connect(cluster.address(0))?.call(&["PING"])?, "PONG");
-    assert_eq!(cheap.call(&["SET", &key, "1"])?, "OK");
-    assert_eq!(cheap.call(&cheap_script)?, "1");
-    let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
-    assert!(answered < hogs.len() / 2, "three cheap requests waited for {answered} costly ones");
-    Ok(())
+        ensure!(RawClient::connect(cluster.address(0))?.call(&["PING"])? == "PONG");
+        ensure!(cheap.call(&["SET", &key, "1"])? == "OK");
+        ensure!(cheap.call(&cheap_script)? == "1");
+        let answered = hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
+        ensure!(
+            answered < hogs.len() / 2,
+            "three cheap requests waited for {answered} costly ones"
+        );
+        Ok(())
+    })
 }
 
 fn error_replies(info: &str) -> Result<usize> {
@@ -109,39 +146,40 @@ fn error_replies(info: &str) -> Result<usize> {
 
 #[test]
 fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
-    let mut cluster = TestCluster::start(small_plan())?;
-    let (mut cheap, key) = connect(&cluster)?;
-    assert_eq!(cheap.call(&["SET", &key, &"v".repeat(100_000)])?, "OK");
-    let mget: Vec<_> = ["MGET"].into_iter().chain([&key[..]; 1000]).collect();
-    // `MGET` has the `Fast` flag, and each connection's earlier scripts were quick.
-    for costly in [&mget[..], &["EVAL", "while true do end", "0"]] {
-        let mut hogs = Vec::new();
-        for _ in 0..200 {
-            let mut hog = RawClient::connect(cluster.address(0))?;
-            (0..2).try_for_each(|_| hog.call(&["EVAL", "return 1", "0"]).map(drop))?;
-            hogs.push(hog);
-        }
-        // The crowd arrives at once, and the node itself counts the answers, each of which is an error.
-        // So it does not matter when this thread gets to run, provided that the pause replaces nobody.
-        let before = error_replies(&cheap.call(&["INFO", "stats"])?)?;
-        cluster.pause(ProcessId::Controller(0));
-        cluster.pause(ProcessId::Node(0));
-        hogs.iter_mut().try_for_each(|hog| hog.send(costly, 1))?;
-        let mut newcomer = RawClient::connect(cluster.address(0))?;
-        newcomer.stream.write_all(b"PING\r\nINFO stats\r\n")?;
-        cluster.resume(ProcessId::Node(0));
-        cluster.resume(ProcessId::Controller(0));
+    unless_starved(small_plan(), |cluster| {
+        let (mut cheap, key) = connect(cluster)?;
+        ensure!(cheap.call(&["SET", &key, &"v".repeat(100_000)])? == "OK");
+        let mget: Vec<_> = ["MGET"].into_iter().chain([&key[..]; 1000]).collect();
+        // `MGET` has the `Fast` flag, and each connection's earlier scripts were quick.
+        for costly in [&mget[..], &["EVAL", "while true do end", "0"]] {
+            let mut hogs = Vec::new();
+            for _ in 0..200 {
+                let mut hog = RawClient::connect(cluster.address(0))?;
+                (0..2).try_for_each(|_| hog.call(&["EVAL", "return 1", "0"]).map(drop))?;
+                hogs.push(hog);
+            }
+            // The crowd arrives at once, and the node itself counts the answers, each of which is an error.
+            // So it does not matter when this thread gets to run, provided that the pause replaces nobody.
+            let before = error_replies(&cheap.call(&["INFO", "stats"])?)?;
+            cluster.pause(ProcessId::Controller(0));
+            cluster.pause(ProcessId::Node(0));
+            hogs.iter_mut().try_for_each(|hog| hog.send(costly, 1))?;
+            let mut newcomer = RawClient::connect(cluster.address(0))?;
+            newcomer.stream.write_all(b"PING\r\nINFO stats\r\n")?;
+            cluster.resume(ProcessId::Node(0));
+            cluster.resume(ProcessId::Controller(0));
 
-        assert_eq!(newcomer.reply()?, "PONG");
-        let answered = error_replies(&newcomer.reply()?)? - before;
-        assert!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
-        for hog in &mut hogs {
-            let reply = hog.reply()?;
-            assert!(reply.starts_with("-ERR"), "{} gave {reply:.80}", costly[0]);
+            ensure!(newcomer.reply()? == "PONG");
+            let answered = error_replies(&newcomer.reply()?)? - before;
+            ensure!(answered < hogs.len() / 4, "a PING waited for {answered} of {}", costly[0]);
+            for hog in &mut hogs {
+                let reply = hog.reply()?;
+                ensure!(reply.starts_with("-ERR"), "{} gave {reply:.80}", costly[0]);
+            }
+            ensure!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before == hogs.len());
         }
-        assert_eq!(error_replies(&cheap.call(&["INFO", "stats"])?)? - before, hogs.len());
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]

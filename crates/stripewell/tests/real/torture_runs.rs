@@ -115,8 +115,9 @@ mod planted {
     use super::*;
 
     const WRONG_ANSWER: &str = "not linearizable";
-    /// Nodes check their own invariants, and may notice first.
-    const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "damage", "panicked"];
+    /// A page that is rebuilt from a torn stripe may also hold keys that are never rewritten. Nodes
+    /// check their own invariants, and may notice first.
+    const TORN_STRIPE: &[&str] = &[WRONG_ANSWER, "is corrupt", "is missing", "damage", "panicked"];
     const LOST_STRIPE: &str = "has lost more lanes than its parity covers";
 
     /// The run ends at its first failure, which must be one of `signs`.

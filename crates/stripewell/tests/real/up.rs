@@ -22,7 +22,11 @@ struct Up {
 
 impl Up {
     fn start(ports: &[ReservedPort], dir: &Path, flags: &str) -> Result<Self> {
-        let mut run = CapturedRun::start(Self::command(ports, dir, flags))?;
+        Self::run(Self::command(ports, dir, flags))
+    }
+
+    fn run(command: Command) -> Result<Self> {
+        let mut run = CapturedRun::start(command)?;
         Ok(Self { summary: up::wait_until_protected(&mut run.process, TEST_TIMEOUT)?, run })
     }
 
@@ -119,7 +123,12 @@ fn scripts_are_turned_off_on_every_node_by_one_line_of_the_file() -> Result<()> 
 fn children_end_with_up_however_it_ends() -> Result<()> {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {
         let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
-        let mut up = Up::start(&ports, dir.path(), SMALL)?;
+        // Under `nohup` it would inherit an ignored SIGHUP, and be right to go on.
+        let mut program = Command::new("env");
+        program.args(["--default-signal=HUP", BINARY]);
+        let mut command = up::command(program, &ports[0], dir.path());
+        command.args(SMALL.split_whitespace());
+        let mut up = Up::run(command)?;
         let children = up.children()?;
         assert_eq!(children.len(), 4);
         kill_process(pid_of(&ports[1])?, Signal::STOP)?;
