@@ -28,6 +28,9 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("systemd-analyze", "systemd"),
 ];
 
+/// The same for the programs that only other tasks run.
+const OPTIONAL_PROGRAMS: &[(&str, &str)] = &[("nft", "nftables")];
+
 /// Each cargo command that the checks run, and the rustup component that has it.
 const COMPONENTS: &[(&str, &str)] = &[("fmt", "rustfmt"), ("clippy", "clippy")];
 
@@ -75,7 +78,8 @@ pub fn llvm_tools() -> anyhow::Result<()> {
 fn missing_packages(names: &[&str]) -> Vec<&'static str> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     let has = |program| std::env::split_paths(&path).any(|folder| folder.join(program).is_file());
-    let missing = PROGRAMS.iter().filter(|(program, _)| names.contains(program) && !has(program));
+    let known = PROGRAMS.iter().chain(OPTIONAL_PROGRAMS);
+    let missing = known.filter(|(program, _)| names.contains(program) && !has(program));
     missing.map(|&(_, package)| package).collect()
 }
 

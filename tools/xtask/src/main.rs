@@ -2,6 +2,7 @@
 
 mod clients;
 mod install;
+mod promises;
 mod shell;
 
 use std::os::unix::process::CommandExt;
@@ -53,6 +54,12 @@ enum Task {
         #[arg(allow_hyphen_values = true)]
         words: Vec<String>,
     },
+    /// Record what clients see while real processes fail, and judge it against each promise. Needs root
+    #[command(disable_help_flag = true)]
+    Promises {
+        #[arg(allow_hyphen_values = true)]
+        words: Vec<String>,
+    },
     /// Attack nodes with well-formed but hostile commands and scripts, or replay one seed
     #[command(disable_help_flag = true)]
     Hostile {
@@ -80,6 +87,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Measure { words } => measure(&words),
         Task::Sim { words } => run_checker("stripewell-sim", &words),
         Task::Torture { words } => torture(&words),
+        Task::Promises { words } => promises::run(&words),
         Task::Hostile { words } => run_checker("stripewell-hostile", &words),
     }
 }
@@ -93,6 +101,7 @@ fn test() -> anyhow::Result<()> {
     install()?;
     lint()?;
     counts(&[])?;
+    promises::test()?;
     // The tests would build these themselves, but while other tests are timing real processes.
     cargo("build --locked --release --package stripewell")?;
     cargo("build --locked --package stripewell-torture")?;

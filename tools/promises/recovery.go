@@ -1,0 +1,145 @@
+package main
+
+// Episodes in which the operator restores to an earlier moment, and runs restores again.
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+)
+
+var announcedMoment = regexp.MustCompile(`as of (\d{4}-[\d-]+T[\d:.]+Z)`)
+
+// markMoment picks a calm moment to go back to, with every clock right, amid faults before and after it.
+// It ends the load, and gives the command that goes back.
+func (r *run) markMoment(kinds ...string) (words []string, ok bool) {
+	catchUp := func() bool {
+		if !r.settle(false) {
+			return false
+		}
+		out, ok := r.operate(90*time.Second, "backup")
+		if !ok {
+			r.rec.breach("P30", "`stripewell backup` failed in a protected cluster", "%.400s", out)
+		}
+		return ok
+	}
+	r.setRepairRate("1GiB")
+	r.round(kinds, 2+r.rng.Intn(3))
+	r.awaitMoves()
+	if !catchUp() {
+		return nil, false
+	}
+	sleep(4)
+	moment := time.Now().Truncate(time.Millisecond)
+	r.rec.Until = moment.Sub(began).Microseconds()
+	r.begin(harmless, "the moment to go back to")()
+	sleep(3)
+	r.round(kinds, r.rng.Intn(4))
+	ok = r.settle(false)
+	r.load.stop()
+	r.load.readBack(r.load.keys, final, "P1")
+	r.rec.tested("P31")
+	return []string{"restore", "--until", moment.UTC().Format("2006-01-02T15:04:05.000Z"), "--replace"}, ok && catchUp()
+}
+
+// restore runs the command, and notes the earliest moment that any run has announced.
+func (r *run) restore(words ...string) (string, bool) {
+	defer r.begin(noControl, fmt.Sprint(words))()
+	out, ok := r.operate(2*time.Minute, words...)
+	if found := announcedMoment.FindStringSubmatch(out); found != nil {
+		moment, err := time.Parse(time.RFC3339Nano, found[1])
+		must(err == nil, "%v", err)
+		if at := moment.Sub(began).Microseconds(); r.rec.Announced == 0 || at < r.rec.Announced {
+			r.rec.Announced = at
+		}
+	}
+	return out, ok
+}
+
+// restoreOrBlame goes on trying for a while, as a script would.
+func (r *run) restoreOrBlame(words ...string) bool {
+	for deadline := now() + 20*second; ; sleep(0.05) {
+		out, ok := r.restore(words...)
+		if !ok && now() > deadline {
+			r.rec.breach("P31", "a restore to a calm moment failed", "%.600s", out)
+		}
+		if ok || now() > deadline {
+			must(!ok || r.rec.Announced != 0, "no moment was announced: %s", out)
+			return ok
+		}
+	}
+}
+
+func (r *run) until() {
+	if words, ok := r.markMoment("clock", "clock", "clock", "pause", "restart", "destroy"); ok && r.restoreOrBlame(words...) {
+		r.load.readBack(r.load.keys, restored, "P31")
+	}
+}
+
+// restoreAgain interrupts a restore's command, and runs it again after one of several mishaps.
+func (r *run) restoreAgain() {
+	words, ok := r.markMoment("pause", "restart", "destroy")
+	if !ok {
+		return
+	}
+	out, _ := r.restore(append(slices.Clone(words), "--stall-timeout", "0")...)
+	must(r.status().Restore != nil, "the interrupted restore left no job: %s", out)
+	awaitEnd := func() {
+		for deadline := now() + 60*second; ; sleep(0.2) {
+			if s := r.status(); s.Health == "protected" && (s.Restore == nil || len(s.Restore.Closed) == 0) {
+				return
+			}
+			must(now() < deadline, "the interrupted restore did not end by itself")
+		}
+	}
+	switch r.rec.Seed % 3 {
+	case 0:
+		r.destroySome(r.someHosts(r.m), 0)
+		each(r.deadHosts(), r.revive)
+	case 1:
+		awaitEnd()
+		hosts := r.someHosts(r.m + 1)
+		each(hosts, func(host *machine) { host.signal(syscall.SIGSTOP) })
+		r.destroySome(hosts, 0)
+		each(r.deadHosts(), r.revive)
+		sleep(5)
+		r.operate(time.Minute, "accept-loss", "--yes", "--silent-nodes-are-stopped")
+		r.settle(false)
+	case 2:
+		awaitEnd()
+		r.load.readBack(r.load.keys, restored, "P31")
+		defer r.load.writeNewKeys()()
+		r.hitControl(r.controllers, "kill", 3)
+		// The command may refuse, but must erase nothing.
+		for deadline, ok := now()+10*second, false; !ok && now() < deadline; {
+			_, ok = r.restore(words...)
+		}
+		return
+	}
+	if r.restoreOrBlame(words...) {
+		r.load.readBack(r.load.keys, restored, "P31")
+	}
+}
+
+// writeNewKeys saves keys that no backup of an earlier moment has. Its result checks that they are there.
+func (l *load) writeNewKeys() (check func()) {
+	keys := keysEverywhere("wake:")
+	left, err := l.sweep(keys, live, 15*second, func(_ *client, k *key) step {
+		return step{command{"SET", k.name, k.name}, func(reply, Op) {}}
+	})
+	must(len(left) == 0, "%d keys could not be written: %s", len(left), err)
+	return func() {
+		left, err := l.sweep(keys, live, 15*second, func(_ *client, k *key) step {
+			return step{command{"GET", k.name}, func(r reply, op Op) {
+				if op.Out == done && r != reply(k.name) {
+					l.rec.breach("P31", "a finished restore was run again, and erased later writes", "%s is %v", k.name, r)
+				}
+			}}
+		})
+		if len(left) > 0 {
+			l.rec.breach("P31", "saved keys stay refused", "%d of %d, such as %s: %s", len(left), len(keys), left[0].name, err)
+		}
+	}
+}
