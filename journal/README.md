@@ -198,3 +198,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.
 - [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
 - [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
+- [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.

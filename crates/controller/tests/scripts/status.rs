@@ -311,3 +311,41 @@ fn data_under_a_few_hash_tags_gets_a_warning_too() {
     assert!(warning(2 << 30).is_some_and(|it| it.contains("hash tags")));
     assert_eq!(warning(1 << 29), None);
 }
+
+/// What `status` warns of at 6+2, if each lane has 1,000 bytes, and each node has room for `spare_part`
+/// of what it holds.
+fn warnings_in_racks(hosts: usize, racks: Option<usize>, spare_part: f64) -> Vec<String> {
+    let profiles = (0..hosts).map(|n| profile(n, 1, racks));
+    let mut cluster = TestCluster::formed(ErasureCode { k: 6, m: 2 }, profiles);
+    let map = cluster.map();
+    for node in &mut cluster.nodes {
+        let lanes = map.stripes_with_ids().flat_map(|(stripe, it)| {
+            let own = it.placed().filter(|(_, it)| it.node == node.id);
+            own.map(move |(place, _)| (LaneId { stripe, place }, 1000))
+        });
+        node.stats.lane_bytes = lanes.collect();
+        let held_bytes = 1000.0 * node.stats.lane_bytes.len() as f64;
+        node.stats.memory.room = Some((held_bytes * spare_part) as u64);
+    }
+    cluster.run(ms(3000));
+    assert_eq!(cluster.status().health, Health::Protected);
+    cluster.status().warnings
+}
+
+#[test]
+fn a_loss_that_could_not_be_repaired_is_warned_of_beforehand() {
+    let warns = |hosts, racks, spare_part, [count, cause]: [&str; 2]| {
+        let warnings = warnings_in_racks(hosts, racks, spare_part);
+        let is_right =
+            |it: &String| it.contains(cause) && it.contains(" and h") == (count == "two");
+        assert!(matches!(&warnings[..], [it] if is_right(it)), "{hosts}, {racks:?}: {warnings:?}");
+    };
+    warns(12, None, 0.01, ["one", "has room"]);
+    warns(12, None, 0.15, ["two", "has room"]);
+    warns(12, Some(4), 0.3, ["one", "has room"]);
+    warns(12, Some(4), 10.0, ["two", "the racks allow no other host"]);
+    warns(24, Some(4), 0.3, ["two", "Add a host in rack r"]);
+    for (hosts, racks, spare_part) in [(12, None, 0.3), (10, Some(5), 0.3), (24, Some(4), 0.6)] {
+        assert_eq!(warnings_in_racks(hosts, racks, spare_part), [""; 0], "{hosts}, {racks:?}");
+    }
+}

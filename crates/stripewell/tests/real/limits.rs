@@ -285,6 +285,16 @@ fn a_pod_of_two_groups_that_is_filled_through_a_few_hash_tags_survives_two_death
     check_repair(&mut cluster, &saved).unwrap();
 }
 
+/// At 4+2 in three racks, a lost lane can go only to its own rack.
+#[test]
+fn a_full_cluster_in_few_racks_repairs_two_hosts_of_one_rack() {
+    let plan = ClusterPlan { racks: Some(3), ..bounded_plan(12) };
+    let mut cluster = TestCluster::start(plan).unwrap();
+    let saved = Vec::from_iter((0..batches_until_refused(&cluster)).map(Batch::spread));
+    cluster.kill_at_once(&[0, 3].map(ProcessId::Node));
+    check_repair(&mut cluster, &saved).unwrap();
+}
+
 fn fill_unevenly(cluster: &TestCluster) -> Result<Vec<Batch>> {
     let mut saved = Vec::new();
     for tag in 0..40 {
