@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations:
-              summary: "The keys of 96 slots are refused. `stripewell status` names the nodes to restart or bring back."
+              summary: "Keys of 96 slots are refused. `stripewell status` names the nodes to restart or bring back."
 
   - interval: 1m
     input_series:

@@ -7,11 +7,11 @@ groups:
   - name: stripewell-data
     rules:
       - alert: StripewellKeysRefused
-        expr: max by (cluster) (stripewell_lost_slots) > 0
+        expr: max by (cluster) (stripewell_lost_slots) > 0 or max by (cluster) (stripewell_damaged_slots) > 0
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "The keys of {{ $value }} slots are refused. `stripewell status` names the nodes to restart or bring back."
+          summary: "Keys of {{ $value }} slots are refused. `stripewell status` names the nodes to restart or bring back."
 
       - alert: StripewellHealthUnknown
         expr: min by (cluster) (stripewell_health{health="unknown"}) == 1

@@ -199,3 +199,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
 - [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
 - [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
+- [225 A loss that went beyond its list](225-a-loss-beyond-its-list.md). The controller gives up only listed lanes, of nodes that are known or said to have stopped.
+- [226 A refusal that took effect](226-a-refusal-that-took-effect.md). A request is not refused while a swap that carries it may land.
+- [227 Served keys that were called refused](227-served-keys-called-refused.md). Slots with an undecodable page are listed apart, and given up only on request.

@@ -83,13 +83,33 @@ impl ControllerClient {
         let mut conn = self.conn.take().expect("a controller has just answered");
         let reply = timeout(ADMIN_REPLY_TIMEOUT, conn.request(&request)).await;
         let reply = reply.map_err(Into::into).flatten().with_context(|| {
-            format!("the controller at {} did not reply; it is safe to try again", conn.address)
+            format!(
+                "the controller at {} did not reply, so it may or may not be done",
+                conn.address
+            )
         })?;
         self.conn = Some(conn);
         match reply {
-            AdminReply::Refused(reason) => bail!(reason),
+            AdminReply::Refused(reason) => bail!("nothing was changed: {reason}"),
+            AdminReply::Uncertain => {
+                bail!(
+                    "the store did not confirm it, so it may or may not be done: see `stripewell status`"
+                )
+            }
             reply => Ok(reply),
         }
+    }
+
+    /// Sends a request to every controller that answers, and ignores the replies.
+    pub async fn tell_all(&self, request: AdminRequest) {
+        let calls = self.controllers.iter().cloned().map(|address| {
+            let (credentials, request) = (self.credentials.clone(), request.clone());
+            timeout(STATUS_TIMEOUT, async move {
+                let frames = auth::connect(&address, &credentials).await?;
+                AdminConn { address, frames }.request(&request).await
+            })
+        });
+        JoinSet::from_iter(calls).join_all().await;
     }
 
     /// Connects to every controller at once, so that a frozen one costs no time.

@@ -79,6 +79,7 @@ impl StripeCounts {
 pub(crate) struct StripeSummary {
     pub stripes: Vec<StripeStatus>,
     pub lost_slots: Vec<SlotRange>,
+    pub damaged_slots: Vec<SlotRange>,
     pub doubtful_slots: Vec<SlotRange>,
     /// The lanes of halted stripes whose layers are all on living nodes, and wait to be put together.
     pub layered_lanes: Vec<LaneId>,
@@ -96,12 +97,12 @@ pub(crate) fn summarize_stripes(
         }
     }
     let undecodable: BTreeSet<_> = undecodable.iter().collect();
-    let (mut lost_slots, mut doubtful_slots, mut layered_lanes) =
-        (Vec::new(), Vec::new(), Vec::new());
+    let (mut lost_slots, mut damaged_slots, mut doubtful_slots, mut layered_lanes) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for &range in &map.slots {
         let (stripe, owner) = (map.stripe(range.lane.stripe), map.owner(range.lane));
         match stripes[usize::from(range.lane.stripe.0)].health {
-            _ if undecodable.contains(&range.lane) => lost_slots.push(range),
+            _ if undecodable.contains(&range.lane) => damaged_slots.push(range),
             _ if owner.whole && nodes[&owner.node].living => {}
             Health::Unavailable if !is_at_hand(stripe, range.lane.place, |it| !nodes[&it].away) => {
                 lost_slots.push(range)
@@ -113,10 +114,10 @@ pub(crate) fn summarize_stripes(
             _ => {}
         }
     }
-    for range in &lost_slots {
+    for range in lost_slots.iter().chain(&damaged_slots) {
         stripes[usize::from(range.lane.stripe.0)].health = Health::Unavailable;
     }
-    StripeSummary { stripes, lost_slots, doubtful_slots, layered_lanes }
+    StripeSummary { stripes, lost_slots, damaged_slots, doubtful_slots, layered_lanes }
 }
 
 /// Whether a place is whole, or can be made so from its layers, on nodes that are `present`.

@@ -81,6 +81,7 @@ fn set_cluster_version(world: &mut World, version: ProtocolVersion) -> Result<()
     wait(world);
     match &world.processes.controllers[&0].replies[&id] {
         AdminReply::Refused(reason) => Err(reason.clone()),
+        AdminReply::Uncertain => Err("the store did not confirm it".to_owned()),
         _ => Ok(()),
     }
 }

@@ -1,6 +1,6 @@
 //! What operators ask of a controller, and what it answers.
 
-use cluster::{CompressionMode, NodeId, ProtocolVersion, RestoreSource, SlotRange};
+use cluster::{CompressionMode, MapVersion, NodeId, ProtocolVersion, RestoreSource, SlotRange};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
 
@@ -26,8 +26,13 @@ pub enum AdminRequest {
         /// The node's client address.
         address: String,
     },
-    /// Gives up the lanes that cannot be rebuilt, and reopens their slots, empty.
-    AcceptLoss,
+    /// Gives up the lanes that cannot be rebuilt, and reopens their slots, empty. It is refused if it
+    /// would give up anything that is not on the list.
+    AcceptLoss(LossList),
+    /// Asks what accepting the loss would give up.
+    ListLoss,
+    /// Says that an operator has been shown this list. The controller keeps it until no stripe is halted.
+    NoteShownLoss(LossList),
     /// Sets the most that one node sends for rebuilds, moves and scrubs.
     SetRepairRate {
         /// The rate, which must be above zero.
@@ -47,6 +52,8 @@ pub enum AdminRequest {
         source: RestoreSource,
         /// Which lanes to restore.
         scope: RestoreScope,
+        /// What [`RestoreScope::Lost`] may give up. The other scopes ignore it.
+        loss: LossList,
     },
     /// Replaces a restore by a job that empties the lanes that it may have left half written.
     CancelRestore {
@@ -58,6 +65,30 @@ pub enum AdminRequest {
         /// The job.
         id: u64,
     },
+}
+
+/// What accepting a loss would give up, or in a request, the most that it may.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossList {
+    /// The map that was looked at. A lane that has changed owner since is not on the list.
+    pub version: MapVersion,
+    /// The slots whose nodes are missing, in order.
+    pub slots: Vec<SlotRange>,
+    /// The slots that a damaged page keeps from being repaired, though most of their keys can be read.
+    pub readable_slots: Vec<SlotRange>,
+    /// The nodes that must have stopped, and are not known to have, each with its client address.
+    pub silent_nodes: Vec<(NodeId, String)>,
+}
+
+impl LossList {
+    /// What is on both lists.
+    pub fn common(mut self, other: &Self) -> Self {
+        self.version = self.version.min(other.version);
+        self.slots.retain(|it| other.slots.contains(it));
+        self.readable_slots.retain(|it| other.readable_slots.contains(it));
+        self.silent_nodes.retain(|it| other.silent_nodes.contains(it));
+        self
+    }
 }
 
 /// Which lanes a restore fills, besides those that an unfinished one has left closed.
@@ -96,8 +127,17 @@ pub enum AdminReply {
     LossAccepted(Vec<SlotRange>),
     /// The change is in the map.
     Done,
-    /// The request was refused or timed out, for this reason.
+    /// The request was refused for this reason, and has had no effect and never will.
     Refused(String),
+    /// The change was sent to the store, which has not said whether it took it.
+    Uncertain,
+    /// The answer to [`AdminRequest::ListLoss`].
+    LossListed {
+        /// What would be given up now.
+        list: LossList,
+        /// The last list that an operator was shown of this loss, if any.
+        shown: Option<LossList>,
+    },
     /// The round has begun. It is over when no lane is [pending](status::BackupStatus).
     BackingUp {
         /// The number of this round.

@@ -4,5 +4,5 @@
 mod admin;
 mod store;
 
-pub use admin::{AdminReply, AdminRequest, AdminRequestId, RestoreScope};
+pub use admin::{AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope};
 pub use store::{StoreReply, StoreRequest};

@@ -31,7 +31,12 @@ fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {
         is_import: false,
     };
     assert_eq!(
-        cluster.admin_request(AdminRequest::Restore { id, source, scope }),
+        cluster.admin_request(AdminRequest::Restore {
+            id,
+            source,
+            scope,
+            loss: LossList::default()
+        }),
         AdminReply::Done
     );
 }

@@ -96,10 +96,7 @@ fn only_an_admin_request_reopens_what_three_crashes_took() {
     let (status, before) = (cluster.status(), cluster.map());
     assert_eq!(status.health, Health::Unavailable);
 
-    assert_eq!(
-        cluster.admin_request(AdminRequest::AcceptLoss),
-        AdminReply::LossAccepted(status.lost_slots.clone())
-    );
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(status.lost_slots.clone()));
     let after = cluster.map();
     for range in &before.slots {
         let is_emptied = after.owner(range.lane).incarnation == after.version();
@@ -109,10 +106,7 @@ fn only_an_admin_request_reopens_what_three_crashes_took() {
         assert!(is.placed().all(|(place, holder)| holder.whole == (place < 4)));
     }
     cluster.settle();
-    assert_eq!(
-        cluster.admin_request(AdminRequest::AcceptLoss),
-        AdminReply::LossAccepted(Vec::new())
-    );
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(Vec::new()));
 }
 
 #[test]
@@ -134,7 +128,7 @@ fn a_whole_cluster_restarted_against_its_old_map_is_a_loss() {
     assert_eq!(cluster.status().health, Health::Unavailable);
     assert_eq!(cluster.status().lost_slots, cluster.map().slots);
 
-    cluster.admin_request(AdminRequest::AcceptLoss);
+    cluster.accept_loss();
     cluster.settle();
     assert_eq!(cluster.map().members.len(), 8);
     assert_even(&cluster.map());
@@ -147,16 +141,13 @@ fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
     cluster.set(0..8, Paused);
     cluster.restart_controllers();
     cluster.run(ms(3000));
-    assert!(matches!(cluster.admin_request(AdminRequest::AcceptLoss), AdminReply::Refused(_)));
+    assert!(matches!(cluster.accept_loss(), AdminReply::Refused(_)));
     (0..8).for_each(|_| cluster.join());
     cluster.run(ms(3000));
     assert_eq!((cluster.map(), cluster.status().health), (before.clone(), Health::Unknown));
     assert_eq!(cluster.status().slots_at_stake(), before.slots);
 
-    assert_eq!(
-        cluster.admin_request(AdminRequest::AcceptLoss),
-        AdminReply::LossAccepted(before.slots.clone())
-    );
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(before.slots.clone()));
     cluster.settle();
 }
 
@@ -170,7 +161,7 @@ fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for(
     cluster.controllers[0].deaf_to.insert(5);
     cluster.run(ms(3000));
 
-    cluster.admin_request(AdminRequest::AcceptLoss);
+    cluster.accept_loss();
     assert_eq!(cluster.lanes(5), held);
 }
 
@@ -182,14 +173,18 @@ fn a_lane_that_cannot_be_decoded_is_a_loss_too() {
     cluster.nodes[owner].stats.undecodable_lanes.push(range.lane);
     cluster.run(ms(200));
     assert_eq!(
-        (cluster.status().health, cluster.status().lost_slots),
-        (Health::Unavailable, vec![range])
+        (cluster.status().health, cluster.status().damaged_slots, cluster.status().lost_slots),
+        (Health::Unavailable, vec![range], Vec::new())
     );
+    let list = cluster.list_loss();
+    assert_eq!((&list.slots[..], &list.readable_slots[..]), (&[][..], &[range][..]));
+    let unaware = LossList { slots: vec![range], readable_slots: Vec::new(), ..list };
     assert_eq!(
-        cluster.admin_request(AdminRequest::AcceptLoss),
-        AdminReply::LossAccepted(vec![range])
+        cluster.admin_request(AdminRequest::AcceptLoss(unaware)),
+        AdminReply::LossAccepted(Vec::new())
     );
-    assert_eq!(cluster.status().lost_slots, []);
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(vec![range]));
+    assert_eq!(cluster.status().slots_at_stake(), []);
 }
 
 #[test]
@@ -211,10 +206,7 @@ fn a_node_that_another_controller_has_just_brought_back_is_not_given_up() {
         .iter_mut()
         .for_each(|node| node.heartbeat_at = cluster.now.instant + HEARTBEAT_INTERVAL);
     cluster.controllers[1].paused = true;
-    assert_eq!(
-        cluster.admin_request(AdminRequest::AcceptLoss),
-        AdminReply::LossAccepted(Vec::new())
-    );
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(Vec::new()));
     assert_eq!(cluster.member_state(0), Some(MemberState::Up));
 }
 
@@ -225,10 +217,156 @@ fn a_loss_is_not_accepted_while_a_node_with_its_lanes_is_only_cut_off_from_its_p
     (4..9).for_each(|peer| cluster.cut(3, peer));
     cluster.run(ms(5000));
     assert_eq!(cluster.member_state(3), Some(MemberState::Silent));
-    let reply = cluster.admin_request(AdminRequest::AcceptLoss);
+    let reply = cluster.accept_loss();
     assert!(matches!(reply, AdminReply::Refused(reason) if reason.contains("is running")));
 
     cluster.heal();
     cluster.run(ms(5000));
-    assert!(matches!(cluster.admin_request(AdminRequest::AcceptLoss), AdminReply::LossAccepted(_)));
+    assert!(matches!(cluster.accept_loss(), AdminReply::LossAccepted(_)));
+}
+
+/// Nine nodes, of which three have died and been started again, empty.
+fn after_three_failures() -> TestCluster {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Killed);
+    (0..3).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.status().health, Health::Unavailable);
+    cluster
+}
+
+/// Both requests that give lanes up.
+fn requests(list: &LossList) -> [AdminRequest; 2] {
+    let source = RestoreSource {
+        url: "there".to_owned(),
+        cluster: ClusterId(1),
+        is_import: false,
+        until_us: None,
+        skips_damage: false,
+    };
+    [
+        AdminRequest::AcceptLoss(list.clone()),
+        AdminRequest::Restore { id: 1, source, scope: RestoreScope::Lost, loss: list.clone() },
+    ]
+}
+
+#[track_caller]
+fn assert_refused(cluster: &mut TestCluster, list: &LossList, words: &str) {
+    for request in requests(list) {
+        let stripes = cluster.map().stripes.clone();
+        let reply = cluster.admin_request(request);
+        assert!(matches!(&reply, AdminReply::Refused(it) if it.contains(words)), "{reply:?}");
+        assert_eq!(cluster.map().stripes, stripes);
+    }
+}
+
+#[test]
+fn nodes_that_were_succeeded_on_their_own_ports_need_no_word_from_the_operator() {
+    let mut cluster = after_three_failures();
+    let list = cluster.list_loss();
+    assert_eq!(list.silent_nodes, []);
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(list.slots));
+}
+
+#[test]
+fn a_closed_port_is_no_proof_that_a_node_has_stopped() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Killed);
+    cluster.run(ms(5000));
+    let list = LossList { silent_nodes: Vec::new(), ..cluster.list_loss() };
+    assert_refused(&mut cluster, &list, "n0:7000, n1:7000, n2:7000");
+}
+
+#[test]
+fn a_node_that_falls_silent_after_the_list_was_made_keeps_its_lanes() {
+    let mut cluster = after_three_failures();
+    let list = cluster.list_loss();
+    cluster.set([3], Paused);
+    cluster.run(ms(5000));
+    assert_refused(&mut cluster, &list, "nothing shows that these nodes have stopped: n3:7000");
+
+    cluster.set([3], Running);
+    cluster.run(ms(5000));
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list.clone()));
+    assert_eq!(reply, AdminReply::LossAccepted(list.slots));
+}
+
+#[test]
+fn a_loss_that_has_grown_since_it_was_listed_is_not_accepted() {
+    let mut cluster = after_three_failures();
+    let list = cluster.list_loss();
+    cluster.set([3], Killed);
+    cluster.restart(3);
+    cluster.run(ms(5000));
+    assert_refused(&mut cluster, &list, "more would be given up");
+}
+
+#[test]
+fn a_list_is_of_no_use_for_a_later_loss_of_the_same_lanes() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set(0..6, Killed);
+    (0..6).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    let list = cluster.list_loss();
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(list.slots.clone()));
+    cluster.settle();
+    cluster.set(6..12, Killed);
+    (6..12).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    assert_refused(&mut cluster, &list, "more would be given up");
+}
+
+#[test]
+fn a_hiccup_is_waited_out_even_if_it_got_its_node_onto_the_list() {
+    let mut cluster = after_three_failures();
+    let lost = cluster.list_loss().slots;
+    cluster.set([3], Paused);
+    cluster.until("it is silent", |cluster| cluster.member_state(3) == Some(MemberState::Silent));
+    let list = cluster.list_loss();
+    assert!(list.slots.len() > lost.len());
+    cluster.send_request(AdminRequest::AcceptLoss(list));
+    cluster.run(ms(500));
+    cluster.set([3], Running);
+    let AdminReply::LossAccepted(slots) = cluster.await_reply() else { panic!("it is refused") };
+    assert_eq!(slots, lost);
+}
+
+#[test]
+fn the_list_that_was_shown_is_remembered_until_the_loss_is_over() {
+    let mut cluster = after_three_failures();
+    let list = cluster.list_loss();
+    let shown = |cluster: &mut TestCluster| match cluster.admin_request(AdminRequest::ListLoss) {
+        AdminReply::LossListed { shown, .. } => shown,
+        other => panic!("{other:?}"),
+    };
+    cluster.admin_request(AdminRequest::NoteShownLoss(list.clone()));
+    cluster.admin_request(AdminRequest::Scrub);
+    assert_eq!(shown(&mut cluster), Some(list));
+    cluster.accept_loss();
+    assert_eq!(shown(&mut cluster), None);
+}
+
+/// The store may yet take a swap that it has failed to answer, so a second plan cannot refuse.
+#[test]
+fn a_request_whose_swap_may_yet_land_is_not_refused() {
+    for which in 0..2 {
+        let mut cluster = TestCluster::of(9);
+        cluster.set(0..3, Paused);
+        cluster.run(ms(5000));
+        let request = requests(&cluster.list_loss())[which].clone();
+        cluster.store_is_full = true;
+        cluster.send_request(request);
+        cluster.run(ms(500));
+        (3..9).for_each(|peer| cluster.cut(0, peer));
+        cluster.set([0], Running);
+        assert_eq!(cluster.await_reply(), AdminReply::Uncertain);
+    }
+}
+
+#[test]
+fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
+    let mut cluster = after_three_failures();
+    let lost = cluster.list_loss().slots;
+    cluster.store_is_slow = true;
+    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(lost));
 }

@@ -117,7 +117,7 @@ proptest! {
         let crashes = rig.nodes.iter().filter(|node| node.state == Killed).count();
         if rig.status().health == Health::Unavailable {
             prop_assert!(crashes > 0, "data is lost though no node crashed");
-            rig.admin_request(AdminRequest::AcceptLoss);
+            rig.accept_loss();
         }
         rig.settle();
     }

@@ -115,8 +115,8 @@ impl World {
         let refused: BTreeSet<_> = self.refused_keys().into_iter().map(lane_of).collect();
         let indexes = self.processes.controllers.keys().filter(|_| !refused.is_empty());
         for status in indexes.filter_map(|&index| self.status_at(index)) {
-            let named =
-                status.lost_slots.iter().chain(&status.stranded_slots).map(|it| it.lane).collect();
+            let named = [status.lost_slots, status.damaged_slots, status.stranded_slots].concat();
+            let named = named.iter().map(|it| it.lane).collect();
             if let Some(lane) = refused.difference(&named).next() {
                 return Err(format!("the status does not say that lane {lane} is refused"));
             }
