@@ -6,6 +6,7 @@ mod rebuild_free_map;
 mod repack;
 
 pub use self::repack::RepackState;
+use crate::index::Crowding;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
@@ -20,6 +21,42 @@ pub struct MaintenanceState {
     expiry: expire::ExpiryScan,
     survey: rebuild_free_map::FreeMapSurvey,
     compaction: compact::CompactionState,
+    /// The task under way. It tells, after an abort, which one failed.
+    running: Option<MaintenanceTask>,
+    /// The tasks that aborted a step. They are left out until the others have no urgent work.
+    left_out: [bool; MaintenanceTask::ALL.len()],
+}
+
+impl MaintenanceState {
+    /// Learns from `attempt`, a copy of this state whose step was rolled back. Without that, the same step
+    /// would fail for ever, and all work behind it would wait.
+    pub(crate) fn handle_rollback(&mut self, attempt: &Self) {
+        match attempt.running {
+            Some(MaintenanceTask::Expire) => self.expiry.pass_over(&attempt.expiry),
+            // Compaction must know every hole.
+            Some(task @ MaintenanceTask::Survey) => {
+                self.left_out[task as usize] = true;
+                self.left_out[MaintenanceTask::Compact as usize] = true;
+            }
+            Some(task) => self.left_out[task as usize] = true,
+            None => {}
+        }
+    }
+}
+
+/// The parts of a step, in their order.
+#[derive(Clone, Copy, Debug)]
+enum MaintenanceTask {
+    Expire,
+    FreeDeleted,
+    Survey,
+    ResizeIndex,
+    Compact,
+}
+
+impl MaintenanceTask {
+    const ALL: [Self; 5] =
+        [Self::Expire, Self::FreeDeleted, Self::Survey, Self::ResizeIndex, Self::Compact];
 }
 
 /// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
@@ -59,32 +96,73 @@ impl HashTable<'_> {
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
         let mut budget = StepBudget::FULL;
-        self.expire(&mut maintenance.expiry, &mut budget)?;
-        while !budget.is_spent()
-            && let blocks @ 1.. = self.heap.free_deleted_blocks()?
-        {
-            budget.spend(StepBudget::CHANGE_COST + blocks * StepBudget::READ_COST);
+        for task in MaintenanceTask::ALL {
+            if !maintenance.left_out[task as usize] {
+                maintenance.running = Some(task);
+                self.run_task(task, maintenance, &mut budget)?;
+            }
         }
-        self.rebuild_free_map(&mut maintenance.survey, &mut budget)?;
-        while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
-            budget.spend(2 * StepBudget::CHANGE_COST);
+        self.heap.store_header()?;
+        maintenance.running = Some(MaintenanceTask::Compact);
+        let may_shrink = !maintenance.left_out[MaintenanceTask::Compact as usize];
+        let can_shrink = may_shrink && self.should_reclaim(maintenance) && self.shrink()?;
+        maintenance.running = None;
+        if budget.is_spent() || can_shrink {
+            return Ok(MaintenanceBacklog::Urgent);
         }
+        let has_left_out = std::mem::take(&mut maintenance.left_out).contains(&true);
+        Ok(if has_left_out { MaintenanceBacklog::Urgent } else { MaintenanceBacklog::Clear })
+    }
+
+    fn run_task(
+        &mut self,
+        task: MaintenanceTask,
+        maintenance: &mut MaintenanceState,
+        budget: &mut StepBudget,
+    ) -> Result<(), TxnAbort> {
+        match task {
+            MaintenanceTask::Expire => self.expire(&mut maintenance.expiry, budget)?,
+            MaintenanceTask::FreeDeleted => {
+                while !budget.is_spent()
+                    && let blocks @ 1.. = self.heap.free_deleted_blocks()?
+                {
+                    budget.spend(StepBudget::CHANGE_COST + blocks * StepBudget::READ_COST);
+                }
+            }
+            MaintenanceTask::Survey => self.rebuild_free_map(&mut maintenance.survey, budget)?,
+            MaintenanceTask::ResizeIndex => self.resize_index(budget)?,
+            MaintenanceTask::Compact => {
+                let should_reclaim = self.should_reclaim(maintenance);
+                let state = &mut maintenance.compaction;
+                let strictness = state.strictness(self.heap.header.record_bytes, self.now_ms);
+                while should_reclaim
+                    && !budget.is_spent()
+                    && self.compact(state, strictness, budget)?
+                {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges would undo the splits that are on their way to a crowded bucket, so they wait for those.
+    fn resize_index(&mut self, budget: &mut StepBudget) -> Result<(), TxnAbort> {
+        match self.heap.maintain_crowded_bucket()? {
+            Crowding::Easing => budget.spend(u32::MAX),
+            Crowding::Stuck => {}
+            Crowding::None => {
+                while !budget.is_spent() && self.heap.is_sparse() && self.heap.merge_bucket()? {
+                    budget.spend(2 * StepBudget::CHANGE_COST);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn should_reclaim(&self, maintenance: &mut MaintenanceState) -> bool {
         let strictness =
             maintenance.compaction.strictness(self.heap.header.record_bytes, self.now_ms);
-        let should_reclaim = self.heap.header.keys == 0
-            || self.heap.free_bytes() > maintenance.tolerated_bytes / strictness;
-        while should_reclaim
-            && !budget.is_spent()
-            && self.compact(&mut maintenance.compaction, strictness, &mut budget)?
-        {}
-        self.heap.store_header()?;
-
-        let can_shrink = should_reclaim && self.shrink()?;
-        Ok(if budget.is_spent() || can_shrink {
-            MaintenanceBacklog::Urgent
-        } else {
-            MaintenanceBacklog::Clear
-        })
+        self.heap.header.keys == 0
+            || self.heap.free_bytes() > maintenance.tolerated_bytes / strictness
     }
 
     /// Shrinks the lane towards the top of the heap, and returns whether it can shrink further.

@@ -3,6 +3,7 @@
 mod cold_holes;
 mod collections;
 mod costs;
+mod crowding;
 mod maintenance;
 mod members;
 mod workload;
