@@ -14,7 +14,7 @@ use anyhow::{Context, bail, ensure};
 use backup::{ObjectStore, StagedKeys};
 use backup_store::StoreUrl;
 use cluster::{ClusterId, HashSlot, RestoreSource};
-use rdb::{FileKey, FileReader, Value};
+use rdb::{FileKey, FileReader, RdbError, Value};
 use status::format;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
@@ -186,9 +186,9 @@ impl RdbFiles {
             let source = BufReader::with_capacity(1 << 20, bar.wrap_read(file));
             let mut reader = FileReader::new(source).with_context(unreadable)?;
             while let Some(key) = reader.next_key().with_context(unreadable)? {
-                let value = Value::from_pieces(|| reader.next_piece()).with_context(unreadable)?;
+                let value = storable(&key, || reader.next_piece()).with_context(unreadable)?;
                 let is_live = key.expires_at_ms.is_none_or(|at_ms| at_ms >= now_ms);
-                if let Some(value) = storable(&key, value).filter(|_| is_live) {
+                if let Some(value) = value.filter(|_| is_live) {
                     visit(key, index, value)?;
                 }
             }
@@ -216,18 +216,52 @@ fn slot_index(key: &FileKey) -> usize {
 }
 
 /// The value, or why it cannot be held. An empty collection gives neither, as Redis drops it too.
-fn storable(key: &FileKey, value: Option<Value>) -> Option<Result<Value, String>> {
+///
+/// A few bytes of a file can expand without bound, so no piece is taken after one that passes a limit.
+fn storable(
+    key: &FileKey,
+    mut next_piece: impl FnMut() -> Result<Option<Value>, RdbError>,
+) -> Result<Option<Result<Value, String>>, RdbError> {
     if let Some(name) = key.unsupported_type {
-        return Some(Err(format!("holding a {name}")));
+        return Ok(Some(Err(format!("holding a {name}"))));
     }
-    let value = value?;
-    let reason = match value.exceeded_limit(&key.name) {
-        _ if key.database != 0 => "in databases other than 0",
-        _ if value.raw_bytes() + 64 * value.member_count() > MAX_COLLECTION_BYTES => {
-            "with a collection of about 1 GiB or more"
+    let (mut value, mut size_bytes) = (None::<Value>, 0);
+    while let Some(piece) = next_piece()? {
+        size_bytes += piece.raw_bytes() + 64 * piece.member_count();
+        let reason = match piece.exceeded_limit(&key.name) {
+            _ if key.database != 0 => Some("in databases other than 0"),
+            _ if size_bytes > MAX_COLLECTION_BYTES => {
+                Some("with a collection of about 1 GiB or more")
+            }
+            limit => limit,
+        };
+        match (reason, &mut value) {
+            (Some(reason), _) => return Ok(Some(Err(reason.to_owned()))),
+            (None, Some(value)) => value.append(piece),
+            (None, None) => value = Some(piece),
         }
-        Some(limit) => limit,
-        None => return Some(Ok(value)),
-    };
-    Some(Err(reason.to_owned()))
+    }
+    Ok(value.map(Ok))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_more_of_a_value_is_kept_once_it_has_passed_a_limit() {
+        let key =
+            FileKey { database: 0, name: b"k".into(), expires_at_ms: None, unsupported_type: None };
+        for (member_bytes, most_pieces, reason) in
+            [(1 << 20, 1, "64 KiB"), (64 << 10, 1 << 14, "1 GiB")]
+        {
+            let mut pieces = 0;
+            let endless = || {
+                pieces += 1;
+                assert!(pieces <= most_pieces, "it went on reading");
+                Ok(Some(Value::Set(vec![vec![0; member_bytes]])))
+            };
+            assert!(storable(&key, endless).unwrap().unwrap().unwrap_err().contains(reason));
+        }
+    }
 }
