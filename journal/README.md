@@ -202,3 +202,8 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [225 A loss that went beyond its list](225-a-loss-beyond-its-list.md). The controller gives up only listed lanes, of nodes that are known or said to have stopped.
 - [226 A refusal that took effect](226-a-refusal-that-took-effect.md). A request is not refused while a swap that carries it may land.
 - [227 Served keys that were called refused](227-served-keys-called-refused.md). Slots with an undecodable page are listed apart, and given up only on request.
+- [237 A maze of certificates](237-a-maze-of-certificates.md). Every verifier refuses a chain with many paths before it searches.
+- [238 Keys that share a bucket](238-keys-that-share-a-bucket.md). A crowded bucket makes the index grow, and no step is tried again as it was.
+- [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
+- [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
+- [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use ring::{digest, hmac};
 
+use crate::reload::read_file;
 use crate::tls::TlsConfig;
 
 /// The environment variable that may hold the cluster secret.
@@ -168,7 +169,7 @@ fn credential_lines(
 
 fn read_private(file: &Path, flag: &str) -> anyhow::Result<String> {
     warn_if_public(file);
-    let text = std::fs::read_to_string(file);
+    let text = read_file(file).and_then(|bytes| std::io::read_to_string(&bytes[..]));
     let text = text.with_context(|| format!("cannot read {flag} {} as text", file.display()))?;
     ensure!(!text.is_empty(), "{flag} {} is empty: fill it, or leave it out", file.display());
     Ok(text)

@@ -5,7 +5,11 @@
 //! half written, or a certificate whose key has yet to arrive, is seldom tried. If the new files
 //! cannot be used, the process goes on with the old credentials.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
+use std::{fs, io};
 
 use tokio::sync::watch;
 
@@ -23,9 +27,7 @@ impl AuthArgs {
         &self,
         prepare: impl Fn(Credentials) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<Reloaded<T>> {
-        // A pipe can be read only once.
-        let can_reload = self.flags().all(|(_, file)| file.is_file());
-        let first = (can_reload && self.flags().next().is_some()).then(|| self.file_contents());
+        let first = self.flags().any(|(_, file)| file.is_file()).then(|| self.file_contents());
         let (sender, receiver) = watch::channel(prepare(self.load()?)?);
         let (args, Some(mut tried)) = (self.clone(), first) else { return Ok(receiver) };
         let mut previous = tried.clone();
@@ -48,8 +50,22 @@ impl AuthArgs {
     }
 
     fn file_contents(&self) -> Vec<Option<Vec<u8>>> {
-        self.flags().map(|(_, file)| std::fs::read(file).ok()).collect()
+        self.flags().map(|(_, file)| read_file(file).ok()).collect()
     }
+}
+
+/// Reads a credential's file. A pipe can be read only once, so what it gave is kept for the reloads that
+/// other files cause.
+pub fn read_file(file: &Path) -> io::Result<Vec<u8>> {
+    static PIPES: Mutex<BTreeMap<PathBuf, Vec<u8>>> = Mutex::new(BTreeMap::new());
+    if file.is_file() {
+        return fs::read(file);
+    }
+    let mut pipes = PIPES.lock().expect("nothing panics under this lock");
+    if !pipes.contains_key(file) {
+        pipes.insert(file.to_owned(), fs::read(file)?);
+    }
+    Ok(pipes[file].clone())
 }
 
 fn publish<T>(outcome: anyhow::Result<T>, sender: &watch::Sender<T>) {
@@ -59,5 +75,33 @@ fn publish<T>(outcome: anyhow::Result<T>, sender: &watch::Sender<T>) {
             tracing::info!("reloaded the credentials");
         }
         Err(error) => tracing::warn!("keeping the old credentials: {error:#}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+
+    use anyhow::Context;
+
+    use super::*;
+
+    #[test]
+    fn users_follow_their_file_though_the_password_came_through_a_pipe() {
+        let ((pipe, mut writer), users) =
+            (io::pipe().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        writer.write_all(b"sesame").unwrap();
+        drop(writer);
+        fs::write(&users, "user leaving on nopass").unwrap();
+        let mut args = AuthArgs { acl_file: Some(users.path().into()), ..AuthArgs::default() };
+        args.caller.password_file = Some(format!("/dev/fd/{}", pipe.as_raw_fd()).into());
+        let loaded = args.load_and_watch(Ok).unwrap();
+
+        fs::write(&users, "user staying on nopass").unwrap();
+        let is_reloaded = || loaded.has_changed()?.then_some(()).context("not yet");
+        testkit::wait_for("the users to be reloaded", testkit::TEST_TIMEOUT, is_reloaded).unwrap();
+        assert_eq!(loaded.borrow().acl_text(), Some("user staying on nopass"));
+        assert_eq!(loaded.borrow().password(), Some("sesame"));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use testkit::S3Server;
+use testkit::certificates::{CHAIN_REFUSED, LayeredChain};
 
 use super::*;
 
@@ -61,6 +62,17 @@ fn an_object_of_any_size_is_stored_in_requests_of_bounded_size() {
 }
 
 #[test]
+fn a_stranger_at_the_buckets_address_cannot_have_its_chain_searched() {
+    let address = LayeredChain::new(&[6; 6]).unwrap().serve().unwrap();
+    let settings = AmazonS3Builder::new()
+        .with_endpoint(format!("https://{address}"))
+        .with_skip_signature(true);
+    let store = BackupStore::open_with(&"s3://bucket/prefix".parse().unwrap(), settings).unwrap();
+    let error = store.contains("object").unwrap_err().to_string();
+    assert!(error.contains(CHAIN_REFUSED), "{error}");
+}
+
+#[test]
 fn objects_in_a_directory_that_is_open_to_all_are_not() {
     for (directory_mode, excluded) in [(0o755, 0o077), (0o1777, 0o077), (0o2775, 0o007)] {
         let directory = tempfile::tempdir().unwrap();
@@ -72,4 +84,37 @@ fn objects_in_a_directory_that_is_open_to_all_are_not() {
         let mode = fs::metadata(directory.path().join("cluster")).unwrap().mode();
         assert_eq!(mode & excluded, 0, "{mode:o} in {directory_mode:o}");
     }
+}
+
+#[test]
+fn a_node_stores_nothing_in_a_directory_that_another_user_has_planted() {
+    const STRANGER: Option<u32> = Some(54321);
+    let sticky = tempfile::tempdir().unwrap();
+    fs::set_permissions(&sticky, fs::Permissions::from_mode(0o1777)).unwrap();
+    let put = |directory: &std::path::Path| {
+        let store = BackupStore::open(&StoreUrl::Directory(directory.into())).unwrap();
+        let outcome = store.put("cluster/object", vec!["secret".into()]);
+        assert_eq!(outcome.is_ok(), directory.join("cluster/object").exists());
+        outcome
+    };
+    let plant = |name: &str, mode, owner, group| {
+        let path = sticky.path().join(name);
+        fs::create_dir(&path).unwrap();
+        // Only root can give a directory away.
+        let is_given = lchown(&path, owner, group).is_ok();
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        is_given.then_some(path)
+    };
+    let refused = [
+        plant("open", 0o777, None, None),
+        plant("theirs", 0o755, STRANGER, STRANGER),
+        plant("their-groups", 0o2775, STRANGER, STRANGER),
+        plant("cluster", 0o700, STRANGER, STRANGER).map(|_| sticky.path().into()),
+    ];
+    for directory in refused.iter().flatten() {
+        assert!(put(directory).unwrap_err().0.contains("another user"), "{directory:?}");
+    }
+    let shared =
+        [plant("ours", 0o2770, None, STRANGER), plant("our-groups", 0o2770, STRANGER, None)];
+    shared.iter().flatten().for_each(|directory| put(directory).unwrap());
 }

@@ -25,7 +25,8 @@ impl BackupSource {
     ) -> anyhow::Result<T> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || {
-            let store = BackupStore::open(&url).with_context(|| format!("cannot open {url}"));
+            let store =
+                BackupStore::open_for_operator(&url).with_context(|| format!("cannot open {url}"));
             let _ = sender.send(store.and_then(|store| work(&Self { url, store })));
         });
         receiver.await?

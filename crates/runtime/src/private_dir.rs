@@ -5,9 +5,11 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::ensure;
-use rustix::process::{getegid, geteuid};
+use rustix::process::{getegid, geteuid, getgroups};
 
 const STICKY: u32 = 0o1000;
+/// A directory with this bit is shared with its group on purpose.
+pub const SET_GROUP_ID: u32 = 0o2000;
 
 /// Makes a directory for this user alone, or accepts one that only this user and root control.
 ///
@@ -16,12 +18,33 @@ const STICKY: u32 = 0o1000;
 /// both as they are named and as links lead to them.
 pub fn create(path: &Path) -> anyhow::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    check_each_step(path, |_| false)
+}
+
+/// Accepts a directory that only this user and root control, or those with whom it is shared on purpose.
+///
+/// That takes the set-group-id bit, and a group of this process's or an owner whom it trusts. Nobody
+/// else can give a directory such a group.
+pub fn check_shared(path: &Path) -> anyhow::Result<()> {
+    let groups = getgroups()?.into_iter().chain([getegid()]);
+    let groups: Vec<_> = groups.map(|group| group.as_raw()).collect();
+    check_each_step(path, |found| {
+        found.mode() & (SET_GROUP_ID | 0o002) == SET_GROUP_ID
+            && (has_trusted_owner(found) || groups.contains(&found.gid()))
+    })
+}
+
+fn has_trusted_owner(found: &Metadata) -> bool {
+    [0, geteuid().as_raw()].contains(&found.uid())
+}
+
+fn check_each_step(path: &Path, is_excused: impl Fn(&Metadata) -> bool) -> anyhow::Result<()> {
     let (named, real) = (std::path::absolute(path)?, fs::canonicalize(path)?);
     for step in real.ancestors().chain(named.ancestors()) {
         let found = fs::symlink_metadata(step)?;
         let is_guarded = found.is_symlink() || found.mode() & STICKY != 0 && step != real;
         ensure!(
-            [0, geteuid().as_raw()].contains(&found.uid()) && (is_guarded || !is_shared(&found)),
+            has_trusted_owner(&found) && (is_guarded || !is_shared(&found)) || is_excused(&found),
             "another user owns {} or may write to it: choose a new directory, in one that is your \
              own or is sticky, as /dev/shm is",
             step.display()

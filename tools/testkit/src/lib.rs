@@ -14,6 +14,7 @@
 //! # anyhow::Ok(())
 //! ```
 
+pub mod certificates;
 mod client;
 mod cluster;
 mod core_waits;

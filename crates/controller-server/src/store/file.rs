@@ -106,7 +106,7 @@ impl MapStore for FileStore {
 }
 
 fn lock(dir: &Path) -> anyhow::Result<File> {
-    fs::create_dir_all(dir)?;
+    runtime::private_dir::create(dir)?;
     let lock = File::create(dir.join("lock"))?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),

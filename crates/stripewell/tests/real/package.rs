@@ -125,7 +125,7 @@ fn the_guide_takes_the_debian_package_to_a_protected_cluster() -> Result<()> {
     edit("controller", "dir", machine.path("var/lib/stripewell"));
     edit("controller", "nodes", SERVERS.to_string());
     edit("controller", "stripes", "16".into());
-    settings["controller"].as_table_mut().unwrap().remove("etcd");
+    settings["controller"].as_table_mut().unwrap().retain(|name, _| !name.starts_with("etcd"));
     fs::write(machine.path(SETTINGS), settings.to_string())?;
 
     let (ports, lanes) = (ReservedPort::reserve_run(3 * SERVERS as u16)?, tmpfs_dir()?);

@@ -1,11 +1,13 @@
 //! How to reach etcd.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use etcd_client::ConnectOptions;
+use tonic::transport::{ClientTlsConfig, Endpoint, Identity};
 
 const PASSWORD_VARIABLE: &str = "STRIPEWELL_ETCD_PASSWORD";
 
@@ -40,32 +42,42 @@ pub struct EtcdArgs {
 
 impl EtcdArgs {
     pub(super) fn connect_options(&self) -> anyhow::Result<ConnectOptions> {
-        // Pings find a connection that a partition has left half open. etcd allows one in 5 s.
-        let mut options = ConnectOptions::new()
-            .with_connect_timeout(Duration::from_secs(1))
-            .with_keep_alive(Duration::from_secs(6), Duration::from_secs(2))
-            .with_keep_alive_while_idle(false)
-            .with_require_leader(true);
-        if let Some(tls) = self.tls()? {
-            options = options.with_tls(tls);
-        }
-        if let Some(user) = &self.etcd_user {
-            options = options.with_user(user, self.password()?);
-        }
-        Ok(options)
+        let options = ConnectOptions::new().with_require_leader(true);
+        Ok(match &self.etcd_user {
+            Some(user) => options.with_user(user, self.password()?),
+            None => options,
+        })
     }
 
-    fn tls(&self) -> anyhow::Result<Option<TlsOptions>> {
+    /// Each member's URL, and how to dial it.
+    pub(super) fn endpoints(&self) -> anyhow::Result<Vec<(String, Endpoint)>> {
         ensure!(
             self.etcd.iter().all(|url| url.starts_with("https://") == self.etcd_ca.is_some()),
             "give --etcd-ca and only https:// URLs to --etcd, or no --etcd-ca and only http:// URLs"
         );
-        let Some(authority) = &self.etcd_ca else { return Ok(None) };
-        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(authority)?));
+        let verifier = self.etcd_ca.as_deref().map(|ca| auth::server_verifier(ca, "--etcd-ca"));
+        let (verifier, mut tls) = (verifier.transpose()?, ClientTlsConfig::new());
         if let (Some(certificate), Some(key)) = (&self.etcd_cert, &self.etcd_key) {
             tls = tls.identity(Identity::from_pem(read(certificate)?, read_credential(key)?));
         }
-        Ok(Some(tls))
+        let endpoint = |url: &String| {
+            // Pings find a connection that a partition has left half open. etcd allows one in 5 s.
+            let mut endpoint = Endpoint::from_shared(url.clone())?
+                .connect_timeout(Duration::from_secs(1))
+                .http2_keep_alive_interval(Duration::from_secs(6))
+                .keep_alive_timeout(Duration::from_secs(2))
+                .keep_alive_while_idle(false);
+            if let Some(verifier) = verifier.clone() {
+                endpoint = endpoint.tls_config_with_verifier(tls.clone(), verifier)?;
+            } else if !is_loopback(endpoint.uri().host().unwrap_or_default()) {
+                tracing::warn!(
+                    "whoever can write to {url} owns the cluster: use https://, and --etcd-cert or \
+                     --etcd-user"
+                );
+            }
+            Ok((url.clone(), endpoint))
+        };
+        self.etcd.iter().map(endpoint).collect()
     }
 
     fn password(&self) -> anyhow::Result<String> {
@@ -76,6 +88,11 @@ impl EtcdArgs {
             }),
         }
     }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost"
+        || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 fn read_credential(path: &Path) -> anyhow::Result<String> {

@@ -8,9 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use etcd_client::{Client, ConnectOptions, Error, GetResponse, KvClient, Txn, TxnResponse};
+use etcd_client::{
+    Channel, Client, ConnectOptions, Error, GetResponse, KvClient, Txn, TxnResponse,
+};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tonic::transport::Endpoint;
 
 /// How long a read waits for the preferred member before the others are asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
@@ -26,6 +29,7 @@ pub struct EtcdClient {
 
 struct EtcdMember {
     url: String,
+    endpoint: Endpoint,
     options: ConnectOptions,
     link: Mutex<Option<KvClient>>,
     /// Held while connecting.
@@ -33,14 +37,15 @@ struct EtcdMember {
 }
 
 impl EtcdClient {
-    pub fn new(urls: &[String], options: ConnectOptions) -> Self {
-        let member = |url: &String| EtcdMember {
-            url: url.clone(),
+    pub fn new(endpoints: Vec<(String, Endpoint)>, options: ConnectOptions) -> Self {
+        let member = |(url, endpoint)| EtcdMember {
+            url,
+            endpoint,
             options: options.clone(),
             link: Mutex::default(),
             dialling: Arc::default(),
         };
-        Self { members: urls.iter().map(member).map(Arc::new).collect(), preferred: 0 }
+        Self { members: endpoints.into_iter().map(member).map(Arc::new).collect(), preferred: 0 }
     }
 
     /// A linearizable read of one small key.
@@ -122,7 +127,8 @@ impl EtcdMember {
         let member = self.clone();
         let dial = tokio::spawn(async move {
             let _dialling = dialling;
-            let connect = Client::connect([&member.url], Some(member.options.clone()));
+            let channel = Channel::Tonic(member.endpoint.connect_lazy());
+            let connect = Client::from_channel(channel, Some(member.options.clone()));
             let client = timeout(CONNECT_TIMEOUT, connect).await?.map_err(short_error)?;
             let kv = client.kv_client().max_decoding_message_size(MAX_RESPONSE_BYTES);
             *member.link() = Some(kv.clone());

@@ -62,7 +62,7 @@ impl EtcdStore {
     /// Checks the settings. etcd need not be up yet.
     pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
         Ok(Self {
-            client: EtcdClient::new(&args.etcd, args.connect_options()?),
+            client: EtcdClient::new(args.endpoints()?, args.connect_options()?),
             prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
             compacts: !args.etcd_keep_history,
             seen: None,

@@ -3,6 +3,7 @@ use std::process::Command;
 
 use clap::Parser;
 use etcd_client::{Client, DeleteOptions, GetOptions};
+use testkit::certificates::{CHAIN_REFUSED, LayeredChain};
 use testkit::{self, ChildProcess, ClusterPlan, ProcessId, ReservedPort, TestCluster};
 
 use super::*;
@@ -161,6 +162,21 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
     ] {
         assert!(open_with(&flags).read().await.is_err(), "{flags}");
     }
+}
+
+#[tokio::test]
+async fn a_stranger_at_etcds_address_cannot_have_its_chain_searched() {
+    let (chain, ca) =
+        (LayeredChain::new(&[6; 6]).unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&ca, &chain.authority).unwrap();
+    let (address, ca) = (chain.serve().unwrap(), ca.path().display());
+    let mut store = open_with(&format!("--etcd https://{address} --etcd-ca {ca}"));
+    // A read has half a second, which a busy machine may use up.
+    let mut error = "no answer".to_owned();
+    while error.contains("no answer") {
+        error = format!("{:#}", store.read().await.unwrap_err());
+    }
+    assert!(error.contains(CHAIN_REFUSED), "{error}");
 }
 
 #[tokio::test]

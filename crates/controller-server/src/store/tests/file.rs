@@ -1,3 +1,4 @@
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::sync::{Mutex, mpsc};
 use std::{fs, io};
 
@@ -10,6 +11,17 @@ async fn a_directory_keeps_the_contract() {
     let open = || FileStore::open(dir.path());
     keeps_the_contract(|| testkit::wait_for("the lock", Duration::from_secs(9), open).unwrap())
         .await;
+}
+
+#[test]
+fn a_directory_that_another_user_could_have_planted_links_in_is_refused() {
+    let (dir, precious) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&precious, "precious").unwrap();
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o777)).unwrap();
+    symlink(&precious, dir.path().join("lock")).unwrap();
+    let error = FileStore::open(dir.path()).err().unwrap();
+    assert!(format!("{error:#}").contains("another user"));
+    assert_eq!(fs::read(&precious).unwrap(), b"precious");
 }
 
 #[test]
