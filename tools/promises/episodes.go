@@ -40,7 +40,7 @@ var episodes = []episode{
 	{"tmpfs", "the hosts' tmpfs is full, and they die or are restarted", anyLayout, (*run).fullTmpfs},
 	{"flips", "bits flip in lanes, beside other faults, with --verify-reads", anyLayout, (*run).flips},
 	{"flips-plain", "the same without --verify-reads", anyLayout, (*run).flips},
-	{"clocks", "the time of day of hosts and controllers steps, beside other faults", anyLayout, random("clock", "clock", "clock", "pause", "restart", "destroy")},
+	{"clocks", "the time of day of hosts and controllers steps, beside other faults", anyLayout, (*run).wrongClocks},
 	{"late", "writes that timed out are delivered after later ones", withSpares, (*run).late},
 	{"until", "restore --until, with faults and wrong clocks before and after that moment", anyLayout, (*run).until},
 	{"again", "a restore is interrupted, and run again after deaths, a loss, or new writes", withSpares, (*run).restoreAgain},
@@ -194,8 +194,14 @@ func (r *run) round(kinds []string, count int) {
 			if !r.options.clocks {
 				continue
 			}
-			if body = func() { r.skewClock(host, rng, 3) }; rng.Intn(4) == 0 && !taken["control"] {
-				taken["control"], body = true, func() { r.skewClock(oneOf(rng, r.controllers...), rng, 3) }
+			ahead, how := drawSkew(rng), oneOf(rng, "", "pause", "restart")
+			switch dice := rng.Intn(5); {
+			case dice == 0 && !taken["control"]:
+				taken["control"], body = true, func() { r.skewClock(oneOf(rng, r.controllers...), ahead, how) }
+			case dice == 1:
+				body = func() { each(r.liveHosts(), func(host *machine) { r.skewClock(host, ahead, "") }) }
+			default:
+				body = func() { r.skewClock(host, ahead, how) }
 			}
 		case "late":
 			body = func() { r.deliverLate(host, oneOf(rng, "freeze", "listen queue")) }
@@ -530,6 +536,10 @@ func (r *run) beyond() {
 	named := slices.Concat(s.Lost, s.Doubtful)
 	if len(named) > 0 {
 		words := oneOf(r.rng, []string{"accept-loss", "--yes"}, []string{"restore", "--lost"})
+		if r.rec.Episode == "loss-pause" && r.rng.Intn(2) == 0 {
+			// A restore would hide the loss of a sound lane, by bringing its keys back.
+			words = []string{"accept-loss", "--yes"}
+		}
 		r.begin(harmless, words[0])()
 		r.rec.tested("P21")
 		out, ok := "", false

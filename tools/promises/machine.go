@@ -144,6 +144,25 @@ func (r *run) flips() {
 	}
 }
 
+// wrongClocks gives fields expiries before and after, since a hash remembers how far its fields have expired.
+func (r *run) wrongClocks() {
+	hashes := slices.DeleteFunc(slices.Clone(r.load.keys), func(k *key) bool { return k.kind != hashKey || !k.expires })
+	expireFields := func() {
+		for range 4 {
+			r.load.sweep(hashes, live, 1, func(c *client, k *key) step { return c.putFields(k, c.rng.Int31n(k.width)&^1, 2, true) })
+			r.load.sweep(hashes, live, 1, (*client).readAll)
+		}
+	}
+	for end := now() + faultTime; now() < end && !r.isStuck; {
+		expireFields()
+		r.round([]string{"clock", "clock", "clock", "pause", "restart", "destroy"}, 1+r.rng.Intn(4))
+		r.settle(false)
+		sleep(seconds(faultGrace))
+		expireFields()
+		sleep(1)
+	}
+}
+
 //go:embed clock/skew.c
 var skewSource string
 
@@ -166,10 +185,13 @@ func (m *machine) setClock(ahead int64) {
 	file.Write(binary.NativeEndian.AppendUint64(nil, uint64(ahead*1000)))
 }
 
+func drawSkew(rng *rand.Rand) int64 {
+	return oneOf[int64](rng, 2, 60, 3600, 3*86400) * oneOf[int64](rng, 1, -1) * second
+}
+
 // skewClock steps the time of day of a host or a controller, and later steps it back. Meanwhile the
 // machine may restart, or a host be paused, so that its lanes go to one whose clock is right.
-func (r *run) skewClock(m *machine, rng *rand.Rand, length float64) {
-	ahead := oneOf[int64](rng, 2, 60, 3600, 3*86400) * oneOf[int64](rng, 1, -1) * second
+func (r *run) skewClock(m *machine, ahead int64, how string) {
 	defer r.begin(harmless, fmt.Sprintf("the clock of %s is off by %+d s", m.name, ahead/second))()
 	isHost, index := slices.Contains(r.hosts, m), 0
 	if isHost {
@@ -178,11 +200,11 @@ func (r *run) skewClock(m *machine, rng *rand.Rand, length float64) {
 	}
 	m.setClock(ahead)
 	defer m.setClock(0)
-	sleep(length / 2)
-	if how := oneOf(rng, "", "pause", "restart"); isHost && how != "" {
+	sleep(1.5)
+	if isHost && how != "" {
 		r.keepAway(m, how, 1)
 	} else if how == "restart" {
 		r.hitControl([]*machine{m}, "kill", 0.1)
 	}
-	sleep(length / 2)
+	sleep(1.5)
 }

@@ -31,12 +31,19 @@ func (r *run) markMoment(kinds ...string) (words []string, ok bool) {
 	if !catchUp() {
 		return nil, false
 	}
+	skewOne := func(how string) {
+		if r.options.clocks && r.rng.Intn(3) > 0 {
+			r.skewClock(r.someHosts(1)[0], drawSkew(r.rng), how)
+		}
+	}
+	skewOne("")
 	sleep(4)
 	moment := time.Now().Truncate(time.Millisecond)
 	r.rec.Until = moment.Sub(began).Microseconds()
 	r.begin(harmless, "the moment to go back to")()
 	sleep(3)
 	r.round(kinds, r.rng.Intn(4))
+	skewOne("restart")
 	ok = r.settle(false)
 	r.load.stop()
 	r.load.readBack(r.load.keys, final, "P1")
@@ -53,6 +60,10 @@ func (r *run) restore(words ...string) (string, bool) {
 		must(err == nil, "%v", err)
 		if at := moment.Sub(began).Microseconds(); r.rec.Announced == 0 || at < r.rec.Announced {
 			r.rec.Announced = at
+		}
+		// Promise 7 allows 2 s, and 10 s more for a node that takes no writes.
+		if ok && r.rec.Announced < r.rec.Until-12*second {
+			r.rec.breach("P31", "a restore announced a much earlier moment than the calm one asked for", "%s", found[1])
 		}
 	}
 	return out, ok
