@@ -207,3 +207,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
 - [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
 - [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
+- [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
+- [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.

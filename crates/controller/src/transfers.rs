@@ -20,16 +20,19 @@ pub(crate) struct Transfers {
 
 impl Transfers {
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
-        let filling = map.stripes.iter().filter(|it| it.holders().any(|(_, it)| !it.whole));
+        let filling = map.stripes.iter().filter(|it| it.is_repairing());
         let holders = filling.filter(|stripe| !stripe.halted).flat_map(|stripe| stripe.holders());
         self.filling = holders.map(|(_, holder)| map.members[&holder.node].pod).collect();
     }
 
     pub fn update(&mut self, evidence: &Evidence) {
-        let scrubbing = evidence.heard.iter().filter(|(_, record)| {
-            record.stats.as_ref().is_some_and(|sample| sample.stats.scrub_pending_bytes > 0)
+        // The map shows neither a scrub, nor whether a stand-in still lacks pages.
+        let busy = evidence.heard.iter().filter(|(_, record)| {
+            record.stats.as_ref().is_some_and(|sample| {
+                sample.stats.scrub_pending_bytes > 0 || sample.repaired_bytes > 0
+            })
         });
-        let pods = scrubbing.map(|(&node, _)| evidence.pod(node)).chain(self.filling.clone());
+        let pods = busy.map(|(&node, _)| evidence.pod(node)).chain(self.filling.clone());
         self.seen_at.extend(pods.map(|pod| (pod, evidence.now)));
     }
 

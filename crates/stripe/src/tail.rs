@@ -13,6 +13,7 @@
 
 use std::borrow::Cow;
 
+use probes::{Rule, follows_rule};
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Position};
@@ -49,6 +50,11 @@ impl StreamTail<'_> {
         Position(self.stable.0 + self.deltas.len() as u64)
     }
 
+    /// Of two tails of a lane, the one of higher rank has all that the other's readers were promised.
+    pub(crate) fn rank(&self) -> (Incarnation, Position) {
+        (self.author, self.position())
+    }
+
     pub(crate) fn into_owned(self) -> StreamTail<'static> {
         let own = |UnsavedDelta { length, extents }| UnsavedDelta {
             length,
@@ -66,13 +72,17 @@ impl StreamTail<'_> {
         self.stable = self.stable.max(stable);
     }
 
-    /// The delta that turns a lane with this tail into one with `other`.
+    /// The delta that turns a lane with this tail into one with `other`. [refuse-old-pages]
     pub(crate) fn difference(&self, other: &Self) -> Result<Vec<u8>, StreamGap> {
         let shared = self.stable.max(other.stable);
         let [Some(ours), Some(theirs)] =
             [self, other].map(|it| it.deltas.get((shared.0 - it.stable.0) as usize..))
         else {
-            return Err(StreamGap);
+            return if follows_rule(Rule::RefuseOldPages) {
+                Err(StreamGap)
+            } else {
+                Ok(Vec::new())
+            };
         };
         let common = ours.iter().zip(theirs).take_while(|(a, b)| a == b).count();
         let differing = ours[common..].iter().chain(&theirs[common..]);

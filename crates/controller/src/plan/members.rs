@@ -42,8 +42,8 @@ pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
     let taken: BTreeSet<_> = living.flat_map(|member| exclusive_ports(&member.profile)).collect();
     let is_replaced = |it: &Member| exclusive_ports(&it.profile).any(|port| taken.contains(&port));
     let is_rebuilding = |pod| {
-        let stripes = builder.map.stripes.iter().filter(|stripe| stripe.pod == pod);
-        stripes.flat_map(Stripe::placed).any(|(_, holder)| !holder.whole)
+        let mut stripes = builder.map.stripes.iter().filter(|stripe| stripe.pod == pod);
+        stripes.any(|it| it.incoming.is_none() && it.is_repairing())
     };
     let has_halted = builder.map.stripes.iter().any(|stripe| stripe.halted);
     let has_departed = |node: NodeId, member: &Member| match input.liveness(node) {

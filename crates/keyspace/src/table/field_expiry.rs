@@ -2,7 +2,7 @@
 //!
 //! Like a key's, it is a write: whatever looks a hash up first saves that its due fields are gone.
 //! So no command has to think of expired fields, and no later owner with a slower clock can bring
-//! one back.
+//! one back. A lane that can save nothing rolls that write back, and has witnesses keep the time.
 
 use super::HashTable;
 use crate::block::{HeapRecord, RecordKind, RecordMeta};

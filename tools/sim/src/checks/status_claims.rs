@@ -97,12 +97,11 @@ impl World {
     }
 
     /// The keys whose latest read was refused for want of nodes.
-    /// A halted stripe may also refuse a key that has expired, and a restore names its own slots.
+    /// A restore names its own slots.
     pub fn refused_keys(&self) -> Vec<KeyId> {
         let refused = self.workload.keys.iter().enumerate().filter(|(_, key)| {
             let read = key.calls.iter().rfind(|call| call.op == Op::Get);
-            !key.kind.expires()
-                && read.is_some_and(|it| {
+            read.is_some_and(|it| {
                     matches!(&it.outcome, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"))
                 })
         });

@@ -35,11 +35,6 @@ impl KeyKind {
     pub fn is_member(self) -> bool {
         matches!(self, Self::Field | Self::TimedField | Self::Score | Self::Membership)
     }
-
-    /// Whether reading such a key may have to save an expiry.
-    pub fn expires(self) -> bool {
-        matches!(self, Self::Session | Self::TimedField)
-    }
 }
 
 pub struct KeyUnderTest {

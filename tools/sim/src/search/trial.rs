@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::timeouts::{GIVE_UP_TIMEOUT, REPLACEMENT_TIMEOUT};
+use cluster::timeouts::REPLACEMENT_TIMEOUT;
 use cluster::{ClusterMap, CompressionMode, LaneId, StripeId};
 use controller::AdminRequest;
 use probes::RarePath;
@@ -18,7 +18,7 @@ use tracing::info;
 use super::bounds::{Bounds, FaultKind, Moments, Step};
 use super::record::RecordingClient;
 use crate::actor::{ActorId, NodeAddress, PortKind};
-use crate::checks::{Violation, check_parity, is_short, quiescent_lanes};
+use crate::checks::{Violation, check_parity, is_short, is_too_narrow, quiescent_lanes};
 use crate::fleet::ProcessTable;
 use crate::network::{MachineState, NetworkProfile, SimNetwork};
 use crate::process::SimStore;
@@ -32,12 +32,11 @@ use crate::world::SIGNS_OF_DAMAGE;
 const ROUND: Duration = millis(1);
 /// A stripe that has not changed for this long has settled: the detector would have acted by now.
 const SETTLING_TIME: Duration = REPLACEMENT_TIMEOUT.saturating_add(millis(300));
-/// The next fault comes within this time, even if the stripe never settles. So a history of five faults
-/// ends before a living node can be given up, which is the one exception in the promises.
+/// The next fault comes within this time, even if the stripe never settles.
 const LONGEST_GAP: Duration = millis(1900);
-const _: () = assert!(5 * LONGEST_GAP.as_millis() < GIVE_UP_TIMEOUT.as_millis());
-/// With no spare host, the keys of a dead holder may have to wait until it is given up.
-const RECOVERY_TIMEOUT: Duration = GIVE_UP_TIMEOUT.saturating_add(millis(5000));
+const RECOVERY_TIMEOUT: Duration = millis(15_000);
+/// Once a stripe has settled with at most m machines dead or away, every key is read within this time.
+const READ_TIMEOUT: Duration = millis(1000);
 
 const CONTROLLER: ActorId = ActorId::Controller(0);
 const STRIPE: StripeId = StripeId(0);
@@ -155,11 +154,12 @@ impl Trial {
     /// replaces those, and checks that the stripe is protected again. Returns the rare paths of the run.
     pub fn judge(mut self) -> Result<Vec<RarePath>, Violation> {
         if !self.lasting.is_empty() {
+            self.read_while_away()?;
             self.inject(Fault::Heal);
             self.settle(None)?;
         }
         self.ask(AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 });
-        self.sweep(false)?;
+        self.read_unless_narrow()?;
         std::mem::take(&mut self.killed).into_iter().for_each(|node| self.start(node));
         self.run_to(Self::check_protected)?;
         self.sweep(true)?;
@@ -175,6 +175,39 @@ impl Trial {
             Some(path) => Err(Violation::Damaged(path.name().into())),
             None => Ok(reached),
         }
+    }
+
+    /// Checks that every key can be read in time, if the faults have only taken at most m machines away.
+    fn read_while_away(&mut self) -> Result<(), Violation> {
+        let mut away = BTreeSet::from_iter(self.killed.iter().copied());
+        for fault in &self.lasting {
+            match *fault {
+                Fault::Suspect(node) | Fault::Isolate(node) | Fault::Stop(node) => {
+                    away.insert(node)
+                }
+                _ => return Ok(()),
+            };
+        }
+        let code = self.map().code;
+        if away.len() > code.m.into() || code.k <= code.m {
+            return Ok(());
+        }
+        // A sweep would wait for the probes that former owners still hold.
+        self.run_to(|trial| {
+            let is_idle = trial.client.iter().all(RecordingClient::is_idle);
+            is_idle.then_some(()).ok_or_else(|| "a probe is never answered".into())
+        })?;
+        let start = self.network.now;
+        self.sweep(false)?;
+        if self.network.now - start > READ_TIMEOUT {
+            return Err(Violation::Stuck("some key is read too late".into()));
+        }
+        Ok(())
+    }
+
+    fn read_unless_narrow(&mut self) -> Result<(), Violation> {
+        let map = self.map();
+        if is_too_narrow(map.stripe(STRIPE), &map) { Ok(()) } else { self.sweep(false) }
     }
 
     pub fn run_until(&mut self, time: TrueTime) -> Result<(), Violation> {

@@ -1,0 +1,35 @@
+# A long pause counted as a failure
+
+**How it showed.** On eight hosts at 6+2, two paused for 14 s and one died: 2 to 4% of the keys were lost. With four racks, no number of hosts
+helped. For the first 10 s of any absence, expired keys were unreadable, and so were the last writes of a dead owner beside an absent parity.
+
+**Cause.** With no spare host a stripe can save nothing, since the absent holder would come back without it. But two kinds of read needed a
+write: of a key that has expired, and of a cut's last deltas. So after 10 s a timer dropped the absent holder's layers, and it freed its intact pages.
+
+**Fix.** The timer is gone. What cannot be saved is kept by *witnesses*, the stripe's other holders (`stripe/src/owner/witness.rs`).
+It is Paxos, with the owner's incarnation as the ballot.
+
+|rule|without it|
+|---|---|
+|An owner shows an unsaved cut only once fewer than k places lack it.|A write is shown, and vanishes.|
+|A takeover hears k whole places, and takes the longest tail of the latest author.|The heir and P die, and Q comes back without the write.|
+|A new holder is whole only when every owner has told it its tail and floor.|Rebuilds and moves wear the quorum away.|
+|Beside a vacant parity, owners retract their unsaved writes.|`EXEC` cannot look back, and waits for ever.|
+|A read that meets an expired key has a floor on the time witnessed, with the tail, and runs at that time.|A retracted `PERSIST` comes back, and the key with it.|
+|No owner's time is before its floor.|A slower clock brings the key back.|
+|A witness raises its floor no further than its own clock.|One wrong clock holds the stripe in the future.|
+
+A position or a floor in the map would not do: the map has no room for the deltas, and a store that is set back forgets it.
+
+**Cost.**
+
+- A takeover sends about 4k more small messages. The messages between nodes and a log's header have changed.
+- With no spare host, writes are refused from half a second after a parity falls silent. They used to be held for 1.5 s.
+- Expired keys are not freed while nothing can be saved, and a read of one takes a round trip.
+- If two clocks of a stalled stripe are ahead, its floor is too. Its keys then expire by that time until the clocks reach it.
+- **With k at most m, as at 2+2, k absent holders and no spare host stop reads too**, until one host is back or added. `status` says so.
+  The absent holders are k places, so they must be able to go on by themselves if the others fail. The others cannot tell that from being cut off,
+  and if they served as well, their reads could be stale. One of the two halves must wait, and only waiting here loses nothing. The timer chose the other, and lost data.
+
+**Tests.** `with_no_spare_host_a_paused_node_is_waited_for_however_long`, `a_key_that_expired_with_no_write_stays_gone_under_slower_clocks`,
+and `stripe/tests/races/witnesses.rs`, which plants a breach of each rule. The simulator no longer excuses a node that was given up, or an expired key in a halt.
