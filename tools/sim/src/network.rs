@@ -105,6 +105,8 @@ pub struct SimNetwork {
     ends: Vec<SocketEnd>,
     machines: FxHashMap<ActorId, Machine>,
     stalled_until: FxHashMap<(ActorId, ActorId), TrueTime>,
+    /// Until when a firewall refuses the dials of each path.
+    rejected_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     /// The extra latency of each slow path, and until when it is slow.
     delays: FxHashMap<(ActorId, ActorId), (Duration, TrueTime)>,
     /// The paths that carry nothing until they are released, and the sockets that wait for them.
@@ -130,6 +132,7 @@ impl SimNetwork {
             ends: Vec::new(),
             machines: FxHashMap::default(),
             stalled_until: FxHashMap::default(),
+            rejected_until: FxHashMap::default(),
             delays: FxHashMap::default(),
             held_paths: Vec::new(),
             held_sockets: Vec::new(),
@@ -313,6 +316,15 @@ impl SimNetwork {
         }
     }
 
+    /// Resets the connections between two actors, and refuses their dials until `until`.
+    pub fn reject(&mut self, one: ActorId, other: ActorId, until: TrueTime) {
+        self.reset(one, other);
+        for path in [(one, other), (other, one)] {
+            let rejected = self.rejected_until.entry(path).or_default();
+            *rejected = until.max(*rejected);
+        }
+    }
+
     /// When the stall of the path from one actor to another ends, if there is one.
     pub fn stall_ends(&self, from: ActorId, to: ActorId) -> Option<TrueTime> {
         self.stalled_until.get(&(from, to)).copied().filter(|until| *until > self.now)
@@ -321,7 +333,8 @@ impl SimNetwork {
     /// Whether no path is stalled or slow, and no process paused.
     pub fn is_clear(&self) -> bool {
         let slow_until = self.delays.values().map(|(_, until)| until);
-        self.stalled_until.values().chain(slow_until).all(|&until| until <= self.now)
+        let cut_until = self.stalled_until.values().chain(self.rejected_until.values());
+        cut_until.chain(slow_until).all(|&until| until <= self.now)
             && self.scheduler.paused_until() <= self.now
     }
 
@@ -354,7 +367,8 @@ impl SimNetwork {
                 .events
                 .add(self.now + RETRANSMIT_DELAY, NetworkEvent::Connect { socket, port, give_up });
         }
-        if unheard || self.machine_state(to) == MachineState::Stopped {
+        let is_rejected = self.rejected_until.get(&(from, to)).is_some_and(|&it| self.now < it);
+        if unheard || is_rejected || self.machine_state(to) == MachineState::Stopped {
             let ending = if unheard { CloseReason::Broken } else { CloseReason::Refused };
             self.ends[socket.0].state = SocketState::Ended(ending);
             self.release(socket.other());

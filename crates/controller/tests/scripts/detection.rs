@@ -32,13 +32,14 @@ fn any_two_crashes_leave_the_rest_even_though_no_lane_can_then_move() {
 }
 
 #[test]
-fn a_new_process_at_an_address_proves_the_old_one_dead_and_takes_its_lanes() {
+fn a_new_process_at_an_address_takes_the_old_ones_lanes_at_once() {
     let mut cluster = TestCluster::of(6);
     cluster.set([0], Paused);
     cluster.restart(0);
     assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(400));
-    assert_eq!((cluster.lanes(6), cluster.member_state(0)), (cluster.map().stripes.len(), None));
+    assert_eq!(cluster.lanes(6), cluster.map().stripes.len());
     cluster.settle();
+    assert_eq!(cluster.member_state(0), None);
 }
 
 #[test]

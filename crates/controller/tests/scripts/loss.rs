@@ -17,8 +17,7 @@ fn with_no_spare_node_data_gets_a_stand_in_until_one_joins() {
     let mut cluster = TestCluster::of(6);
     cluster.set([0], Killed);
     cluster.run(ms(1000));
-    let is_short =
-        |it: &Stripe| it.places.iter().any(|it| it.is_none_or(|it| it.stand_in && it.whole));
+    let is_short = |it: &Stripe| it.provisional_places().count() == 1;
     assert!(cluster.map().stripes.iter().all(is_short));
     assert_eq!((cluster.status().health, cluster.status().slack), (Health::Degraded, 1));
 

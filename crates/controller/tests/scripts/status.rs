@@ -159,10 +159,12 @@ fn nodes_that_are_back_while_the_store_is_down_are_not_called_away() {
 fn no_node_is_asked_for_while_a_free_one_waits_for_a_rebuild() {
     let mut cluster = TestCluster::of(6);
     cluster.hold_rebuilds(true);
-    cluster.set([0], Killed);
+    cluster.set([0], Paused);
     cluster.run(ms(20_000));
     assert!(cluster.status().summary.contains("add a node"), "{}", cluster.status().summary);
-    cluster.join();
+    // Stand-ins with no layers below them are rebuilt before they are moved.
+    cluster.nodes[0].pages.clear();
+    cluster.set([0], Running);
     cluster.run(ms(2000));
     let ClusterStatus { health, summary, .. } = cluster.status();
     assert!(health == Health::Degraded && summary.starts_with("A host is free"), "{summary}");

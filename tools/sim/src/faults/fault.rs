@@ -25,6 +25,8 @@ pub enum Fault {
     Pause(Vec<ActorId>, Duration),
     /// Delays everything that any actor in the first list sends to any in the second.
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
+    /// A firewall between the two lists resets their connections, and refuses new ones.
+    Reject(Vec<ActorId>, Vec<ActorId>, Duration),
     /// Adds the first duration to the latency from any actor in the first list to any in the second.
     Delay(Vec<ActorId>, Vec<ActorId>, Duration, Duration),
     /// Has every controller take a node for unreachable, whatever the evidence.
@@ -79,6 +81,12 @@ impl World {
             Fault::Stall(senders, receivers, span) => {
                 for from in senders {
                     receivers.iter().for_each(|&to| self.network.stall(from, to, ends(span)));
+                }
+            }
+            Fault::Reject(ones, others, span) => {
+                for one in ones {
+                    let others = others.iter().filter(|&&other| other != one);
+                    others.for_each(|&other| self.network.reject(one, other, ends(span)));
                 }
             }
             Fault::Delay(senders, receivers, delay, span) => {
