@@ -36,8 +36,7 @@ pub enum ScriptedScenario {
     /// A halted owner retracts a write that its parities hold. The store accepts no swap until the
     /// halt is over and the owner is due for replacement.
     ReplaceAfterHalt,
-    /// A new owner's cut reaches only the parity that has nothing to undo. The owner then writes,
-    /// and dies.
+    /// A new owner's cut reaches only the parity that it came from. Clients read, and then both die.
     HalfCut,
     /// A new parity is filled from pages with writes that the other parity lacks. Their owner dies.
     UnsavedFold,
@@ -217,15 +216,16 @@ impl ScriptedScenario {
                 script.load_burst(Duration::ZERO, 40);
             }
             Self::HalfCut => {
-                // Delaying the fence leaves the successor no time to notice that the other parity
+                // Delaying the fence leaves the successor no time to notice that the parity
                 // is silent.
                 let held_up = millis(150) + script.rng.within(millis(200));
                 script.now(Fault::Stall(vec![roles.parities[0]], vec![heir], held_up));
                 script.at(
                     millis(130),
-                    Fault::Stall(vec![heir], vec![roles.parities[1]], millis(600)),
+                    Fault::Stall(vec![heir], vec![roles.parities[0]], millis(600)),
                 );
-                die_after_first_writes(heir, script);
+                let death = die_after_first_writes(heir, script);
+                script.at(death, Fault::End(roles.parities[1], MachineState::Stopped));
             }
             Self::StaleResidual => {
                 // Otherwise clients' requests would get the sibling's pages decoded at once.
@@ -312,10 +312,12 @@ fn halt(roles: &ScenarioRoles, whole_run: Duration, script: &mut FaultScript<'_>
     script.at(wake, Fault::FreezeStore(frozen));
 }
 
-fn die_after_first_writes(heir: ActorId, script: &mut FaultScript<'_>) {
+/// Returns when the heir dies.
+fn die_after_first_writes(heir: ActorId, script: &mut FaultScript<'_>) -> Duration {
     script.load_burst(millis(320), 40);
     let death = millis(390) + script.rng.within(millis(100));
     script.at(death, Fault::End(heir, MachineState::Stopped));
+    death
 }
 
 fn owner_of(lane: LaneId, map: &ClusterMap) -> ActorId {
