@@ -210,3 +210,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
 - [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
 - [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
+- [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.

@@ -42,6 +42,24 @@ fn a_cut_that_was_shown_outlives_the_heir_and_the_only_parity_that_had_it() {
 }
 
 #[test]
+fn a_cut_is_not_shown_while_only_the_parity_that_it_came_from_has_it() {
+    needs(Rule::CutConfirmed, || {
+        let mut stripe = TestStripe::new();
+        stripe.stall(0, NODE_Q);
+        stripe.write(0, 10, &[9]).unwrap();
+        stripe.deliver();
+        stripe.stall(HEIR, NODE_Q);
+        stripe.replace(&[0]);
+        assert!(stripe.deliver_one(HEIR, NODE_Q), "the fence");
+        stripe.deliver();
+        let is_shown = stripe.owner(HEIR).is_serving() && stripe.owner(HEIR).shown().0 > 1;
+
+        stripe.replace(&[0, P]);
+        !is_shown || stripe.read(0, 10) == 9
+    });
+}
+
+#[test]
 fn a_cut_is_not_shown_while_k_places_lack_it() {
     needs(Rule::WitnessQuorum, || {
         let mut stripe = with_a_torn_write();
