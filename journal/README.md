@@ -211,3 +211,13 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
 - [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
 - [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
+- [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
+- [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
+- [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.
+- [211 A flip in a log's header was never found](211-a-flip-in-a-logs-header.md). Each tick checks the header, and mends it.
+- [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
+- [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.
+- [222 A flip during a transaction was sealed in](222-a-flip-in-a-transaction-was-sealed-in.md). The commit verifies its pages once more.
+- [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
+- [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
+- [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.

@@ -1,6 +1,8 @@
 //! The names of a lane's three files in a state directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -15,6 +17,34 @@ impl LaneFiles {
     pub fn remove(self) {
         remove_files(&self.0);
     }
+}
+
+/// The files that a state directory has at one moment, by name, with their inodes. The default is of a
+/// directory from which a restart would recover nothing.
+#[derive(Default)]
+pub struct DirListing(BTreeMap<OsString, u64>);
+
+impl DirListing {
+    pub(crate) fn of(path: &Path) -> io::Result<Self> {
+        let entries = fs::read_dir(path)?.map(|entry| entry.map(|it| (it.file_name(), it.ino())));
+        entries.collect::<Result<_, _>>().map(Self)
+    }
+
+    pub(crate) fn inode(&self, name: &str) -> Option<u64> {
+        self.0.get(std::ffi::OsStr::new(name)).copied()
+    }
+
+    /// The id that a lane's files have now, unless one is missing.
+    pub(crate) fn file_id(&self, files: &LaneFiles) -> Option<u64> {
+        let stem = files.0.file_name()?.to_str()?;
+        let inode = |extension| self.inode(&format!("{stem}.{extension}"));
+        Some(file_id([inode("pages")?, inode("sums")?, inode("log")?]))
+    }
+}
+
+/// A hash of the inodes of a lane's pages, checksums and log. It changes if any is replaced by a copy.
+pub fn file_id(inodes: [u64; 3]) -> u64 {
+    inodes.into_iter().fold(0, |id: u64, inode| id.rotate_left(21) ^ inode)
 }
 
 /// The numbers of the lanes that have any file in a directory.

@@ -10,17 +10,20 @@ use cluster::{ClusterMap, MapVersion, NodeId};
 /// place that counted on one is then rebuilt.
 const MAX_TENANTS: usize = 31;
 
-/// Invariant: every lane that a map up to `version` gave to one of `nodes` has been begun here.
+/// Invariant: every lane that a map up to `begun` gave to one of `nodes` has been begun here, and no
+/// later one has taken a message.
 #[derive(Clone, Copy)]
 pub struct Tenancy {
     version: MapVersion,
+    /// It lags behind `version` only while a new lane's files have no room.
+    begun: MapVersion,
     /// This node's id and its earlier ones, in this process or on its directory, the latest first.
     nodes: [NodeId; MAX_TENANTS],
 }
 
 impl Tenancy {
     pub fn new(node: NodeId) -> Self {
-        Self { version: MapVersion(0), nodes: [node; MAX_TENANTS] }
+        Self { version: MapVersion(0), begun: MapVersion(0), nodes: [node; MAX_TENANTS] }
     }
 
     /// The present node.
@@ -43,6 +46,22 @@ impl Tenancy {
         self.version = self.version.max(version);
     }
 
+    /// Notes that every lane so far has been begun, in its files if it has any. Returns whether that is news.
+    pub fn note_all_begun(&mut self) -> bool {
+        std::mem::replace(&mut self.begun, self.version) != self.version
+    }
+
+    /// Whether a restart would take the lane of this origin for one that was never begun.
+    #[inline]
+    pub fn is_unrecorded(&self, origin: MapVersion) -> bool {
+        origin > self.begun
+    }
+
+    /// Whether the files of some lane were still without room when this was last saved.
+    pub fn has_unrecorded_lanes(&self) -> bool {
+        self.begun < self.version
+    }
+
     /// Whether `map` includes every version that has been followed here.
     pub fn is_continued_by(&self, map: &ClusterMap) -> bool {
         self.version == MapVersion(0) || map.history.includes(self.version)
@@ -50,17 +69,18 @@ impl Tenancy {
 
     /// Whether the lane that `node` was given in version `origin` is ours, and has never been begun.
     pub fn has_missed(&self, node: NodeId, origin: MapVersion) -> bool {
-        origin > self.version && self.nodes.contains(&node)
+        self.is_unrecorded(origin) && self.nodes.contains(&node)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let words = [self.version.0].into_iter().chain(self.nodes.map(|node| node.0));
+        let words = [self.version.0, self.begun.0].into_iter().chain(self.nodes.map(|node| node.0));
         words.flat_map(u64::to_le_bytes).collect()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (version, nodes) = bytes.as_chunks().0.split_first()?;
+        let (versions, nodes) = bytes.as_chunks().0.split_first_chunk()?;
+        let [version, begun] = versions.map(u64::from_le_bytes).map(MapVersion);
         let nodes = <[_; MAX_TENANTS]>::try_from(nodes).ok()?.map(u64::from_le_bytes).map(NodeId);
-        Some(Self { version: MapVersion(u64::from_le_bytes(*version)), nodes })
+        Some(Self { version, begun, nodes })
     }
 }

@@ -19,12 +19,19 @@ impl LogSpace {
     /// Allocates `size` bytes, and returns their offset.
     #[inline]
     pub fn allocate(&mut self, size: usize) -> usize {
+        let offset = self.first_fit(size);
+        self.occupy(offset..offset + size);
+        offset
+    }
+
+    /// The offset that [`Self::allocate`] would return.
+    #[inline]
+    pub fn first_fit(&self, size: usize) -> usize {
         let units = size.div_ceil(UNIT_BYTES);
         let mut start = self.next(0, false).unwrap_or(64 * self.words.len());
         while let Some(used) = self.next(start, true).filter(|&used| used < start + units) {
             start = self.next(used, false).unwrap_or(64 * self.words.len());
         }
-        self.occupy(start * UNIT_BYTES..start * UNIT_BYTES + size);
         start * UNIT_BYTES
     }
 

@@ -12,32 +12,41 @@
 //! batches from the id of the change, so the log fits only the lane and the moment that it was for.
 
 use super::file::hash;
+use crate::Geometry;
 use crate::delta::{self, Extent, PlaneRange};
 use crate::pages::LanePages;
-use crate::region::{FileRegion, MemoryRegion, publish_word};
+use crate::region::{FileRegion, MemoryRegion, Need, publish_word};
 
 const HEADER_BYTES: usize = 8;
 const SIZE_BYTES: usize = 4;
-/// The file keeps this much room between changes, and a tick frees any more.
-const KEPT_BYTES: usize = 64 << 10;
 
 /// A node's undo log. The default is for a node with no state directory, which never uses it.
 pub struct UndoLog {
     region: MemoryRegion,
     end: usize,
     checksum: u32,
+    /// The file always has this much room, and a tick frees any more.
+    kept_bytes: usize,
 }
 
 impl Default for UndoLog {
     fn default() -> Self {
-        Self { region: MemoryRegion::Heap(Vec::new()), end: 0, checksum: 0 }
+        Self { region: MemoryRegion::Heap(Vec::new()), end: 0, checksum: 0, kept_bytes: 0 }
     }
 }
 
 impl UndoLog {
-    /// Takes over a file whose contents are no longer needed.
-    pub(crate) fn in_file(file: FileRegion) -> Self {
-        Self { region: MemoryRegion::File(file), ..Self::default() }
+    /// Takes over a file whose contents are no longer needed, if it can have room for a span of pages.
+    /// Decodes, fills and scrubs then need not ask for any.
+    pub(crate) fn in_file(file: FileRegion, geometry: &Geometry) -> Option<Self> {
+        let span_bytes = geometry.bytes_of(geometry.background_span_pages) as usize;
+        let (mut region, kept_bytes) = (MemoryRegion::File(file), span_bytes + span_bytes / 2);
+        let is_allocated = region.try_allocate(0..region.bytes().len(), Need::Vital);
+        (is_allocated && region.try_extend_to(kept_bytes)).then(|| Self {
+            region,
+            kept_bytes,
+            ..Self::default()
+        })
     }
 
     /// The memory that the log takes.
@@ -47,10 +56,17 @@ impl UndoLog {
 
     /// Frees the room that a large change left, and returns to the file if the log has spilled.
     pub fn tick(&mut self) {
-        if self.size_bytes() > KEPT_BYTES {
-            self.region.truncate(KEPT_BYTES);
+        if self.size_bytes() > self.kept_bytes {
+            self.region.truncate(self.kept_bytes);
         }
         self.region.write_back();
+    }
+
+    /// Makes room for a batch of `bytes`, in the change that `is_begun` or in a new one.
+    #[inline]
+    pub(crate) fn make_room(&mut self, bytes: usize, is_begun: bool) -> bool {
+        let start = if is_begun { self.end } else { HEADER_BYTES };
+        self.region.try_extend_to(start + SIZE_BYTES + bytes)
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use probes::{RarePath, reach};
 
 use super::{Owner, TxnError};
 use crate::message::ToFollower;
+use crate::region::Need;
 use crate::{HolderId, LaneIo, LaneMessage};
 
 /// The memory that one follower has reserved for this lane.
@@ -99,7 +100,7 @@ impl Owner {
         let reserved = self.reserved_bytes();
         let granted = io.reserve(reserved, bytes.max(reserved));
         self.reserved_bytes =
-            if self.pages.reserve(self.length, granted) { granted } else { reserved };
+            if self.pages.reserve(self.length, granted, Need::Growth) { granted } else { reserved };
         self.space_refused = self.reserved_bytes < bytes;
         let bytes = bytes.min(self.reserved_bytes);
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {

@@ -16,6 +16,7 @@ use crate::LaneIo;
 use crate::geometry::PageSpan;
 use crate::log::ALL_PAGES;
 use crate::pages::{PageBuf, PageSlice, checksum_range};
+use crate::region::Need;
 
 pub struct Residual {
     /// The parity's row in the code's matrix: its place minus k.
@@ -100,7 +101,13 @@ impl Owner {
     /// Installs those of the `pages` in `buf` that match their checksums, and returns their mask.
     pub(super) fn install_pages(&mut self, buf: &PageBuf, pages: u64, io: &mut dyn LaneIo) -> u64 {
         let span = buf.span();
-        self.pages.populate(span);
+        let within = PageSpan {
+            count: span.count.min(self.pages.count().saturating_sub(span.first)),
+            ..span
+        };
+        if self.pages.reserve_span(within, Need::Growth) {
+            self.pages.populate(span);
+        }
         // With its old checksum a page stays absent after a kill, whatever its bytes are.
         let checksums = span.pages_in(pages).map(checksum_range);
         self.log.save_old_bytes(checksums, &mut self.pages, &mut io.shared_buffers().undo);
@@ -120,9 +127,14 @@ impl Owner {
             reach(RarePath::DecodedPageCorrupt);
             return false;
         }
+        self.fetches.record_installed(page);
+        if !self.pages.has_room_for(page) {
+            self.cache_page(slice);
+            return true;
+        }
         self.pages.overwrite(slice);
         self.absent.remove(page);
-        self.fetches.record_installed(page);
+        self.cached.remove(&page);
         self.repaired_pages += 1;
         true
     }

@@ -78,9 +78,8 @@ impl Parity {
         // To read pages that no delta has reached would fault them in, only to find zeros.
         let is_zero = purpose == ScratchPurpose::Fill
             && self.log.seam().is_some_and(|seam| seam.changed.mask(span) == 0);
-        let written = PageSpan { count: if is_zero { 0 } else { span.count }, ..span };
-        self.pages.allocate(written);
-        let pages = PageBuf::new(*self.pages.geometry(), span, self.pages.slice(written));
+        let geometry = *self.pages.geometry();
+        let pages = if is_zero { PageBuf::zeros(geometry, span) } else { self.pages.copy(span) };
         let absent = vec![0; self.config.k()];
         self.scratches.push(Scratch { id, purpose, pages, awaited, absent });
     }

@@ -1,12 +1,14 @@
 //! Zeroed memory that grows without moving, and returns pages to the kernel when it shrinks.
 
 mod file;
+mod space;
 
 use std::ops::Range;
 
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
-pub use self::file::{FileRegion, FileUsage, publish_word};
+pub use self::file::{FileRegion, publish_word};
+pub use self::space::{DirSpace, Need, fallocate};
 
 /// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
 const MAX_HEAP_BYTES: usize = 1 << 20;
@@ -103,6 +105,37 @@ impl MemoryRegion {
         }
     }
 
+    /// Like [`Self::allocate`], but returns false rather than spill for lack of room.
+    #[inline]
+    pub fn try_allocate(&mut self, range: Range<usize>, need: Need) -> bool {
+        match self {
+            Self::File(file) => file.try_allocate(range, need),
+            _ => true,
+        }
+    }
+
+    /// Whether a range needs no [`Self::allocate`].
+    #[inline]
+    pub fn has_allocated(&self, range: Range<usize>) -> bool {
+        match self {
+            Self::File(file) => file.has_allocated(range),
+            _ => true,
+        }
+    }
+
+    /// Like [`Self::extend_to`], but returns false rather than spill for lack of room.
+    #[inline]
+    pub fn try_extend_to(&mut self, end: usize) -> bool {
+        end <= self.bytes().len() || self.try_extend(end)
+    }
+
+    #[cold]
+    fn try_extend(&mut self, end: usize) -> bool {
+        let sizes = [(self.ample_length(end), Need::Growth), (self.round_up(end), Need::Change)];
+        let fitting = sizes.into_iter().find(|&(to, need)| self.try_allocate(0..to, need));
+        fitting.inspect(|&(to, _)| self.grow(to)).is_some()
+    }
+
     /// Makes a log at least `end` bytes long, with all of it safe to touch.
     #[inline]
     pub fn extend_to(&mut self, end: usize) {
@@ -111,11 +144,21 @@ impl MemoryRegion {
         }
     }
 
-    /// Growing a file takes two system calls, so a log grows by a half, within limits.
     #[cold]
     fn extend(&mut self, end: usize) {
+        if !self.try_extend(end) {
+            self.grow(self.round_up(end));
+        }
+    }
+
+    /// Growing a file takes two system calls, so a log grows by a half, within limits.
+    fn ample_length(&self, end: usize) -> usize {
         let length = self.bytes().len();
-        let to = self.round_up(end.max(length + (length / 2).min(MAX_LOG_GROWTH_BYTES)));
+        self.round_up(end.max(length + (length / 2).min(MAX_LOG_GROWTH_BYTES)))
+    }
+
+    fn grow(&mut self, to: usize) {
+        let length = self.bytes().len();
         if let Self::Heap(bytes) = self {
             bytes.reserve_exact(to - length);
         }

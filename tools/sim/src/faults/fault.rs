@@ -8,7 +8,7 @@ use tracing::info;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::network::MachineState;
-use crate::state_dirs::Tampering;
+use crate::state_dirs::{Filler, Tampering};
 use crate::world::World;
 
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub enum Fault {
     StopForRestart(NodeAddress),
     CopyStateDir(NodeAddress),
     Tamper(NodeAddress, Tampering),
+    /// Another program fills a node's tmpfs, or with `None` gives its room back.
+    FillTmpfs(NodeAddress, Option<Filler>),
     Pause(Vec<ActorId>, Duration),
     /// Delays everything that any actor in the first list sends to any in the second.
     Stall(Vec<ActorId>, Vec<ActorId>, Duration),
@@ -68,9 +70,12 @@ impl World {
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {
-                self.rolled_back |= tampering == Tampering::OverwriteLanesWithCopy;
+                self.rolled_back |= tampering == Tampering::ForgeOldLanes;
                 self.flipped |= self.processes.tamper(node_address, tampering)
                     && tampering == Tampering::ScribbleOnPages;
+            }
+            Fault::FillTmpfs(node_address, filler) => {
+                self.processes.state_dirs.fill(node_address, filler)
             }
             Fault::Start(actor) => self.processes.start(actor, &mut self.network),
             Fault::Pause(actors, span) => {
@@ -126,6 +131,9 @@ impl World {
                 self.processes.loses_memory(power) && is_needed(node_address)
             }
             Fault::Tamper(node_address, _) => is_needed(node_address),
+            Fault::FillTmpfs(node_address, Some(_)) => {
+                !self.processes.nodes.contains_key(&node_address)
+            }
             Fault::KillMidTurn(_) | Fault::StopForRestart(_) | Fault::CopyStateDir(_) => {
                 !self.scenario.keeps_lanes
             }
@@ -144,7 +152,9 @@ impl World {
         let Some(length) = view.map(|view| view.length).filter(|length| *length > 0) else {
             return;
         };
-        let bit = self.rng.between(0, length * 8 - 1) as u64;
+        // The bits beyond the lane's stand for those of its checksums.
+        let skipped = if self.rng.chance(0.3) { length * 8 } else { 0 };
+        let bit = (skipped + self.rng.between(0, length * 8 - 1)) as u64;
         info!("bit {bit} flips at {node_address:?}");
         self.flipped = true;
         #[cfg(debug_assertions)]

@@ -101,7 +101,7 @@ impl ScriptedScenario {
         Self::StaleResidual,
         Self::ReplacedParityAsks,
         Self::DroppedNodeReturns,
-        Self::TamperedRestart(Tampering::OverwriteLanesWithCopy),
+        Self::TamperedRestart(Tampering::ForgeOldLanes),
         Self::TamperedRestart(Tampering::OverwritePagesWithCopy),
         Self::TamperedRestart(Tampering::ScribbleOnPages),
     ];

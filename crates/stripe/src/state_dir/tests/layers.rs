@@ -5,7 +5,7 @@ use crate::{CatchUp, RepairScope, SpanAllowance};
 
 impl MirroredLane {
     /// Gives one of the two places to an heir, and freezes its former holder.
-    fn replace(&mut self, place: u8, dir: &mut StateDir) -> DormantLane {
+    pub(super) fn replace(&mut self, place: u8, dir: &mut StateDir) -> DormantLane {
         let heir = HolderId { node: 2, place, incarnation: Incarnation(7) };
         let mut config = StripeConfig { epoch: Epoch(7), ..config(OWNER) };
         let entry = HolderEntry { id: heir, contents: Contents::Filling };
@@ -24,7 +24,7 @@ impl MirroredLane {
     }
 
     /// Decodes or fills one more span.
-    fn repair_a_little(&mut self) {
+    pub(super) fn repair_a_little(&mut self) {
         let span = SpanAllowance::full_spans(1, &Geometry::MINIATURE);
         self.owner.start_rebuild_decodes(RepairScope::All, span, &mut self.io);
         self.parity.start_fills(RepairScope::All, span, &mut self.io);
@@ -37,8 +37,14 @@ impl MirroredLane {
 
 /// Opens the directory as `snapshot` has it, and has the former holder of `place` take its heir in.
 fn restart_and_return(snapshot: &Snapshot, path: &Path, place: u8) -> DormantLane {
-    snapshot.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    let (mut dir, recovered) = StateDir::open(path, GEOMETRY, BOOT).unwrap();
+    snapshot.put_back(path);
+    return_in(StateDir::open(path, GEOMETRY, BOOT).unwrap(), place)
+}
+
+pub(super) fn return_in(
+    (mut dir, recovered): (StateDir, RecoveredLanes),
+    place: u8,
+) -> DormantLane {
     let lanes = recovered.lanes.into_iter().filter(|(label, _)| label.place == place);
     let [(_, mut base), (_, mut heir)] =
         Vec::from_iter(lanes).try_into().ok().expect("both are kept");

@@ -1,0 +1,195 @@
+//! How a node shares out its tmpfs, and what it does with a message that its files have no room for.
+//!
+//! A follower cannot refuse a delta, but it can be late. So such a message waits here in private memory,
+//! with all that follows it between the same two holders, exactly as if the network were slow. Nothing is
+//! acknowledged that the files lack, and the owner is told to refuse further writes. [room-first]
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId};
+use probes::{RarePath, reach};
+use stripe::{HolderId, LaneIo, LaneMessage};
+
+use super::Lanes;
+use super::held::LaneRole;
+use super::io::NodeLaneIo;
+use crate::limits::NodeLimits;
+use crate::transport::{Envelope, PeerMessage};
+
+/// Growth leaves this much of a node's part of its tmpfs for logs, or a sixteenth if that is less.
+const LOG_HEADROOM_BYTES: u64 = 32 << 20;
+/// A size for which [`NodeLimits::growth`] loses nothing to rounding.
+const NOMINAL_BYTES: u64 = 1 << 36;
+
+/// How much of its tmpfs a node lets writes fill. Like `--memory`, that leaves room to rebuild others' lanes.
+#[derive(Clone, Copy)]
+pub struct TmpfsShare {
+    /// The nodes of this host, which are taken to share the free space.
+    nodes: u64,
+    fillable: f64,
+}
+
+impl TmpfsShare {
+    pub const ALL: Self = Self { nodes: 1, fillable: 1.0 };
+
+    pub fn of(map: &ClusterMap, node: NodeId, limits: NodeLimits) -> Self {
+        let Some(me) = map.members.get(&node) else { return Self::ALL };
+        let is_here =
+            |node| map.members.get(&node).is_some_and(|it| it.profile.host == me.profile.host);
+        let neighbours =
+            map.members.iter().filter(|&(&id, it)| it.state == MemberState::Up && is_here(id));
+        let (mut held, mut inheritable) = (0_u32, 0_u32);
+        for stripe in map.stripes.iter().filter(|stripe| stripe.pod == me.pod) {
+            held += u32::from(stripe.holders().any(|(_, it)| it.node == node));
+            inheritable += u32::from(!stripe.holders().any(|(_, it)| is_here(it.node)));
+        }
+        let growth = NodeLimits { lane_bytes: Some(NOMINAL_BYTES), ..limits }.growth(map, node);
+        // A host takes no second lane of a stripe, so it needs no room for one.
+        let least = f64::from(held.max(1)) / f64::from(held.max(1) + inheritable);
+        let fillable = (growth.total_bytes as f64 / NOMINAL_BYTES as f64).max(least);
+        Self { nodes: neighbours.count().max(1) as u64, fillable }
+    }
+
+    /// How far the lanes may grow by writes.
+    pub fn limit_bytes(self, used_bytes: u64, free_bytes: u64) -> u64 {
+        let part_bytes = used_bytes + free_bytes / self.nodes;
+        ((part_bytes - LOG_HEADROOM_BYTES.min(part_bytes / 16)) as f64 * self.fillable) as u64
+    }
+}
+
+/// The messages that wait for room, by the lane that they are for, and by the node, place and incarnation
+/// of their sender. Each queue is bounded by what its sender may have unanswered.
+#[derive(Default)]
+pub struct AwaitingRoom(BTreeMap<(LaneId, Sender), WaitingStream>);
+
+type Sender = (NodeId, u8, u64);
+
+#[derive(Default)]
+struct WaitingStream {
+    messages: VecDeque<Box<[u8]>>,
+    /// Whether the first is a delta, so that the stream has been aligned.
+    is_aligned: bool,
+}
+
+impl AwaitingRoom {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.values().flat_map(|stream| &stream.messages).map(|it| it.len()).sum()
+    }
+}
+
+impl Lanes {
+    /// Handles a message while some wait for room, or after it has found none.
+    #[cold]
+    pub(super) fn handle_message_without_room(
+        &mut self,
+        (peer, envelope): (NodeId, Envelope),
+        message: LaneMessage<'_>,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
+        let id = LaneId { stripe: envelope.stripe, place: envelope.to.place };
+        let (from, key) = (
+            envelope.from.on_node(peer.0),
+            (id, (peer, envelope.from.place, envelope.from.incarnation)),
+        );
+        let mark = message.stable_mark();
+        let waiting = self.awaiting_room.0.get(&key);
+        let is_aligned = waiting.is_none_or(|it| it.is_aligned);
+        if waiting.is_none() && self.make_room_for(from, envelope, &message) {
+            self.deliver(from, envelope, message, map, now);
+        } else {
+            // The mark goes ahead, since the deltas below it may be what fills the log.
+            let mark = mark.filter(|_| is_aligned);
+            mark.into_iter().for_each(|mark| self.deliver(from, envelope, mark, map, now));
+            let mut bytes = Vec::new();
+            PeerMessage::Lane(envelope, message).encode(self.outbox().protocol(peer), &mut bytes);
+            self.awaiting_room.0.entry(key).or_default().messages.push_back(bytes.into());
+        }
+        self.retry_waiting(Some(id), map, now);
+    }
+
+    /// Delivers the messages that there is room for now: those of one lane, or all.
+    pub(super) fn retry_waiting(&mut self, only: Option<LaneId>, map: &ClusterMap, now: MonoTime) {
+        let keys = self.awaiting_room.0.keys().filter(|(id, _)| only.is_none_or(|it| it == *id));
+        for key @ (_, (peer, ..)) in Vec::from_iter(keys.copied()) {
+            let mut stream = self.awaiting_room.0.remove(&key).expect("it was listed");
+            while let Some(bytes) = stream.messages.front().filter(|_| self.outbox().has_peer(peer))
+            {
+                let decoded =
+                    PeerMessage::decode_first(&mut &**bytes, self.outbox().protocol(peer));
+                let Ok((PeerMessage::Lane(envelope, message), _)) = decoded else {
+                    unreachable!("it was encoded here");
+                };
+                let from = envelope.from.on_node(peer.0);
+                if !self.make_room_for(from, envelope, &message) {
+                    let notice = message.notice_of_no_room();
+                    if !std::mem::replace(&mut stream.is_aligned, notice.is_some()) {
+                        reach(RarePath::MessageAwaitedRoom);
+                        let envelope = Envelope { from: envelope.to, ..envelope };
+                        let io = &mut NodeLaneIo { envelope, resources: &mut self.table.resources };
+                        notice.iter().for_each(|notice| io.send(from, notice));
+                    }
+                    self.awaiting_room.0.insert(key, stream);
+                    break;
+                }
+                self.deliver(from, envelope, message, map, now);
+                stream.messages.pop_front();
+                stream.is_aligned = false;
+            }
+        }
+    }
+
+    /// Makes room for what a message would change in the lane that it is for.
+    #[inline]
+    pub(super) fn make_room_for(
+        &mut self,
+        from: HolderId,
+        envelope: Envelope,
+        message: &LaneMessage<'_>,
+    ) -> bool {
+        if self.table.state_dir.is_none() {
+            return true;
+        }
+        let id = LaneId { stripe: envelope.stripe, place: envelope.to.place };
+        let undo = &mut self.table.resources.buffers.undo;
+        match self.table.held.get_mut(&id).filter(|it| it.envelope.from == envelope.to) {
+            Some(lane) if self.table.tenancy.is_unrecorded(lane.origin) => false,
+            Some(lane) => match &mut lane.role {
+                LaneRole::Data(data) => data.owner.make_room_for(from, message, undo),
+                LaneRole::Parity(parity) => parity.make_room_for(from, message, undo),
+            },
+            None => self.table.dormant.copies_mut(id).all(|(_, kept)| {
+                kept.returning.as_ref().is_none_or(|it| it.envelope.from != envelope.to)
+                    || kept.lane.make_room_for(message, undo)
+            }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::samples;
+
+    use super::*;
+
+    #[test]
+    fn a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit() {
+        let limit_bytes = |map: ClusterMap, used_bytes| {
+            let node = map.stripes[0].places[0].unwrap().node;
+            TmpfsShare::of(&map, node, NodeLimits::real(None))
+                .limit_bytes(used_bytes, (1 << 30) - used_bytes)
+        };
+        for used_bytes in [0, 500 << 20, 1 << 30] {
+            assert!(
+                (600 << 20..(1 << 30) * 8 / 10)
+                    .contains(&limit_bytes(samples::map(10, 40), used_bytes))
+            );
+        }
+        assert_eq!(limit_bytes(samples::map(10, 1), 0), (1 << 30) - LOG_HEADROOM_BYTES);
+    }
+}

@@ -1,0 +1,101 @@
+//! How often each lane has been committed, kept a second time outside the lane's own files.
+//!
+//! Old files that are written back in place keep their inodes, and agree with each other. Only
+//! something outside them can tell that they lack later commits. So a commit is counted in the log, and
+//! then in a slot of the directory's clock file, before anything is acknowledged. [count-commits]
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use memmap2::{MmapOptions, MmapRaw};
+
+use crate::region::{DirSpace, Need, fallocate};
+
+const SLOT_BYTES: usize = size_of::<u64>();
+/// Several layers of every stripe that a cluster can have.
+const MAX_SLOTS: usize = 1 << 17;
+
+/// The counts of one directory.
+#[derive(Clone)]
+pub struct CommitCounts(Arc<Table>);
+
+struct Table {
+    file: File,
+    map: MmapRaw,
+    taken: Mutex<BTreeSet<u32>>,
+}
+
+/// One lane's slot.
+pub struct CommitCount {
+    counts: CommitCounts,
+    slot: u32,
+}
+
+impl CommitCounts {
+    pub fn open(file: File) -> io::Result<Self> {
+        let map = MmapOptions::new().len(MAX_SLOTS * SLOT_BYTES).map_raw(&file)?;
+        Ok(Self(Arc::new(Table { file, map, taken: Mutex::default() })))
+    }
+
+    /// A slot that no lane has.
+    pub fn take_free(&self, space: &DirSpace) -> Option<CommitCount> {
+        let taken = self.taken();
+        let slot = (0..).zip(taken.iter()).take_while(|&(free, &it)| free == it).count();
+        drop(taken);
+        self.take(slot as u32, space)
+    }
+
+    /// The slot that a recovered lane names, if the file has it and no other lane does.
+    pub fn take_recovered(&self, slot: u32, space: &DirSpace) -> Option<CommitCount> {
+        let has_slot = u64::from(slot) * (SLOT_BYTES as u64) < self.0.file.metadata().ok()?.len();
+        self.take(slot, space).filter(|_| has_slot)
+    }
+
+    fn take(&self, slot: u32, space: &DirSpace) -> Option<CommitCount> {
+        let chunk_bytes = rustix::param::page_size() as u64;
+        let start = u64::from(slot) * SLOT_BYTES as u64 / chunk_bytes * chunk_bytes;
+        let allocate = || fallocate(&self.0.file, start, chunk_bytes);
+        let is_taken = (slot as usize) < MAX_SLOTS
+            && (allocate() || space.allocate(chunk_bytes, Need::Vital, allocate))
+            && self.taken().insert(slot);
+        is_taken.then(|| CommitCount { counts: self.clone(), slot })
+    }
+
+    fn taken(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.0.taken.lock().expect("a panic ends the node")
+    }
+}
+
+impl CommitCount {
+    pub fn slot(&self) -> u32 {
+        self.slot
+    }
+
+    #[inline]
+    pub fn get(&self) -> u64 {
+        self.word().load(Ordering::Relaxed)
+    }
+
+    /// The store is ordered after every earlier one.
+    #[inline]
+    pub fn set(&self, count: u64) {
+        self.word().store(count, Ordering::Release);
+    }
+
+    #[inline]
+    #[allow(unsafe_code)]
+    fn word(&self) -> &AtomicU64 {
+        // SAFETY: the slot is aligned, lies within the mapping that `counts` keeps, and has been
+        // allocated in the file. It is only ever reached through this atomic.
+        unsafe { &*self.counts.0.map.as_ptr().cast::<AtomicU64>().add(self.slot as usize) }
+    }
+}
+
+impl Drop for CommitCount {
+    fn drop(&mut self) {
+        self.counts.taken().remove(&self.slot);
+    }
+}

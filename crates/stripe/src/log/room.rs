@@ -1,0 +1,96 @@
+//! Makes room in a lane's files before a change begins.
+//!
+//! A change that ran out of room halfway would have to go on in private memory, and the lane would no
+//! longer survive a restart. So whoever is about to change a lane asks here first. If the answer is no,
+//! an owner refuses the write, and any other holder leaves the message for later. [room-first]
+
+use probes::{Rule, follows_rule};
+
+use super::file::{LogHeader, RECORD_HEADER_BYTES};
+use super::space::UNIT_BYTES;
+use super::{ALL_PAGES, LaneLog, UndoLog};
+use crate::pages::LanePages;
+use crate::region::Need;
+use crate::tail::StreamTail;
+
+impl LaneLog {
+    /// Makes room to save old bytes, which take `bytes` as extents.
+    #[inline]
+    pub fn make_room_to_save(&self, bytes: usize, undo: &mut UndoLog) -> bool {
+        let is_begun = self.header.as_ref().is_some_and(LogHeader::is_changing);
+        !self.needs_room() || undo.make_room(bytes, is_begun)
+    }
+
+    /// Makes room for one more delta in the log.
+    #[inline]
+    pub fn make_room_to_push(&mut self, delta_bytes: usize) -> bool {
+        let size = RECORD_HEADER_BYTES + delta_bytes;
+        !self.needs_room()
+            || self.space.end() + size <= self.size_bytes()
+            || self.region.try_extend_to(self.space.first_fit(size) + size)
+    }
+
+    /// Makes room to add `delta` to the pages, after which the data lane at `lane` is `length` bytes long.
+    #[inline]
+    pub fn make_room_to_apply(
+        &self,
+        lane: usize,
+        (delta, length): (&[u8], u32),
+        pages: &mut LanePages,
+        undo: &mut UndoLog,
+    ) -> bool {
+        if !self.needs_room() {
+            return true;
+        }
+        let before = self.streams[lane].length;
+        let has_pages = if self.progress.filled_pages == ALL_PAGES {
+            pages.reserve(0, length.max(before), Need::Change)
+        } else {
+            // An heir that took the reserve would stop the node's other lanes.
+            pages.reserve(before, length, Need::Growth) && pages.reserve_under(delta, Need::Growth)
+        };
+        has_pages && undo.make_room(delta.len(), false)
+    }
+
+    /// Makes room to align some streams with these tails, or to keep the tails, in one change.
+    pub fn make_room_for_tails<'a>(
+        &mut self,
+        tails: impl IntoIterator<Item = (usize, &'a StreamTail<'a>)>,
+        pages: &mut LanePages,
+        undo: &mut UndoLog,
+    ) -> bool {
+        if !self.needs_room() {
+            return true;
+        }
+        let (mut log_bytes, mut undo_bytes, mut longest) = (0, 0, 0);
+        for (lane, tail) in tails {
+            let Some(stream) = self.streams.get(lane) else { continue };
+            let record_bytes =
+                |size: usize| (RECORD_HEADER_BYTES + size).next_multiple_of(UNIT_BYTES);
+            let records = tail.deltas.iter().map(|it| record_bytes(it.extents.len()));
+            // A stream that begins here is also copied into the seam.
+            log_bytes += records.sum::<usize>() * if stream.has_begun { 1 } else { 2 };
+            if stream.factor == 0 {
+                continue;
+            }
+            longest = longest.max(tail.deltas.last().map_or(tail.stable_length, |it| it.length));
+            let difference = stream.has_begun.then(|| self.stream(lane).tail().difference(tail));
+            if let Some(Ok(difference)) = difference {
+                undo_bytes += difference.len() + UNIT_BYTES;
+                if !pages.reserve_under(&difference, Need::Change) {
+                    return false;
+                }
+            }
+        }
+        let first_needed = if self.progress.filled_pages == ALL_PAGES { 0 } else { longest };
+        pages.reserve(first_needed, longest, Need::Change)
+            && undo.make_room(undo_bytes, false)
+            && self.region.try_extend_to(self.space.end() + log_bytes)
+    }
+
+    /// A lane that is not being kept has nothing to lose.
+    #[inline]
+    pub fn needs_room(&self) -> bool {
+        self.is_kept() && follows_rule(Rule::RoomFirst)
+    }
+}

@@ -1,0 +1,119 @@
+//! What happens to the files of a running lane, and what a restart then finds.
+
+use super::*;
+use crate::TxnError;
+use crate::log::file::HEADER_BYTES;
+
+fn flip(path: &Path, offset: u64) {
+    let (file, mut byte) = (open_private(path, false).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+}
+
+fn written_lane(dir: &mut StateDir) -> MirroredLane {
+    let mut lane = MirroredLane::new(dir);
+    (0..3).for_each(|step| lane.step(step));
+    lane
+}
+
+#[track_caller]
+fn assert_survives_a_restart(mut lane: MirroredLane, dir: StateDir, path: &Path) {
+    let (position, history) = (lane.owner.position(), std::mem::take(&mut lane.history));
+    drop((lane, dir));
+    assert_kept(path, &history, position);
+}
+
+#[test]
+fn a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start() {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    flip(&path.path().join("0.sums"), 5);
+    lane.owner.check_pages(0, u32::MAX, &mut lane.io);
+    lane.deliver();
+    assert_eq!(lane.owner.take_damaged_pages(), 1);
+
+    flip(&path.path().join("1.sums"), 9);
+    lane.parity.scrub(4, &mut lane.io);
+    lane.deliver();
+    lane.owner.answer_scrub_requests(&mut lane.io);
+    lane.deliver();
+    assert_eq!(lane.parity.take_corrected_pages(), 1);
+    assert_survives_a_restart(lane, dir, path.path());
+}
+
+#[test]
+fn a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page() {
+    let (path, mut dir) = new_dir();
+    let mut dormant = written_lane(&mut dir).parity.freeze();
+    flip(&path.path().join("1.sums"), 9);
+    (0..30).for_each(|_| dormant.tick());
+    drop((dormant, dir));
+    assert_eq!(StateDir::open(path.path(), GEOMETRY, BOOT).unwrap().1.lanes.len(), 2);
+}
+
+#[test]
+fn a_flip_in_the_header_of_a_log_is_mended_at_the_next_tick() {
+    for offset in (0..HEADER_BYTES as u64 / 4).step_by(3) {
+        let (path, mut dir) = new_dir();
+        let mut lane = written_lane(&mut dir);
+        ["0.log", "1.log"].iter().for_each(|name| flip(&path.path().join(name), offset));
+        flip(&clock_of(path.path()), offset % 16);
+        lane.owner.tick(&mut lane.io);
+        lane.parity.tick(&mut lane.io);
+        assert_survives_a_restart(lane, dir, path.path());
+    }
+}
+
+#[test]
+fn old_files_that_are_written_back_in_place_are_refused_however_little_they_lack() {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    let mut old = Snapshot::of(path.path());
+    lane.change(800, 0, b"saved", || true);
+    lane.deliver();
+    drop((lane, dir));
+
+    old.1 = fs::read(clock_of(path.path())).unwrap();
+    let recovered = old.recover(path.path()).unwrap();
+    assert_eq!((recovered.old_count, recovered.lanes.len()), (2, 0));
+}
+
+#[test]
+fn a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced() {
+    let replace = |path: &Path| {
+        let bytes = fs::read(path).unwrap();
+        fs::remove_file(path).unwrap();
+        fs::write(path, bytes).unwrap();
+    };
+    for name in ["0.pages", "0.sums", "0.log", UNDO_FILE, "identity", "clock-1"] {
+        for spoil in [replace, |path: &Path| fs::remove_file(path).unwrap()] {
+            let (path, mut dir) = new_dir();
+            let lane = written_lane(&mut dir);
+            let kept = || [lane.owner.is_kept_in(&dir.list()), lane.parity.is_kept_in(&dir.list())];
+            assert_eq!(kept(), [true; 2]);
+            spoil(&path.path().join(name));
+            assert_eq!(kept(), [false, name.starts_with('0')], "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_bit_that_flips_during_a_transaction_is_not_sealed_in() {
+    // In the page that is written, in the very bytes, and in a page that is only read.
+    for offset in [60, 1, 200] {
+        let (path, mut dir) = new_dir();
+        let mut lane = written_lane(&mut dir);
+        let mut buffers = DeltaBuffers::default();
+        let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+        txn.read(0, 256).unwrap();
+        txn.write(0, b"first").unwrap();
+        flip(&path.path().join("0.pages"), offset);
+        let copied = txn.read(offset as u32, 1).unwrap().to_vec();
+        txn.write(10, &copied).unwrap();
+        assert_eq!(txn.commit(), Err(TxnError::Pending));
+
+        lane.deliver();
+        assert_eq!(lane.owner.bytes(), lane.history.last().unwrap());
+        assert_survives_a_restart(lane, dir, path.path());
+    }
+}

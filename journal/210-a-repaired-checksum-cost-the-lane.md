@@ -1,0 +1,11 @@
+# 210 A repaired checksum cost the lane
+
+**How it showed.** A bit flipped in a checksum, and a scrub repaired it. The next start deleted that lane as damaged.
+
+**Cause.** The digest that ties a log to its checksums is kept by differences. It took in the repair and not the flip.
+
+**Fix.** The digest is counted again at the end of a turn that has found damage. It is also counted every few seconds in every lane, dormant ones too, so a flip that nothing has noticed soon costs only its page.
+
+**Cost.** Each node reads at most 40 KiB of checksums a second for each lane. A flip in the last moments before a start, or while no process runs, still costs its lane, as one failure.
+
+**Tests.** `a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start`, `a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page`. The simulator now flips bits of checksums too.
