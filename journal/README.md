@@ -221,3 +221,8 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
 - [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
 - [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.
+- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
+- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each client's next sweep fails.
+- [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
+- [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
+- [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.

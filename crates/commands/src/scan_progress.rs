@@ -7,6 +7,8 @@ use resp::{OwnedArgs, ReplyWriter};
 #[derive(Default)]
 pub struct ScanProgress {
     pub cursor: ScanCursor,
+    /// How often lanes had moved when the request began, once it has.
+    pub move_count: Option<u64>,
     /// The keys that the latest transaction read. Matching one key against a pattern can take
     /// milliseconds, so matching is done outside the transaction, where the request can yield
     /// between any two keys.
@@ -31,8 +33,30 @@ impl ScanProgress {
     }
 }
 
-/// A position among the keys of all lanes. It names its lane, so it stays valid as lanes arrive and
-/// leave. As a number it fits in 53 bits, for clients that keep it in a float.
+/// Says how often lanes had moved when a `SCAN` began, and at which process. A cursor carries it in the
+/// bits that its position leaves over, so it is checked on whichever connection the scan goes on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CursorTag(u64);
+
+impl CursorTag {
+    const BITS: u64 = 3 << 51 | 127 << 25;
+
+    /// Any 511 consecutive counts have different tags, none of which is zero.
+    pub fn new(process_seed: u64, move_count: u64) -> Self {
+        let tag = (process_seed % 511 + move_count) % 511 + 1;
+        Self(tag >> 7 << 51 | (tag & 127) << 25)
+    }
+
+    /// The tag of a client's cursor. One that no node has given out may have none.
+    pub fn of(number: u64) -> Option<Self> {
+        Some(Self(number & Self::BITS)).filter(|tag| tag.0 != 0)
+    }
+}
+
+const _: () = assert!(keyspace::MAX_BUCKETS <= 1 << 25);
+
+/// A position among the keys of all lanes. With its tag it fits in 53 bits, for clients that keep it in
+/// a float.
 #[derive(Clone, Copy)]
 pub struct ScanCursor {
     pub lane: LaneId,
@@ -47,13 +71,15 @@ impl Default for ScanCursor {
 
 impl ScanCursor {
     pub fn from_number(number: u64) -> Self {
+        let number = number & !CursorTag::BITS;
         let lane =
             LaneId { stripe: StripeId((number >> 37) as u16), place: (number >> 32) as u8 & 31 };
         Self { lane, within: number as u32 }
     }
 
-    pub fn number(self) -> u64 {
-        u64::from(self.lane.stripe.0) << 37
+    pub fn number(self, tag: CursorTag) -> u64 {
+        tag.0
+            | u64::from(self.lane.stripe.0) << 37
             | u64::from(self.lane.place) << 32
             | u64::from(self.within)
     }

@@ -71,7 +71,7 @@ pub fn node_name(node: NodeId) -> String {
 /// shown at a living node, which refuses their keys and lets the client use the rest.
 pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
     let living = || map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
-    let fallback = living().next().map(|(node, _)| *node);
+    let fallback = map.host_of_lost_slots();
     let mut ranges: BTreeMap<_, Vec<(HashSlot, HashSlot)>> =
         living().map(|(node, _)| (*node, vec![])).collect();
     for range in &map.slots {

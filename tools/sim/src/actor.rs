@@ -28,6 +28,9 @@ pub enum PortKind {
 }
 
 impl ActorId {
+    /// A client whose sockets a test works by hand. Its paths can be held without stopping any other.
+    pub const SCRIPTED_CLIENT: Self = Self::Client(1000);
+
     pub fn address(self, port: PortKind) -> String {
         format!("{self:?}:{}", port as u16)
     }

@@ -216,6 +216,11 @@ impl SimNetwork {
         self.ends[socket.other().0].actor
     }
 
+    /// Whom the socket of this number has dialled, if there is such a socket.
+    pub fn acceptor(&self, socket: usize) -> Option<ActorId> {
+        self.ends.get(socket ^ 1).map(|end| end.actor)
+    }
+
     /// Sends as many bytes as there is room for, and returns how many.
     pub fn write(&mut self, socket: SocketId, bytes: &[u8]) -> usize {
         let other = &self.ends[socket.other().0];

@@ -9,6 +9,7 @@ use super::CommandSpec;
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::scan_progress::ScanProgress;
+use crate::sweep_guard::SweepWarnings;
 use crate::watch::SessionWatches;
 
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub struct ClientSession {
     pub watches: SessionWatches,
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
+    pub sweep_warnings: SweepWarnings,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
     /// Advanced when a request has been answered. It seeds the next one's random numbers.

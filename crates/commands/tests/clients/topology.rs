@@ -1,11 +1,15 @@
 //! What clients are told of the cluster, and the commands that span lanes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use cluster::timeouts::{SWEEP_BLACKOUT, SWEEP_WARNING_PERIOD};
 use cluster::{ClusterMap, MapVersion, MemberState, NodeId, VersionHistory};
+use resp::encode_request;
+use stripewell_commands::{CommandSettings, LaneMoves, StepResult};
 
 use crate::fixture::{TestClients, assert_contains};
-use crate::host::HostFault;
+use crate::host::{HostFault, SETTINGS};
 
 fn change_map(clients: &mut TestClients, change: impl FnOnce(&mut ClusterMap)) {
     let map = clients.host.map.as_mut().unwrap();
@@ -125,4 +129,114 @@ fn a_flush_that_fails_midway_does_not_claim_to_have_done_nothing() {
     clients.host.faults =
         vec![HostFault::Refuse("TRYAGAIN no"), HostFault::Wait, HostFault::Nothing];
     assert!(clients.ask("flushall").starts_with("UNCERTAIN"));
+}
+
+/// Each sweep, with the start of the error that tells of a move.
+const SWEEPS: [(&str, &str); 3] = [
+    ("scan 0", "ERR slots have moved"),
+    ("keys *", "ERR slots have moved"),
+    ("flushall", "UNCERTAIN slots have moved"),
+];
+
+fn note_move(clients: &mut TestClients, calm: Duration, is_connection_older: bool) {
+    let count = clients.host.moves.count + 1;
+    clients.host.moves = LaneMoves { count, calm, is_connection_older };
+}
+
+fn reconnect(clients: &mut TestClients, address: &str) {
+    clients.ids[0] = clients.clients.open(address, clients.host.unix_us);
+}
+
+#[test]
+fn after_a_move_each_hosts_next_sweep_fails_on_any_connection_and_the_one_after_succeeds() {
+    let mut clients = filled(100);
+    for (request, error) in [SWEEPS, SWEEPS].concat() {
+        note_move(&mut clients, SWEEP_BLACKOUT, false);
+        reconnect(&mut clients, "10.1.1.1:50");
+        assert_contains(clients.ask(request), error);
+        reconnect(&mut clients, "10.1.1.1:51");
+        assert!(!clients.ask(request).starts_with(error));
+        assert_contains(clients.other_asks(request), error);
+    }
+}
+
+#[test]
+fn no_client_uses_up_the_warning_of_another_on_its_host_or_of_another_command() {
+    let mut clients = filled(100);
+    reconnect(&mut clients, "10.1.1.2:50");
+    note_move(&mut clients, SWEEP_BLACKOUT, true);
+    for (request, error) in SWEEPS {
+        assert_contains(clients.ask(request), error);
+        assert_contains(clients.other_asks(request), error);
+        assert!(!clients.other_asks(request).starts_with(error));
+    }
+}
+
+#[test]
+fn every_sweep_fails_just_after_a_move_and_none_once_the_cluster_is_calm() {
+    for (request, error) in SWEEPS {
+        let mut clients = filled(100);
+        note_move(&mut clients, SWEEP_BLACKOUT / 2, false);
+        (0..3).for_each(|_| assert_contains(clients.ask(request), error));
+        note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
+        assert!(!clients.ask(request).starts_with(error));
+    }
+}
+
+#[test]
+fn a_cursor_from_before_a_move_or_from_another_process_is_refused_on_any_connection() {
+    let mut clients = filled(100);
+    let first = clients.ask("scan 0 count 5");
+    let cursor = first[1..].split(' ').next().unwrap();
+    assert!((1..1 << 53).contains(&cursor.parse::<u64>().unwrap()));
+    let next = format!("scan {cursor}");
+    assert!(clients.other_asks(&next).starts_with('['));
+
+    let mut restarted = TestClients::with(CommandSettings { seed: 8, ..SETTINGS });
+    assert_contains(restarted.ask(&next), "ERR slots have moved");
+    for _ in 0..510 {
+        note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
+        assert_contains(clients.other_asks(&next), "ERR slots have moved");
+    }
+}
+
+#[test]
+fn a_sweep_fails_if_a_lane_moves_while_it_waits() {
+    for (request, error) in SWEEPS {
+        let (mut clients, mut input) = (filled(100), Vec::new());
+        encode_request(&mut input, &Vec::from_iter(request.split(' ')));
+        clients.host.faults = vec![HostFault::Wait];
+        let step = clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut Vec::new());
+        assert_eq!(step, StepResult::Waiting);
+        note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
+        assert_contains(String::from_utf8(clients.exchange(0, &input)).unwrap(), error);
+    }
+}
+
+#[test]
+fn in_a_halt_no_scan_count_or_flush_passes_over_the_slots_that_are_out_of_reach() {
+    let mut clients = TestClients::new();
+    give_away(&mut clients, 0, NodeId(2));
+    give_away(&mut clients, 1, NodeId(2));
+    change_map(&mut clients, |map| {
+        map.stripes[0].halted = true;
+        map.members.get_mut(&NodeId(2)).unwrap().state = MemberState::Silent;
+    });
+    let of_slots = ["cluster countkeysinslot 0", "cluster getkeysinslot 0 1"];
+    for request in ["scan 0", "keys *", "dbsize", "flushall", "randomkey"].iter().chain(&of_slots) {
+        assert_contains(clients.ask(request), "CLUSTERDOWN");
+    }
+    assert_eq!(clients.ask("set a v; cluster countkeysinslot 15495"), "1");
+    assert_eq!(clients.ask("randomkey"), "a");
+}
+
+#[test]
+fn a_node_that_is_away_gives_no_list_of_nodes_without_itself() {
+    let mut clients = TestClients::new();
+    (0..4).for_each(|lane| give_away(&mut clients, lane, NodeId(2)));
+    change_map(&mut clients, |map| {
+        map.members.get_mut(&NodeId(1)).unwrap().state = MemberState::Silent;
+    });
+    assert_contains(clients.ask("cluster nodes"), "CLUSTERDOWN");
+    assert_contains(clients.ask("cluster slots"), "10.0.0.2");
 }

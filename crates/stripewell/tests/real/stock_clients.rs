@@ -1,4 +1,4 @@
-//! Each client library of `clients/`, through the death of a node and through a frozen one.
+//! Each client library of `clients/`, through the death of a node, a frozen one and one that is cut off.
 //!
 //! Those programs all answer a line `KEY VALUE` by SET and a line `KEY` by GET, and print the
 //! reply, or `ERROR` and a reason. With `--nocapture`, each test tells how long recovery took.
@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use testkit::program::CapturedRun;
-use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::program::{BINARY, small_plan};
 
@@ -34,6 +34,11 @@ macro_rules! through_failures {
             #[test]
             fn carries_on_when_a_node_freezes() -> Result<()> {
                 carries_on(super::$client()?, TestCluster::pause)
+            }
+
+            #[test]
+            fn carries_on_when_a_node_is_cut_off_and_comes_back() -> Result<()> {
+                follows_lanes_away_and_back(super::$client()?)
             }
         }
     )*};
@@ -100,6 +105,39 @@ fn carries_on(mut command: Command, fault: fn(&mut TestCluster, ProcessId)) -> R
     }
     let test = thread::current().name().unwrap_or_default().to_owned();
     println!("{test}: done after {:.1?} and {} errors", struck.elapsed(), client.errors);
+    cluster.check_alive()
+}
+
+/// The node answers its clients throughout, so they keep the connections that they had before.
+fn follows_lanes_away_and_back(mut command: Command) -> Result<()> {
+    let plan = ClusterPlan { breakable_links: true, ..ClusterPlan::new(BINARY) };
+    let mut cluster = TestCluster::start(plan)?;
+    let mut client = StockClient::start(command.args(cluster.addresses()))?;
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    let mut rewrite = |before: Option<&str>, value: &str| {
+        let began = Instant::now();
+        for key in 0..KEYS {
+            if let Some(before) = before {
+                assert_eq!(client.ask_until_ok(&format!("key{key}"))?, format!("{before}{key}"));
+            }
+            assert_eq!(client.ask_until_ok(&format!("key{key} {value}{key}"))?, "OK");
+        }
+        println!("{test}: {value} after {:.1?} and {} errors", began.elapsed(), client.errors);
+        anyhow::Ok(())
+    };
+    rewrite(None, "first")?;
+    for other in cluster.parts().into_iter().filter(|it| *it != VICTIM) {
+        cluster.network().set(VICTIM, other, LinkMode::Cut);
+        cluster.network().set(other, VICTIM, LinkMode::Cut);
+    }
+    rewrite(Some("first"), "away")?;
+    cluster.network().heal();
+    wait_for("lanes to come back", TEST_TIMEOUT, || {
+        let status = cluster.check_health("protected")?;
+        ensure!(status.living_at(&cluster.address(0)).is_some_and(|it| it.lanes() > 0));
+        Ok(())
+    })?;
+    rewrite(Some("away"), "back")?;
     cluster.check_alive()
 }
 

@@ -43,6 +43,8 @@ struct AnsweredCall<'a> {
     returned: TrueTime,
     /// The previous answered call on the same connection, which must be ordered first.
     follows: Option<usize>,
+    /// The answered calls that it may not follow.
+    precedes: Vec<usize>,
 }
 
 /// A state of the search: the set of calls ordered so far, and the record that they leave.
@@ -58,7 +60,8 @@ struct OrderPrefix {
 
 struct OrderSearch<'a> {
     answered: Vec<AnsweredCall<'a>>,
-    unknown: Vec<&'a RecordedCall>,
+    /// Each with the answered calls that it may not follow.
+    unknown: Vec<(&'a RecordedCall, Vec<usize>)>,
     /// The maximum error of any wall clock.
     skew: Duration,
 }
@@ -66,7 +69,17 @@ struct OrderSearch<'a> {
 /// Checks `calls`, which are in the order in which they were made. If no order explains them,
 /// returns the call that the longest attempt could not get past.
 pub fn linearize(calls: &[RecordedCall], skew: Duration) -> Result<(), &RecordedCall> {
-    let search = OrderSearch::new(calls, skew);
+    linearize_within(calls, skew, |_| Vec::new())
+}
+
+/// The same, if the call at each index may not take effect after any of the answered calls that
+/// `precedes` gives for it.
+pub fn linearize_within(
+    calls: &[RecordedCall],
+    skew: Duration,
+    precedes: impl Fn(usize) -> Vec<usize>,
+) -> Result<(), &RecordedCall> {
+    let search = OrderSearch::new(calls, skew, precedes);
     let mut tried = FxHashSet::default();
     let mut stack = vec![OrderPrefix::default()];
     let mut furthest = 0;
@@ -84,17 +97,25 @@ pub fn linearize(calls: &[RecordedCall], skew: Duration) -> Result<(), &Recorded
 }
 
 impl<'a> OrderSearch<'a> {
-    fn new(calls: &'a [RecordedCall], skew: Duration) -> Self {
+    fn new(
+        calls: &'a [RecordedCall],
+        skew: Duration,
+        precedes: impl Fn(usize) -> Vec<usize>,
+    ) -> Self {
+        let is_answered = |call: &&RecordedCall| matches!(call.outcome, CallOutcome::Answered(..));
+        let rank = |index: usize| calls[..index].iter().filter(is_answered).count();
+        let precedes = |index| Vec::from_iter(precedes(index).into_iter().map(rank));
         let (mut answered, mut unknown) = (Vec::<AnsweredCall<'_>>::new(), Vec::new());
-        for call in calls {
+        for (index, call) in calls.iter().enumerate() {
             match &call.outcome {
                 CallOutcome::Answered(answer, returned) => {
                     let follows =
                         answered.iter().rposition(|a| a.call.connection == call.connection);
-                    answered.push(AnsweredCall { call, answer, returned: *returned, follows });
+                    let (returned, precedes) = (*returned, precedes(index));
+                    answered.push(AnsweredCall { call, answer, returned, follows, precedes });
                 }
                 CallOutcome::Pending | CallOutcome::Unknown if call.op != Op::Get => {
-                    unknown.push(call)
+                    unknown.push((call, precedes(index)))
                 }
                 _ => {}
             }
@@ -127,8 +148,9 @@ impl<'a> OrderSearch<'a> {
             return stack.push(longer);
         }
         let horizon = self.answered[ready[0]].returned;
-        for (bit, call) in self.unknown.iter().enumerate() {
-            if prefix.guessed & (1 << bit) == 0 && call.made <= horizon {
+        for (bit, (call, precedes)) in self.unknown.iter().enumerate() {
+            if prefix.guessed & (1 << bit) == 0 && call.made <= horizon && !prefix.has_any(precedes)
+            {
                 let Some((record, _)) = self.run(call, prefix) else { continue };
                 if record != prefix.record {
                     let guessed = prefix.guessed | (1 << bit);
@@ -144,8 +166,8 @@ impl<'a> OrderSearch<'a> {
 
     /// Extends `prefix` with an answered call, if the model then gives that call's answer.
     fn with(&self, prefix: &OrderPrefix, index: usize) -> Option<OrderPrefix> {
-        let AnsweredCall { call, answer, follows, .. } = self.answered[index];
-        if follows.is_some_and(|first| first >= prefix.next || prefix.skipped.contains(&first)) {
+        let AnsweredCall { call, answer, follows, ref precedes, .. } = self.answered[index];
+        if follows.is_some_and(|first| !prefix.has_any(&[first])) || prefix.has_any(precedes) {
             return None;
         }
         let (record, _) = self.run(call, prefix).filter(|(_, given)| given == answer)?;
@@ -177,6 +199,10 @@ impl<'a> OrderSearch<'a> {
 }
 
 impl OrderPrefix {
+    fn has_any(&self, answered: &[usize]) -> bool {
+        answered.iter().any(|index| *index < self.next && !self.skipped.contains(index))
+    }
+
     fn expires(&self) -> Option<TrueTime> {
         self.record.as_ref()?.expires
     }

@@ -9,6 +9,6 @@ mod workload;
 
 pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
-pub use key::{KeyId, KeyUnderTest};
+pub use key::{KeyId, KeyKind, KeyUnderTest};
 pub use resp_codec::{failure, stored_value};
 pub use workload::{LoadLevel, Workload};

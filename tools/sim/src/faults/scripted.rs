@@ -45,6 +45,8 @@ pub enum ScriptedScenario {
     StaleResidual,
     /// A replaced parity goes on asking the owners for pages.
     ReplacedParityAsks,
+    /// An owner is frozen, and what its clients have sent reaches it only once it has its lane back.
+    LateRequests,
     /// A node is away until the map has dropped it.
     DroppedNodeReturns,
     /// Every node is restarted, and one finds its lanes tampered with in a way that its directory
@@ -100,6 +102,7 @@ impl ScriptedScenario {
         Self::StaleResidual,
         Self::StaleResidual,
         Self::ReplacedParityAsks,
+        Self::LateRequests,
         Self::DroppedNodeReturns,
         Self::TamperedRestart(Tampering::ForgeOldLanes),
         Self::TamperedRestart(Tampering::OverwritePagesWithCopy),
@@ -195,6 +198,14 @@ impl ScriptedScenario {
                 }
                 script.at(millis(550), Fault::Tamper(victim, tampering));
             }
+            Self::LateRequests => {
+                let clients = (0..script.scenario.clients).map(ActorId::Client).collect();
+                let (frozen_at, span) = (millis(100), millis(700) + script.rng.within(millis(300)));
+                script.now(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 200 }));
+                script.load_burst(frozen_at - millis(10), 20);
+                script.at(frozen_at, Fault::Pause(vec![owner], span));
+                script.at(frozen_at, Fault::Stall(clients, vec![owner], span + millis(500)));
+            }
             Self::DroppedNodeReturns => {
                 let span = millis(29_000) + script.rng.within(millis(6000));
                 script.now(Fault::Pause(vec![owner], span));
@@ -240,6 +251,7 @@ impl ScriptedScenario {
             | Self::ForkedMap
             | Self::UnsavedFold
             | Self::ReplacedParityAsks
+            | Self::LateRequests
             | Self::DroppedNodeReturns
             | Self::TamperedRestart(_) => {}
         }

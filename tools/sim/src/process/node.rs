@@ -86,6 +86,8 @@ impl NodeProcess {
 
     fn take_turn(&mut self, network: &mut SimNetwork) {
         let now = self.clock.read(network.now);
+        // The last turn emptied the listen queue, and took no time.
+        let stamp = self.node.ownership_stamp();
         for socket in std::mem::take(&mut self.backlog) {
             self.serve(socket, network, now);
         }
@@ -95,7 +97,7 @@ impl NodeProcess {
                     let kind =
                         if port == PortKind::Client { ConnKind::Client } else { ConnKind::Peer };
                     let address = network.remote(socket).address(port);
-                    let conn = self.node.handle_accept(kind, &address, now);
+                    let conn = self.node.handle_queued_accept(kind, &address, stamp, now);
                     self.adopt(conn, socket);
                     self.serve(socket, network, now);
                 }
@@ -147,6 +149,9 @@ impl NodeProcess {
         }
         self.input.clear();
         let ending = network.read(socket, &mut self.input);
+        if ending.is_some() {
+            self.node.handle_hangup(conn.id, now.instant);
+        }
         if !self.input.is_empty() && self.node.wants_input(conn.id) {
             self.node.handle_bytes(conn.id, &self.input, now);
         }

@@ -1,0 +1,165 @@
+//! When each data lane came to this node, set against when each client connected.
+//!
+//! A client that times out sends its write again elsewhere, and goes on. The first request may still be in a
+//! socket, the listen queue or the network, and nothing in it tells its age. If it ran once the lane was
+//! back, it would undo the later writes. All that is known is that a request is younger than its
+//! connection. So a connection may not write to a lane that has come back since it was made.
+//!
+//! A lane that is here for the first time is different. Every heir has old connections, and no client had a
+//! map that sent that lane's requests here. Those are refused only if the client has hung up.
+
+use std::time::Duration;
+
+use cluster::{ClusterMap, Holder, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId};
+use probes::{Rule, follows_rule};
+
+/// A moment in the order of a node's changes of ownership. A connection has the stamp that was the latest
+/// when it was made, or an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OwnershipStamp(u64);
+
+#[derive(Default)]
+pub struct OwnershipLog {
+    latest: OwnershipStamp,
+    /// When the node was last paused for long, or found to be away. Its clients may have given up on any lane.
+    absence: OwnershipStamp,
+    is_up: bool,
+    /// Every data lane of the cluster, by stripe and then by place.
+    lanes: Vec<LaneRecord>,
+    lanes_per_stripe: usize,
+    /// The last map that was followed.
+    known: Option<MapVersion>,
+    /// How many maps have changed the node at which any slot is shown, and the last of them.
+    move_count: u64,
+    last_move: Option<(OwnershipStamp, MonoTime)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LaneRecord {
+    owner: Option<(NodeId, MapVersion)>,
+    /// Where clients are sent, which differs from the owner if the lane is lost.
+    shown_at: Option<NodeId>,
+    tenure: Tenure,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Tenure {
+    #[default]
+    Never,
+    /// An earlier process at this node's address has the lane.
+    Predecessor,
+    First(OwnershipStamp),
+    Left,
+    Returned(OwnershipStamp),
+}
+
+impl OwnershipLog {
+    pub fn latest(&self) -> OwnershipStamp {
+        self.latest
+    }
+
+    pub fn handle_absence(&mut self) {
+        self.latest.0 += 1;
+        self.absence = self.latest;
+    }
+
+    /// Follows a map, as the node `id` whose clients know it by `address`.
+    pub fn handle_map(&mut self, map: &ClusterMap, id: NodeId, address: &str, now: MonoTime) {
+        let is_up = map.members.get(&id).is_some_and(|it| it.state == MemberState::Up);
+        if std::mem::replace(&mut self.is_up, is_up) && !is_up {
+            self.handle_absence();
+        }
+        let known = self.known.replace(map.version());
+        let has_missed_none = known.is_some_and(|it| map.history.between(it).is_empty());
+        let stamp = OwnershipStamp(self.latest.0 + 1);
+        self.lanes_per_stripe = map.code.k.into();
+        self.lanes.resize(map.stripes.len() * self.lanes_per_stripe, LaneRecord::default());
+
+        let lanes = map
+            .stripes_with_ids()
+            .flat_map(|(stripe, _)| (0..map.code.k).map(move |place| LaneId { stripe, place }));
+        let (host_of_lost_slots, mut has_moved) = (map.host_of_lost_slots(), false);
+        for (lane, record) in lanes.zip(&mut self.lanes) {
+            let holder = map.owner(lane);
+            let shown_at = match map.route(lane) {
+                LaneRoute::Owner(node) => Some(node),
+                LaneRoute::Lost => host_of_lost_slots,
+            };
+            let was_shown_at = std::mem::replace(&mut record.shown_at, shown_at);
+            let before = record.owner.replace((holder.node, holder.incarnation));
+            // A new incarnation on the same node may follow another owner, in versions that were missed.
+            let has_stayed = before.is_some_and(|(node, incarnation)| {
+                node == holder.node && (incarnation == holder.incarnation || has_missed_none)
+            });
+            has_moved |= match before {
+                Some(_) => !has_stayed || was_shown_at != shown_at,
+                // A first map does not say how long ago its lanes moved.
+                None => holder.incarnation != map.history.first(),
+            };
+            if !has_stayed {
+                record.tenure = record.tenure.after(holder, lane, map, id, address, stamp);
+                if holder.node == id {
+                    self.latest = stamp;
+                }
+            }
+        }
+        if has_moved {
+            self.latest = stamp;
+            self.move_count += 1;
+            self.last_move = Some((stamp, now));
+        }
+    }
+
+    /// Whether a write to `lane` may be one that its client has given up on, and has sent again elsewhere.
+    /// [refuse-late-writes]
+    #[inline]
+    pub fn may_be_late(&self, lane: LaneId, connected: OwnershipStamp, has_hung_up: bool) -> bool {
+        if connected == self.latest || !follows_rule(Rule::RefuseLateWrites) {
+            return false;
+        }
+        let index = usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
+        connected < self.absence
+            || match self.lanes.get(index).map(|it| it.tenure) {
+                Some(Tenure::Returned(since)) => connected < since,
+                Some(Tenure::First(since)) => has_hung_up && connected < since,
+                _ => false,
+            }
+    }
+
+    /// The moves of lanes anywhere in the cluster, as they bear on one connection.
+    pub fn moves(&self, connected: OwnershipStamp, now: MonoTime) -> commands::LaneMoves {
+        commands::LaneMoves {
+            count: self.move_count,
+            calm: self.last_move.map_or(Duration::MAX, |(_, at)| now - at),
+            is_connection_older: self.last_move.is_some_and(|(stamp, _)| connected < stamp),
+        }
+    }
+}
+
+impl Tenure {
+    /// The tenure of the node `id` once `holder` has become the lane's owner.
+    fn after(
+        self,
+        holder: Holder,
+        lane: LaneId,
+        map: &ClusterMap,
+        id: NodeId,
+        address: &str,
+        stamp: OwnershipStamp,
+    ) -> Self {
+        let is_new_here = matches!(self, Self::Never | Self::Predecessor);
+        if holder.node == id {
+            let has_had_heirs = holder.has_returned()
+                && map.stripe(lane.stripe).layers_of(lane.place).nth(1).is_some();
+            let is_first = is_new_here && !has_had_heirs;
+            return if is_first { Self::First(stamp) } else { Self::Returned(stamp) };
+        }
+        match self {
+            _ if is_new_here && map.members[&holder.node].profile.client_address == address => {
+                Self::Predecessor
+            }
+            Self::Never => Self::Never,
+            _ => Self::Left,
+        }
+    }
+}

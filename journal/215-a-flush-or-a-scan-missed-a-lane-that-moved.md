@@ -1,0 +1,20 @@
+# 215 A flush or a scan missed a lane that moved
+
+**How it showed.** Every master said OK to `FLUSHALL`, and a tenth of the keys were left. A full `SCAN` missed as many, with no error. A pause of a second or a join was enough.
+
+**Cause.** Clients ask one master after another. A lane that goes from one that has yet to be asked to one that has answered, or that the client does not know, is seen by neither.
+
+**Fix** (`commands/src/sweep_guard.rs`). Any move, anywhere in the cluster, is told to the client as an error, which clients do not answer by asking the same node again.
+
+- A cursor carries the node's count of moves, in nine spare bits. So a `SCAN` fails on any connection of a pool, and after any wait. A `KEYS` or a flush fails if a lane moves while it runs.
+- For 1 s after a move, no sweep begins. For 15 s, a node fails the first of each kind from each host, and from each older connection. The next succeeds.
+
+Every node does this, not only the one that lost the lane. So a round may take any time, as long as its client is never idle for 15 s between two masters.
+
+**What no node can know.** A node gets the same bytes from a client that is beginning a round and from one that began it before the last move. To catch every slow client it would have to
+refuse in a cluster that has been calm for any length of time. Making one node's flush empty the whole cluster would delete keys that nobody asked it to. So the bound stays, and develop.md gives it.
+For the same reason, two clients on one host that both connect after a move share one warning.
+
+**Cost.** Sweeps fail for 1 s after a move, and once more at each node within 15 s. A scan cannot end while lanes keep moving, as in a long drain.
+
+**Tests.** `after_a_move_each_hosts_next_sweep_fails_on_any_connection_and_the_one_after_succeeds` and the four after it, and `a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection`.

@@ -1,0 +1,37 @@
+//! No write runs on a lane that has left its node and come back since the write's connection was made.
+//!
+//! The clients' histories alone show that a lane has been away: its node had answered on a connection, and
+//! another node then saved a write.
+
+use super::linearizable::{CallOutcome, RecordedCall};
+use super::model::Op;
+use crate::actor::ActorId;
+
+/// The calls that prove the lane to have left since the connection of `calls[index]` was made. The call may
+/// not take effect after any of them. `node_of` gives the other end of a connection. Each write must give
+/// the key a new value, or it may have changed nothing.
+pub fn later_owners_writes(
+    calls: &[RecordedCall],
+    index: usize,
+    node_of: impl Fn(usize) -> Option<ActorId>,
+) -> Vec<usize> {
+    let own = calls[index].connection;
+    if !matches!(calls[index].op, Op::Set(..) | Op::Swap(_)) {
+        return Vec::new();
+    }
+    let first_answer = calls[..index].iter().find_map(|call| match call.outcome {
+        CallOutcome::Answered(_, at) if call.connection == own => Some(at),
+        _ => None,
+    });
+    let (Some(served_at), Some(node)) = (first_answer, node_of(own)) else { return Vec::new() };
+    let is_proof = |call: &RecordedCall| {
+        call.made > served_at
+            && is_saved_write(call)
+            && node_of(call.connection).is_some_and(|other| other != node)
+    };
+    (0..calls.len()).filter(|&other| is_proof(&calls[other])).collect()
+}
+
+fn is_saved_write(call: &RecordedCall) -> bool {
+    matches!((&call.op, &call.outcome), (Op::Set(..) | Op::Swap(_), CallOutcome::Answered(..)))
+}
