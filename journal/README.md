@@ -226,3 +226,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
 - [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
 - [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
+- [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.

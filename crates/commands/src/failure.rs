@@ -17,7 +17,7 @@ pub enum CommandFailure {
     Reply(Cow<'static, str>),
     /// The request passed a limit. The whole transaction is rolled back, and this error is the
     /// reply.
-    LimitExceeded(&'static str),
+    LimitExceeded(Cow<'static, str>),
     /// The lane cannot go on. The host rolls the transaction back, and says what happens next.
     Abort(TxnAbort),
     /// The request will be offered again.
@@ -39,6 +39,11 @@ pub fn fail<T>(error: impl Into<Cow<'static, str>>) -> CommandResult<T> {
     Err(CommandFailure::Reply(error.into()))
 }
 
+/// Fails because the request has passed a limit that Redis does not have, or has elsewhere.
+pub fn exceed<T>(error: impl Into<Cow<'static, str>>) -> CommandResult<T> {
+    Err(CommandFailure::LimitExceeded(error.into()))
+}
+
 /// Fails because `command` was given too few words, or too many.
 pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
     fail(format!("ERR wrong number of arguments for '{command}' command"))
@@ -46,7 +51,7 @@ pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
 
 impl CommandFailure {
     pub fn value_too_large() -> Self {
-        format!("ERR a value may take at most {MAX_VALUE_BYTES} bytes").into()
+        Self::LimitExceeded(format!("ERR a value may take at most {MAX_VALUE_BYTES} bytes").into())
     }
 
     /// The failure for a transaction on `slot` that the host did not run.
@@ -83,9 +88,9 @@ impl From<ValueError> for CommandFailure {
         match error {
             ValueError::Aborted(abort) => abort.into(),
             ValueError::WrongKind => WRONG_TYPE.into(),
-            ValueError::NameTooLong => {
-                format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into()
-            }
+            ValueError::NameTooLong => Self::LimitExceeded(
+                format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into(),
+            ),
             ValueError::ValueTooLong => Self::value_too_large(),
         }
     }

@@ -1,6 +1,6 @@
 //! The patterns of `KEYS`, `SCAN` and `CONFIG GET`.
 
-use crate::failure::{CommandResult, fail};
+use crate::failure::{CommandResult, exceed};
 use crate::meter::RequestMeter;
 
 /// Matching takes up to the pattern's length times the text's. With this bound, any one key is
@@ -17,7 +17,7 @@ impl<'a> GlobPattern<'a> {
 
     pub fn new(pattern: &'a [u8]) -> CommandResult<Self> {
         if pattern.len() > MAX_PATTERN_BYTES {
-            return fail(format!("ERR a pattern may take at most {MAX_PATTERN_BYTES} bytes"));
+            return exceed(format!("ERR a pattern may take at most {MAX_PATTERN_BYTES} bytes"));
         }
         Ok(Self(pattern))
     }

@@ -242,7 +242,7 @@ impl RequestMeter {
     pub fn reserve_for_commit(&self, size: TransactionSize) -> CommandResult {
         self.check_size(size.changed_bytes)?;
         if size.changed_bytes > MAX_CHANGED_BYTES {
-            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES));
+            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);
@@ -259,7 +259,7 @@ impl RequestMeter {
     #[inline]
     pub fn check_size(&self, bytes: usize) -> CommandResult {
         if bytes > self.limits.bytes {
-            Err(CommandFailure::LimitExceeded(TOO_LARGE))
+            Err(CommandFailure::LimitExceeded(TOO_LARGE.into()))
         } else {
             Ok(())
         }
@@ -268,7 +268,11 @@ impl RequestMeter {
     /// Fails if the reply has passed the limit, and so may have been cut short.
     #[inline]
     pub fn check_reply(&self, reply: &ReplyWriter<'_>) -> CommandResult {
-        if reply.has_overflowed() { Err(CommandFailure::LimitExceeded(TOO_LARGE)) } else { Ok(()) }
+        if reply.has_overflowed() {
+            Err(CommandFailure::LimitExceeded(TOO_LARGE.into()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Counts one more member of a reply that a loop is writing.
@@ -344,7 +348,7 @@ impl RequestMeter {
             return CommandFailure::Yield;
         }
         reach(RarePath::RequestOutOfTime);
-        CommandFailure::LimitExceeded(OUT_OF_TIME)
+        CommandFailure::LimitExceeded(OUT_OF_TIME.into())
     }
 
     /// The stopwatch, for timing a request without starting its clock.
@@ -394,5 +398,9 @@ impl WorkMeter for RequestMeter {
 
 #[inline]
 fn check_words(words: usize) -> CommandResult {
-    if words > MAX_WORDS { Err(CommandFailure::LimitExceeded(TOO_MANY_WORDS)) } else { Ok(()) }
+    if words > MAX_WORDS {
+        Err(CommandFailure::LimitExceeded(TOO_MANY_WORDS.into()))
+    } else {
+        Ok(())
+    }
 }

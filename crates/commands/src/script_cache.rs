@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lua::{CompiledScript, Library};
 
-use crate::failure::{CommandResult, fail};
+use crate::failure::{CommandResult, exceed, fail};
 use crate::meter::RequestMeter;
 use crate::script_source::{NO_SCRIPT, ScriptAccess, ScriptDigest};
 
@@ -84,7 +84,7 @@ impl ScriptCache {
     /// Forgets the scripts that have gone unused for longest, until one of this size fits.
     fn make_room(&mut self, bytes: usize, meter: &RequestMeter) -> CommandResult {
         let Some(most_bytes) = max_cached_bytes(meter).checked_sub(bytes) else {
-            return fail("ERR the compiled script is too large for a node with so little memory");
+            return exceed("ERR the compiled script is too large for a node with so little memory");
         };
         while self.cache.len() >= MAX_SCRIPTS || self.cached_bytes > most_bytes {
             meter.charge(self.cache.len() * 10)?;

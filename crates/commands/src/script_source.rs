@@ -1,7 +1,7 @@
 //! A script's text: its limit, its `#!lua` line, and the digest that names it.
 
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, fail};
+use crate::failure::{CommandResult, exceed, fail};
 use crate::meter::RequestMeter;
 
 /// A script of this length compiles within a request's time, and fits in the cache.
@@ -48,7 +48,7 @@ pub struct ScriptSource<'t> {
 impl<'t> ScriptSource<'t> {
     pub fn parse(text: &'t [u8]) -> CommandResult<Self> {
         if text.len() > MAX_SCRIPT_BYTES {
-            return fail(format!("ERR a script may take at most {MAX_SCRIPT_BYTES} bytes"));
+            return exceed(format!("ERR a script may take at most {MAX_SCRIPT_BYTES} bytes"));
         }
         if !text.starts_with(b"#!") {
             return Ok(Self { code: text, access: None });

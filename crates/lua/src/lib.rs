@@ -48,6 +48,9 @@ pub trait ScriptHost {
     /// so the host must set time aside.
     fn reserve_cleanup(&mut self, blocks: usize);
 
+    /// Reports an error that comes of one of this interpreter's own limits. The script may catch it.
+    fn note_limit(&mut self) {}
+
     /// Runs a command for the script, and returns its reply, or its error, in this protocol.
     fn call(
         &mut self,

@@ -7,7 +7,7 @@ use resp::{RequestArgs, parse_integer};
 use super::introspection::help;
 use super::{kill, tracking};
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::failure::{CommandResult, SYNTAX, exceed, fail};
 use crate::request::CommandFlag::{Fast, NoMulti};
 use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
 use crate::tracking::TrackingMode;
@@ -50,7 +50,7 @@ fn parse_label(word: &[u8], what: &str) -> CommandResult<String> {
         return fail(format!("ERR {what} cannot contain spaces, newlines or special characters."));
     }
     if word.len() > MAX_LABEL_BYTES {
-        return fail(format!("ERR {what} may take at most {MAX_LABEL_BYTES} bytes"));
+        return exceed(format!("ERR {what} may take at most {MAX_LABEL_BYTES} bytes"));
     }
     Ok(String::from_utf8_lossy(word).into_owned())
 }

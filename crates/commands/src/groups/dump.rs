@@ -7,7 +7,7 @@ use rdb::{PayloadReader, RdbError};
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
-use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, exceed, fail};
 use crate::meter::RequestMeter;
 use crate::request::CommandFlag::{Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
@@ -45,7 +45,7 @@ fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     })?;
     let payload = value.as_ref().map(rdb::dump);
     if payload.as_ref().is_some_and(|payload| payload.len() > MAX_BYTES) {
-        return fail(TOO_LARGE);
+        return exceed(TOO_LARGE);
     }
     txn.reply.optional_bulk(payload.as_deref());
     Ok(())
@@ -72,7 +72,7 @@ fn restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn decode(payload: &[u8], meter: &RequestMeter) -> CommandResult<Value> {
     if payload.len() > MAX_BYTES {
-        return fail(TOO_LARGE);
+        return exceed(TOO_LARGE);
     }
     meter.charge(payload.len())?;
     let mut reader = PayloadReader::new(payload, MAX_BYTES).map_err(explain)?;
@@ -97,7 +97,7 @@ fn collect(
         let Some(piece) = next_piece()? else { return Ok(None) };
         (bytes, members) = (bytes + piece.raw_bytes(), members + piece.member_count());
         if bytes > MAX_BYTES || members > MAX_MEMBERS {
-            return fail(TOO_LARGE);
+            return exceed(TOO_LARGE);
         }
         meter.charge(piece.raw_bytes() + piece.member_count() * LOOKUP_NS)?;
         Ok(Some(piece))
@@ -112,7 +112,7 @@ fn explain(error: RdbError) -> CommandFailure {
         RdbError::UnsupportedType(name) => {
             format!("ERR the payload holds a {name}, which Stripewell cannot store").into()
         }
-        RdbError::StringTooLong(_) => TOO_LARGE.into(),
+        RdbError::StringTooLong(_) => CommandFailure::LimitExceeded(TOO_LARGE.into()),
         _ => BAD_FORMAT.into(),
     }
 }

@@ -7,7 +7,7 @@ use resp::{RequestArgs, parse_integer};
 use super::{CommandTxn, RequestContext};
 use crate::arg::ArgExt;
 use crate::category::{Category, CategorySet};
-use crate::failure::{CROSS_SLOT, CommandResult, fail};
+use crate::failure::{CROSS_SLOT, CommandResult, exceed, fail};
 use crate::slot::slot_of;
 use crate::statistics::CommandId;
 
@@ -294,7 +294,7 @@ impl CommandSpec {
 #[inline]
 fn checked_slot(key: &[u8]) -> CommandResult<HashSlot> {
     if key.len() > MAX_KEY_BYTES {
-        return fail(format!("ERR a key may take at most {MAX_KEY_BYTES} bytes"));
+        return exceed(format!("ERR a key may take at most {MAX_KEY_BYTES} bytes"));
     }
     Ok(slot_of(key))
 }

@@ -32,7 +32,7 @@ fn a_hostile_payload_gets_an_error_and_changes_nothing() {
         (sealed(b"\x01\x01\x01v", 9), "holds a list"),
         (sealed(b"\0\xc3\x02\x80\x7f\xff\xff\xff\0v", 9), "at most 4 MiB"),
         (rdb::dump(&Value::Hash((0..100_001).map(field).collect())), "100,000 members"),
-        (rdb::dump(&Value::String(vec![0; MAX_VALUE_BYTES + 1])), "too long"),
+        (rdb::dump(&Value::String(vec![0; MAX_VALUE_BYTES + 1])), "at most 1048576 bytes"),
     ] {
         assert_contains(clients.send(&[b"restore", &b"k"[..], b"0", &payload, b"replace"]), error);
         assert_eq!(clients.ask("get k"), "old");

@@ -105,3 +105,61 @@ fn the_limit_counts_memory_held_and_not_how_often_a_value_is_used() {
     let rewrite = "for i = 1, 9 do redis.call('set', KEYS[1], tostring(i):rep(1e6)) end";
     assert_contains(clients.send(&["eval", rewrite, "1", "k"]), "less on a node with under 4 GiB");
 }
+
+#[test]
+fn every_limit_rolls_back_the_whole_script_or_transaction() {
+    let mut clients = TestClients::new();
+    let long = |bytes: usize| "x".repeat(bytes + 1);
+    let (value, member, pattern) = (long(MAX_VALUE_BYTES), long(MAX_MEMBER_BYTES), long(1024));
+    let (key, script, payload) = (format!("{{k}}{pattern}"), long(64 << 10), long(4 << 20));
+    clients.ask("set {k}gold 100; hset {k}hash f v");
+    for field in ["1", "2", "3", "4", "5"] {
+        clients.send(&["hset", "{k}large", field, &value[1..]]);
+    }
+    let in_both: [&[&str]; _] = [
+        &["append", "{k}log", &value],
+        &["setrange", "{k}log", "1048576", "x"],
+        &["setbit", "{k}log", "8388608", "1"],
+        &["hset", "{k}hash", &member, "v"],
+        &["hset", "{k}hash", "f", &value],
+        &["set", &key, "v"],
+        &["hscan", "{k}hash", "0", "match", &pattern],
+        &["dump", "{k}large"],
+        &["restore", "{k}copy", "0", &payload],
+    ];
+    for words in in_both {
+        let script = "redis.call('decrby', KEYS[1], 10) return redis.pcall(unpack(ARGV))";
+        assert_contains(clients.send(&[&["eval", script, "1", "{k}gold"], words].concat()), "ERR");
+        assert_eq!(clients.ask("get {k}gold"), "100", "{}", words[0]);
+    }
+    let in_transactions: [&[&str]; _] = [
+        &["eval", &script, "0"],
+        &["script", "load", &script],
+        &["config", "get", &pattern],
+        &["client", "setname", &member],
+    ];
+    for words in in_both.iter().chain(&in_transactions) {
+        clients.ask("multi; decrby {k}gold 10");
+        clients.send(words);
+        assert!(clients.ask("exec").starts_with('E'), "{}", words[0]);
+        assert_eq!(clients.ask("get {k}gold"), "100", "{}", words[0]);
+    }
+}
+
+#[test]
+fn a_script_that_fails_on_a_limit_of_the_interpreter_is_rolled_back() {
+    let mut clients = TestClients::new();
+    clients.ask("set gold 100");
+    for excess in [
+        "string.find('a', '[' .. ('a'):rep(70000) .. ']')",
+        "local t = {} for i = 1, 200 do t = {t} end cjson.encode(t)",
+        "cmsgpack.unpack(string.char(0x91):rep(200) .. '1')",
+        "local function f() return 1 + f() end f()",
+    ] {
+        let script = format!("redis.call('decrby', KEYS[1], 10) {excess}");
+        assert_contains(clients.send(&["eval", &script, "1", "gold"]), "rolled back");
+        assert_eq!(clients.ask("get gold"), "100");
+        let caught = format!("return tostring(pcall(function() {excess} end))");
+        assert_eq!(clients.send(&["eval", &caught, "0"]), "false");
+    }
+}

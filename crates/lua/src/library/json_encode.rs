@@ -45,7 +45,7 @@ impl JsonEncoder<'_, '_, '_> {
             Value::Table(_)
                 if depth >= JsonSetting::EncodeMaxDepth.get(self.call).min(MAX_DEPTH) =>
             {
-                self.call.vm.fail(format!("Cannot serialise, excessive nesting ({})", depth + 1))
+                self.call.vm.exceed(format!("Cannot serialise, excessive nesting ({})", depth + 1))
             }
             Value::Table(table) => match self.array_length(*table)? {
                 0 => self.object(*table, depth + 1),

@@ -230,7 +230,7 @@ impl<'u> Unpacker<'u, '_> {
 
     fn table(&mut self, count: u64, is_map: bool, depth: usize) -> VmResult<Value> {
         if depth == MAX_UNPACKED_DEPTH {
-            return self.vm.fail("MessagePack data is nested too deep");
+            return self.vm.exceed("MessagePack data is nested too deep");
         }
         let table = self.vm.heap.add_table(Table::default())?;
         for index in 1..=count as usize {

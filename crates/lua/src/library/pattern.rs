@@ -9,7 +9,6 @@ const MAX_DEPTH: usize = 200;
 const MAX_CAPTURES: usize = 32;
 /// Testing a byte against a set cannot be interrupted.
 const MAX_SET_BYTES: usize = 64 << 10;
-const TOO_COMPLEX: MatchError = MatchError::Malformed("pattern too complex");
 
 pub struct Match {
     pub span: Range<usize>,
@@ -34,6 +33,7 @@ pub enum Capture {
 pub enum MatchError {
     Stopped(StopReason),
     Malformed(&'static str),
+    TooComplex,
 }
 
 /// The first match that starts at one of these offsets.
@@ -70,7 +70,7 @@ impl Matcher<'_, '_> {
 
     fn attempt(&mut self, mut at: usize, mut pattern: &[u8], depth: usize) -> MatchResult {
         if depth > MAX_DEPTH {
-            return Err(TOO_COMPLEX);
+            return Err(MatchError::TooComplex);
         }
         loop {
             self.spend(1)?;
@@ -214,7 +214,7 @@ impl Matcher<'_, '_> {
                 self.spend(1)?;
                 end += width(end);
                 if end > MAX_SET_BYTES {
-                    return Err(TOO_COMPLEX);
+                    return Err(MatchError::TooComplex);
                 }
             }
             end += 1;

@@ -205,6 +205,7 @@ fn search(
         Ok(found) => Ok(found),
         Err(MatchError::Stopped(stop)) => Err(stop.into()),
         Err(MatchError::Malformed(message)) => call.vm.fail(message),
+        Err(MatchError::TooComplex) => call.vm.exceed("pattern too complex"),
     }
 }
 

@@ -183,7 +183,7 @@ impl<'a> Vm<'a> {
 
     fn reenter(&mut self, callee: usize, results: ResultCount) -> VmResult {
         if self.reentries == MAX_REENTRIES {
-            return self.fail("C stack overflow");
+            return self.exceed("C stack overflow");
         }
         let depth = self.callers.len();
         self.reentries += 1;
@@ -196,7 +196,7 @@ impl<'a> Vm<'a> {
     /// its end.
     fn begin_call(&mut self, callee: usize, results: ResultCount) -> VmResult {
         if self.callers.len() >= MAX_FRAMES || self.stack.len() > MAX_STACK_VALUES {
-            return self.fail("stack overflow");
+            return self.exceed("stack overflow");
         }
         self.heap.budget.spend(STEPS_PER_CALL + self.stack.len() - callee)?;
         match self.stack[callee] {
@@ -407,6 +407,13 @@ impl<'a> Vm<'a> {
     #[cold]
     pub fn fail<T>(&mut self, message: impl Display) -> VmResult<T> {
         self.fail_at(self.frame.function.is_none().into(), message.to_string().as_bytes())
+    }
+
+    /// Raises an error where Redis, whose limits are others, might go on.
+    #[cold]
+    pub fn exceed<T>(&mut self, message: impl Display) -> VmResult<T> {
+        self.heap.budget.host.note_limit();
+        self.fail(message)
     }
 
     /// Raises an error about a value, which may be an operand of the running instruction.
