@@ -227,3 +227,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
 - [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
 - [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
+- [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.

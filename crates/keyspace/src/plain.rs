@@ -13,6 +13,8 @@ const PAGE_BYTES: u32 = 1024;
 pub struct PlainMemory {
     /// The length beyond which the memory refuses to grow.
     pub limit: Option<u32>,
+    /// Whether growth beyond the limit is left pending, as when a claim has yet to be answered.
+    pub is_room_pending: bool,
     bytes: Vec<u8>,
     free_map: FreeMap,
     undo_log: Vec<MemoryUndo>,
@@ -130,7 +132,7 @@ impl TxnMemory for PlainMemory {
     fn resize(&mut self, length: u32) -> Result<(), TxnAbort> {
         let former = self.length();
         if length > former && self.limit.is_some_and(|limit| length > limit) {
-            return Err(TxnAbort::Full);
+            return Err(if self.is_room_pending { TxnAbort::Absent } else { TxnAbort::Full });
         }
         if length < former {
             self.log_undo(length, former - length);

@@ -95,6 +95,9 @@ impl HashTable<'_> {
         &mut self,
         maintenance: &mut MaintenanceState,
     ) -> Result<MaintenanceBacklog, TxnAbort> {
+        // Only merges need room, and they can be skipped. A step that waited would be tried again at the
+        // next tick, when a parity's refusal has been forgotten, and so would wait for ever.
+        self.heap.waits_for_room = false;
         let mut budget = StepBudget::FULL;
         for task in MaintenanceTask::ALL {
             if !maintenance.left_out[task as usize] {

@@ -1,0 +1,60 @@
+//! Expiry in a lane that is full, and across owners whose clocks differ.
+
+use stripewell_keyspace::{
+    KeyEntry, Keyspace, MaintenanceState, MemberUpdate, PlainMemory, Superblock, TxnMemory,
+    Unmetered, ValueKind,
+};
+
+const HASH: &[u8] = b"hash";
+
+/// Runs one transaction, which is rolled back if it fails.
+fn at<T, E>(
+    now_ms: u64,
+    memory: &mut PlainMemory,
+    work: impl FnOnce(&mut Keyspace<'_>) -> Result<T, E>,
+) -> Result<T, E> {
+    let outcome = work(&mut Keyspace::new(memory, Superblock::new(0..=0, 1), now_ms));
+    match outcome {
+        Ok(_) => memory.commit(),
+        Err(_) => memory.roll_back(),
+    }
+    outcome
+}
+
+fn set(memory: &mut PlainMemory, key: &str, expires_at_ms: Option<u64>) -> bool {
+    let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value: b"v" };
+    at(0, memory, |keys| keys.put(key.as_bytes(), entry)).is_ok()
+}
+
+fn set_field(now_ms: u64, memory: &mut PlainMemory, name: &str, expires_at_ms: Option<u64>) {
+    let update = |_: Option<stripewell_keyspace::Member<'_>>| {
+        Ok(MemberUpdate::field(&[7; 100][..], expires_at_ms))
+    };
+    at(now_ms, memory, |keys| keys.update_field(HASH, name.as_bytes(), &Unmetered, update))
+        .unwrap();
+}
+
+fn field_count(now_ms: u64, memory: &mut PlainMemory) -> usize {
+    let count = |keys: &mut Keyspace<'_>| {
+        keys.collection(HASH, ValueKind::Hash, &Unmetered).map(|hash| hash.len())
+    };
+    at(now_ms, memory, count).unwrap()
+}
+
+#[test]
+fn a_full_lane_goes_on_expiring_though_its_claims_for_room_are_never_settled() {
+    let memory = &mut PlainMemory::default();
+    for field in 0..2000 {
+        set_field(0, memory, &field.to_string(), (field % 10 == 0).then_some(1000));
+    }
+    assert!(set(memory, "brief", Some(2000)));
+    memory.limit = Some(memory.length());
+    let filler = (0..).take_while(|key| set(memory, &format!("{key}"), None)).count() as u64;
+
+    memory.is_room_pending = true;
+    let state = &mut MaintenanceState::default();
+    for now_ms in (1001..60_000).step_by(100) {
+        at(now_ms, memory, |keys| keys.maintain(state)).expect("no step waits");
+    }
+    assert_eq!(at(0, memory, |keys| keys.usage()).unwrap().keys, filler + 1);
+}
