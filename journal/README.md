@@ -228,3 +228,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
 - [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
 - [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.
+- [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.

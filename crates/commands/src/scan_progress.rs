@@ -16,6 +16,8 @@ pub struct ScanProgress {
     /// How many keys of `batch` have been matched against the pattern.
     pub matched: usize,
     pub visited: usize,
+    /// Whether `RANDOMKEY` has tried each lane at random, in vain.
+    pub has_sampled: bool,
     /// The keys that were found, or whatever else the command counts.
     pub count: usize,
     /// The reply so far, without its header.

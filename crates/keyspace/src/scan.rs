@@ -5,7 +5,7 @@ use crate::entry::ValueKind;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
-/// How many buckets a search for any key reads before it concludes that all have expired.
+/// How many buckets a search for any key reads before it gives up.
 const RANDOM_KEY_BUCKETS: u32 = 4096;
 
 impl HashTable<'_> {

@@ -231,6 +231,19 @@ fn in_a_halt_no_scan_count_or_flush_passes_over_the_slots_that_are_out_of_reach(
 }
 
 #[test]
+fn a_random_key_is_found_among_any_number_that_have_expired() {
+    let mut clients = TestClients::new();
+    let fill =
+        "for i = 1, 1000 do redis.call('set', KEYS[1] .. ARGV[1] .. ':' .. i, 'v', 'px', 10) end";
+    for batch in 0..200 {
+        assert_eq!(clients.send(&["eval", fill, "1", "{a}", &batch.to_string()]), "nil");
+    }
+    clients.ask("set {a}stays v");
+    clients.host.unix_us += 20_000;
+    (0..10).for_each(|_| assert_eq!(clients.ask("randomkey"), "{a}stays"));
+}
+
+#[test]
 fn a_node_that_is_away_gives_no_list_of_nodes_without_itself() {
     let mut clients = TestClients::new();
     (0..4).for_each(|lane| give_away(&mut clients, lane, NodeId(2)));
