@@ -9,12 +9,29 @@ use crate::table::HashTable;
 const RANDOM_KEY_BUCKETS: u32 = 4096;
 
 impl HashTable<'_> {
-    /// Expired keys and empty buckets count towards `count`, or a call could scan the whole lane.
+    /// Deletes the expired keys that it passes over, as a look-up does. An owner with a slower clock
+    /// would otherwise bring back a key that a scan has shown to be gone.
     pub fn scan(
+        &mut self,
+        cursor: u32,
+        count: usize,
+        visit: &mut dyn FnMut(&[u8], ValueKind),
+    ) -> Result<u32, TxnAbort> {
+        let mut expired = Vec::new();
+        let next = self.visit_buckets(cursor, count, visit, &mut expired)?;
+        for key in expired {
+            self.look_up_live(key[..].into())?;
+        }
+        Ok(next)
+    }
+
+    /// Expired keys and empty buckets count towards `count`, or a call could scan the whole lane.
+    fn visit_buckets(
         &self,
         mut cursor: u32,
         count: usize,
         visit: &mut dyn FnMut(&[u8], ValueKind),
+        expired: &mut Vec<Vec<u8>>,
     ) -> Result<u32, TxnAbort> {
         if self.heap.header.keys == 0 {
             return Ok(0);
@@ -24,7 +41,11 @@ impl HashTable<'_> {
             let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
-            for record in records.iter().filter(|record| self.is_live_key(record)) {
+            for record in records.iter().filter(|record| record.meta.kind.is_key()) {
+                if record.meta.has_expired(self.now_ms) {
+                    expired.push(self.heap.bytes(record.key())?.to_vec());
+                    continue;
+                }
                 // The cursor differs from the bucket's number only if its own bucket has since been
                 // merged into this one. The keys that were already here have then been shown.
                 if cursor != bucket && self.hash_of(*record)?.is_before(cursor) {

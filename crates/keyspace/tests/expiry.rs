@@ -58,3 +58,28 @@ fn a_full_lane_goes_on_expiring_though_its_claims_for_room_are_never_settled() {
     }
     assert_eq!(at(0, memory, |keys| keys.usage()).unwrap().keys, filler + 1);
 }
+
+#[test]
+fn a_key_that_a_scan_has_shown_gone_stays_gone_by_a_slower_clock() {
+    let memory = &mut PlainMemory::default();
+    assert!(set(memory, "brief", Some(1000)) && set(memory, "lasting", None));
+    for now_ms in [60_000, 0] {
+        let mut shown = Vec::new();
+        at(now_ms, memory, |keys| keys.scan(0, 100, &mut |key, _| shown.push(key.to_vec())))
+            .unwrap();
+        assert_eq!(shown, [b"lasting"]);
+    }
+}
+
+#[test]
+fn a_new_field_is_kept_though_an_earlier_owners_clock_had_passed_its_expiry() {
+    let memory = &mut PlainMemory::default();
+    (0..200).for_each(|field| set_field(0, memory, &field.to_string(), None));
+    set_field(0, memory, "old", Some(1000));
+    assert_eq!(field_count(60_000, memory), 200);
+
+    set_field(2000, memory, "new", Some(30_000));
+    assert_eq!(field_count(2000, memory), 201);
+    assert_eq!(field_count(60_001, memory), 200);
+    at(60_001, memory, |keys| keys.check()).unwrap();
+}

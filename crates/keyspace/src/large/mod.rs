@@ -196,7 +196,10 @@ impl LargeCollection {
         let mut weighted = Vec::new();
         for (found, new) in changes {
             // An earlier owner's clock, which was ahead of ours, may already have passed the expiry.
-            let new = new.filter(|new| self.is_live(new));
+            // The field then goes late, rather than at once.
+            let postpone = |at_ms: u64| at_ms.max(self.anchor.expired_before_ms);
+            let new =
+                new.map(|new| Member { expires_at_ms: new.expires_at_ms.map(postpone), ..new });
             let Some(Member { name, value, .. }) = new.or(found.member) else { continue };
             charge(2 * (EDIT_BYTES + name.len()) + new.map_or(0, |_| value.len()))?;
             let (key, mut pair) = ([&found.hash, name].concat(), Vec::new());
