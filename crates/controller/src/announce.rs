@@ -1,5 +1,6 @@
 //! Sends nodes the map changes that they lack, and keepalives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
@@ -36,10 +37,13 @@ impl Controller {
     }
 
     pub(crate) fn request_maps(&mut self) {
-        let is_heard = |node| {
-            self.nodes.records.get(&node).is_some_and(|it| it.is_heard(self.awake_since, self.now))
-        };
-        if let Some(node) = self.timeline.poll_map_request(is_heard, self.now) {
+        if !self.timeline.is_store_behind() {
+            return;
+        }
+        let heard = self.nodes.heard(self.awake_since, self.now);
+        let wanted = heard.filter(|(_, it)| self.wants_map_of(it)).map(|(node, _)| node);
+        let wanted = BTreeSet::from_iter(wanted);
+        if let Some(node) = self.timeline.poll_map_request(|it| wanted.contains(&it), self.now) {
             let session = self.nodes.session(node);
             self.outputs.extend(session.map(|it| ControllerOutput::Send(it, ToNode::RequestMap)));
         }

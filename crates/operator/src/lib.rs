@@ -6,6 +6,7 @@ mod controller_client;
 mod drain;
 mod export;
 mod import;
+mod init;
 mod loss;
 mod node_client;
 mod progress;
@@ -27,6 +28,8 @@ use runtime::settings::values;
 /// What an operator can ask of a running cluster.
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
+    /// Form a new, empty cluster of the nodes that are calling the controllers
+    Init(init::InitArgs),
     /// Tell whether the data is safe, and how the cluster is doing
     Status(status::StatusArgs),
     /// Check every page against its checksum and its parity, and repair what is wrong
@@ -65,6 +68,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {
+            OperatorCommand::Init(args) => init::run(args).await,
             OperatorCommand::Status(args) => status::run(args).await,
             OperatorCommand::Scrub(args) => scrub::run(args).await,
             OperatorCommand::Drain(args) => drain::run(args).await,

@@ -14,6 +14,11 @@ pub struct AdminRequestId(pub u64);
 pub enum AdminRequest {
     /// Asks for the cluster's status.
     Status,
+    /// Forms a new, empty cluster of the nodes that are calling.
+    Form {
+        /// How many there must be, at least.
+        nodes: usize,
+    },
     /// Starts a fast scrub of every stripe.
     Scrub,
     /// Starts to empty a node.

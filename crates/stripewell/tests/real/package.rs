@@ -123,7 +123,6 @@ fn the_guide_takes_the_debian_package_to_a_protected_cluster() -> Result<()> {
     edit("controller", "listen", controller.to_string());
     edit("controller", "http", page.to_string());
     edit("controller", "dir", machine.path("var/lib/stripewell"));
-    edit("controller", "nodes", SERVERS.to_string());
     edit("controller", "stripes", "16".into());
     settings["controller"].as_table_mut().unwrap().retain(|name, _| !name.starts_with("etcd"));
     fs::write(machine.path(SETTINGS), settings.to_string())?;
@@ -139,7 +138,18 @@ fn the_guide_takes_the_debian_package_to_a_protected_cluster() -> Result<()> {
         runs.push(machine.start(&format!("{command} -- --host h{index} --rack r{index}"))?);
     }
 
-    let check = step("stripewell status")?;
+    let (init, status) = step("stripewell init")?.split_once("--nodes 40").context("no count")?;
+    let check = init.replace("stripewell init", status);
+    wait_for("every node to call", TEST_TIMEOUT, || {
+        let status = machine.shell(&check)?;
+        ensure!(status.contains("FORMING") && status.contains(&format!("{SERVERS} nodes")), status);
+        Ok(())
+    })?;
+    wait_for("the cluster to form", TEST_TIMEOUT, || {
+        let formed = machine.shell(&format!("{init} --nodes {SERVERS}"));
+        ensure!(!machine.shell(&check)?.contains("FORMING"), "{formed:?}");
+        Ok(())
+    })?;
     wait_for("the cluster to be protected", TEST_TIMEOUT, || {
         let logs = || runs[0].process.log() + &runs[1].process.log();
         let status = machine.shell(&format!("{} --json", check.trim_end())).with_context(logs)?;
