@@ -231,3 +231,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.
 - [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
 - [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
+- [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.

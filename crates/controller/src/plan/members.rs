@@ -8,7 +8,7 @@ use cluster::{Member, MemberState, NodeId, NodeProfile, Stripe};
 use super::{AbsenceCause, Liveness, MapBuilder, PlanInput, pods};
 use crate::evidence::exclusive_ports;
 
-/// Sets each member's state in the map from its liveness, and its probation.
+/// Sets each member's state in the map from its liveness, and its drain and probation.
 pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) {
     for (&node, member) in &mut builder.map.members {
         member.state = match input.liveness(node) {
@@ -17,6 +17,7 @@ pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) 
             Liveness::Absent { .. } | Liveness::Unknown => member.state,
             Liveness::Dead { .. } => MemberState::Dead,
         };
+        member.draining = builder.map.settings.drains.contains(&member.profile.client_address);
         member.slowness = input.reports.get(&node).and_then(|report| report.slowness);
     }
 }
@@ -24,14 +25,9 @@ pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) 
 /// Adds a member, with no lanes.
 pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile) {
     let pod = pods::pod_for(&builder.map, &profile);
-    let member = Member {
-        profile,
-        pod,
-        role: None,
-        state: MemberState::Up,
-        draining: false,
-        slowness: None,
-    };
+    let draining = builder.map.settings.drains.contains(&profile.client_address);
+    let member =
+        Member { profile, pod, role: None, state: MemberState::Up, draining, slowness: None };
     builder.map.members.insert(node, member);
 }
 

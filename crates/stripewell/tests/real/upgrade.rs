@@ -52,6 +52,8 @@ fn roll_out(versions: &str, cluster: &mut TestCluster, load: &RunningLoad) -> Re
     for node in cluster.nodes() {
         let address = cluster.address(node);
         cluster.run(&["drain", &address])?;
+        cluster.kill(ProcessId::Node(node));
+        cluster.run(&["drain", "--cancel", &address])?;
         cluster.restart(ProcessId::Node(node))?;
         await_status(cluster, &format!("node{node} to have its share"), |status| {
             member(status, &address).map_or(0, NodeStatus::lanes) > 0 && is_at_rest(status)

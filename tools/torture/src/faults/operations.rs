@@ -57,7 +57,10 @@ impl FaultInjector<'_> {
 
     fn join(&mut self) -> Result<usize> {
         let newcomer = match self.spare.take() {
-            Some(node) => self.cluster.restart(ProcessId::Node(node)).map(|()| node)?,
+            Some(node) => {
+                self.cluster.run(&["drain", "--cancel", &self.cluster.address(node)])?;
+                self.cluster.restart(ProcessId::Node(node)).map(|()| node)?
+            }
             None => self.cluster.add_node(&[])?,
         };
         self.mark(FaultCategory::Membership, format!("join node{newcomer}"));
