@@ -232,3 +232,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
 - [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
 - [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
+- [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.

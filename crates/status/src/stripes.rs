@@ -1,5 +1,6 @@
 //! The health of each stripe.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, ErasureCode, HashSlot, Holder, LaneId, NodeId, SlotRange, Stripe};
@@ -12,10 +13,12 @@ use crate::{Health, NodeStatus};
 pub struct StripeStatus {
     /// The stripe's health, which is never [`Health::Forming`].
     pub health: Health,
-    /// How many more nodes the stripe is sure to survive the loss of. Below zero, it may have lost too many.
+    /// How many more hosts the stripe is sure to survive the loss of. Below zero, it may have lost too many.
     pub slack: i8,
     /// Whether one of its lanes is being moved.
     pub moving: bool,
+    /// Whether its holders, stand-ins apart, have two lanes on one host or over m in one rack.
+    pub crowded: bool,
     /// The k data places, then the m parity places, which may be vacant.
     pub places: Vec<Option<LaneStatus>>,
 }
@@ -126,6 +129,15 @@ fn is_at_hand(stripe: &Stripe, place: u8, present: impl Fn(NodeId) -> bool) -> b
     !layers.is_empty() && layers.iter().all(|layer| present(layer.node))
 }
 
+/// How often each of the `names` occurs, most first.
+fn tally<'a>(names: impl Iterator<Item = &'a String>) -> Vec<usize> {
+    let mut names = Vec::from_iter(names);
+    names.sort_unstable();
+    let mut counts = Vec::from_iter(names.chunk_by(|one, next| one == next).map(<[_]>::len));
+    counts.sort_unstable_by_key(|&count| Reverse(count));
+    counts
+}
+
 fn stripe_status(
     stripe: &Stripe,
     map: &ClusterMap,
@@ -138,7 +150,19 @@ fn stripe_status(
     let spare = sound().count() as i8 - map.code.k as i8;
     // A stand-in fails together with another lane, so it adds no slack.
     let stand_ins = sound().filter(|&place| stripe.stack(place)[0].stand_in).count();
-    let slack = (spare - stand_ins as i8).max(spare.min(0));
+    let spare_places = (spare - stand_ins as i8).max(spare.min(0));
+    // A node keeps its lanes when it is restarted with other labels, so one host may have several.
+    let stacks = sound().map(|place| stripe.stack(place)).filter(|stack| !stack[0].stand_in);
+    let hosts =
+        stacks.flat_map(|it| BTreeSet::from_iter(it.iter().map(|it| &nodes[&it.node].host)));
+    let places_left = tally(hosts).into_iter().scan(spare_places, |left, places| {
+        *left -= places as i8;
+        Some(*left)
+    });
+    let slack = spare_places.min(places_left.take_while(|&left| left >= 0).count() as i8);
+    let holders = || placed().filter(|it| !it.stand_in).map(|it| &nodes[&it.node]);
+    let crowded = tally(holders().map(|it| &it.host)).first() > Some(&1)
+        || tally(holders().filter_map(|it| it.rack.as_ref())).first() > Some(&map.code.m.into());
 
     let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
@@ -147,7 +171,7 @@ fn stripe_status(
         Health::Unknown
     } else if slack < 0 || stripe.halted {
         Health::Unavailable
-    } else if !stripe.places.iter().all(has_own_living_node) {
+    } else if crowded || !stripe.places.iter().all(has_own_living_node) {
         Health::Degraded
     } else if !placed().all(|holder| holder.whole) {
         Health::Repairing
@@ -161,5 +185,5 @@ fn stripe_status(
         slots: Vec::new(),
     };
     let places = stripe.places.iter().map(|place| place.map(describe)).collect();
-    StripeStatus { health, slack, moving: stripe.incoming.is_some(), places }
+    StripeStatus { health, slack, moving: stripe.incoming.is_some(), crowded, places }
 }

@@ -351,3 +351,33 @@ fn a_loss_that_could_not_be_repaired_is_warned_of_beforehand() {
         assert_eq!(warnings_in_racks(hosts, racks, spare_part), [""; 0], "{hosts}, {racks:?}");
     }
 }
+
+/// Six nodes in three racks, of which the `nodes` are restarted on their state directories with other labels.
+fn relabelled(nodes: &[usize], relabel: impl Fn(&mut NodeProfile)) -> TestCluster {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, Some(3)) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    for &node in nodes {
+        cluster.set([node], ProcessState::Killed);
+        let restarted = cluster.restart(node);
+        relabel(&mut cluster.nodes[restarted].profile);
+        cluster.run(ms(3000));
+    }
+    cluster
+}
+
+#[test]
+fn lanes_that_share_a_host_are_one_failure() {
+    for (nodes, slack) in [(&[3][..], 1), (&[3, 4], 0)] {
+        let status = relabelled(nodes, |profile| profile.host = "h0".to_owned()).status();
+        assert_eq!((status.health, status.slack), (Health::Degraded, slack));
+        assert!(status.summary.contains("--host"), "{}", status.summary);
+    }
+}
+
+#[test]
+fn a_stripe_with_too_many_lanes_in_a_rack_is_degraded_until_they_have_moved() {
+    let mut cluster = relabelled(&[1], |profile| profile.rack = Some("r0".to_owned()));
+    assert_eq!(cluster.status().health, Health::Degraded);
+    cluster.start(profile(10, 1, Some(3)));
+    cluster.settle();
+}
