@@ -155,6 +155,22 @@ fn nodes_that_are_back_while_the_store_is_down_are_not_called_away() {
     assert!(status.lost_slots.is_empty(), "{}", status.summary);
 }
 
+/// The history of seed 93731. Their peers reach the nodes again, so they serve.
+#[test]
+fn nodes_that_are_back_unheard_while_the_store_is_down_are_not_called_away() {
+    let mut cluster = TestCluster::of(8);
+    cluster.set(0..3, Paused);
+    cluster.run(ms(5000));
+    assert!(!cluster.status().lost_slots.is_empty());
+    cluster.store_is_down = true;
+    cluster.controllers[0].deaf_to.extend(0..3);
+    cluster.set(0..3, Running);
+    cluster.run(ms(3000));
+    let status = cluster.status();
+    assert!(status.lost_slots.is_empty(), "{}", status.summary);
+    assert!(!status.summary.contains("accept-loss"), "{}", status.summary);
+}
+
 #[test]
 fn no_node_is_asked_for_while_a_free_one_waits_for_a_rebuild() {
     let mut cluster = TestCluster::of(6);
@@ -356,8 +372,9 @@ fn a_loss_that_could_not_be_repaired_is_warned_of_beforehand() {
 fn relabelled(nodes: &[usize], relabel: impl Fn(&mut NodeProfile)) -> TestCluster {
     let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, Some(3)) };
     let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    cluster.is_relabelled = true;
     for &node in nodes {
-        cluster.set([node], ProcessState::Killed);
+        cluster.set([node], Killed);
         let restarted = cluster.restart(node);
         relabel(&mut cluster.nodes[restarted].profile);
         cluster.run(ms(3000));
