@@ -29,10 +29,15 @@ pub(super) fn assign_hosts_to_pods<'a>(
     deal((2..=wanted).rev().find(|&pods| holds_stripes(pods)).unwrap_or(1))
 }
 
-/// The pod for a node that joins: that of its host, or else the one with the least of its rack.
+/// The pod for a node that joins: that of its host, even if that has departed, or else the one with the least of its rack.
 pub(super) fn pod_for(map: &ClusterMap, profile: &NodeProfile) -> PodId {
     if let Some(same_host) = map.members.values().find(|it| it.profile.host == profile.host) {
         return same_host.pod;
+    }
+    if let Some(departure) = map.settings.departures.values().find(|it| it.host == profile.host)
+        && map.members.values().any(|member| member.pod == departure.pod)
+    {
+        return departure.pod;
     }
     let crowding = |members: &[&Member]| {
         let in_rack = members.iter().filter(|it| it.profile.rack == profile.rack).count();
@@ -59,6 +64,16 @@ pub(super) fn staying_members(map: &ClusterMap) -> BTreeMap<PodId, Vec<&Member>>
     pods
 }
 
+/// The pods whose size is uncertain, since a member that is away may come back with its lanes.
+pub(super) fn unsettled_pods(map: &ClusterMap) -> BTreeSet<PodId> {
+    let may_return = |it: &&Member| match it.state {
+        MemberState::Up => false,
+        MemberState::Silent => true,
+        MemberState::Dead => it.profile.keeps_lanes,
+    };
+    map.members.values().filter(may_return).map(|it| it.pod).collect()
+}
+
 fn hosts_of<'a>(members: &[&'a Member]) -> BTreeSet<&'a str> {
     members.iter().map(|member| member.profile.host.as_str()).collect()
 }
@@ -67,11 +82,20 @@ pub(super) fn holds_stripes(members: &[&Member], code: ErasureCode) -> bool {
     lanes_per_rack(members.iter().map(|member| &member.profile), code).is_ok()
 }
 
+/// A pod that cannot hold a stripe, and the pod for its hosts. Pods that all lack the same rack gain
+/// nothing by merging.
 fn find_merge(map: &ClusterMap) -> Option<(BTreeSet<String>, PodId)> {
     let pods = staying_members(map);
-    let (&small, members) = pods.iter().find(|(_, it)| !holds_stripes(it, map.code))?;
+    let unsettled = unsettled_pods(map);
+    let (&small, members) = pods
+        .iter()
+        .find(|&(&pod, it)| !holds_stripes(it, map.code) && !unsettled.contains(&pod))?;
+    if !holds_stripes(&Vec::from_iter(pods.values().flatten().copied()), map.code) {
+        return None;
+    }
+    let cures = |other: &[&Member]| holds_stripes(&[other, members].concat(), map.code);
     let others = pods.iter().filter(|&(&pod, _)| pod != small);
-    let (&into, _) = others.min_by_key(|(_, members)| members.len())?;
+    let (&into, _) = others.min_by_key(|(_, other)| (!cures(other), other.len()))?;
     probes::reach(RarePath::PodsMerged);
     Some((hosts_of(members).into_iter().map(str::to_owned).collect(), into))
 }
