@@ -235,3 +235,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
 - [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
 - [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
+- [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.

@@ -10,7 +10,8 @@ use crate::compressor::ValueCompressor;
 use crate::index::{KeyHash, find_directly};
 use crate::key::LookupKey;
 use crate::memory::KeyAccess;
-use crate::pairs::{is_same_name, pairs};
+use crate::packed::pairs;
+use crate::pairs::is_same_name;
 use crate::superblock::Superblock;
 
 /// A longer value is read in a transaction, where the time that it takes is metered.

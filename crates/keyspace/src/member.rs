@@ -7,9 +7,10 @@
 //! | a packed hash without expiries | the value |
 //! | any other hash | the expiry plus one in LEB128, or 0 for none, and then the value |
 
-use crate::block::RecordKind;
+use crate::block::{RecordKind, RecordMeta, ValueStorage};
 use crate::entry::ValueKind;
-use crate::pairs::{Pair, pairs, read_number, write_number};
+use crate::packed::{pairs, write_pair};
+use crate::pairs::{Pair, read_number, write_number};
 
 const SIGN_BIT: u64 = 1 << 63;
 pub const WEIGHT_BYTES: usize = size_of::<u64>();
@@ -47,20 +48,22 @@ impl<'a> Member<'a> {
         }
     }
 
-    /// Appends the member to `run`, as a pair whose key is `key`.
+    /// Appends the member to `run`, which is packed or a leaf's as `kind` says, as a pair whose key is `key`.
     pub(crate) fn write_to(self, run: &mut Vec<u8>, kind: RecordKind, key: &[u8]) {
+        let mut write = |value: &[u8]| match kind.is_packed() {
+            true => write_pair(Pair { key, value }, run),
+            false => Pair { key, value }.write_to(run),
+        };
         match kind.value_kind() {
-            _ if kind == RecordKind::Hash => Pair { key, value: self.value }.write_to(run),
+            _ if kind == RecordKind::Hash => write(self.value),
             ValueKind::Hash => {
                 let mut payload = Vec::with_capacity(self.value.len() + 10);
                 write_number(&mut payload, self.expires_at_ms.map_or(0, |at_ms| at_ms + 1));
                 payload.extend_from_slice(self.value);
-                Pair { key, value: &payload }.write_to(run);
+                write(&payload);
             }
-            ValueKind::SortedSet => {
-                Pair { key, value: trimmed(&weight_of(self.score).to_be_bytes()) }.write_to(run);
-            }
-            ValueKind::Set | ValueKind::String => Pair { key, value: &[] }.write_to(run),
+            ValueKind::SortedSet => write(trimmed(&weight_of(self.score).to_be_bytes())),
+            ValueKind::Set | ValueKind::String => write(&[]),
         }
     }
 
@@ -90,18 +93,41 @@ pub fn packed_members(kind: RecordKind, run: &[u8]) -> impl Iterator<Item = Memb
     pairs(run).map(move |pair| Member::decode(kind, pair.key, pair.value))
 }
 
+/// What clients wrote of the members in `run`, or zero if `kind` is not that of a packed collection.
+#[inline]
+pub fn member_bytes(kind: RecordKind, run: &[u8]) -> u32 {
+    if !kind.is_packed() {
+        return 0;
+    }
+    packed_members(kind, run).map(|member| member.raw_bytes(kind.value_kind())).sum()
+}
+
+impl RecordMeta {
+    /// The trailer of a record that holds `value` uncompressed.
+    #[inline]
+    pub fn of(kind: RecordKind, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) -> Self {
+        let (key_bytes, value_bytes) = (key.len() as u32, value.len() as u32);
+        let (storage, member_bytes) = (ValueStorage::Plain, member_bytes(kind, value) as u16);
+        Self { kind, key_bytes, value_bytes, expires_at_ms, storage, member_bytes }
+    }
+}
+
+/// The kind of record that would pack `members`.
+pub fn packed_kind<'a>(
+    kind: ValueKind,
+    mut members: impl Iterator<Item = Member<'a>>,
+) -> RecordKind {
+    let has_expiries = members.any(|member| member.expires_at_ms.is_some());
+    if has_expiries { RecordKind::ExpiringHash } else { RecordKind::packed(kind) }
+}
+
 /// The kind and the value of a record that packs `members`, in their order.
 pub fn pack<'a>(
     kind: ValueKind,
     members: impl Iterator<Item = Member<'a>> + Clone,
 ) -> (RecordKind, Vec<u8>) {
-    let (mut kind, mut bytes) = (RecordKind::packed(kind), 0);
-    for member in members.clone() {
-        bytes += member.name.len() + member.value.len() + 16;
-        if member.expires_at_ms.is_some() {
-            kind = RecordKind::ExpiringHash;
-        }
-    }
+    let kind = packed_kind(kind, members.clone());
+    let bytes = members.clone().map(|it| it.name.len() + it.value.len() + 16).sum();
     let mut run = Vec::with_capacity(bytes);
     members.for_each(|member| member.write_to(&mut run, kind, member.name));
     (kind, run)

@@ -1,4 +1,4 @@
-//! A run of pairs of byte strings. A packed collection is one, and so is every leaf of a tree.
+//! A run of pairs of byte strings. Every leaf of a tree is one. A packed collection has a tighter form: see `packed`.
 //!
 //! ```text
 //! | length | key | length | value | length | key | ...      lengths are LEB128

@@ -18,7 +18,7 @@ fn contents() -> Vec<KeyAndEntry> {
     let mut contents = vec![
         (b"short".to_vec(), ValueKind::String, None, b"value".to_vec()),
         (b"expiring".to_vec(), ValueKind::String, Some(1_800_000_000_000), vec![1; 511]),
-        (b"medium".to_vec(), ValueKind::Hash, None, vec![2; 512]),
+        (b"medium".to_vec(), ValueKind::Hash, None, vec![2; 513]),
         (vec![b'k'; 256], ValueKind::String, Some(1 << 47), Vec::new()),
         (b"far".to_vec(), ValueKind::String, Some(1 << 48), b"future".to_vec()),
     ];

@@ -13,8 +13,10 @@ fn contents() -> Vec<(String, Value)> {
         let length =
             |number: u8| [1, 30, 70, 300][if number < 12 { number as usize % 4 } else { 0 }];
         let names = (0..count).map(move |number| vec![number; length(number)]);
+        // A hash without expiries is large only by its bytes.
+        let value = || vec![b'v'; usize::from(count / 2)];
         let field =
-            |name: Vec<u8>, expires_at_ms| HashField { name, value: b"v".into(), expires_at_ms };
+            |name: Vec<u8>, expires_at_ms| HashField { name, value: value(), expires_at_ms };
         let expiry = |name: &[u8]| (name[0] < 9).then(|| 1_800_000_000_000 + u64::from(name[0]));
         let score = |name: Vec<u8>| (name.clone(), f64::from(name[0]) / 3.0 - 0.5);
         [

@@ -9,20 +9,27 @@ fn set_fields(keys: &mut Keyspace, key: &[u8], fields: &[(&[u8], &[u8])]) {
     keys.update_members(key, ValueKind::Hash, items, &Unmetered, |_, update| Ok(update)).unwrap();
 }
 
-/// Fields in the order of their first writing, with lengths of one and two bytes.
-const FIELDS: [(&[u8], &[u8]); 4] =
-    [(b"name", b"Ada"), (b"", &[1; 127]), (&[2; 128], b""), (b"long", &[3; 4096])];
+/// Fields in the order of their first writing, with lengths of no, one and two bytes, a number and a digit.
+const FIELDS: [(&[u8], &[u8]); 6] = [
+    (b"name", b"Ada"),
+    (b"", &[1; 127]),
+    (&[2; 128], b""),
+    (b"long", &[3; 4096]),
+    (b"gold", b"265"),
+    (b"10042", b"7"),
+];
 
 fn golden_bytes() -> Vec<u8> {
-    let parts: [&[u8]; 8] = [
-        b"\x04name\x03Ada",
-        b"\x00\x7f",
+    let parts: [&[u8]; 9] = [
+        b"\x3bnameAda",
+        b"\x0d\x7f",
         &[1; 127],
-        b"\x80\x01",
+        b"\xb6\x80\x01",
         &[2; 128],
-        b"\x00",
-        b"\x04long\x80\x20",
+        b"\x45\x80\x20long",
         &[3; 4096],
+        b"\x44gold\xff",
+        b"\xf310042",
     ];
     parts.concat()
 }
@@ -34,7 +41,8 @@ fn the_typed_operations_write_the_golden_bytes() {
     let first: [(&[u8], &[u8]); 4] = [(b"name", b"?"), (b"gone", b"x"), FIELDS[1], FIELDS[2]];
     set_fields(&mut keys, b"h", &first);
     let gone = (&b"gone"[..], MemberUpdate::Remove);
-    let sets = [FIELDS[3], FIELDS[0]].map(|(name, value)| (name, MemberUpdate::field(value, None)));
+    let sets = [FIELDS[3], FIELDS[0], FIELDS[4], FIELDS[5]]
+        .map(|(name, value)| (name, MemberUpdate::field(value, None)));
     for (name, update) in sets.into_iter().chain([gone]) {
         assert_eq!(keys.update_field(b"h", name, &Unmetered, |_| Ok(update)), Ok(true));
     }

@@ -25,10 +25,12 @@ const OBJECT: &[CommandSpec] = &[
 ];
 
 fn encoding(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    // Redis packs fewer fields than a lane does.
+    let is_listpack = |it: keyspace::CollectionView<_>| it.is_packed() && it.len() <= 128;
     let name = match txn.keys.get(&args[2])?.map(|entry| entry.kind) {
         None => None,
         Some(ValueKind::String) => Some("raw"),
-        Some(kind) if txn.keys.collection(&args[2], kind)?.is_packed() => Some("listpack"),
+        Some(kind) if is_listpack(txn.keys.collection(&args[2], kind)?) => Some("listpack"),
         Some(ValueKind::SortedSet) => Some("skiplist"),
         Some(ValueKind::Hash | ValueKind::Set) => Some("hashtable"),
     };

@@ -4,7 +4,7 @@
 //! record. Every operation scans it. A hash's and a set's members stay in the order in which they
 //! were first written, and a sorted set's in the order of their scores.
 //!
-//! A collection that outgrows [`MAX_PACKED_MEMBERS`] or [`MAX_PACKED_BYTES`] becomes *large* for
+//! A collection that outgrows [`max_packed_members`] or [`MAX_PACKED_BYTES`] becomes *large* for
 //! the rest of its life. Its key's record then holds only a number, which names its *anchor*:
 //!
 //! ```text
@@ -20,13 +20,18 @@ mod view;
 
 pub use self::update::MemberUpdate;
 pub use self::view::CollectionView;
+use crate::block::RecordKind;
 
 /// The longest field of a hash, or member of a set or a sorted set. A branch of a tree may have to
 /// hold three of them.
 pub const MAX_MEMBER_BYTES: usize = 64 << 10;
 
-/// Redis packs as many. A scan of this many takes about as long as a search of a tree.
-const MAX_PACKED_MEMBERS: usize = 128;
+/// Redis packs 128, and a scan of that many takes about as long as a search of a tree. But a tree would
+/// nearly double an inventory of ids and counts, so a hash of 4 KB is packed (`journal/256`). One
+/// with expiring fields is not, since every look-up reads all of those.
+const fn max_packed_members(kind: RecordKind) -> usize {
+    if matches!(kind, RecordKind::Hash) { 1024 } else { 128 }
+}
 /// A change may rewrite a whole packed collection, so this bounds its delta.
 const MAX_PACKED_BYTES: usize = 8 << 10;
 

@@ -6,17 +6,18 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::view::Content;
-use super::{MAX_MEMBER_BYTES, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, SEARCH_NS};
+use super::{MAX_MEMBER_BYTES, MAX_PACKED_BYTES, SEARCH_NS, max_packed_members};
 use crate::block::{ByteRange, RecordKind};
 use crate::entry::{MAX_VALUE_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::key::LookupKey;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
-use crate::member::{Member, pack, packed_members};
+use crate::member::{Member, pack, packed_kind, packed_members};
 use crate::memory::TransactionSize;
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::pairs::{Pair, pairs};
+use crate::packed::{pairs, write_pair};
+use crate::pairs::Pair;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
 const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;
@@ -161,8 +162,8 @@ impl Keyspace<'_> {
         match update(old)? {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
-                if (old.is_some() || view.len() < MAX_PACKED_MEMBERS)
-                    && let pair = (Pair { key: name, value }).encode()
+                if (old.is_some() || view.len() < max_packed_members(RecordKind::Hash))
+                    && let pair = packed_field(name, value)
                     && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
                 let range = ByteRange { start: start as u32, end: end as u32 };
@@ -282,6 +283,13 @@ fn charge_step<M: WorkMeter>(heap: &Heap<'_>, work_ns: usize, meter: &M) -> Resu
     meter.charge(work_ns)
 }
 
+#[inline]
+fn packed_field(name: &[u8], value: &[u8]) -> Vec<u8> {
+    let mut run = Vec::with_capacity(name.len() + value.len() + 7);
+    write_pair(Pair { key: name, value }, &mut run);
+    run
+}
+
 fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {
     match () {
         () if name.len() > MAX_MEMBER_BYTES => Err(ValueError::NameTooLong),
@@ -297,7 +305,8 @@ fn patched_run(
     run: &[u8],
     changes: &BTreeMap<&[u8], PendingChange<'_, '_>>,
 ) -> Option<Vec<u8>> {
-    if changes.len() > MAX_PACKED_MEMBERS {
+    let most_members = max_packed_members(kind);
+    if changes.len() > most_members {
         return None;
     }
     let mut changes = Vec::from_iter(changes);
@@ -315,7 +324,7 @@ fn patched_run(
         }
     }
     patched.extend_from_slice(&run[copied..]);
-    (!has_grown || pairs(&patched).count() <= MAX_PACKED_MEMBERS).then_some(patched)
+    (!has_grown || pairs(&patched).count() <= most_members).then_some(patched)
 }
 
 /// The `stored` members after `changes`. New ones come last, in the order of their first update.
@@ -344,7 +353,8 @@ fn plan_whole<M: WorkMeter>(
     meter: &M,
 ) -> Result<CollectionWrite, M::Error> {
     let changed_bytes = members.iter().map(|member| member.raw_bytes(kind) as usize).sum();
-    if members.len() <= MAX_PACKED_MEMBERS && changed_bytes <= MAX_PACKED_BYTES {
+    let packed_kind = packed_kind(kind, members.iter().copied());
+    if members.len() <= max_packed_members(packed_kind) && changed_bytes <= MAX_PACKED_BYTES {
         if kind == ValueKind::SortedSet {
             members.sort_by_key(Member::sort_key);
         }

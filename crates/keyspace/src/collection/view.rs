@@ -12,7 +12,8 @@ use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::pairs::{is_same_name, pairs, placed_pairs};
+use crate::packed::{pairs, placed_pairs};
+use crate::pairs::is_same_name;
 
 /// About what it takes to pass one member to the caller.
 const VISIT_NS: usize = 50;

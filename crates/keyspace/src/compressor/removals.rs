@@ -8,7 +8,7 @@
 //! | 1 marks of members 0 to 6 | 1 marks of 7 to 13 | 0 the last marks | compressed pairs |
 //! ```
 
-use crate::pairs::{pairs, placed_pairs};
+use crate::packed::{pairs, placed_pairs};
 
 const MARKS_PER_BYTE: usize = 7;
 const MORE_FOLLOW: u8 = 1 << MARKS_PER_BYTE;

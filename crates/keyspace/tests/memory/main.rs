@@ -4,6 +4,7 @@ mod cold_holes;
 mod collections;
 mod costs;
 mod crowding;
+mod inventories;
 mod maintenance;
 mod members;
 mod workload;

@@ -110,8 +110,9 @@ fn hashes_are_compressed_and_stay_so_as_their_fields_change() -> Result<()> {
     for_each_hash(&|key, it| cmd("HINCRBY").arg(key).arg("gold").arg(it).clone(), &|it| {
         Value::Int(it as i64)
     })?;
+    let added_bytes: usize = (0..HASHES).map(|it| format!("gold{it}").len()).sum();
     let after = await_status(&cluster, "the new fields", |it| {
-        it.memory.raw > before.memory.raw + 9 * HASHES
+        it.memory.raw == before.memory.raw + added_bytes as u64
     })?;
     ensure!(after.compression.stored_share < Some(0.42));
 

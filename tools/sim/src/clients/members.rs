@@ -7,7 +7,7 @@ use crate::time::{TrueTime, unix_ms};
 
 /// The value of a set's member, while it is present.
 pub const PRESENT: &[u8] = b"1";
-/// This many are enough to make a collection large.
+/// This many are enough to make a collection large, and a hash if they have an expiry.
 const FILLERS: usize = 130;
 
 /// Finds a score by way of its member's rank, which takes both trees of a large sorted set.
@@ -85,6 +85,11 @@ impl CommandWriter<'_> {
             (0..FILLERS * words_each).map(move |it| (it / words_each).to_string())
         };
         let (name, rest): (_, Vec<_>) = match key.calls.len() % 24 {
+            1 if add == "HSET" => {
+                let options = ["EX", "1000000", "FIELDS"].map(String::from);
+                let fields = std::iter::once(FILLERS.to_string()).chain(numbers(words_each));
+                ("HSETEX", options.into_iter().chain(fields).collect())
+            }
             0..3 => (add, numbers(words_each).collect()),
             8 => ("COPY", vec![format!("{collection}-copy"), "REPLACE".into()]),
             16 => (remove, numbers(1).skip(FILLERS / 4).collect()),

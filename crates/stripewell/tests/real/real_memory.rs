@@ -1,0 +1,70 @@
+//! The memory that the nodes really take, over the bytes that clients wrote. Neither figure comes from the
+//! nodes' own accounts.
+
+use anyhow::{Result, ensure};
+use redis::{Cmd, cmd};
+use testkit::{ClusterClient, ClusterPlan, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+
+use crate::fixture::noise;
+use crate::program::BINARY;
+
+const BATCHES: u64 = 4096;
+
+/// A cluster at 6+2, and what each of its nodes took while it was empty.
+struct Measured {
+    cluster: TestCluster,
+    empty_bytes: Vec<u64>,
+}
+
+impl Measured {
+    fn start() -> Result<Self> {
+        let controller_flags = ["--stripes=5", "--compress=none"].map(String::from).into();
+        let plan = ClusterPlan { nodes: 10, k: 6, controller_flags, ..ClusterPlan::new(BINARY) };
+        let cluster = TestCluster::start(plan)?;
+        let empty_bytes =
+            cluster.nodes().map(|it| cluster.resident_bytes(it)).collect::<Result<_>>()?;
+        Ok(Self { cluster, empty_bytes })
+    }
+
+    /// Runs a command for each batch, in a slot of its own. Returns the sum of the bytes that they name.
+    fn for_each_batch(&self, request: impl Fn(Slot) -> (Cmd, usize)) -> Result<usize> {
+        let mut client = ClusterClient::new(&self.cluster.target(), TEST_TIMEOUT);
+        let slots =
+            (0..BATCHES).map(|batch| Slot((batch * 10_125 % u64::from(Slot::COUNT)) as u16));
+        let run = |slot| {
+            let (command, bytes) = request(slot);
+            wait_for("a write", TEST_TIMEOUT, || Ok(client.ask(slot, &command)?)).map(|_| bytes)
+        };
+        slots.map(run).sum()
+    }
+
+    fn await_promised_ratio(&self, written_bytes: usize) -> Result<()> {
+        wait_for("memory to be under 1.7x", TEST_TIMEOUT, || {
+            let taken = |node| {
+                Ok(self.cluster.resident_bytes(node)?.saturating_sub(self.empty_bytes[node]))
+            };
+            let bytes = self.cluster.running_nodes().into_iter().map(taken).sum::<Result<u64>>()?;
+            let ratio = bytes as f64 / written_bytes as f64;
+            ensure!(ratio < 1.7, "it is {ratio:.2}x");
+            println!("{written_bytes} bytes take {ratio:.2}x");
+            Ok(())
+        })
+    }
+}
+
+#[test]
+fn inventories_take_under_the_promised_share_of_real_memory() -> Result<()> {
+    const COPY: &str = "redis.call('HSET', KEYS[1], unpack(ARGV))
+        for i = 2, #KEYS do redis.call('COPY', KEYS[1], KEYS[i], 'REPLACE') end";
+    let measured = Measured::start()?;
+    let written_bytes = measured.for_each_batch(|slot| {
+        let keys = Vec::from_iter((0..32).map(|number| slot.key(&format!("inv{number}"))));
+        let items =
+            (0..40 + u32::from(slot.0) % 460).flat_map(|it| [10_000 + 97 * it, 1 + it % 99]);
+        let words = Vec::from_iter(items.map(|number| number.to_string()));
+        let value_bytes: usize = words.iter().map(String::len).sum();
+        let bytes = keys.iter().map(|key| key.len() + value_bytes).sum();
+        (cmd("EVAL").arg(COPY).arg(keys.len()).arg(keys).arg(words).clone(), bytes)
+    })?;
+    measured.await_promised_ratio(written_bytes)
+}
