@@ -236,3 +236,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
 - [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
 - [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
+- [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.

@@ -96,6 +96,11 @@ impl CallerArgs {
 }
 
 impl AuthArgs {
+    /// Whether clients speak TLS.
+    pub fn has_tls(&self) -> bool {
+        self.caller.tls_cert.is_some()
+    }
+
     /// Reads and checks the credentials.
     pub fn load(&self) -> anyhow::Result<Credentials> {
         let secrets =

@@ -14,11 +14,11 @@ use crate::program::{BINARY, small_plan, stripewell};
 const MIB: u64 = 1 << 20;
 
 /// The bound of a node with little data, by docs/promises.md.
-fn promised_bytes(lane_bytes: u64, clients: u64) -> u64 {
+pub fn promised_bytes(lane_bytes: u64, clients: u64) -> u64 {
     lane_bytes + lane_bytes / 50 + 40 * MIB + clients * (32 << 10)
 }
 
-fn check_peak(cluster: &TestCluster, node: usize, bound_bytes: u64) -> Result<()> {
+pub fn check_peak(cluster: &TestCluster, node: usize, bound_bytes: u64) -> Result<()> {
     let peak_bytes = cluster.supervised(ProcessId::Node(node)).process().peak_resident_bytes()?;
     println!("node{node} took {peak_bytes} of {bound_bytes} bytes");
     ensure!(peak_bytes <= bound_bytes, "node{node} took {peak_bytes} bytes, over {bound_bytes}");

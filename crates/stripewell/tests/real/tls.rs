@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
@@ -16,6 +17,7 @@ use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, w
 
 use crate::credentials::rewrite;
 use crate::flood::during_flood;
+use crate::memory_bound::{check_peak, promised_bytes};
 use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
@@ -249,5 +251,45 @@ fn up_passes_its_papers_on_and_checks_the_name() -> Result<()> {
     let mut client = certificates.client(&ports[2].to_string())?;
     let key = client.own_key()?;
     assert_eq!(client.call(&["SET", &key, "1"])?, "OK");
+    Ok(())
+}
+
+#[test]
+fn unread_replies_under_tls_stay_within_the_bound() -> Result<()> {
+    const CLIENTS: u64 = 900;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
+    let (address, value) = (cluster.address(0), "x".repeat(2000));
+    let mut writer = certificates.client(&address)?;
+    let key = writer.own_key()?;
+    ensure!(writer.call(&["SET", &key, &value])? == "OK");
+    let ask = |_| {
+        // Small segments keep the node's socket from taking the replies off its hands.
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)?;
+        socket.set_tcp_mss(536)?;
+        socket.set_recv_buffer_size(4096)?;
+        socket.set_read_timeout(Some(TEST_TIMEOUT))?;
+        socket.connect(&address.parse::<std::net::SocketAddr>()?.into())?;
+        let stream = StreamOwned::new(certificates.session()?, TcpStream::from(socket));
+        let mut client = RawClient::over(stream);
+        ensure!(client.call(&["PING"])? == "PONG");
+        Ok(client)
+    };
+    let mut clients = (0..CLIENTS).map(ask).collect::<Result<Vec<_>>>()?;
+    clients.iter_mut().try_for_each(|client| client.send(&["GET", &key], 150))?;
+    for client in &mut clients {
+        ensure!(client.reply()? == value);
+    }
+    check_peak(&cluster, 0, promised_bytes(1 << 20, CLIENTS))
+}
+
+#[test]
+fn a_node_takes_no_more_tls_clients_than_fit_in_its_memory() -> Result<()> {
+    let certificates = TestCertificates::naming("127.0.0.1")?;
+    let cluster = certificates.cluster_with(&["--memory", "96MiB"])?;
+    let info = certificates.client(&cluster.address(0))?.call(&["INFO", "clients"])?;
+    ensure!(info.contains("maxclients:256\r"), "{info}");
     Ok(())
 }
