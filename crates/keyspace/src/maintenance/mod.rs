@@ -2,9 +2,11 @@
 
 mod compact;
 mod expire;
+mod expiry_sample;
 mod rebuild_free_map;
 mod repack;
 
+pub use self::expiry_sample::ExpirySample;
 pub use self::repack::RepackState;
 use crate::index::Crowding;
 use crate::memory::TxnAbort;

@@ -89,6 +89,16 @@ fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
 }
 
 #[test]
+fn a_few_large_keys_that_expire_among_many_small_ones_go_within_twenty_seconds() {
+    const KEYS: u32 = 100_000;
+    let mut lane = TestLane::loaded(KEYS, 300..=300, None);
+    let length = lane.memory.length();
+    (KEYS..KEYS + KEYS / 100).for_each(|number| lane.put(number, &(16_000..=16_000), Some(0)));
+    (0..200).for_each(|_| lane.tick());
+    assert!(lane.memory.length() < length + length / 20, "{:?}", lane.usage());
+}
+
+#[test]
 fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
     let mut lane = TestLane::loaded(0, MIX, None);
     for number in 0..100_000 {

@@ -2,7 +2,8 @@
 //!
 //! A node that has clients does maintenance in the gaps between requests, and rests after each
 //! slice. Without the rests, maintenance would fill the node's core and those of its parities, and
-//! every request would queue.
+//! every request would queue. Only a node that has had a backlog of dead data for a second takes no rests,
+//! since memory is promised and speed is not (`journal/257`).
 
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ const IDLE_SLICE: Duration = Duration::from_micros(400);
 /// How long maintenance waits for a gap between requests. Timers are no finer than this, so this
 /// much rest can also be carried over.
 const MAX_DEFERRAL: Duration = Duration::from_millis(1);
+
+/// After this many ticks with dead data left over, maintenance gets a slice in every turn.
+const TICKS_BEFORE_NO_REST: u32 = 10;
 
 /// Slices of about `slice`, which take one part in `share` of the time. The parities spend nearly
 /// as much again.
@@ -32,7 +36,9 @@ const HIGH_DUTY_CYCLE: DutyCycle = DutyCycle { slice: Duration::from_micros(250)
 #[derive(Default)]
 pub struct MaintenancePacer {
     /// Whether the last tick found maintenance left over from the tick before.
-    pub is_behind: bool,
+    is_behind: bool,
+    /// How many ticks in a row have found dead data left over.
+    ticks_with_dead_data: u32,
     next_slice_at: MonoTime,
     /// How long the last turn was busy.
     busy: Duration,
@@ -41,6 +47,22 @@ pub struct MaintenancePacer {
 }
 
 impl MaintenancePacer {
+    /// Notes whether maintenance is left over from the last tick, and whether that would free memory.
+    pub fn tick(&mut self, is_behind: bool, has_dead_data: bool) {
+        self.is_behind = is_behind;
+        self.ticks_with_dead_data = if is_behind && has_dead_data {
+            self.ticks_with_dead_data.saturating_add(1)
+        } else {
+            0
+        };
+    }
+
+    /// Whether dead data has been left over for so long that maintenance takes no rests.
+    #[inline]
+    pub fn is_catching_up(&self) -> bool {
+        self.ticks_with_dead_data >= TICKS_BEFORE_NO_REST
+    }
+
     /// How long maintenance may run in a turn that has been `busy` so far, or `None` if it may not.
     #[inline]
     pub fn begin_turn(
@@ -53,7 +75,9 @@ impl MaintenancePacer {
         // A busy turn has output, which maintenance would delay. So it is put off for longer.
         let due =
             if busy.is_zero() { self.next_slice_at } else { self.next_slice_at + MAX_DEFERRAL };
-        let Some(duty_cycle) = self.duty_cycle(has_clients) else { return Some(IDLE_SLICE) };
+        let Some(duty_cycle) = self.duty_cycle(has_clients) else {
+            return Some(self.steadily_busy.clamp(IDLE_SLICE, MAX_MAINTENANCE_SLICE));
+        };
         (due <= now).then(|| {
             (self.steadily_busy / (duty_cycle.share - 1))
                 .clamp(duty_cycle.slice, MAX_MAINTENANCE_SLICE)
@@ -73,11 +97,12 @@ impl MaintenancePacer {
         self.duty_cycle(has_clients).map_or(now, |_| self.next_slice_at)
     }
 
-    /// A node without clients has no duty cycle, and never rests.
+    /// A node without clients, or with much dead data, has no duty cycle, and never rests.
     #[inline]
     fn duty_cycle(&self, has_clients: bool) -> Option<DutyCycle> {
         let is_pressed = self.is_behind || self.steadily_busy >= SATURATED_TURN;
-        has_clients.then_some(if is_pressed { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
+        let rests = has_clients && !self.is_catching_up();
+        rests.then_some(if is_pressed { HIGH_DUTY_CYCLE } else { LOW_DUTY_CYCLE })
     }
 }
 
@@ -122,6 +147,19 @@ mod tests {
     #[test]
     fn maintenance_keeps_up_on_a_saturated_node() {
         assert!(share(pacer(false), true, &[4_000]) > 0.24);
+    }
+
+    #[test]
+    fn dead_data_that_stays_for_a_second_gets_all_idle_time_and_half_of_a_saturated_node() {
+        let after = |ticks, has_dead_data| {
+            let mut pacer = MaintenancePacer::default();
+            (0..ticks).for_each(|_| pacer.tick(true, has_dead_data));
+            pacer
+        };
+        assert!(share(after(10, true), true, &[30, 0]) > 0.9);
+        assert!((0.45..0.55).contains(&share(after(10, true), true, &[2_000])));
+        assert!(share(after(5, true), true, &[30, 0]) < 0.3);
+        assert!(share(after(50, false), true, &[30, 0]) < 0.3);
     }
 
     #[test]

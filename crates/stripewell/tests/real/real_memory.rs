@@ -3,9 +3,9 @@
 
 use anyhow::{Result, ensure};
 use redis::{Cmd, cmd};
-use testkit::{ClusterClient, ClusterPlan, Slot, TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ClusterClient, ClusterPlan, ProcessId, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
-use crate::fixture::noise;
+use crate::fixture::{await_status, noise};
 use crate::program::BINARY;
 
 const BATCHES: u64 = 4096;
@@ -67,4 +67,37 @@ fn inventories_take_under_the_promised_share_of_real_memory() -> Result<()> {
         (cmd("EVAL").arg(COPY).arg(keys.len()).arg(keys).arg(words).clone(), bytes)
     })?;
     measured.await_promised_ratio(written_bytes)
+}
+
+/// Two thirds of the keys are given to `remove`, in a rebuild that would take many minutes.
+fn shrink_in_a_rebuild(remove: impl Fn(Vec<String>) -> Cmd) -> Result<()> {
+    const VALUE_BYTES: usize = 4000;
+    let keys = |slot: Slot, numbers: std::ops::Range<u32>| {
+        Vec::from_iter(numbers.map(|number| slot.key(&number.to_string())))
+    };
+    let mut measured = Measured::start()?;
+    measured.for_each_batch(|slot| {
+        let (mut write, value) = (cmd("MSET"), noise(slot.0.into(), VALUE_BYTES));
+        keys(slot, 0..30).iter().for_each(|key| _ = write.arg(key).arg(&value));
+        (write, 0)
+    })?;
+    measured.cluster.run(&["set", "repair-rate", "256KiB"])?;
+    measured.cluster.kill_at_once(&[1, 2].map(ProcessId::Node));
+    await_status(&measured.cluster, "the rebuild", |it| it.health == status::Health::Repairing)?;
+    let kept_bytes = measured.for_each_batch(|slot| {
+        let kept = keys(slot, 0..10).into_iter().map(|key| key.len() + VALUE_BYTES);
+        (remove(keys(slot, 10..30)), kept.sum())
+    })?;
+    measured.await_promised_ratio(kept_bytes)
+}
+
+#[test]
+fn keys_that_are_deleted_in_a_slow_rebuild_leave_real_memory() -> Result<()> {
+    shrink_in_a_rebuild(|keys| cmd("DEL").arg(keys).clone())
+}
+
+#[test]
+fn keys_that_expire_in_a_slow_rebuild_leave_real_memory() -> Result<()> {
+    const EXPIRE: &str = "for _, key in ipairs(KEYS) do redis.call('PEXPIRE', key, 1000) end";
+    shrink_in_a_rebuild(|keys| cmd("EVAL").arg(EXPIRE).arg(keys.len()).arg(keys).clone())
 }
