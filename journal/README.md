@@ -238,3 +238,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
 - [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
 - [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
+- [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.

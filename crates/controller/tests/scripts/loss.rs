@@ -49,6 +49,33 @@ fn a_lane_is_never_given_to_a_node_without_room() {
 }
 
 #[test]
+fn a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room() {
+    let mut cluster = TestCluster::of(8);
+    let map = cluster.map();
+    for node in &mut cluster.nodes {
+        let own = map.stripes_with_ids().flat_map(|(stripe, it)| {
+            let places = it.placed().filter(|(_, it)| it.node == node.id);
+            places.map(move |(place, _)| (LaneId { stripe, place }, 1000))
+        });
+        (node.stats.lane_bytes, node.stats.memory.room) = (own.collect(), Some(999));
+    }
+    cluster.run(ms(200));
+    cluster.hold_rebuilds(true);
+    cluster.set([0], Killed);
+    cluster.run(ms(3000));
+    let (dead, next) = (cluster.nodes[0].id, cluster.map());
+    for range in map.slots.iter().filter(|range| map.owner(range.lane).node == dead) {
+        let owner = next.owner(range.lane);
+        assert!(owner.node != dead && owner.stand_in, "{owner:?}");
+    }
+
+    cluster.nodes[1..3].iter_mut().for_each(|node| node.stats.memory.room = Some(1 << 20));
+    cluster.join();
+    cluster.hold_rebuilds(false);
+    cluster.settle();
+}
+
+#[test]
 fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
     let mut cluster = TestCluster::of(6);
     let before = cluster.map();

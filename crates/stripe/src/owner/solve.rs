@@ -135,6 +135,7 @@ impl Owner {
         self.pages.overwrite(slice);
         self.absent.remove(page);
         self.cached.remove(&page);
+        self.on_demand.iter_mut().for_each(|pages| pages.record_installed(page));
         self.repaired_pages += 1;
         true
     }

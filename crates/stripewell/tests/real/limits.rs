@@ -10,7 +10,7 @@ use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
 };
 
-use crate::fixture::{await_status, noise};
+use crate::fixture::{await_status, lose, noise};
 use crate::program::{BINARY, stripewell};
 use crate::returns::{await_rest, resume, with_slow_repair};
 
@@ -293,6 +293,23 @@ fn a_full_cluster_in_few_racks_repairs_two_hosts_of_one_rack() {
     let saved = Vec::from_iter((0..batches_until_refused(&cluster)).map(Batch::spread));
     cluster.kill_at_once(&[0, 3].map(ProcessId::Node));
     check_repair(&mut cluster, &saved).unwrap();
+}
+
+#[test]
+fn the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes() -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..bounded_plan(10) })?;
+    let saved = Vec::from_iter((0..batches_until_refused(&cluster)).map(Batch::spread));
+    for node in 0..2 {
+        lose(&mut cluster, node)?;
+    }
+    await_status(&cluster, "a warning", |it| it.warnings.iter().any(|it| it.contains("has room")))?;
+    cluster.kill_at_once(&[2, 3].map(ProcessId::Node));
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    saved.iter().try_for_each(|batch| batch.check(&mut client))?;
+    check_memory(&cluster)?;
+
+    (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
+    check_repair(&mut cluster, &saved)
 }
 
 fn fill_unevenly(cluster: &TestCluster) -> Result<Vec<Batch>> {

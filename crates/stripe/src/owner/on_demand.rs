@@ -1,0 +1,62 @@
+//! A stand-in whose node has no room for the lane. It rebuilds nothing, decodes the pages that clients
+//! ask for, and drops them all whenever its node says that they take too much.
+
+use super::Owner;
+use crate::page_set::PageSet;
+
+/// Memory is taken in the system's pages, each of which has this many of a lane's.
+const PAGES_PER_CHUNK: u32 = 4;
+
+/// The chunks of a lane's memory that decodes have touched.
+#[derive(Default)]
+pub struct OnDemandPages {
+    chunks: PageSet,
+}
+
+impl OnDemandPages {
+    pub fn record_installed(&mut self, page: u32) {
+        self.chunks.insert(page / PAGES_PER_CHUNK);
+    }
+}
+
+impl Owner {
+    /// Makes a new owner decode only on demand, until [`Self::allow_rebuild`]. It must not be called whole
+    /// meanwhile, even if it has every page.
+    pub fn decode_only_on_demand(&mut self) {
+        self.on_demand = Some(OnDemandPages::default());
+    }
+
+    /// Lets the rebuild begin, and keeps every page from now on.
+    pub fn allow_rebuild(&mut self) {
+        self.on_demand = None;
+    }
+
+    /// Whether the pages are only a cache.
+    #[inline]
+    pub fn is_on_demand(&self) -> bool {
+        self.on_demand.is_some()
+    }
+
+    /// The memory that [`Self::drop_on_demand_pages`] would free.
+    pub fn on_demand_bytes(&self) -> u64 {
+        let chunks = self.on_demand.as_ref().map_or(0, |pages| pages.chunks.count());
+        self.pages.geometry().bytes_of(chunks * PAGES_PER_CHUNK)
+    }
+
+    /// Makes every page absent again, as after the takeover. Nothing is dropped while a write could yet be
+    /// retracted, or if a holder that returns might have to take a changed page from here.
+    pub fn drop_on_demand_pages(&mut self) {
+        let is_settled = self.position() <= self.stable().max(self.settled);
+        let is_needed = self.config.provisional.contains(&self.place) && self.changed_bytes() > 0;
+        if self.on_demand_bytes() == 0 || !self.is_serving() || !is_settled || is_needed {
+            return;
+        }
+        // A crash in between leaves files that fail their checks, and a stand-in's are never needed.
+        self.pages.drop_cache(true);
+        self.cached.clear();
+        self.pages.free_bytes();
+        self.make_all_absent();
+        self.log.commit_all(&mut self.pages);
+        self.decode_only_on_demand();
+    }
+}

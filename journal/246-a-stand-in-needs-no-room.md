@@ -1,0 +1,16 @@
+# 246 A stand-in needs no room
+
+**How it showed.** After two drains of a full cluster, or two repaired deaths, the next failure left half of that node's keys unreadable for good.
+Clients were sent to the dead address, and `status` had said that any two hosts could fail.
+
+**Cause.** Even a stand-in, which only reads, had to have room for its whole lane. With none, the lane stayed with the dead node.
+
+**Fix.** The controllers give the lane a stand-in anyway. Every stand-in begins as a cache: it decodes what clients ask for and rebuilds nothing, until its node
+has room for the whole lane (`stand_ins.rs`). When a node's caches together pass a sixteenth of its memory, the largest are emptied: every page is absent again,
+as after the takeover (`on_demand.rs`). A cache is never reported whole, and never promoted. It gets an heir as soon as some node has room.
+`status` now [warns beforehand](206-the-reserve-follows-the-racks.md) that room is short.
+
+**Cost.** Such keys are decoded again and again, at k times their size on the wire. Their stripes refuse writes, as with any stand-in, and their backup stands still.
+One read that needs more pages than the caches may keep does not finish. Any stand-in's rebuild begins up to 0.1 s later.
+
+**Tests.** `a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room`, `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`.
