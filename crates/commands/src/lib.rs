@@ -12,7 +12,7 @@
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
-//!    `scan_progress`, `watch`, `slowlog`, `cost`, `topology`, `glob`, `score` and `long_double`: state and
+//!    `sweep_guard`, `scan_progress`, `watch`, `slowlog`, `cost`, `topology`, `glob`, `score` and `long_double`: state and
 //!    algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
