@@ -10,14 +10,15 @@ And without `--memory` nothing was left for a rebuild.
 - An owner refuses the write with `OOM`.
 - Any other holder leaves the message in private memory, with all that follows from the same sender, as if the network were slow. A parity tells the owner, which refuses writes until that delta is held.
 - An heir caches the pages that it decodes and has no room for, so reads go on. They stay absent in its files, and its rebuild waits.
+- A node whose return waits for room says so in its heartbeats. Its lanes go to heirs and stay as layers, unless their stripes are short.
 - A new lane with no room even for its header takes no message. The record of tenancy stays behind meanwhile, so a restart begins it again, empty.
 
 So that a full tmpfs seldom comes to that, the directory holds a reserve of 3 MiB, which only logs and returns may draw on. Safety does not rest on it: another program can take the room as it is handed over.
 Growth also stops at the same share of the node's part of the tmpfs as of `--memory`. That part is what it uses, and an even share of what is free among its host's nodes.
 
 **Cost.** 3 MiB of tmpfs a node, and without `--memory` the capacity that `--memory` would cost. One new message. A few comparisons for each write.
-While a parity has no room for a delta, the stripe's lanes get `OOM`, even for deletes, and decodes that need that owner's pages wait. A takeover or a return waits if its node has no room for it, reserve and all.
+While a parity has no room for a delta, the stripe's lanes get `OOM`, even for deletes, and decodes that need that owner's pages wait. A takeover waits if a holder has no room for its cut, reserve and all.
 
 **Tests.** `a_write_that_the_files_have_no_room_for_is_refused_and_the_lane_stays_kept`, `the_reserve_lets_logs_grow_in_a_full_file_system_and_lanes_not`,
-`a_parity_takes_no_delta_that_it_has_no_room_for_and_its_owner_then_refuses_writes`, `a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit`.
+`a_parity_takes_no_delta_that_it_has_no_room_for_and_its_owner_then_refuses_writes`, `a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_layer`, `a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit`.
 In the simulator another program fills a tmpfs, once or again and again, while nodes restart. The oracle excuses nothing for that, and catches a breach of the rule.

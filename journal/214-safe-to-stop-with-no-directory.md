@@ -9,4 +9,4 @@ A `map` or `tenancy` that has been removed is written again.
 
 **Cost.** A few system calls a second.
 
-**Test.** `a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced`.
+**Tests.** `a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced`, `it_is_not_safe_to_stop_a_node_once_one_of_its_files_has_been_removed`.

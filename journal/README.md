@@ -239,3 +239,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
 - [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
 - [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.
+- [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
+- [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
+- [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.

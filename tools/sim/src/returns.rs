@@ -13,6 +13,7 @@ use crate::faults::Fault;
 use crate::network::{MachineState, NetworkProfile};
 use crate::rng::SimRng;
 use crate::scenario::{ClusterLayout, Scenario};
+use crate::state_dirs::Filler;
 use crate::time::millis;
 use crate::world::World;
 
@@ -112,4 +113,30 @@ fn a_node_that_is_killed_and_restarted_takes_its_lanes_back_with_little_rebuilt(
 #[test]
 fn a_healthy_node_that_is_replaced_by_mistake_takes_its_lanes_back_with_little_rebuilt() {
     takes_its_lane_back(8, false, |holder| Fault::Suspect(holder, ABSENCE));
+}
+
+#[test]
+fn a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_layer() {
+    let mut world = filled_cluster(0, 8, true);
+    let holder = whole_holders(&world)[0].unwrap();
+    let is_first = |tag: &String| world.map().lane_of(commands::slot_of(tag.as_bytes())).place == 0;
+    let tag = (0..).map(|it| format!("{{{it}}}")).find(is_first).unwrap();
+    world.inject(Fault::FillTmpfs(holder, Some(Filler::Greedy)));
+    world.inject(kill(holder));
+    world.run_until(world.network.now + ABSENCE).unwrap();
+    let key = |index| format!("{tag}new{index}");
+    DirectClient::connect(&mut world, &tag).fill(&mut world, 300, key, VALUE);
+
+    let first_heir = world.map().stripes[0].places[0];
+    world.inject(Fault::Start(ActorId::Node(holder)));
+    world.run_until(world.network.now + ABSENCE).unwrap();
+    assert_ne!(world.map().stripes[0].places[0], first_heir, "no return was tried");
+    let reply = DirectClient::connect(&mut world, &tag).ask(&mut world, &["GET", &key(0)]);
+    assert!(reply.contains(VALUE), "{reply}");
+
+    world.inject(Fault::FillTmpfs(holder, None));
+    let is_back = |world: &mut World| {
+        (whole_holders(world)[0] == Some(holder)).then_some(()).ok_or("it is not back".to_owned())
+    };
+    world.run_to(ABSENCE, is_back).unwrap();
 }

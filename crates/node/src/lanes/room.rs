@@ -3,8 +3,11 @@
 //! A follower cannot refuse a delta, but it can be late. So such a message waits here in private memory,
 //! with all that follows it between the same two holders, exactly as if the network were slow. Nothing is
 //! acknowledged that the files lack, and the owner is told to refuse further writes. [room-first]
+//!
+//! A question that the node may [not yet answer](crate::continuity) waits in the same way.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId};
 use probes::{RarePath, reach};
@@ -13,11 +16,14 @@ use stripe::{HolderId, LaneIo, LaneMessage};
 use super::Lanes;
 use super::held::LaneRole;
 use super::io::NodeLaneIo;
+use crate::continuity::Withheld;
 use crate::limits::NodeLimits;
 use crate::transport::{Envelope, PeerMessage};
 
 /// Growth leaves this much of a node's part of its tmpfs for logs, or a sixteenth if that is less.
 const LOG_HEADROOM_BYTES: u64 = 32 << 20;
+/// A return that had no room is tried again after this long, or once there is more.
+const RETURN_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A size for which [`NodeLimits::growth`] loses nothing to rounding.
 const NOMINAL_BYTES: u64 = 1 << 36;
 
@@ -69,6 +75,8 @@ struct WaitingStream {
     messages: VecDeque<Box<[u8]>>,
     /// Whether the first is a delta, so that the stream has been aligned.
     is_aligned: bool,
+    /// Whether the first is a layer's reply to a returning holder.
+    stalls_return: bool,
 }
 
 impl AwaitingRoom {
@@ -113,6 +121,25 @@ impl Lanes {
         self.retry_waiting(Some(id), map, now);
     }
 
+    /// Whether the controllers should rather leave this node's layers to their heirs.
+    pub fn lacks_room_to_return(&self) -> bool {
+        self.stalled_return.is_some()
+    }
+
+    /// Notes at a tick whether a return still waits for room, or may be worth another try.
+    pub(super) fn watch_returns(&mut self, now: MonoTime) {
+        let Some(dir) = &self.table.state_dir else { return };
+        let free_bytes = || (self.table.free_bytes)(dir);
+        if self.awaiting_room.0.values().any(|stream| stream.stalls_return) {
+            self.stalled_return = Some((now, free_bytes()));
+        } else if let Some((since, was_free_bytes)) = self.stalled_return
+            && (now - since > RETURN_RETRY_DELAY
+                || free_bytes() > 2 * was_free_bytes + dir.space().reserve_bytes())
+        {
+            self.stalled_return = None;
+        }
+    }
+
     /// Delivers the messages that there is room for now: those of one lane, or all.
     pub(super) fn retry_waiting(&mut self, only: Option<LaneId>, map: &ClusterMap, now: MonoTime) {
         let keys = self.awaiting_room.0.keys().filter(|(id, _)| only.is_none_or(|it| it == *id));
@@ -127,6 +154,7 @@ impl Lanes {
                 };
                 let from = envelope.from.on_node(peer.0);
                 if !self.make_room_for(from, envelope, &message) {
+                    stream.stalls_return = matches!(message, LaneMessage::FromLayer(_));
                     let notice = message.notice_of_no_room();
                     if !std::mem::replace(&mut stream.is_aligned, notice.is_some()) {
                         reach(RarePath::MessageAwaitedRoom);
@@ -144,7 +172,7 @@ impl Lanes {
         }
     }
 
-    /// Makes room for what a message would change in the lane that it is for.
+    /// Makes room for what a message would change in the lane that it is for. Returns false if it must wait.
     #[inline]
     pub(super) fn make_room_for(
         &mut self,
@@ -152,6 +180,9 @@ impl Lanes {
         envelope: Envelope,
         message: &LaneMessage<'_>,
     ) -> bool {
+        if self.withheld != Withheld::Nothing && message.asks_for_history() {
+            return false;
+        }
         if self.table.state_dir.is_none() {
             return true;
         }

@@ -42,6 +42,11 @@ impl Tenancy {
         self.nodes[0] = node;
     }
 
+    /// Forgets the earlier ids, because this record may be older than what they did.
+    pub fn forget_predecessors(&mut self) {
+        self.nodes = [self.node(); MAX_TENANTS];
+    }
+
     pub fn advance_to(&mut self, version: MapVersion) {
         self.version = self.version.max(version);
     }

@@ -15,7 +15,7 @@ use twox_hash::XxHash3_64;
 
 pub const PREAMBLE_BYTES: usize = 34;
 pub const HEADER_BYTES: usize = 24;
-/// Room for the largest delta, with all that is unsaved before it.
+/// Far more than the longest message or part of one, after a frame that is almost full.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

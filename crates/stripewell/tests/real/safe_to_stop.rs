@@ -99,6 +99,20 @@ fn lanes_that_would_not_survive_a_restart_are_an_obstacle_and_a_warning() {
     });
 }
 
+#[test]
+fn it_is_not_safe_to_stop_a_node_once_one_of_its_files_has_been_removed() {
+    with_cluster(keeping_plan(), |cluster, _| {
+        await_safe_to_stop(cluster, 0)?;
+        let dir = cluster.state_dir(0).context("the plan keeps lanes")?;
+        fs::remove_file(
+            testkit::spoil::lane_files(&dir, "log")?.first().context("it has no lane")?,
+        )?;
+        wait_for("a refusal", TEST_TIMEOUT, || {
+            expect_failure(safe_to_stop(cluster, 0), "would not survive a restart").map(drop)
+        })
+    });
+}
+
 /// The script's `ssh` is one that asks this test to restart the next node, and waits until it has.
 #[test]
 fn the_deployed_script_restarts_every_node_under_load_with_no_spare_host() {

@@ -159,8 +159,11 @@ impl World {
                 self.is_undisturbed() && !self.flipped && map.stripes_with_ids().all(is_at_hand)
             }
             Claim::NeedsNode => {
-                let running =
-                    map.members.iter().filter(|(id, _)| self.processes.address_of(**id).is_some());
+                let running = map.members.iter().filter(|(id, _)| {
+                    self.processes
+                        .address_of(**id)
+                        .is_some_and(|it| !self.processes.state_dirs.is_filled(it))
+                });
                 let has_spare = |stripe| running.clone().any(|(_, it)| is_spare(it, stripe, map));
                 self.scenario.memory_bytes.is_none()
                     && map.stripes.iter().filter(|it| super::is_short(it)).all(has_spare)

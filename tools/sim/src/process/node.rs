@@ -79,6 +79,17 @@ impl NodeProcess {
         }));
     }
 
+    /// Has every connection break, as for a machine that has been set back to a snapshot.
+    #[cfg(test)]
+    pub fn lose_connections(&mut self, network: &SimNetwork) {
+        let now = self.clock.read(network.now);
+        self.sockets.clear();
+        self.backlog.clear();
+        self.conns
+            .drain()
+            .for_each(|(_, conn)| self.node.handle_close(conn.id, CloseReason::Broken, now));
+    }
+
     /// Whether it was killed in the turn that it has just taken, or is taking.
     pub fn is_killed(&self) -> bool {
         self.kill.as_ref().is_some_and(|kill| kill.has_struck())

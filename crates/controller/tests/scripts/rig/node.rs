@@ -89,7 +89,7 @@ impl FakeNode {
                 self.send_to(peer, now);
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
-            ToNode::RequestMap => {}
+            ToNode::RequestMap | ToNode::HighestHeartbeat { .. } => {}
         }
     }
 
@@ -115,6 +115,9 @@ impl FakeNode {
             }
         };
         Heartbeat {
+            number: 0,
+            followed: None,
+            lacks_room_to_return: false,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept(),
