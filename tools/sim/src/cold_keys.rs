@@ -45,6 +45,8 @@ impl ColdLane {
                     fragmentation: 0.0,
                 },
                 memory_bytes: None,
+                // Long values of the workload that have expired would hurry the rebuild.
+                largest_value: 16,
                 confirm_reads: false,
                 keeps_lanes: false,
                 ..Scenario::new(&mut rng)
