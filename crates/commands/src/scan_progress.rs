@@ -1,6 +1,7 @@
 //! What a session remembers of a command that goes over many keys, while the command waits or yields.
 
 use cluster::{LaneId, StripeId};
+use keyspace::{StagedCollection, Value};
 use resp::{OwnedArgs, ReplyWriter};
 
 /// How far a request has got, and what it has gathered.
@@ -16,17 +17,28 @@ pub struct ScanProgress {
     /// How many keys of `batch` have been matched against the pattern.
     pub matched: usize,
     pub visited: usize,
-    /// Whether `RANDOMKEY` has tried each lane at random, in vain.
-    pub has_sampled: bool,
+    /// Whether the first stage is over: `RANDOMKEY`'s try at each lane, or `RESTORE`'s look at its payload.
+    pub is_past_first_stage: bool,
     /// The keys that were found, or whatever else the command counts.
     pub count: usize,
     /// The reply so far, without its header.
     pub found: Vec<u8>,
+    pub restore: Option<StagedRestore>,
+}
+
+/// The collection of a large `RESTORE`, and the pieces that have yet to be added to it, the next one last.
+pub struct StagedRestore {
+    pub collection: StagedCollection,
+    pub pieces: Vec<Value>,
+    /// The memory of the pieces, as they were at first.
+    pub piece_bytes: usize,
+    pub members: usize,
 }
 
 impl ScanProgress {
     pub fn held_bytes(&self) -> usize {
-        self.batch.held_bytes() + self.found.capacity()
+        let staged = self.restore.as_ref().map(|it| it.piece_bytes + it.collection.held_bytes());
+        self.batch.held_bytes() + self.found.capacity() + staged.unwrap_or(0)
     }
 
     pub fn write_found(&mut self, reply: &mut ReplyWriter) {

@@ -27,6 +27,7 @@ mod transactions;
 
 use std::sync::LazyLock;
 
+pub use dump::{is_large_restore, restore_in_steps};
 pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};
 

@@ -2,7 +2,9 @@
 
 use keyspace::{HashField, MAX_VALUE_BYTES, Value};
 
+use crate::clocks;
 use crate::fixture::{TestClients, assert_contains};
+use crate::host::HostFault;
 
 /// A payload with a valid checksum, as any client can make one.
 fn sealed(body: &[u8], version: u8) -> Vec<u8> {
@@ -37,6 +39,62 @@ fn a_hostile_payload_gets_an_error_and_changes_nothing() {
         assert_contains(clients.send(&[b"restore", &b"k"[..], b"0", &payload, b"replace"]), error);
         assert_eq!(clients.ask("get k"), "old");
     }
+}
+
+fn scores(members: usize) -> Value {
+    let member = |it: usize| (format!("player{it}").into(), (it * 7919 % 1_000_003) as f64);
+    Value::SortedSet((0..members).map(member).collect())
+}
+
+fn restore(clients: &mut TestClients, value: &Value) -> String {
+    clients.send(&[b"restore", &b"k"[..], b"0", &rdb::dump(value), b"replace"])
+}
+
+/// On this clock, a request has time to put about 10,000 members in their places.
+#[test]
+fn a_large_collection_is_restored_over_many_turns() {
+    let mut clients = TestClients::with_clocks(clocks::stepping(20, 20));
+    assert_eq!(restore(&mut clients, &scores(50_000)), "OK");
+    assert_eq!(clients.ask("zcard k"), "50000");
+    assert_eq!(clients.ask("zscore k player3"), "23757");
+    assert_eq!(clients.ask("zrange k 0 0"), "[player0]");
+
+    let members = (0..100_000).map(|it: usize| it.to_string().into());
+    assert_eq!(restore(&mut clients, &Value::Set(members.collect())), "OK");
+    assert_eq!(clients.ask("sadd k 99999 100000; scard k"), "100001");
+    assert_eq!(clients.clients.held_bytes(), 0);
+    clients.check_lanes();
+}
+
+#[test]
+fn a_restore_in_steps_is_all_or_nothing_and_keeps_the_expiries_of_fields() {
+    let mut clients = TestClients::with_clocks(clocks::stepping(20, 20));
+    let now_ms = clients.host.unix_us / 1000;
+    let field = |it: u64| HashField {
+        name: format!("a field with a name that is long {it}").into(),
+        value: b"v".into(),
+        expires_at_ms: [None, Some(now_ms - 1), Some(now_ms + 1000)][it as usize % 3],
+    };
+    clients.ask("set k old");
+    let twice = Value::Hash((0..6000).chain([0]).map(field).collect());
+    assert_contains(restore(&mut clients, &twice), "Bad data format");
+    let hash = Value::Hash((0..6000).map(field).collect());
+    clients.host.faults = vec![HostFault::Refuse("OOM no"), HostFault::Nothing];
+    assert_eq!(restore(&mut clients, &hash), "OOM no");
+    assert_eq!(clients.ask("get k"), "old");
+
+    clients.host.faults = vec![HostFault::AbsentAfter(100), HostFault::Wait, HostFault::Nothing];
+    assert_eq!(restore(&mut clients, &hash), "OK");
+    assert_eq!(clients.ask("hlen k"), "4000");
+    clients.check_lanes();
+    clients.host.unix_us += 2_000_000;
+    assert_eq!(clients.ask("hlen k"), "2000");
+}
+
+#[test]
+#[should_panic(expected = "at most 3 MiB")]
+fn known_bug_restore_takes_whatever_dump_gives() {
+    assert_eq!(restore(&mut TestClients::new(), &scores(100_000)), "OK");
 }
 
 #[test]

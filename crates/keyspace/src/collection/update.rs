@@ -13,7 +13,7 @@ use crate::heap::Heap;
 use crate::key::LookupKey;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
 use crate::member::{Member, pack, packed_kind, packed_members};
-use crate::memory::TransactionSize;
+use crate::memory::{TransactionSize, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::{pairs, write_pair};
@@ -21,6 +21,8 @@ use crate::pairs::Pair;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
 const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;
+/// About what it takes to copy a branch with its leaves.
+const BRANCH_COPY_NS: usize = 256 * SEARCH_NS;
 
 /// What is to become of a member.
 #[derive(Clone, Debug, PartialEq)]
@@ -220,8 +222,45 @@ impl Keyspace<'_> {
             }
             CollectionWrite::Large(large, edits) => (large, edits),
         };
-        let (bytes_before, edited_members) =
-            (self.open()?.heap.header.used_bytes(), edits.members());
+        let edited_members = edits.members();
+        self.write_large(key, (kind, large), edited_members, expires_at_ms, meter, |large, heap| {
+            large.apply(heap, edits, |heap| charge_step(heap, 2 * SEARCH_NS, meter))
+        })
+    }
+
+    /// Makes `key` hold a copy of a large collection in another memory, of which no field is gone.
+    pub(crate) fn copy_trees<M: WorkMeter>(
+        &mut self,
+        key: LookupKey<'_>,
+        source: LargeCollection,
+        memory: &dyn TxnMemory,
+        expires_at_ms: Option<u64>,
+        meter: &M,
+    ) -> Result<(), M::Error> {
+        let (kind, source) = (source.kind.value_kind(), source.anchor);
+        let on_step = |heap: &Heap<'_>| charge_step(heap, BRANCH_COPY_NS, meter);
+        self.write_large(key, (kind, None), 0, expires_at_ms, meter, |large, heap| {
+            let anchor = &mut large.anchor;
+            anchor.by_name.copy_from(heap, (&source.by_name, memory), &on_step)?;
+            anchor.by_weight.copy_from(heap, (&source.by_weight, memory), &on_step)?;
+            anchor.soonest_expiry_ms = source.soonest_expiry_ms;
+            anchor.raw_bytes = source.raw_bytes;
+            heap.header.raw_bytes += source.raw_bytes;
+            Ok(())
+        })
+    }
+
+    /// Has `edit` change a large collection, or without one, fill a new one of this kind.
+    fn write_large<M: WorkMeter>(
+        &mut self,
+        key: LookupKey<'_>,
+        (kind, large): (ValueKind, Option<Box<LargeCollection>>),
+        edited_members: u32,
+        expires_at_ms: Option<u64>,
+        meter: &M,
+        edit: impl FnOnce(&mut LargeCollection, &mut Heap<'_>) -> Result<(), M::Error>,
+    ) -> Result<(), M::Error> {
+        let bytes_before = self.open()?.heap.header.used_bytes();
         let mut large = match large {
             Some(large) => *large,
             None => {
@@ -234,7 +273,7 @@ impl Keyspace<'_> {
             }
         };
         let mut table = self.open()?;
-        large.apply(&mut table.heap, edits, |heap| charge_step(heap, 2 * SEARCH_NS, meter))?;
+        edit(&mut large, &mut table.heap)?;
         free_garbage(&mut table.heap, &mut large, bytes_before, edited_members, meter)?;
         table.heap.store_anchor(&large.anchor)?;
         let (hash, found) = table.look_up(key)?;
