@@ -18,3 +18,4 @@ For the same reason, two clients on one host that both connect after a move shar
 **Cost.** Sweeps fail for 1 s after a move, and once more at each node within 15 s. A scan cannot end while lanes keep moving, as in a long drain.
 
 **Tests.** `after_a_move_each_hosts_next_sweep_fails_on_any_connection_and_the_one_after_succeeds` and the four after it, and `a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection`.
+`known_bug_a_client_that_idles_for_long_between_two_masters_is_told_of_a_move` shows what is left.

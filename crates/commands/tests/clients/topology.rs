@@ -253,3 +253,13 @@ fn a_node_that_is_away_gives_no_list_of_nodes_without_itself() {
     assert_contains(clients.ask("cluster nodes"), "CLUSTERDOWN");
     assert_contains(clients.ask("cluster slots"), "10.0.0.2");
 }
+
+/// Its request is the same as that of a client which begins in a calm cluster (journal/215).
+#[test]
+#[should_panic(expected = "UNCERTAIN")]
+fn known_bug_a_client_that_idles_for_long_between_two_masters_is_told_of_a_move() {
+    let mut clients = filled(100);
+    give_away(&mut clients, 0, NodeId(2));
+    note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
+    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+}
