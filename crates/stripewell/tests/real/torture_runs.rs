@@ -101,7 +101,12 @@ fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
     let mut run =
         CapturedRun::start(torture(&format!("--at {} --duration 1h", cluster.address(0)), &out))?;
     run.wait_for("faults may begin")?;
-    testkit::raw_client::RawClient::connect(cluster.address(0))?.call(&["FLUSHALL"])?;
+    testkit::wait_for("a flush", testkit::TEST_TIMEOUT, || {
+        let mut node = testkit::raw_client::RawClient::connect(cluster.address(0))?;
+        let reply = node.call(&["FLUSHALL"])?;
+        ensure!(reply.contains("OK"), reply);
+        Ok(())
+    })?;
     ensure!(!run.finish()?.success(), "{}", run.process.log());
     let log = run.process.log();
     ensure!(log.contains("is missing") || log.contains("not linearizable"), "{log}");
