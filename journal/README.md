@@ -243,3 +243,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
 - [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
 - [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
+- [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.

@@ -1,8 +1,13 @@
 //! The transport's state for one peer: what has been received, which connection is in use, and when
 //! to dial.
+//!
+//! Opening a connection takes five round trips, which may be longer than any timeout here. So a dial is
+//! left to end by itself, and the link sends on its old connection until the new one is open. A dial
+//! then never lengthens a stall (`journal/240`).
 
 use std::time::Duration;
 
+use cluster::timeouts::DIAL_TIMEOUT;
 use cluster::{MapVersion, MonoTime};
 use probes::{RarePath, reach};
 
@@ -16,6 +21,9 @@ const MIN_RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// resend its whole backlog. So the timeout grows by this much for each stalled link.
 const RECONNECT_TIMEOUT_PER_STALLED_LINK: Duration = Duration::from_millis(250);
 const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// A thin path may need longer than that for one frame, which each new connection would begin again. So
+/// the timeout doubles with each replacement, up to this, until a connection has worked for as long.
+const MAX_RECONNECT_BACKOFF: Duration = Duration::from_secs(16);
 const MIN_REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_REDIAL_BACKOFF: Duration = Duration::from_millis(200);
 /// Either end may dial. The one with the higher id waits this long, so that the other usually goes
@@ -35,15 +43,23 @@ pub struct PeerLink {
     pub conn: Option<ConnId>,
     /// The connection before `conn`, which the peer may still be sending on if both ends dialled.
     pub previous_conn: Option<ConnId>,
+    /// Our dial, until the peer's preamble has come on it.
+    dial: Option<ConnId>,
     /// Whether more of a long frame has come since the last tick.
     pub is_receiving_long_frame: bool,
-    /// Whether the peer's latest frame came on `previous_conn`, so that each direction has its own
+    /// Since when the peer's frames have come on `previous_conn`, so that each direction has its own
     /// connection.
-    is_crossed: bool,
+    crossed_since: Option<MonoTime>,
     tiebreak_delay: Duration,
     redial_backoff: Duration,
-    /// When `conn` was made or, if there is none, the earliest time for the next dial.
-    dialled: MonoTime,
+    /// The least timeout for a stall that begins soon after `adopted_at`.
+    reconnect_backoff: Duration,
+    /// When `conn` was opened.
+    adopted_at: MonoTime,
+    /// When the last dial began.
+    dialled_at: MonoTime,
+    /// The earliest time for the next dial, after a connection has ended.
+    redial_at: MonoTime,
 }
 
 impl PeerLink {
@@ -56,47 +72,69 @@ impl PeerLink {
             is_stripe_peer: false,
             conn: None,
             previous_conn: None,
+            dial: None,
             is_receiving_long_frame: false,
-            is_crossed: false,
+            crossed_since: None,
             tiebreak_delay,
             redial_backoff: Duration::ZERO,
-            dialled: now + tiebreak_delay,
+            reconnect_backoff: MIN_RECONNECT_TIMEOUT,
+            adopted_at: now,
+            dialled_at: now,
+            redial_at: now + tiebreak_delay,
         }
     }
 
-    /// Sends on `conn` from now on. A link keeps two connections at most, so this returns any
-    /// third.
-    pub fn adopt(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
-        if std::mem::take(&mut self.is_crossed) {
+    /// Takes every connection out of the link, to be closed.
+    pub fn take_conns(&mut self) -> [Option<ConnId>; 3] {
+        [self.conn.take(), self.previous_conn.take(), self.dial.take()]
+    }
+
+    /// `conn` is being dialled. Returns any earlier dial, to be closed.
+    pub fn handle_dial(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
+        self.dialled_at = now;
+        self.dial.replace(conn)
+    }
+
+    /// The peer's preamble has come on `conn`, so we send on that from now on. A link keeps two open
+    /// connections at most, so this returns any third. The peer has owed an acknowledgement since
+    /// `waiting_since`.
+    pub fn adopt(
+        &mut self,
+        conn: ConnId,
+        waiting_since: Option<MonoTime>,
+        now: MonoTime,
+    ) -> Option<ConnId> {
+        if self.crossed_since.take().is_some() {
             reach(RarePath::LinkUncrossed);
         }
-        self.dialled = now;
-        let surplus = self.previous_conn.take();
-        self.previous_conn = self.conn.replace(conn);
-        surplus
-    }
-
-    /// The peer's preamble has arrived, so the connection works.
-    pub fn handle_preamble(&mut self) {
-        self.redial_backoff = Duration::ZERO;
+        let is_ours = self.dial.take_if(|dial| *dial == conn).is_some();
+        let factor = if is_ours && self.conn.is_some() && waiting_since.is_some() { 2 } else { 1 };
+        self.reconnect_backoff =
+            (self.backoff_at(waiting_since.unwrap_or(now)) * factor).min(MAX_RECONNECT_BACKOFF);
+        (self.adopted_at, self.redial_backoff) = (now, Duration::ZERO);
+        std::mem::replace(&mut self.previous_conn, self.conn.replace(conn))
     }
 
     /// A frame has come on `conn`.
     #[inline]
-    pub fn handle_frame(&mut self, conn: ConnId) {
-        self.is_crossed = self.previous_conn == Some(conn);
+    pub fn handle_frame(&mut self, conn: ConnId, now: MonoTime) {
+        self.crossed_since =
+            (self.previous_conn == Some(conn)).then(|| self.crossed_since.unwrap_or(now));
     }
 
     /// A connection has ended. If it was the one that we send on, returns the previous one to be
     /// closed too, since the same fault may have hit both.
     pub fn handle_close(&mut self, conn: ConnId, now: MonoTime) -> Option<ConnId> {
-        if self.conn.take_if(|current| *current == conn).is_none() {
-            self.previous_conn.take_if(|previous| *previous == conn);
+        if self.previous_conn.take_if(|previous| *previous == conn).is_some() {
+            self.crossed_since = None;
             return None;
         }
-        self.dialled = now + self.redial_backoff + self.tiebreak_delay;
+        self.redial_at = now + self.redial_backoff + self.tiebreak_delay;
         self.redial_backoff =
             (self.redial_backoff * 2).clamp(MIN_REDIAL_BACKOFF, MAX_REDIAL_BACKOFF);
+        self.dial.take_if(|dial| *dial == conn);
+        self.conn.take_if(|current| *current == conn)?;
+        self.crossed_since = None;
         self.previous_conn.take()
     }
 
@@ -104,17 +142,26 @@ impl PeerLink {
     /// the node has this many `stalled` links.
     pub fn dial_at(&self, waiting_since: Option<MonoTime>, stalled: usize) -> Option<MonoTime> {
         self.address.as_ref()?;
+        if self.dial.is_some() {
+            return Some(self.dialled_at + DIAL_TIMEOUT);
+        }
+        if self.conn.is_none() {
+            return (self.is_stripe_peer || waiting_since.is_some()).then_some(self.redial_at);
+        }
         let timeout = (RECONNECT_TIMEOUT_PER_STALLED_LINK * stalled as u32)
             .clamp(MIN_RECONNECT_TIMEOUT, MAX_RECONNECT_TIMEOUT);
-        match (self.conn, waiting_since) {
-            // With a connection for each direction, TCP spends a packet on every acknowledgement.
-            // So one end dials a third connection, and both switch to that.
-            (Some(_), _) if self.is_crossed && self.tiebreak_delay.is_zero() => {
-                Some(self.dialled + MIN_RECONNECT_TIMEOUT)
-            }
-            (Some(_), waiting) => waiting.map(|since| since.max(self.dialled) + timeout),
-            (None, waiting) => (self.is_stripe_peer || waiting.is_some()).then_some(self.dialled),
-        }
+        // With a connection for each direction, TCP spends a packet on every acknowledgement.
+        // So one end dials a third connection, and both switch to that.
+        let crossed_since = self.crossed_since.filter(|_| self.tiebreak_delay.is_zero());
+        let since = [waiting_since, crossed_since].into_iter().flatten().min()?;
+        let due = since.max(self.adopted_at) + timeout.max(self.backoff_at(since));
+        Some(due.max(self.dialled_at + timeout))
+    }
+
+    /// The least timeout for a stall that began at `since`.
+    fn backoff_at(&self, since: MonoTime) -> Duration {
+        let has_worked = since - self.adopted_at >= MAX_RECONNECT_BACKOFF;
+        if has_worked { MIN_RECONNECT_TIMEOUT } else { self.reconnect_backoff }
     }
 }
 
@@ -132,15 +179,15 @@ mod tests {
     }
 
     fn exchange_frames([first, second]: &mut [PeerLink; 2]) {
-        first.handle_frame(second.conn.unwrap());
-        second.handle_frame(first.conn.unwrap());
+        first.handle_frame(second.conn.unwrap(), START);
+        second.handle_frame(first.conn.unwrap(), START);
     }
 
     #[test]
     fn ends_that_dialled_at_once_settle_on_one_connection() {
         let mut ends = ends();
         for (end, conns) in ends.iter_mut().zip([[1, 2], [2, 1]]) {
-            conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), START));
+            conns.into_iter().for_each(|conn| _ = end.adopt(ConnId(conn), None, START));
         }
         exchange_frames(&mut ends);
         assert_eq!(
@@ -148,7 +195,8 @@ mod tests {
             [Some(START + MIN_RECONNECT_TIMEOUT), None]
         );
 
-        ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(3), START + MIN_RECONNECT_TIMEOUT));
+        ends.iter_mut()
+            .for_each(|end| _ = end.adopt(ConnId(3), None, START + MIN_RECONNECT_TIMEOUT));
         exchange_frames(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
@@ -157,9 +205,9 @@ mod tests {
     fn a_last_frame_on_a_replaced_connection_causes_no_dial() {
         let mut ends = ends();
         for conn in [1, 2] {
-            ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(conn), START));
+            ends.iter_mut().for_each(|end| _ = end.adopt(ConnId(conn), None, START));
         }
-        ends[0].handle_frame(ConnId(1));
+        ends[0].handle_frame(ConnId(1), START);
         exchange_frames(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
     }
@@ -167,9 +215,26 @@ mod tests {
     #[test]
     fn a_stuck_connection_is_replaced_later_the_more_links_are_stalled() {
         let [mut link, _] = ends();
-        link.adopt(ConnId(1), START);
+        link.adopt(ConnId(1), None, START);
         let waits =
             [1, 4, 12, 200].map(|stalled| link.dial_at(Some(START), stalled).unwrap() - START);
         assert_eq!(waits, [1, 1, 3, 8].map(Duration::from_secs));
+    }
+
+    #[test]
+    fn each_connection_that_achieves_nothing_leaves_the_next_more_time_for_its_first_frame() {
+        let ([mut link, _], mut now) = (ends(), START);
+        link.adopt(ConnId(1), None, now);
+        let waits = [2, 3, 4, 5, 6, 7].map(ConnId).map(|conn| {
+            let wait = link.dial_at(Some(START), 1).unwrap() - now;
+            now = now + wait;
+            link.handle_dial(conn, now);
+            link.adopt(conn, Some(START), now);
+            wait
+        });
+        assert_eq!(waits, [1, 2, 4, 8, 16, 16].map(Duration::from_secs));
+
+        let later = now + MAX_RECONNECT_BACKOFF;
+        assert_eq!(link.dial_at(Some(later), 1), Some(later + MIN_RECONNECT_TIMEOUT));
     }
 }
