@@ -244,3 +244,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
 - [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
 - [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
+- [239 A slow controller that never decided](239-a-controller-that-stalls.md). A stall is left out of each wait, and restarts none.

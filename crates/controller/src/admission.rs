@@ -56,7 +56,10 @@ impl Controller {
     /// The nodes that send heartbeats but are not members.
     pub(crate) fn non_members(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         let is_member = |node| self.map().is_some_and(|map| map.members.contains_key(&node));
-        self.nodes.heard(self.awake_since, self.now).filter(move |&(node, _)| !is_member(node))
+        let heard = self.nodes.heard(self.now);
+        heard.filter(move |&(node, it)| {
+            !is_member(node) && it.heartbeat_at >= Some(self.resynced_at)
+        })
     }
 
     /// The member that has this node's address, and is not known to be dead.

@@ -40,7 +40,7 @@ impl Controller {
         if !self.timeline.is_store_behind() {
             return;
         }
-        let heard = self.nodes.heard(self.awake_since, self.now);
+        let heard = self.nodes.heard(self.now);
         let wanted = heard.filter(|(_, it)| self.wants_map_of(it)).map(|(node, _)| node);
         let wanted = BTreeSet::from_iter(wanted);
         if let Some(node) = self.timeline.poll_map_request(|it| wanted.contains(&it), self.now) {

@@ -77,7 +77,7 @@ impl Controller {
     /// controller's.
     fn callers_by_cluster(&self) -> BTreeMap<ClusterId, Vec<&str>> {
         let mut callers = BTreeMap::<_, Vec<_>>::new();
-        for (_, record) in self.nodes.heard(self.awake_since, self.now) {
+        for (_, record) in self.nodes.heard(self.now) {
             if let Some((cluster, _)) = record.reported_map
                 && self.map().is_none_or(|map| map.cluster != cluster)
             {
@@ -143,7 +143,7 @@ impl Controller {
                 status.warnings.push(warning);
             }
         }
-        let heard = self.nodes.heard(self.awake_since, self.now).map(|(_, record)| record);
+        let heard = self.nodes.heard(self.now).map(|(_, record)| record);
         for record in heard.filter(|it| it.map_relation(Some(map)) == MapRelation::Forked) {
             if record.reported_map.is_some_and(|(cluster, _)| cluster == map.cluster) {
                 let advice = match status.health {

@@ -16,7 +16,7 @@ const SPARED: usize = 4;
 
 /// Stalls a link every 20 ms: most for a moment, and every tenth for 6 s.
 #[derive(Default)]
-struct CongestedNetwork {
+pub struct CongestedNetwork {
     stalls: u64,
     brief: VecDeque<[usize; 2]>,
     long: VecDeque<[usize; 2]>,
@@ -38,7 +38,7 @@ impl CongestedNetwork {
     }
 
     /// Runs for `span`, or until the condition holds, and returns how long that took.
-    fn last(
+    pub fn last(
         &mut self,
         cluster: &mut TestCluster,
         span: Duration,
@@ -53,7 +53,7 @@ impl CongestedNetwork {
 }
 
 /// A cluster that has been congested for a while, and its map from before that.
-fn congested() -> (TestCluster, CongestedNetwork, ClusterMap) {
+pub fn congested() -> (TestCluster, CongestedNetwork, ClusterMap) {
     let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
     let before = ClusterMap::clone(&cluster.map());
     jam.last(&mut cluster, ms(15_000), |_| false);

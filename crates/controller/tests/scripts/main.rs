@@ -14,6 +14,7 @@ mod returns;
 mod rig;
 mod slowness;
 mod soak;
+mod stalls;
 mod status;
 mod stores;
 mod timings;

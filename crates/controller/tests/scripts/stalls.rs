@@ -1,0 +1,74 @@
+//! A controller that is slow, or that stalls again and again.
+
+use std::time::Duration;
+
+use crate::congestion::congested;
+use crate::rig::ProcessState::{Killed, Paused};
+use crate::rig::*;
+
+/// Lets the controller run and stall in turn, until `node` has no lanes. Returns how long it ran.
+fn running_time_to_replace(
+    cluster: &mut TestCluster,
+    node: usize,
+    [running, stalled]: [Duration; 2],
+    mut run: impl FnMut(&mut TestCluster, Duration),
+) -> Duration {
+    let round = (1..=200).find(|_| {
+        for (is_paused, span) in [(true, stalled), (false, running)] {
+            cluster.controllers[0].paused = is_paused;
+            run(cluster, span);
+        }
+        cluster.lanes(node) == 0
+    });
+    running * round.expect("the node is never replaced")
+}
+
+#[test]
+fn a_controller_that_is_stalled_most_of_the_time_replaces_a_silent_node_and_no_other() {
+    for rhythm in [[20, 250], [150, 250], [400, 300], [300, 1500], [400, 5000]] {
+        let mut cluster = TestCluster::of(12);
+        cluster.set([3], Paused);
+        let took = running_time_to_replace(&mut cluster, 3, rhythm.map(ms), TestCluster::run);
+        assert!(took <= ms(2000), "{took:?} at {rhythm:?}");
+        assert_eq!(cluster.ever_away(), [3]);
+    }
+}
+
+#[test]
+fn it_replaces_a_dead_node_that_has_a_state_directory_too() {
+    let keeps_lanes = |n| cluster::NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..12).map(keeps_lanes));
+    cluster.set([3], Killed);
+    assert!(
+        running_time_to_replace(&mut cluster, 3, [150, 300].map(ms), TestCluster::run) < ms(1000)
+    );
+}
+
+#[test]
+fn stalls_of_the_controller_or_the_store_do_not_restart_the_long_wait_of_a_congested_pod() {
+    for is_store_down in [false, true] {
+        let (mut cluster, mut jam, _) = congested();
+        cluster.set([0], Paused);
+        let rhythm = if is_store_down { [2000, 1200] } else { [2000, 260] };
+        let took = running_time_to_replace(&mut cluster, 0, rhythm.map(ms), |cluster, span| {
+            cluster.store_is_down =
+                is_store_down && std::mem::take(&mut cluster.controllers[0].paused);
+            jam.last(cluster, span, |_| false);
+        });
+        assert!(took <= ms(12_000), "{took:?}");
+        assert_eq!(cluster.ever_away(), [0]);
+    }
+}
+
+#[test]
+fn late_heartbeats_do_not_restart_the_age_of_a_stall() {
+    let (mut cluster, mut jam, _) = congested();
+    (1..4).for_each(|peer| cluster.cut(0, peer));
+    for _ in 0..12 {
+        jam.last(&mut cluster, ms(2000), |_| false);
+        cluster.controllers[0].deaf_to.insert(0);
+        jam.last(&mut cluster, ms(300), |_| false);
+        cluster.controllers[0].deaf_to.clear();
+    }
+    assert_eq!((cluster.lanes(0), cluster.ever_away()), (0, vec![0]));
+}
