@@ -245,3 +245,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
 - [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
 - [239 A slow controller that never decided](239-a-controller-that-stalls.md). A stall is left out of each wait, and restarts none.
+- [241 Two racks that replaced each other for ever](241-two-racks-that-took-turns.md). A stall keeps a node away whoever hears its other end.
+- [242 Nodes that only the controller could not hear](242-nodes-heard-through-their-peers.md). Peers relay their reports, and pass them the map.
+- [243 Hosts that were cut off together in a congestion](243-hosts-cut-off-in-a-congestion.md). They are not each other's excuse, and `status` tells of long stalls.
+- [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.

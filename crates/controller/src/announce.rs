@@ -41,7 +41,8 @@ impl Controller {
             return;
         }
         let heard = self.nodes.heard(self.now);
-        let wanted = heard.filter(|(_, it)| self.wants_map_of(it)).map(|(node, _)| node);
+        let wanted =
+            heard.filter(|(_, it)| !it.is_relayed && self.wants_map_of(it)).map(|(node, _)| node);
         let wanted = BTreeSet::from_iter(wanted);
         if let Some(node) = self.timeline.poll_map_request(|it| wanted.contains(&it), self.now) {
             let session = self.nodes.session(node);

@@ -1,5 +1,8 @@
 //! Schedules indirect probes, as in SWIM: peers are asked to try their links to a node in doubt.
 //! Nodes send no heartbeats to each other, so without probes an idle link reveals nothing.
+//!
+//! A node that its peers reach, and this controller does not, is heard through some of them. Without its
+//! reports it could be neither replaced nor counted on, and would block every takeover in its stripes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +18,12 @@ const PROBERS_PER_NODE: usize = 3;
 /// The most links that are probed for a node that is returning.
 const MAX_REJOIN_PROBES: usize = 48;
 
+/// How many peers relay a node's reports, and among how many they are looked for.
+const RELAYS_PER_NODE: usize = 2;
+const MAX_RELAYS_TRIED: usize = 12;
+/// The most nodes that one peer relays for, so that their reports do not crowd out its own.
+const MAX_NODES_PER_RELAY: usize = 32;
+
 /// A request that `prober` send `peer` a message, so that a broken link shows as a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct IndirectProbe {
@@ -25,6 +34,7 @@ pub(crate) struct IndirectProbe {
 #[derive(Debug, Default)]
 pub(crate) struct ProbeScheduler {
     probed_at: BTreeMap<NodeId, MonoTime>,
+    renew_relays_at: MonoTime,
 }
 
 /// Why a member's links are to be tried.
@@ -73,6 +83,30 @@ impl ProbeScheduler {
         }
         probes
     }
+
+    /// The peers that are due to be asked for the reports of the members that are not heard directly.
+    pub fn due_relays(&mut self, evidence: &Evidence) -> Vec<IndirectProbe> {
+        let needs_relay = |&node: &NodeId| {
+            evidence.is_relayed(node) || evidence.silence(node) >= REPLACEMENT_TIMEOUT
+        };
+        let mut unheard = evidence.map.members.keys().copied().filter(needs_relay).peekable();
+        if evidence.now < self.renew_relays_at || unheard.peek().is_none() {
+            return Vec::new();
+        }
+        self.renew_relays_at = evidence.now + ACK_TIMEOUT;
+        let (candidates, mut loads) = (ProberCandidates::of(evidence), BTreeMap::new());
+        let mut relays = Vec::new();
+        for peer in unheard {
+            let reaches = |relay: &NodeId| !evidence.has_stall(*relay, peer);
+            let has_room = |relay: &NodeId| loads.get(relay) < Some(&MAX_NODES_PER_RELAY);
+            let tried = candidates.nearest(peer).filter(has_room).take(MAX_RELAYS_TRIED);
+            for prober in Vec::from_iter(tried.filter(reaches).take(RELAYS_PER_NODE)) {
+                *loads.entry(prober).or_default() += 1;
+                relays.push(IndirectProbe { prober, peer });
+            }
+        }
+        relays
+    }
 }
 
 fn probe_reasons(evidence: &Evidence, detector: &FailureDetector) -> Vec<(NodeId, ProbeReason)> {
@@ -104,7 +138,7 @@ struct ProberCandidates<'a> {
 
 impl<'a> ProberCandidates<'a> {
     fn of(evidence: &'a Evidence<'a>) -> Self {
-        let heard = evidence.heard.keys().copied();
+        let heard = evidence.heard.keys().copied().filter(|&node| !evidence.is_relayed(node));
         let mut everyone: Vec<_> = heard.clone().filter(|&node| evidence.is_up(node)).collect();
         if everyone.is_empty() {
             everyone = heard.collect();
@@ -115,6 +149,15 @@ impl<'a> ProberCandidates<'a> {
             by_pod.entry(evidence.map.members[&node].pod).or_default().push(node);
         }
         Self { evidence, everyone, by_pod }
+    }
+
+    /// The candidates, always in the same order, with those of `node`'s pod first.
+    fn nearest(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let pod = self.evidence.pod(node);
+        let in_pod = self.by_pod.get(&pod).map_or(&[][..], Vec::as_slice);
+        let others =
+            ring_after(&self.everyone, node).filter(move |&it| self.evidence.pod(it) != pod);
+        ring_after(in_pod, node).chain(others)
     }
 
     /// Chooses who probes `node`. Nodes of its pod come first, since they already have links to it.

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cluster::{
-    ClockReading, ClusterMap, FromNode, MapUpdate, MonoTime, ProtocolVersion, ToNode, wire,
+    ClockReading, ClusterMap, FromNode, MapUpdate, MapVersion, MonoTime, ProtocolVersion, ToNode,
+    VersionHistory, wire,
 };
 use stripewell_node::{CloseReason, ConnId, ConnKind, IoAction, Node, NodeSettings};
 
@@ -214,5 +215,27 @@ fn a_distant_controller_is_reached_with_one_dial() {
         pair.run(30_000);
         assert!(pair.nodes.iter().all(|node| node.map().is_some()));
         assert_eq!(pair.controller_dials, 2);
+    }
+}
+
+#[test]
+fn a_peer_relays_a_nodes_reports_for_a_while_and_the_two_share_the_later_map() {
+    for ahead in 0..2 {
+        let mut pair = Pair::new(10, 10);
+        pair.run(2000);
+        let history = VersionHistory::try_from(vec![(MapVersion(1), MapVersion(2))]).unwrap();
+        let later = Arc::new(ClusterMap { history, ..pair.map.clone() });
+        pair.tell(ahead, &ToNode::Update(MapUpdate::Snapshot(later.clone())));
+        pair.tell(0, &ToNode::Relay(pair.nodes[1].id()));
+        pair.run(2000);
+
+        let reports = Vec::from_iter(pair.told[0].iter().filter_map(|it| match it {
+            FromNode::Relayed(node, report) if *node == pair.nodes[1].id() => Some(report),
+            _ => None,
+        }));
+        assert!((8..=12).contains(&reports.len()), "{} reports", reports.len());
+        assert!(reports[0].stats.is_some());
+        assert!(reports.is_sorted_by(|one, next| one.heartbeat.sequence < next.heartbeat.sequence));
+        assert!(pair.nodes.iter().all(|node| node.map() == Some(&*later)));
     }
 }

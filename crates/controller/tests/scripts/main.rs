@@ -9,6 +9,7 @@ mod growth;
 mod hiccups;
 mod log;
 mod loss;
+mod partitions;
 mod placement;
 mod returns;
 mod rig;

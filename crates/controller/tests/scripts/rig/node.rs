@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL};
+use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
     Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
     NodeStats, PeerFailure, ToNode,
@@ -39,6 +39,8 @@ pub struct FakeNode {
     pub usual_wait: Option<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
     pub probed: BTreeSet<NodeId>,
+    /// The peers whose reports a controller has asked the node to relay, and until when.
+    pub relays_for: BTreeMap<NodeId, MonoTime>,
     pub cpu_percent: u8,
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
@@ -62,6 +64,7 @@ impl FakeNode {
             slow_peers: Vec::new(),
             usual_wait: None,
             probed: BTreeSet::new(),
+            relays_for: BTreeMap::new(),
             cpu_percent: 0,
             tick_lateness: Duration::ZERO,
             rejection: None,
@@ -86,6 +89,10 @@ impl FakeNode {
             }
             ToNode::Probe(peer) => {
                 self.probed.insert(peer);
+                self.send_to(peer, now);
+            }
+            ToNode::Relay(peer) => {
+                self.relays_for.insert(peer, now + RELAY_PERIOD);
                 self.send_to(peer, now);
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
@@ -118,6 +125,7 @@ impl FakeNode {
             number: 0,
             followed: None,
             lacks_room_to_return: false,
+            sequence: now.0,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept(),

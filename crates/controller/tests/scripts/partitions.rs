@@ -1,0 +1,199 @@
+//! Networks that are broken in part, and for good. Every key must be served again, and the map must come
+//! to rest.
+
+use std::collections::BTreeSet;
+
+use cluster::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use status::*;
+
+use crate::congestion::congested;
+use crate::rig::ProcessState::{Killed, Paused, Running};
+use crate::rig::*;
+
+impl TestCluster {
+    fn cut_between(
+        &mut self,
+        some: impl IntoIterator<Item = usize>,
+        others: impl IntoIterator<Item = usize> + Clone,
+    ) {
+        for one in some {
+            others.clone().into_iter().for_each(|other| self.cut(one, other));
+        }
+    }
+
+    #[track_caller]
+    fn assert_at_rest(&mut self) {
+        let before = self.map();
+        self.run(ms(70_000));
+        assert_eq!(self.map().version(), before.version(), "the map goes on changing");
+    }
+
+    fn has_halted(&self) -> bool {
+        self.map().stripes.iter().any(|stripe| stripe.halted)
+    }
+}
+
+#[test]
+fn nodes_that_only_the_controller_misses_block_no_takeover_and_finish_their_rebuilds() {
+    for (unheard, dead) in [(0..2, 2..3), (0..1, 2..4), (0..4, 4..6)] {
+        let mut cluster = TestCluster::of(10);
+        cluster.has_relays = true;
+        cluster.controllers[0].deaf_to.extend(unheard.clone());
+        cluster.run(ms(2000));
+        cluster.set(dead.clone(), Killed);
+        let took = cluster.until("all are replaced", |it| dead.clone().all(|n| it.lanes(n) == 0));
+        assert!(took < ms(1000), "{took:?}");
+        cluster.settle();
+        assert!(cluster.ever_away().iter().all(|&node| dead.contains(&(node as usize))));
+        assert!(cluster.status().warnings.iter().any(|it| it.contains("only through other nodes")));
+    }
+}
+
+#[test]
+fn so_it_is_if_each_controller_misses_another_node_and_never_heard_it() {
+    let mut cluster = TestCluster::of(10);
+    cluster.has_relays = true;
+    cluster.controllers.clear();
+    for seat in 0..3 {
+        cluster.add_controller();
+        cluster.controllers[seat].deaf_to.insert(seat);
+    }
+    cluster.set([8, 9], Killed);
+    assert!(cluster.until("both are replaced", |it| it.lanes(8) + it.lanes(9) == 0) < ms(2000));
+    cluster.settle();
+}
+
+#[test]
+fn a_node_that_is_heard_through_its_peers_is_replaced_once_it_fails() {
+    for state in [Paused, Killed] {
+        let mut cluster = TestCluster::of(8);
+        cluster.has_relays = true;
+        cluster.controllers[0].deaf_to.insert(4);
+        cluster.settle();
+        cluster.set([4], state);
+        assert!(cluster.until("it is replaced", |it| it.lanes(4) == 0) < ms(800));
+    }
+}
+
+#[test]
+fn a_heartbeat_that_another_has_overtaken_is_ignored() {
+    let mut cluster = TestCluster::of(8);
+    cluster.has_relays = true;
+    cluster.controllers[0].deaf_to.insert(4);
+    cluster.settle();
+    let latest = cluster.nodes[4].heartbeat(|_| SendOutcome::Answer, cluster.now.instant);
+    let heartbeat = Heartbeat { sequence: 1, map: None, ..latest };
+    let stale = FromNode::Relayed(NodeId(4), Box::new(RelayedReport { heartbeat, stats: None }));
+    let session = stripewell_controller::SessionId(5);
+    cluster.controllers[0].controller.handle_message(session, stale, cluster.now);
+    assert_eq!(cluster.status().health, Health::Protected);
+}
+
+#[test]
+fn two_racks_with_a_controller_each_that_lose_each_other_do_not_take_turns() {
+    for (racks, has_third) in [([0..2, 2..4], true), ([0..2, 2..4], false), ([0..4, 4..8], false)] {
+        let per_host = racks[0].len() / 2;
+        let profiles = (0..12 * per_host).map(|n| profile(n, per_host, None));
+        let mut cluster = TestCluster::formed(SIX_TWO, profiles);
+        cluster.has_relays = true;
+        (0..1 + usize::from(has_third)).for_each(|_| cluster.add_controller());
+        cluster.run(ms(1000));
+        cluster.controllers[0].deaf_to.extend(racks[1].clone());
+        cluster.controllers[1].deaf_to.extend(racks[0].clone());
+        cluster.cut_between(racks[0].clone(), racks[1].clone());
+        cluster.run(ms(5000));
+        cluster.settle();
+        cluster.assert_at_rest();
+        assert_eq!(cluster.map().members.len(), 12 * per_host, "a node was dropped");
+    }
+}
+
+#[test]
+fn newcomers_that_reach_no_member_are_blamed_however_many_they_are() {
+    let mut cluster = TestCluster::of(8);
+    (0..12).for_each(|_| cluster.join());
+    cluster.hold_rebuilds(true);
+    cluster.cut_between(0..8, 8..20);
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.ever_away(), Vec::from_iter(8..20));
+    cluster.settle();
+    cluster.assert_at_rest();
+}
+
+#[test]
+fn newcomers_do_not_keep_the_holders_of_a_halted_stripe_away() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set(0..3, Paused);
+    cluster.until("the stripes halt", TestCluster::has_halted);
+    cluster.join();
+    cluster.run(ms(1000));
+    cluster.cut_between(0..3, [6]);
+    cluster.set(0..3, Running);
+    assert!(cluster.until("they resume", |it| !it.has_halted()) < ms(2000));
+    cluster.run(ms(3000));
+    cluster.settle();
+}
+
+#[test]
+fn a_host_that_loses_its_links_one_by_one_is_blamed_in_place_of_its_peers() {
+    let mut cluster = TestCluster::of(8);
+    cluster.hold_rebuilds(true);
+    for peer in 4..8 {
+        cluster.cut(0, peer);
+        cluster.run(ms(3000));
+    }
+    assert!(!cluster.has_halted());
+    let away = (0..8).filter(|&node| cluster.member_state(node) != Some(MemberState::Up));
+    assert_eq!(Vec::from_iter(away), [0]);
+}
+
+#[test]
+fn any_links_that_two_hosts_lose_cost_no_more_than_two_hosts() {
+    for seed in 0..40 {
+        let (mut rng, per_host) = (SmallRng::seed_from_u64(seed), [1, 3][seed as usize % 2]);
+        let nodes = 9 * per_host;
+        let mut cluster =
+            TestCluster::formed(SIX_TWO, (0..nodes).map(|n| profile(n, per_host, None)));
+        cluster.hold_rebuilds(true);
+        for _ in 0..rng.random_range(2..6 * per_host) {
+            cluster.cut(rng.random_range(0..2 * per_host), rng.random_range(2 * per_host..nodes));
+        }
+        cluster.run(ms(6000));
+        let away = (0..nodes).filter(|&node| cluster.member_state(node) != Some(MemberState::Up));
+        let hosts = BTreeSet::from_iter(away.map(|node| node / per_host));
+        assert!(hosts.len() <= 2 && !cluster.has_halted(), "seed {seed}: {hosts:?} are away");
+    }
+}
+
+#[test]
+fn hosts_that_are_cut_off_together_in_a_congestion_are_replaced_and_status_tells_meanwhile() {
+    for (cut_off, most) in [(0..2, ms(14_000)), (0..4, ms(32_000))] {
+        let (mut cluster, mut jam, _) = congested();
+        cluster.cut_between(cut_off.clone(), cut_off.end..24);
+        jam.last(&mut cluster, ms(3000), |_| false);
+        assert_eq!(cluster.status().health, Health::Degraded);
+        let are_away = |it: &TestCluster| {
+            cut_off.clone().all(|node| it.member_state(node) == Some(MemberState::Silent))
+        };
+        let took = ms(3000) + jam.last(&mut cluster, ms(60_000), are_away);
+        assert!(took < most, "{took:?}");
+    }
+}
+
+#[test]
+fn status_is_not_protected_while_a_link_is_stalled_and_nobody_can_be_replaced() {
+    let mut cluster = TestCluster::of(8);
+    cluster.store_is_full = true;
+    cluster.cut(2, 6);
+    cluster.run(ms(2500));
+    let status = cluster.status();
+    assert_eq!(status.health, Health::Degraded);
+    assert!(status.summary.contains("stalled for seconds"), "{}", status.summary);
+    assert!(status.stripe_counts.protected > 0 && status.stripe_counts.degraded > 0);
+
+    cluster.heal();
+    cluster.run(ms(200));
+    assert_eq!(cluster.status().health, Health::Protected);
+}
