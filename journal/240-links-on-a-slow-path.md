@@ -12,6 +12,7 @@ A controller's 3 s of silence count from the end of the handshake, and the hands
 
 **Cost.** A link's first frame leaves one round trip later. A link that keeps stalling waits up to 16 s for a new connection, while TCP goes on retrying the old one.
 A path with round trips of over 1.6 s still cannot be opened, since a stranger must not hold a port's place for over 5 s. No request could be served over it.
+A link that is held one way now goes on carrying the other. So the search needs a second `hold` to miss the rule of witnesses, and has been given one.
 
 **Tests.** `a_link_settles_after_a_stop_however_long_its_round_trip`, `a_link_that_has_recovered_is_not_stalled_by_its_own_dials`, `a_distant_controller_is_reached_with_one_dial`,
 `each_connection_that_achieves_nothing_leaves_the_next_more_time_for_its_first_frame`.

@@ -249,3 +249,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [242 Nodes that only the controller could not hear](242-nodes-heard-through-their-peers.md). Peers relay their reports, and pass them the map.
 - [243 Hosts that were cut off together in a congestion](243-hosts-cut-off-in-a-congestion.md). They are not each other's excuse, and `status` tells of long stalls.
 - [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.
+- [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
+- [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
