@@ -251,3 +251,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.
 - [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
 - [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
+- [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped proves nothing.
