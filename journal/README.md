@@ -252,3 +252,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
 - [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
 - [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped proves nothing.
+- [259 Large writes take turns](259-large-writes-take-turns.md). Many owners took their parity nodes beyond the bound.
+- [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.

@@ -1,5 +1,6 @@
 //! A cluster with too little memory, and one with too many requests.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
 
@@ -384,6 +385,51 @@ fn overwrite(cluster: &TestCluster, least: usize) -> Result<()> {
     });
     ensure!(overwritten > saved.len(), "only {overwritten} overwrites succeeded");
     check_memory(cluster)
+}
+
+/// Two lanes of every data node have 2.7 MB rewritten at once, in a full pod at 10+2.
+#[test]
+fn large_writes_of_many_owners_keep_their_parity_nodes_within_their_memory() -> Result<()> {
+    const ROTATE: &str = "local first = redis.call('get', KEYS[1])
+        redis.call('set', KEYS[1], redis.call('get', KEYS[2]))
+        redis.call('set', KEYS[2], redis.call('get', KEYS[3]))
+        return redis.call('set', KEYS[3], first)";
+    let controller_flags = ["--stripes=20", "--compress=none"].map(String::from).into();
+    let cluster = TestCluster::start(ClusterPlan { k: 10, controller_flags, ..bounded_plan(24) })?;
+    let (target, status) = (cluster.target(), await_status(&cluster, "a status", |_| true)?);
+    let lanes = status.stripes.iter().flat_map(|it| it.places.iter().flatten());
+    let mut slots_by_owner = BTreeMap::<_, Vec<_>>::new();
+    for lane in lanes.filter(|lane| !lane.slots.is_empty()) {
+        slots_by_owner.entry(&lane.address).or_default().push(Slot(lane.slots[0].0.0));
+    }
+    let slots = Vec::from_iter(slots_by_owner.values().flat_map(|slots| &slots[..2]).copied());
+    let keys = |slot: Slot| ["a", "b", "c"].map(|name| slot.key(name));
+    let mut client = ClusterClient::new(&target, TEST_TIMEOUT);
+    for &slot in &slots {
+        for (seed, key) in (0..).zip(keys(slot)) {
+            let write = cmd("SET").arg(key).arg(noise(seed, 900_000)).clone();
+            wait_for("a large value", TEST_TIMEOUT, || Ok(client.ask(slot, &write)?))?;
+        }
+    }
+    // The parity nodes are as full as their fullest data node, so one slot of each stripe fills them.
+    for (tag, stripe) in (0..).zip(&status.stripes) {
+        let slot = Slot(stripe.places[0].as_ref().context("a vacancy")?.slots[0].0.0);
+        let mut batches = (0..).map(|index| Batch { slot, ..Batch::tagged(tag, index) });
+        while batches.next().context("no end")?.write(&mut client)? {}
+    }
+
+    let rewrite = |slot| {
+        let mut client = ClusterClient::new(&target, TEST_TIMEOUT);
+        let request = cmd("EVAL").arg(ROTATE).arg(3).arg(&keys(slot)).clone();
+        (0..10).try_for_each(|_| {
+            wait_for("a rewrite", TEST_TIMEOUT, || Ok(client.ask(slot, &request)?)).map(drop)
+        })
+    };
+    thread::scope(|scope| {
+        let writers = Vec::from_iter(slots.iter().map(|&slot| scope.spawn(move || rewrite(slot))));
+        writers.into_iter().try_for_each(|it| it.join().expect("a writer panicked"))
+    })?;
+    check_memory(&cluster)
 }
 
 #[test]
