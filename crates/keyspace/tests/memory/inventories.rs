@@ -81,3 +81,12 @@ fn a_packed_collection_counts_as_what_clients_wrote() {
         assert_eq!(lane.usage().raw_bytes - others_bytes, ("kgold".len() + count.len()) as u64);
     }
 }
+
+#[test]
+#[should_panic(expected = "a set of 200 ids takes")]
+fn known_bug_a_set_of_many_short_ids_passes_the_promise() {
+    let ids = (1_000_000..1_000_200).map(|id: u32| id.to_string().into_bytes());
+    let (lane, written_bytes) = lane_of(&Value::Set(ids.collect()));
+    let ratio = lane.memory.bytes().len() as f64 / written_bytes as f64;
+    assert!(ratio < MOST_RATIO, "a set of 200 ids takes {ratio:.2}");
+}

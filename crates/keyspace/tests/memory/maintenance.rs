@@ -98,6 +98,23 @@ fn a_few_large_keys_that_expire_among_many_small_ones_go_within_twenty_seconds()
     assert!(lane.memory.length() < length + length / 20, "{:?}", lane.usage());
 }
 
+/// The scan samples, so it learns of these only by meeting one.
+#[test]
+#[should_panic(expected = "a huge key is still there")]
+fn known_bug_a_lone_huge_key_that_expires_waits_for_a_whole_pass() {
+    const KEYS: u32 = 100_000;
+    let loaded = TestLane::loaded(KEYS, 30..=30, None);
+    let value = vec![7; 1 << 20];
+    for name in ["a", "b", "c", "d"] {
+        let mut lane = loaded.fork();
+        let (kind, expires_at_ms) = (stripewell_keyspace::ValueKind::String, Some(lane.now_ms));
+        let entry = stripewell_keyspace::KeyEntry { kind, expires_at_ms, value: &value };
+        lane.request(|keyspace| keyspace.put(name, entry));
+        (0..200).for_each(|_| lane.tick());
+        assert!(lane.usage().keys == KEYS.into(), "a huge key is still there");
+    }
+}
+
 #[test]
 fn keys_that_expire_steadily_are_reclaimed_as_they_go() {
     let mut lane = TestLane::loaded(0, MIX, None);
