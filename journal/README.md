@@ -254,3 +254,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped proves nothing.
 - [259 Large writes take turns](259-large-writes-take-turns.md). Many owners took their parity nodes beyond the bound.
 - [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.
+- [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
+- [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.

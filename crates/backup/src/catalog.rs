@@ -1,9 +1,9 @@
 //! The complete checkpoints of one cluster, and which to take for each slot.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterId, HashSlot};
+use cluster::{ClusterId, HashSlot, NodeId};
 use probes::{Rule, follows_rule};
 
 use crate::names::{self, LogName};
@@ -28,6 +28,44 @@ pub struct ChosenCheckpoint {
     pub checkpoint: Option<(CheckpointName, u64)>,
 }
 
+/// What an owner needs to know of a [`Catalog`].
+#[derive(Debug)]
+pub struct CatalogSummary {
+    latest: Vec<ChosenCheckpoint>,
+    /// The nodes that have written any of the checkpoints.
+    pub writers: BTreeSet<NodeId>,
+    /// How many checkpoints there are.
+    pub checkpoints: usize,
+}
+
+impl CatalogSummary {
+    /// Lists a cluster's manifests.
+    pub(crate) fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, StoreError> {
+        let all = list_checkpoints(store, cluster)?;
+        let writers = all.iter().map(|(name, _)| name.log.node).collect();
+        Ok(Self { latest: last_for_each_slot(all.iter()), writers, checkpoints: all.len() })
+    }
+
+    /// The checkpoints that a restore of `slots` to the latest moment would take.
+    pub fn latest(&self, slots: SlotSpan) -> impl Iterator<Item = CheckpointName> {
+        overlapping(&self.latest, slots).filter_map(|it| Some(it.checkpoint?.0))
+    }
+}
+
+/// Each checkpoint with its time, lowest rank first.
+fn list_checkpoints(
+    store: &dyn ObjectStore,
+    cluster: ClusterId,
+) -> Result<Vec<(CheckpointName, u64)>, StoreError> {
+    let objects = store.list_all(names::manifests_folder(cluster))?;
+    let mut checkpoints: Vec<_> =
+        objects.iter().filter_map(|it| CheckpointName::parse_manifest(&it.name)).collect();
+    checkpoints.sort_unstable_by_key(|&(name, taken_at_us)| {
+        (if follows_rule(Rule::BackupRanksByMap) { 0 } else { taken_at_us }, name.rank, name)
+    });
+    Ok(checkpoints)
+}
+
 /// The clusters that have a backup in `store`.
 pub fn clusters(store: &dyn ObjectStore) -> Result<Vec<ClusterId>, StoreError> {
     let parse = |name: &String| {
@@ -50,12 +88,7 @@ impl Catalog {
     /// Lists a cluster's manifests, and then its moments. Those are recorded before a manifest is
     /// removed, so none is missing for a moment that they keep.
     pub fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, StoreError> {
-        let objects = store.list_all(names::manifests_folder(cluster))?;
-        let mut checkpoints: Vec<_> =
-            objects.iter().filter_map(|it| CheckpointName::parse_manifest(&it.name)).collect();
-        checkpoints.sort_unstable_by_key(|&(name, taken_at_us)| {
-            (if follows_rule(Rule::BackupRanksByMap) { 0 } else { taken_at_us }, name.rank, name)
-        });
+        let checkpoints = list_checkpoints(store, cluster)?;
         Ok(Self { cluster, checkpoints, kept: KeptMoments::read(store, cluster)?.0 })
     }
 

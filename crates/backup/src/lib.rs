@@ -34,7 +34,7 @@ mod store;
 mod task;
 mod verify;
 
-pub use catalog::{Catalog, ChosenCheckpoint, clusters};
+pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, clusters};
 pub use error::{BackupError, ObjectFlaw, SlotsError};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};

@@ -6,7 +6,8 @@
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
 //! CLUSTER/moments/FROM-POINT-POINT     nothing, but its name says which moments are kept
 //!
-//! CHECKPOINT = FIRST_SLOT-LAST_SLOT-INCARNATION-NUMBER-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
+//! CHECKPOINT = FIRST_SLOT-LAST_SLOT-RANK-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
+//! RANK       = GENERATION-INCARNATION-NUMBER
 //! LOG        = NODE-MAP_VERSION
 //! ```
 //!
@@ -44,8 +45,14 @@ pub struct LogName {
 /// An owner's incarnation is always older than its successor's. So a replaced owner's checkpoints rank
 /// below its successor's, however late it writes them. [backup-ranks-by-map] The version of its present
 /// map would not do, since a restored store may give it one that is above its successor's.
+///
+/// But a backup may also hold the checkpoints of a timeline that the cluster has forgotten, with any
+/// incarnations. An owner that finds one above its own takes the next generation, and its successors,
+/// who find at least as much, take no lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointRank {
+    /// The owner's incarnation, or more if it took more to outrank what the backup had.
+    pub generation: u64,
     /// The owner's incarnation: the version of the map that gave it the lane.
     pub version: MapVersion,
     /// How many checkpoints the node had begun before.
@@ -176,11 +183,12 @@ impl CheckpointName {
 
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let (text, first_segment) = text.rsplit_once('-')?;
-        let mut fields = text.splitn(5, '-');
+        let mut fields = text.splitn(6, '-');
         let slots =
             SlotSpan { first: fields.next()?.parse().ok()?, last: fields.next()?.parse().ok()? };
-        let version = MapVersion(fields.next()?.parse().ok()?);
-        let rank = CheckpointRank { version, number: fields.next()?.parse().ok()? };
+        let mut number = || fields.next()?.parse().ok();
+        let (generation, version) = (number()?, MapVersion(number()?));
+        let rank = CheckpointRank { generation, version, number: number()? };
         let (log, first_segment) = (LogName::parse(fields.next()?)?, first_segment.parse().ok()?);
         let is_valid = slots.intersection(SlotSpan::ALL) == Some(slots);
         is_valid.then_some(Self { slots, rank, log, first_segment })
@@ -196,7 +204,8 @@ impl CheckpointName {
 impl fmt::Display for CheckpointName {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { slots: SlotSpan { first, last }, rank, log, first_segment } = self;
-        write!(out, "{first:05}-{last:05}-{}-{}-{log}-{first_segment}", rank.version, rank.number)
+        let CheckpointRank { generation, version, number } = rank;
+        write!(out, "{first:05}-{last:05}-{generation}-{version}-{number}-{log}-{first_segment}")
     }
 }
 

@@ -227,7 +227,7 @@ mod tests {
     fn golden_backup_objects() {
         let (cluster, slots) = (ClusterId(0xc1), SlotSpan { first: 20, last: 39 });
         let log = LogName { node: NodeId(0xa7), began: MapVersion(5) };
-        let rank = CheckpointRank { version: MapVersion(9), number: 2 };
+        let rank = CheckpointRank { generation: 11, version: MapVersion(9), number: 2 };
         let name = CheckpointName { slots, rank, log, first_segment: 3 };
         assert_eq!(CheckpointName::parse_manifest(&name.manifest(cluster, 77)), Some((name, 77)));
         let entry = ChainEntry {

@@ -6,7 +6,8 @@ use cluster::ClusterId;
 use keyspace::Superblock;
 
 use crate::{
-    BackupError, ClusterPruning, LaneLoader, LoadedLane, LogName, NewObject, ObjectStore, retention,
+    BackupError, CatalogSummary, ClusterPruning, LaneLoader, LoadedLane, LogName, NewObject,
+    ObjectStore, StoreError, retention,
 };
 
 /// A task, and where to run it.
@@ -27,6 +28,8 @@ pub enum StoreTask {
     Put(NewObject),
     /// Asks whether the objects with these names still exist.
     Check(Vec<String>),
+    /// Does the same, and then lists the cluster's checkpoints.
+    Survey(Vec<String>, ClusterId),
     /// Removes what has passed the retention.
     Prune {
         /// The cluster.
@@ -56,6 +59,13 @@ pub enum StoreOutcome {
     Done,
     /// An object that was checked does not exist.
     Missing,
+    /// The checkpoints have been listed.
+    Surveyed {
+        /// Whether one of the objects does not exist.
+        is_missing: bool,
+        /// What the listing showed.
+        catalog: CatalogSummary,
+    },
     /// The lane has been built.
     Loaded(LoadedLane),
     /// The task failed for this reason. It may have been done all the same, or in part.
@@ -71,12 +81,12 @@ impl StoreTask {
     fn try_run(&self, store: &dyn ObjectStore) -> Result<StoreOutcome, Box<dyn std::error::Error>> {
         match self {
             Self::Put(object) => store.put(object.name(), object.encode())?,
-            Self::Check(names) => {
-                for name in names {
-                    if !store.contains(name)? {
-                        return Ok(StoreOutcome::Missing);
-                    }
-                }
+            Self::Check(names) if lacks_any(store, names)? => return Ok(StoreOutcome::Missing),
+            Self::Check(_) => {}
+            Self::Survey(names, cluster) => {
+                let is_missing = lacks_any(store, names)?;
+                let catalog = CatalogSummary::read(store, *cluster)?;
+                return Ok(StoreOutcome::Surveyed { is_missing, catalog });
             }
             Self::Prune { cluster, log, whole_cluster } => {
                 let prune_cluster = |it| retention::prune_cluster(store, *cluster, it);
@@ -91,4 +101,13 @@ impl StoreTask {
         }
         Ok(StoreOutcome::Done)
     }
+}
+
+fn lacks_any(store: &dyn ObjectStore, names: &[String]) -> Result<bool, StoreError> {
+    for name in names {
+        if !store.contains(name)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

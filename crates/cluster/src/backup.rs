@@ -115,8 +115,10 @@ impl fmt::Debug for LaneSet {
 pub struct BackupStats {
     /// The [`BackupSettings::began`] that the report is about.
     pub began: Option<MapVersion>,
-    /// The lanes of which this node has stored a checkpoint.
+    /// The lanes that a restore would take from what this node has stored.
     pub lanes: Vec<LaneBackupStats>,
+    /// The lanes of which earlier reports are no longer true, because objects have vanished or been outranked.
+    pub void_lanes: Vec<LaneId>,
     /// The size of the lanes that have yet to get their first checkpoint from this node.
     pub pending_bytes: u64,
     /// The size of the objects that the node has stored.

@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{BackupSettings, BackupStats, ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
+use cluster::{
+    BackupSettings, BackupStats, ClusterMap, LaneId, MapVersion, MemberState, MonoTime, NodeId,
+    StripeId,
+};
 use status::LaneBackupProgress;
 
 /// Nodes report about this often. A backup is taken to keep up for that long after a report.
@@ -48,6 +51,10 @@ pub(crate) struct BackupLedger {
     /// The [`BackupSettings::began`] of the backup, and when this controller first saw it.
     backup: Option<(MapVersion, MonoTime)>,
     lanes: BTreeMap<LaneId, LaneRecord>,
+    /// When some lanes that have no record were found not to be in the backup after all.
+    voided_at: BTreeMap<LaneId, MonoTime>,
+    /// Since when some stripes are known to have saved no write.
+    stopped_at: BTreeMap<StripeId, MonoTime>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,57 +62,61 @@ struct LaneRecord {
     lag: Duration,
     reported_at: MonoTime,
     round: u64,
-    /// When an owner that could take writes was last heard from.
-    written_until: MonoTime,
 }
 
 impl BackupLedger {
     pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
         let began = map.settings.backup.as_ref().map(|it| it.began);
         if began != self.backup.map(|(began, _)| began) {
-            *self = Self { backup: began.map(|began| (began, now)), lanes: BTreeMap::new() };
+            *self = Self { backup: began.map(|began| (began, now)), ..Self::default() };
         }
+        // Holders that are only out of reach may not have heard of a halt, and go on among themselves.
+        let is_accounted_for = |node| {
+            let state = map.members.get(&node).map(|it| it.state);
+            matches!(state, None | Some(MemberState::Up | MemberState::Dead))
+        };
+        let stripes = map.stripes_with_ids();
+        let stopped = stripes.filter(|(_, it)| it.halted && it.nodes().all(is_accounted_for));
+        let since = |id| self.stopped_at.get(&id).copied().unwrap_or(now);
+        self.stopped_at = stopped.map(|(id, _)| (id, since(id))).collect();
     }
 
     /// Records what a node says of the lanes that it owns.
-    pub fn record(
-        &mut self,
-        node: NodeId,
-        stats: &BackupStats,
-        held: impl Iterator<Item = LaneId>,
-        map: &ClusterMap,
-        now: MonoTime,
-    ) {
+    pub fn record(&mut self, node: NodeId, stats: &BackupStats, map: &ClusterMap, now: MonoTime) {
         if self.backup.map(|(began, _)| began) != stats.began {
             return;
         }
         let is_owned = |lane: LaneId| map.holder(lane).is_some_and(|it| it.node == node);
+        for &lane in stats.void_lanes.iter().filter(|&&lane| is_owned(lane)) {
+            if self.lanes.remove(&lane).is_some() {
+                self.voided_at.insert(lane, now);
+            }
+        }
         for report in stats.lanes.iter().filter(|it| is_owned(it.lane)) {
             let former = self.lanes.get(&report.lane);
             let record = LaneRecord {
                 lag: Duration::from_millis(report.lag_ms),
                 reported_at: now,
                 round: former.map_or(report.round, |it| it.round.max(report.round)),
-                written_until: former.map_or(now, |it| it.written_until),
             };
             self.lanes.insert(report.lane, record);
-        }
-        for lane in held.filter(|&lane| is_owned(lane) && !map.stripe(lane.stripe).halted) {
-            self.lanes.entry(lane).and_modify(|record| record.written_until = now);
         }
     }
 
     pub fn progress(&self, lane: LaneId, now: MonoTime) -> LaneBackupProgress {
         let Some(record) = self.lanes.get(&lane) else {
-            let lag = self.backup.map_or(Duration::ZERO, |(_, since)| now - since);
+            let since = self.voided_at.get(&lane).copied().or(self.backup.map(|(_, at)| at));
+            let lag = since.map_or(Duration::ZERO, |since| now - since);
             return LaneBackupProgress { lag, round: 0, unstored_writes: None };
         };
         let since_report = |until: MonoTime| until - record.reported_at;
+        // An owner that is no longer heard may still take writes, and one that is may hear of a halt late.
+        let written_until = self.stopped_at.get(&lane.stripe).copied().unwrap_or(now);
         LaneBackupProgress {
             lag: record.lag.saturating_add(since_report(now).saturating_sub(REPORT_INTERVAL)),
             round: record.round,
             unstored_writes: Some(
-                record.lag.saturating_add(since_report(record.written_until + REPORT_INTERVAL)),
+                record.lag.saturating_add(since_report(written_until + REPORT_INTERVAL)),
             ),
         }
     }

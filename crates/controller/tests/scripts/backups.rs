@@ -3,7 +3,7 @@
 use cluster::*;
 use stripewell_controller::*;
 
-use crate::rig::ProcessState::Killed;
+use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 fn to(url: &str) -> Option<BackupConfig> {
@@ -117,4 +117,33 @@ fn a_lane_is_opened_only_on_its_present_owners_word_about_the_present_job() {
 
     report_loaded(&mut cluster, 0, 7, &lanes);
     cluster.until("the lane is opened", |it| !is_closed(it));
+}
+
+#[test]
+fn writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_restore_loses() {
+    let mut cluster = TestCluster::of(8);
+    cluster.backup_config = to("a");
+    cluster.restart_controllers();
+    cluster.until("the backup is set", |it| url_in(it).is_some());
+    let began = cluster.map().settings.backup.as_ref().map(|it| it.began);
+    for node in 0..8 {
+        let up_to_date = |(lane, _)| LaneBackupStats { lane, lag_ms: 0, round: 0 };
+        let lanes = owned(&cluster, node).into_iter().map(up_to_date).collect();
+        cluster.nodes[node].stats.backup = Some(BackupStats { began, lanes, ..Default::default() });
+    }
+    cluster.run(ms(1500));
+
+    // To the controller, these might as well be cut off from it alone, and be taking writes.
+    cluster.set(0..8, Paused);
+    cluster.run(ms(12_000));
+    cluster.set(0..3, Killed);
+    (0..8).for_each(|node| cluster.nodes[node].stats.backup = None);
+    cluster.set(3..8, Running);
+    cluster.until("slots are lost", |it| !it.status().lost_slots.is_empty());
+    cluster.run(ms(2000));
+    let lost_writes_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lost_writes_ms;
+    let claimed_ms = lost_writes_ms(&cluster);
+    assert!(claimed_ms >= Some(12_000), "{claimed_ms:?}");
+    cluster.run(ms(20_000));
+    assert_eq!(lost_writes_ms(&cluster), claimed_ms);
 }

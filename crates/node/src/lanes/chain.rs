@@ -2,7 +2,7 @@
 
 use backup::{CheckpointName, SpareBuffer};
 use bytes::Bytes;
-use cluster::{LaneBackupStats, LaneId, MonoTime};
+use cluster::{LaneBackupStats, LaneId, MapVersion, MonoTime};
 use stripe::Owner;
 
 /// A moment at which the lane's lease held. No later owner had served by then, so every write that was
@@ -26,6 +26,23 @@ pub struct LaneBackup {
     /// The latest round whose segment is stored, and is followed by another. Were that segment the
     /// last, its loss could not be told from an earlier power cut.
     finished_round: u64,
+    pub standing: RankStanding,
+    /// The least generation for the lane's checkpoints.
+    generation: u64,
+    /// Whether the store was found to lack this owner's last chain, or to prefer another's to it.
+    pub is_void: bool,
+}
+
+/// Whether a restore would take this owner's checkpoints, rather than some other's.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum RankStanding {
+    #[default]
+    Unknown,
+    /// A listing is under way that began after the lease had held, so it shows all that any earlier
+    /// owner has seen.
+    Listing,
+    /// The last such listing showed no checkpoint above this owner's.
+    Highest,
 }
 
 /// An unbroken run of the lane's deltas in the node's log.
@@ -92,7 +109,19 @@ impl LaneBackup {
     /// Stops logging, and no longer counts on anything that has been stored.
     pub fn forget(&mut self, owner: &mut Owner) {
         self.end_chain(owner);
-        *self = Self::default();
+        *self = Self { generation: self.generation, ..Self::default() };
+    }
+
+    /// The generation of the next checkpoint of an owner of this `incarnation`.
+    pub fn generation(&self, incarnation: MapVersion) -> u64 {
+        self.generation.max(incarnation.0)
+    }
+
+    /// Starts again, above a checkpoint of this `generation`. No checkpoint begins before the lease has
+    /// held once more, so an owner that has been replaced never outranks its successor in this way.
+    pub fn outrank(&mut self, generation: u64, owner: &mut Owner) {
+        self.generation = generation.saturating_add(1);
+        self.forget(owner);
     }
 
     /// Raises [`Self::leased`] to `moment`, or else to an earlier moment that was still awaited, as far
@@ -159,7 +188,8 @@ impl LaneBackup {
     }
 
     pub fn stats(&self, lane: LaneId, now: MonoTime) -> Option<LaneBackupStats> {
-        let lag_ms = (now - self.restorable?.instant).as_millis() as u64;
+        let restorable = self.restorable.filter(|_| self.standing == RankStanding::Highest)?;
+        let lag_ms = (now - restorable.instant).as_millis() as u64;
         Some(LaneBackupStats { lane, lag_ms, round: self.finished_round })
     }
 }

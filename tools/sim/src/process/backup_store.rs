@@ -32,6 +32,8 @@ pub struct Requester {
 
 pub struct SimBackupStore {
     pub objects: MemoryStore,
+    /// A node that has another, empty store in place of the others'.
+    pub unmounted: Option<(NodeAddress, MemoryStore)>,
     /// Until this time, requests may fail or be held up.
     pub flaky_until: TrueTime,
     /// Until this time, no request is served.
@@ -59,6 +61,7 @@ impl SimBackupStore {
     pub fn new(rng: SimRng) -> Self {
         Self {
             objects: MemoryStore::default(),
+            unmounted: None,
             flaky_until: TrueTime::ZERO,
             down_until: TrueTime::ZERO,
             manifest_delay: Duration::ZERO,
@@ -113,7 +116,9 @@ impl SimBackupStore {
         while let Some((_, (task, requester))) = self.events.take_due(network.now) {
             self.puts_in_flight -= usize::from(matches!(task, Some(StoreTask::Put(_))));
             let failure = || StoreOutcome::Failed("the store has timed out".into());
-            let outcome = task.map_or_else(failure, |task| task.run(&self.objects));
+            let own = self.unmounted.as_ref().zip(requester).filter(|(it, by)| it.0 == by.address);
+            let store = own.map_or(&self.objects, |((_, store), _)| store);
+            let outcome = task.map_or_else(failure, |task| task.run(store));
             outcomes.extend(requester.map(|requester| (requester, outcome)));
         }
         self.wake(network);

@@ -190,8 +190,9 @@ impl CheckpointWriter {
         let Some((earlier, lane)) = due.min().filter(|_| log.is_healthy) else { return false };
 
         let version = context.table.held[&lane].incarnation();
-        let rank = CheckpointRank { version, number: context.table.next_checkpoint_number() };
+        let number = context.table.next_checkpoint_number();
         let (data, _) = context.table.data_mut(lane).expect("it has just been found");
+        let rank = CheckpointRank { generation: data.backup.generation(version), version, number };
         let slots = data.superblock.slots().into();
         let chain = data.backup.chain_or_start(rank.number, &mut data.owner);
         chain.log_bytes = 0;

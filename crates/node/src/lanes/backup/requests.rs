@@ -20,8 +20,8 @@ pub enum RequestPurpose {
     Manifest(CheckpointName),
     /// A check that a checkpoint is all there, once its manifest is stored.
     Confirmation(CheckpointName),
-    /// A check that a checkpoint still exists, made when this round was the latest.
-    Check(CheckpointName, u64),
+    /// A listing, and a check that a checkpoint still exists, made when this round was the latest.
+    Survey(Option<CheckpointName>, u64),
     Prune,
 }
 

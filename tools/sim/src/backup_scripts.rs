@@ -1,0 +1,94 @@
+//! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
+//! unreadable sources.
+
+use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
+use cluster::{MapVersion, NodeId};
+use status::BackupStatus;
+
+use crate::actor::ActorId;
+use crate::process::BackupProfile;
+use crate::regressions::cluster;
+use crate::time::{TrueTime, millis};
+use crate::world::World;
+
+/// A cluster with true clocks and two data lanes, all of which is in its backup.
+fn backed_up_cluster(nodes: usize) -> World {
+    let profile =
+        BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
+    let mut world = cluster(nodes, |it| {
+        (it.backup, it.skew, it.drift, it.controllers) = (Some(profile), millis(0), false, 1);
+    });
+    world.finish_backup_round().unwrap();
+    world
+}
+
+impl World {
+    fn catalog(&self) -> Catalog {
+        Catalog::read(&self.backup_store.objects, self.map().cluster).unwrap()
+    }
+
+    fn backup_status(&self) -> BackupStatus {
+        self.processes.controllers[&0].controller.status().backup.unwrap()
+    }
+
+    /// Adds a manifest for every lane, as from a timeline whose versions are far ahead.
+    fn add_rival_checkpoints(&mut self) {
+        self.backup_checked_at = TrueTime::MAX;
+        for (name, taken_at_us) in self.catalog().choose(None).iter().flat_map(|it| it.checkpoint) {
+            let generation = name.rank.generation.max(u64::MAX / 2) + 1;
+            let rank = CheckpointRank { generation, version: MapVersion(generation), number: 0 };
+            let log = LogName { node: NodeId(0), began: rank.version };
+            let name = CheckpointName { rank, log, ..name };
+            let manifest = name.manifest(self.map().cluster, taken_at_us);
+            self.backup_store.objects.put(&manifest, Vec::new()).unwrap();
+        }
+    }
+
+    fn assert_owners_rank_highest(&mut self) {
+        let map = self.map();
+        for (range, chosen) in map.slots.iter().zip(self.catalog().choose(None)) {
+            assert_eq!(chosen.checkpoint.unwrap().0.log.node, map.owner(range.lane).node);
+        }
+        self.verify_backup().unwrap();
+    }
+}
+
+#[test]
+fn a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners() {
+    let mut world = backed_up_cluster(6);
+    world.add_rival_checkpoints();
+    world.finish_backup_round().unwrap();
+    world.assert_owners_rank_highest();
+    assert!(world.backup_status().error.unwrap().contains("another cluster"));
+
+    world.kill(&[0]);
+    world.await_recovery().unwrap();
+    world.audit().unwrap();
+    world.finish_backup_round().unwrap();
+    world.assert_owners_rank_highest();
+}
+
+#[test]
+fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
+    let mut world = backed_up_cluster(4);
+    world.add_rival_checkpoints();
+    world.wait(1500);
+    world.assert_owners_rank_highest();
+}
+
+#[test]
+fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
+    let mut world = backed_up_cluster(4);
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!() };
+    world.backup_store.unmounted = Some((owner, MemoryStore::default()));
+    world.wait(6000);
+    let status = world.backup_status();
+    assert_eq!(status.uncopied_lanes, 1, "{status:?}");
+    assert!(status.error.unwrap().contains("check that it is mounted"));
+    assert!(world.finish_backup_round().is_err());
+
+    world.backup_store.unmounted = None;
+    world.finish_backup_round().unwrap();
+    world.assert_owners_rank_highest();
+    assert_eq!(world.backup_status().error, None);
+}
