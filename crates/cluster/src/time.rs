@@ -34,6 +34,18 @@ pub struct ClockReading {
     pub unix_us: u64,
 }
 
+impl ClockReading {
+    /// By how much the time of day has been set forward since `earlier`, beyond all that the rates of the
+    /// two clocks, and a delay between reading them, could explain.
+    #[inline]
+    pub fn step_since(self, earlier: Self) -> i64 {
+        let elapsed_us = self.instant.0.wrapping_sub(earlier.instant.0).cast_signed();
+        let step_us = self.unix_us.wrapping_sub(earlier.unix_us).cast_signed() - elapsed_us;
+        let slack_us = 10_000 + elapsed_us.abs() / 8;
+        step_us - step_us.clamp(-slack_us, slack_us)
+    }
+}
+
 /// The clocks that a node reads within a turn, to share its one thread fairly and to keep turns
 /// short. They measure work, and the protocol's timeouts never use them.
 #[derive(Clone, Copy, Debug)]

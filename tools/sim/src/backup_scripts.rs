@@ -1,14 +1,19 @@
 //! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
 //! unreadable sources.
 
+use backup::{BackupKeys, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
 use cluster::{MapVersion, NodeId};
 use status::BackupStatus;
+use stripe::Geometry;
 
 use crate::actor::ActorId;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
 use crate::process::BackupProfile;
 use crate::regressions::cluster;
-use crate::time::{TrueTime, millis};
+use crate::time::{TrueTime, millis, unix_ms};
 use crate::world::World;
 
 /// A cluster with true clocks and two data lanes, all of which is in its backup.
@@ -91,4 +96,86 @@ fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
     world.finish_backup_round().unwrap();
     world.assert_owners_rank_highest();
     assert_eq!(world.backup_status().error, None);
+}
+
+/// A key of the first lane, whose owner also prunes the backup.
+const KEY: &str = "b";
+const HOUR_US: i64 = 3_600_000_000;
+
+impl World {
+    fn set(&mut self, value: &str) {
+        DirectClient::connect(self, KEY).fill(self, 1, |_| KEY.into(), value);
+    }
+
+    fn set_clock(&mut self, node: ActorId, skew_us: i64) {
+        let ActorId::Node(node) = node else { unreachable!() };
+        self.processes.nodes.get_mut(&node).unwrap().clock.skew_us = skew_us;
+    }
+
+    /// The Unix time, with a quiet stretch on either side of it.
+    fn quiet_moment_us(&mut self) -> u64 {
+        self.wait(300);
+        let moment_us = unix_ms(self.network.now) as u64 * 1000;
+        self.wait(300);
+        moment_us
+    }
+
+    fn assert_backup_has(&mut self, value: &str, until_us: u64) {
+        self.finish_backup_round().unwrap();
+        let mut found = None;
+        let visit = &mut |piece: KeyPiece<'_>| {
+            found =
+                if piece.key == KEY.as_bytes() { Some(piece.value.clone()) } else { found.take() };
+            Ok(())
+        };
+        let keys = BackupKeys::new(self.restore_source(Some(until_us)), Geometry::MINIATURE);
+        keys.read(&self.backup_store.objects, SlotSpan::ALL, visit).unwrap();
+        assert_eq!(found, Some(rdb::Value::String(value.into())));
+    }
+}
+
+#[test]
+fn a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment() {
+    let mut world = backed_up_cluster(4);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set_clock(world.holder(0), HOUR_US);
+    world.set("early");
+    world.wait(500);
+    world.set_clock(world.holder(0), 0);
+    world.set("last");
+    let until_us = world.quiet_moment_us();
+    world.set("mistake");
+    world.assert_backup_has("last", until_us);
+}
+
+#[test]
+fn an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_made() {
+    let mut world = backed_up_cluster(6);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("good");
+    let until_us = world.quiet_moment_us();
+    world.set("mistake");
+    let owner = world.holder(0);
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    world.inject(Fault::Start(owner));
+    world.set_clock(owner, -HOUR_US);
+    world.await_recovery().unwrap();
+    while world.holder(0) != owner {
+        world.kill(&[0]);
+        world.await_recovery().unwrap();
+    }
+    world.assert_backup_has("good", until_us);
+}
+
+#[test]
+fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
+    let mut world = backed_up_cluster(4);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("good");
+    let until_us = world.quiet_moment_us();
+    world.set("mistake");
+    world.wait(20_000);
+    world.set_clock(world.holder(0), 48 * HOUR_US);
+    world.wait(30_000);
+    world.assert_backup_has("good", until_us);
 }

@@ -96,7 +96,7 @@ impl FakeNode {
                 self.send_to(peer, now);
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
-            ToNode::RequestMap | ToNode::HighestHeartbeat { .. } => {}
+            ToNode::RequestMap | ToNode::HighestHeartbeat { .. } | ToNode::Time(_) => {}
         }
     }
 

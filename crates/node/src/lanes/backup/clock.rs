@@ -1,0 +1,165 @@
+//! The time of day by which a node dates its backup. A restore to a moment trusts those dates, and
+//! pruning deletes by them, so they must not follow one machine's clock wherever it goes.
+//!
+//! The node's own clock gives the rate, and its steps are left out. Controllers report the median of all
+//! hosts' clocks. That sets the time at first, and again if the two have been apart for a minute.
+
+use std::time::Duration;
+
+use cluster::{ClockReading, FromNode, MonoTime, TimeReport};
+
+/// A clock within this of the median is left alone.
+const TOLERANCE_US: i64 = 1_000_000;
+/// A median that has moved is followed after this long, since most clocks may be briefly wrong at once.
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A backup needs no controller, so it goes by the node's own clock if no median comes in this time.
+const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// A slower answer says too little of the present time.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+
+pub struct BackupClock {
+    last_reading: ClockReading,
+    /// What is added to the node's time of day.
+    correction_us: i64,
+    agreement: Agreement,
+    requested_at: MonoTime,
+    /// When the time last jumped to follow the median, other than at first.
+    jumped_at: Option<MonoTime>,
+}
+
+/// How the time stands with the median, and since when.
+#[derive(Clone, Copy)]
+enum Agreement {
+    Awaited(MonoTime),
+    Agreed,
+    Disputed(MonoTime),
+}
+
+impl BackupClock {
+    pub fn new(now: ClockReading) -> Self {
+        Self {
+            last_reading: now,
+            correction_us: 0,
+            agreement: Agreement::Awaited(now.instant),
+            requested_at: now.instant,
+            jumped_at: None,
+        }
+    }
+
+    /// `now`, with the backup's time of day for the node's.
+    #[inline]
+    pub fn correct(&mut self, now: ClockReading) -> ClockReading {
+        self.correction_us -= now.step_since(std::mem::replace(&mut self.last_reading, now));
+        ClockReading { unix_us: now.unix_us.saturating_add_signed(self.correction_us), ..now }
+    }
+
+    /// Whether nothing may be dated yet.
+    pub fn is_awaited(&self, now: MonoTime) -> bool {
+        matches!(self.agreement, Agreement::Awaited(since) if now - since < FIRST_MEDIAN_TIMEOUT)
+    }
+
+    /// Whether most hosts have this time, and it has not jumped in the last `span`.
+    pub fn has_held_for(&self, span: Duration, now: MonoTime) -> bool {
+        matches!(self.agreement, Agreement::Agreed)
+            && self.jumped_at.is_none_or(|at| now - at > span)
+    }
+
+    /// Call this at every tick.
+    pub fn poll_request(&mut self, now: MonoTime) -> Option<FromNode> {
+        (self.is_awaited(now) || now - self.requested_at >= REQUEST_INTERVAL).then(|| {
+            self.requested_at = now;
+            FromNode::RequestTime(now)
+        })
+    }
+
+    /// Returns the answer for the controller, and whether the time has jumped back.
+    pub fn handle_report(
+        &mut self,
+        report: TimeReport,
+        now: ClockReading,
+    ) -> Option<(FromNode, bool)> {
+        let round_trip = now.instant - report.requested_at;
+        if round_trip > MAX_ROUND_TRIP {
+            return None;
+        }
+        self.correct(now);
+        // The monotonic clock may run slow.
+        let delay_us = round_trip.as_micros() as i64 * 9 / 8;
+        let ahead_us = now.unix_us.wrapping_sub(report.unix_us).cast_signed();
+        let has_jumped_back = report.median_ahead_us.is_some_and(|(least_us, most_us)| {
+            let most_us = most_us.max(least_us).saturating_add(delay_us);
+            let [least_us, most_us] = [least_us, most_us].map(|it| it.saturating_sub(ahead_us));
+            self.follow_median(least_us, most_us, now.instant)
+        });
+        let ahead_us = (ahead_us.saturating_sub(delay_us), ahead_us);
+        Some((FromNode::ClockOffset { sent_at: report.sent_at, ahead_us }, has_jumped_back))
+    }
+
+    /// The median is from `least_us` to `most_us` ahead of the node's own clock.
+    fn follow_median(&mut self, least_us: i64, most_us: i64, now: MonoTime) -> bool {
+        let error_us = |it: i64| it.abs_diff(it.clamp(least_us, most_us));
+        let before_us = self.correction_us;
+        if error_us(before_us) <= TOLERANCE_US as u64 {
+            self.agreement = Agreement::Agreed;
+            self.correction_us = if error_us(0) <= error_us(before_us) { 0 } else { before_us };
+            return false;
+        }
+        match self.agreement {
+            Agreement::Awaited(_) => {}
+            Agreement::Disputed(since) if now - since > DISPUTE_TIMEOUT => {
+                self.jumped_at = Some(now);
+            }
+            Agreement::Disputed(_) => return false,
+            Agreement::Agreed => {
+                self.agreement = Agreement::Disputed(now);
+                return false;
+            }
+        }
+        (self.agreement, self.correction_us) = (Agreement::Agreed, 0.clamp(least_us, most_us));
+        tracing::warn!(
+            "the backup is now dated by the clocks of most hosts, which are {:+.1} s from this one's",
+            self.correction_us as f64 / 1e6
+        );
+        before_us.saturating_sub(self.correction_us) > 2 * TOLERANCE_US
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_US: i64 = 3_600_000_000;
+
+    fn true_us(second: u64) -> u64 {
+        (1_800_000_000 + second) * 1_000_000
+    }
+
+    /// Gives the clock a report, with the node's clock and the median each ahead by so much. Returns
+    /// how many seconds the backup's time is then ahead, and whether it has jumped back.
+    fn report(clock: &mut BackupClock, second: u64, own_us: i64, median_us: i64) -> (i64, bool) {
+        let (instant, unix_us) = (MonoTime(second * 1_000_000), true_us(second));
+        let now = ClockReading { instant, unix_us: unix_us.strict_add_signed(own_us) };
+        let median_ahead_us = Some((median_us, median_us));
+        let report =
+            TimeReport { requested_at: instant, sent_at: instant, unix_us, median_ahead_us };
+        let (_, has_jumped_back) = clock.handle_report(report, now).unwrap();
+        let ahead_us = clock.correct(now).unix_us.wrapping_sub(unix_us).cast_signed();
+        ((ahead_us as f64 / 1e6).round() as i64, has_jumped_back)
+    }
+
+    #[test]
+    fn a_step_of_every_clock_is_followed_only_if_it_lasts() {
+        let clock =
+            &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
+        for second in 1..200 {
+            let ahead_us = if (10..60).contains(&second) { HOUR_US } else { 0 };
+            assert_eq!(report(clock, second, ahead_us, ahead_us), (0, false));
+            let may_prune = clock.has_held_for(Duration::ZERO, MonoTime(second * 1_000_000));
+            assert_eq!(may_prune, ahead_us == 0);
+        }
+        let outcomes = Vec::from_iter((200..263).map(|it| report(clock, it, -HOUR_US, -HOUR_US)));
+        assert_eq!(outcomes[60..], [(0, false), (-3600, true), (-3600, false)]);
+        assert!(!clock.has_held_for(Duration::from_secs(10), MonoTime(263_000_000)));
+    }
+}
