@@ -257,3 +257,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
 - [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
 - [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
+- [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.

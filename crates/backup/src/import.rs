@@ -122,7 +122,7 @@ fn read_run(
             store.get(&[ObjectRead { name: name.to_owned(), range: Some(range) }])?.remove(0);
         bytes.ok_or_else(|| flawed(name, ObjectFlaw::Missing))
     };
-    let header = ObjectHeader::<Vec<u16>>::decode(name, &read(0..header_bytes)?);
+    let header = ObjectHeader::<Vec<u16>>::decode(name, &read(0..header_bytes.max(1))?);
     let header = header.map_err(|flaw| flawed(name, flaw))?;
     let index_of = |slot| header.description.partition_point(|other| *other < slot);
     let sections = index_of(slots.first)..index_of(slots.last + 1);

@@ -20,6 +20,8 @@
 mod builder;
 mod catalog;
 mod error;
+#[cfg(test)]
+mod forgeries;
 mod import;
 mod load;
 mod moments;

@@ -128,7 +128,7 @@ impl LogName {
     pub(crate) fn segments_among(self, objects: &[ObjectInfo]) -> Vec<(SegmentName, u64)> {
         let parse = |object: &ObjectInfo| {
             let (number, time) = last_part(&object.name).split_once('-')?;
-            let (number, closed_at_us) = (number.parse().ok()?, time.parse().ok()?);
+            let (number, closed_at_us) = (parse_number(number)?, parse_number(time)?);
             Some((SegmentName { log: self, number, closed_at_us }, object.size_bytes))
         };
         let mut segments: Vec<_> = objects.iter().filter_map(parse).collect();
@@ -189,7 +189,7 @@ impl CheckpointName {
         let mut number = || fields.next()?.parse().ok();
         let (generation, version) = (number()?, MapVersion(number()?));
         let rank = CheckpointRank { generation, version, number: number()? };
-        let (log, first_segment) = (LogName::parse(fields.next()?)?, first_segment.parse().ok()?);
+        let (log, first_segment) = (LogName::parse(fields.next()?)?, parse_number(first_segment)?);
         let is_valid = slots.intersection(SlotSpan::ALL) == Some(slots);
         is_valid.then_some(Self { slots, rank, log, first_segment })
     }
@@ -197,7 +197,7 @@ impl CheckpointName {
     /// The checkpoint and the time that a manifest's name gives.
     pub fn parse_manifest(name: &str) -> Option<(Self, u64)> {
         let (checkpoint, time) = last_part(name).rsplit_once('-')?;
-        Some((Self::parse(checkpoint)?, time.parse().ok()?))
+        Some((Self::parse(checkpoint)?, parse_number(time)?))
     }
 }
 
@@ -229,6 +229,11 @@ pub(crate) fn logs_folder(cluster: ClusterId) -> String {
 
 pub(crate) fn moments_folder(cluster: ClusterId) -> String {
     format!("{cluster}/moments")
+}
+
+/// A segment's number or a time. One that is so large that adding to it could overflow is nobody's.
+fn parse_number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|&it| it < u64::MAX / 2)
 }
 
 pub(crate) fn last_part(name: &str) -> &str {

@@ -88,7 +88,7 @@ impl<'a> BackupSurvey<'a> {
                     Ok(entry) => {
                         let moment_us = entry.complete_at_us.min(until_us.unwrap_or(u64::MAX));
                         plan.moments.push((slots, moment_us));
-                        plan.keys += entry.keys;
+                        plan.keys = plan.keys.saturating_add(entry.keys);
                     }
                     Err(error) if error.is_damage() => errors.push(error.in_slots(slots)),
                     Err(error) => return Err(error),

@@ -66,9 +66,10 @@ impl BackupReader<'_> {
         let manifest = self.manifest((name, taken_at_us))?;
         let invalid = |_| self.invalid_lane((name, taken_at_us));
         let mut image = LaneImage::new(geometry);
-        let parts: Vec<_> = (0..manifest.parts).map(|it| name.part(self.cluster, it)).collect();
-        for names in parts.chunks(PARTS_AT_ONCE) {
-            for (name, (header, bytes)) in names.iter().zip(self.whole_objects::<()>(names)?) {
+        for first in (0..manifest.parts).step_by(PARTS_AT_ONCE) {
+            let numbers = (first..manifest.parts).take(PARTS_AT_ONCE);
+            let names: Vec<_> = numbers.map(|it| name.part(self.cluster, it)).collect();
+            for (name, (header, bytes)) in names.iter().zip(self.whole_objects::<()>(&names)?) {
                 let spans = &bytes[header.section_range(0).start as usize..];
                 header.check_section(0, spans).map_err(|flaw| flawed(name, flaw))?;
                 image.add_spans(spans).map_err(invalid)?;
@@ -151,7 +152,7 @@ impl BackupReader<'_> {
         let count = listed.iter().zip(name.first_segment..).take_while(is_consecutive).count();
         let next = name.first_segment + count as u64;
         let missing = flawed(&name.log.segment_prefix(self.cluster, next), ObjectFlaw::Missing);
-        if next <= manifest.last_segment {
+        if next <= manifest.last_segment.max(name.first_segment) {
             return Err(missing);
         }
         let is_last_needed = |(it, _): &(SegmentName, u64)| {

@@ -70,6 +70,8 @@ pub enum StoreOutcome {
     Loaded(LoadedLane),
     /// The task failed for this reason. It may have been done all the same, or in part.
     Failed(String),
+    /// The lane's source broke an invariant of its reader, which would only happen again.
+    Crashed(String),
 }
 
 impl StoreTask {

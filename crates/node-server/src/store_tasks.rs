@@ -7,11 +7,16 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use backup::{StoreError, StoreOutcome, StoreRequest, StoreTask};
+use backup::{
+    ObjectInfo, ObjectRead, ObjectStore, StoreError, StoreOutcome, StoreRequest, StoreTask,
+};
 use backup_store::{BackupStore, StoreUrl};
+use bytes::Bytes;
 use mio::{Interest, Registry, Token};
 use node::Node;
 use runtime::clock;
@@ -23,6 +28,8 @@ const MAX_OPEN_STORES: usize = 2;
 /// A thread costs CPU time to start and to end, and memory to keep. A backup mostly needs one for its
 /// log and two for a checkpoint.
 const MAX_IDLE_WORKERS: usize = 3;
+/// A task is run again, beside its first attempt, once one call on a directory has taken this long.
+const HUNG_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The event loop's end of the tasks.
 pub struct StoreTasks {
@@ -39,13 +46,22 @@ struct OutcomeSender {
     wakeups: Arc<UnixStream>,
 }
 
+/// A request, which several threads may be running. The first to finish answers it.
 struct StoreJob {
-    id: u64,
-    store: Arc<BackupStore>,
-    task: StoreTask,
+    request: StoreRequest,
+    began: Instant,
+    is_answered: AtomicBool,
+    /// When the latest call on the store began, if it is under way.
+    waiting_since: Mutex<Option<Instant>>,
 }
 
-type IdleWorkers = Arc<Mutex<Vec<mpsc::Sender<StoreJob>>>>;
+/// What the threads that run jobs share.
+struct Workers {
+    sender: OutcomeSender,
+    idle: Mutex<Vec<mpsc::Sender<Arc<StoreJob>>>>,
+    /// In order of use, the latest first.
+    stores: Mutex<Vec<(Arc<str>, Arc<BackupStore>)>>,
+}
 
 impl StoreTasks {
     /// Call this before any socket is opened, since the threads keep the files that are open now.
@@ -63,7 +79,7 @@ impl StoreTasks {
             // SAFETY: the thread keeps every descriptor that it has been given. Only bytes pass between
             // it and the event loop from now on, and the stores that it opens stay with its workers.
             let _ = has_started.send(unsafe { exit_helpers::unshare_files(u32::MAX) });
-            dispatch(&inbox, &sender);
+            dispatch(&inbox, sender);
         })?;
         let _ = started.recv();
         Ok(Self { requests, outcomes: outbox, wakeups: mio::net::UnixStream::from_std(wakeups) })
@@ -90,63 +106,218 @@ impl StoreTasks {
 }
 
 impl OutcomeSender {
-    fn send(&self, id: u64, outcome: StoreOutcome) {
+    fn send(&self, id: Option<u64>, outcome: StoreOutcome) {
+        let Some(id) = id else { return };
         // The first fails only if the node has stopped, and the second if it has wake-ups pending.
         let _ = self.outcomes.send((id, outcome));
         let _ = (&*self.wakeups).write(&[0]);
     }
 }
 
-fn dispatch(requests: &mpsc::Receiver<StoreRequest>, sender: &OutcomeSender) {
-    let (mut stores, idle) = (Vec::new(), IdleWorkers::default());
-    for StoreRequest { id, url, task } in requests {
-        let started = open(&mut stores, url).and_then(|store| {
-            let worker = idle.lock().expect("nothing panics under this lock").pop();
-            let worker = worker.map_or_else(|| spawn_worker(&idle, sender), Ok)?;
-            worker.send(StoreJob { id, store, task }).expect("an idle worker waits for a job");
-            Ok(())
-        });
-        if let Err(error) = started {
-            sender.send(id, StoreOutcome::Failed(error.to_string()));
+fn dispatch(requests: &mpsc::Receiver<StoreRequest>, sender: OutcomeSender) {
+    let workers = Arc::new(Workers { sender, idle: Mutex::default(), stores: Mutex::default() });
+    let mut running = Vec::<Weak<StoreJob>>::new();
+    loop {
+        match requests.recv_timeout(HUNG_CALL_TIMEOUT / 10) {
+            Ok(request) => running.push(workers.start(Arc::new(StoreJob::new(request)))),
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }
+        running.retain(|job| {
+            let job = job.upgrade().filter(|it| !it.is_answered.load(Ordering::Relaxed));
+            job.map(|job| job.take_hung_call().then(|| workers.start(job))).is_some()
+        });
     }
 }
 
-/// Starts a thread that runs jobs, and after each either lists itself as idle or ends.
-fn spawn_worker(
-    idle: &IdleWorkers,
-    sender: &OutcomeSender,
-) -> Result<mpsc::Sender<StoreJob>, StoreError> {
-    let (worker, jobs) = mpsc::channel();
-    let (own_address, idle, sender) = (worker.clone(), Arc::clone(idle), sender.clone());
-    let run = move || {
-        for StoreJob { id, store, task } in jobs {
-            let outcome = task.run(&*store);
-            // The node then drops the last reference to an object, on the thread that made it.
-            drop(task);
-            let mut idle = idle.lock().expect("nothing panics under this lock");
-            sender.send(id, outcome);
-            if idle.len() == MAX_IDLE_WORKERS {
-                return;
-            }
-            idle.push(own_address.clone());
-        }
-    };
-    let spawned = thread::Builder::new().name("store-task".into()).spawn(run);
-    spawned.map_err(|error| StoreError(format!("cannot start a thread: {error}")))?;
-    Ok(worker)
+impl StoreJob {
+    fn new(request: StoreRequest) -> Self {
+        let (is_answered, waiting_since) = Default::default();
+        Self { request, began: Instant::now(), is_answered, waiting_since }
+    }
+
+    /// Whether the job needs another attempt. A call on a mount that has hung may never return, even once
+    /// the directory works again. The wait grows with the job's age, so a day of it leaves about 25 threads behind.
+    /// A bucket's client has timeouts of its own.
+    fn take_hung_call(&self) -> bool {
+        let timeout = HUNG_CALL_TIMEOUT.max(self.began.elapsed() / 3);
+        let is_directory = || matches!(self.request.url.parse(), Ok(StoreUrl::Directory(_)));
+        lock(&self.waiting_since).take_if(|it| it.elapsed() > timeout && is_directory()).is_some()
+    }
+
+    fn time_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        *lock(&self.waiting_since) = Some(Instant::now());
+        let result = call();
+        *lock(&self.waiting_since) = None;
+        result
+    }
+
+    /// The request's id, unless another attempt has answered it.
+    fn claim_answer(&self) -> Option<u64> {
+        (!self.is_answered.swap(true, Ordering::Relaxed)).then_some(self.request.id)
+    }
 }
 
-/// Finds or opens a store. `stores` is in order of use, the latest first.
-fn open(
-    stores: &mut Vec<(Arc<str>, Arc<BackupStore>)>,
-    url: Arc<str>,
-) -> Result<Arc<BackupStore>, StoreError> {
-    let store = match stores.iter().position(|(open, _)| *open == url) {
-        Some(index) => stores.remove(index).1,
-        None => Arc::new(BackupStore::open(&url.parse::<StoreUrl>().map_err(StoreError)?)?),
-    };
-    stores.insert(0, (url, Arc::clone(&store)));
-    stores.truncate(MAX_OPEN_STORES);
-    Ok(store)
+impl Workers {
+    /// Starts an attempt at `job`.
+    fn start(self: &Arc<Self>, job: Arc<StoreJob>) -> Weak<StoreJob> {
+        let (weak, idle) = (Arc::downgrade(&job), lock(&self.idle).pop());
+        match idle.map_or_else(|| self.spawn(), Ok) {
+            Ok(worker) => worker.send(job).expect("an idle worker waits for a job"),
+            Err(error) => {
+                let outcome = StoreOutcome::Failed(format!("cannot start a thread: {error}"));
+                self.sender.send(job.claim_answer(), outcome);
+            }
+        }
+        weak
+    }
+
+    /// Starts a thread that runs jobs, and after each either lists itself as idle or ends.
+    fn spawn(self: &Arc<Self>) -> io::Result<mpsc::Sender<Arc<StoreJob>>> {
+        let (worker, jobs) = mpsc::channel();
+        let (own_address, workers) = (worker.clone(), Arc::clone(self));
+        let run = move || {
+            for job in jobs {
+                let (outcome, id) = (workers.run(&job), job.claim_answer());
+                // The node then drops the last reference to an object, on the thread that made it.
+                drop(job);
+                let mut idle = lock(&workers.idle);
+                workers.sender.send(id, outcome);
+                if idle.len() == MAX_IDLE_WORKERS {
+                    return;
+                }
+                idle.push(own_address.clone());
+            }
+        };
+        thread::Builder::new().name("store-task".into()).spawn(run).map(|_| worker)
+    }
+
+    fn run(&self, job: &Arc<StoreJob>) -> StoreOutcome {
+        let store = match job.time_call(|| self.open(&job.request.url)) {
+            Ok(store) => store,
+            Err(error) => return StoreOutcome::Failed(error.to_string()),
+        };
+        let run = || job.request.task.run(&TimedStore { store: &store, job });
+        match job.request.task {
+            StoreTask::Load { .. } => self.contain_panic(job, run),
+            _ => run(),
+        }
+    }
+
+    /// A forged lane must not stop the node, or each heir would die of it in turn.
+    fn contain_panic<T>(&self, job: &Arc<StoreJob>, work: impl FnOnce() -> T) -> T {
+        let (sender, job) = (self.sender.clone(), Arc::clone(job));
+        let answer = move |cause: &str| {
+            sender.send(job.claim_answer(), StoreOutcome::Crashed(cause.to_owned()));
+        };
+        runtime::process::contain_panic(answer, work)
+    }
+
+    /// Finds or opens a store. That may hang too, so it holds no lock meanwhile.
+    fn open(&self, url: &Arc<str>) -> Result<Arc<BackupStore>, StoreError> {
+        let found = lock(&self.stores).iter().find(|it| it.0 == *url).map(|it| Arc::clone(&it.1));
+        let store = match found {
+            Some(store) => store,
+            None => Arc::new(BackupStore::open(&url.parse::<StoreUrl>().map_err(StoreError)?)?),
+        };
+        let mut stores = lock(&self.stores);
+        stores.retain(|it| it.0 != *url);
+        stores.insert(0, (Arc::clone(url), Arc::clone(&store)));
+        stores.truncate(MAX_OPEN_STORES);
+        Ok(store)
+    }
+}
+
+/// A store that tells a job when it is being waited for.
+struct TimedStore<'a> {
+    store: &'a BackupStore,
+    job: &'a StoreJob,
+}
+
+impl ObjectStore for TimedStore<'_> {
+    fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
+        self.job.time_call(|| self.store.put(name, pieces))
+    }
+
+    fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.job.time_call(|| self.store.get(reads))
+    }
+
+    fn contains(&self, name: &str) -> Result<bool, StoreError> {
+        self.job.time_call(|| self.store.contains(name))
+    }
+
+    fn list(&self, folders: &[(String, String)]) -> Result<Vec<Vec<ObjectInfo>>, StoreError> {
+        self.job.time_call(|| self.store.list(folders))
+    }
+
+    fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.job.time_call(|| self.store.list_folders(folder))
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), StoreError> {
+        self.job.time_call(|| self.store.delete(names))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use backup::LaneLoader;
+    use cluster::{ClusterId, RestoreSource};
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(120);
+
+    fn outcome_channel() -> (OutcomeSender, mpsc::Receiver<(u64, StoreOutcome)>) {
+        let ((outcomes, outbox), (waker, _)) = (mpsc::channel(), UnixStream::pair().unwrap());
+        (OutcomeSender { outcomes, wakeups: Arc::new(waker) }, outbox)
+    }
+
+    fn load_from(url: &str) -> StoreRequest {
+        let (cluster, until_us, skips_damage) = (ClusterId(1), None, false);
+        let source =
+            RestoreSource { url: url.into(), cluster, is_import: true, until_us, skips_damage };
+        let loader = LaneLoader::new(source, stripe::Geometry::REAL, None);
+        let superblock = keyspace::Superblock::new(0..=0, 0);
+        let task = StoreTask::Load { loader, superblock, now_ms: 0, max_bytes: 0 };
+        StoreRequest { id: 7, url: url.into(), task }
+    }
+
+    /// To open a pipe that nobody writes hangs as a dead mount does, even once the pipe has been removed.
+    #[test]
+    fn a_task_whose_call_never_returns_is_run_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let pipe = dir.path().join(format!("import-{}/manifest", ClusterId(1)));
+        std::fs::create_dir(pipe.parent().unwrap()).unwrap();
+        mknodat(CWD, &pipe, FileType::Fifo, Mode::RUSR, 0).unwrap();
+        let ((requests, inbox), (sender, outcomes)) = (mpsc::channel(), outcome_channel());
+        thread::spawn(move || dispatch(&inbox, sender));
+
+        requests.send(load_from(dir.path().to_str().unwrap())).unwrap();
+        assert!(outcomes.recv_timeout(Duration::from_secs(2)).is_err(), "the call did not hang");
+        std::fs::remove_file(pipe).unwrap();
+        let outcome = outcomes.recv_timeout(TIMEOUT).unwrap();
+        assert!(matches!(outcome, (7, StoreOutcome::Failed(it)) if it.contains("is missing")));
+    }
+
+    #[test]
+    fn a_panic_in_a_load_is_its_outcome() {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            runtime::process::stop_if_contained(&panic.to_string());
+            report(panic);
+        }));
+        let (sender, outcomes) = outcome_channel();
+        let workers = Workers { sender, idle: Mutex::default(), stores: Mutex::default() };
+        let job = Arc::new(StoreJob::new(load_from("")));
+        thread::spawn(move || workers.contain_panic(&job, || panic!("forged")));
+        let outcome = outcomes.recv_timeout(TIMEOUT).unwrap();
+        assert!(matches!(outcome, (7, StoreOutcome::Crashed(it)) if it.contains("forged")));
+    }
 }

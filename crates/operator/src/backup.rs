@@ -224,7 +224,8 @@ fn verify(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(step) = next_step() {
-                    let outcome = step.run(&source.store, Geometry::REAL);
+                    let read = || step.run(&source.store, Geometry::REAL);
+                    let outcome = backup_source::read_untrusted(read);
                     outcomes.lock().expect("nothing panics under this lock").push(outcome);
                     bar.inc(1);
                 }

@@ -27,7 +27,8 @@ impl BackupSource {
         std::thread::spawn(move || {
             let store =
                 BackupStore::open_for_operator(&url).with_context(|| format!("cannot open {url}"));
-            let _ = sender.send(store.and_then(|store| work(&Self { url, store })));
+            let _ =
+                sender.send(store.and_then(|store| read_untrusted(|| work(&Self { url, store }))));
         });
         receiver.await?
     }
@@ -67,6 +68,15 @@ impl BackupSource {
         }
         Ok(surveys.remove(0))
     }
+}
+
+/// Runs `work`, and ends the command with an error if a forged lane breaks an invariant of its reader.
+pub fn read_untrusted<T>(work: impl FnOnce() -> T) -> T {
+    let fail = |_: &str| {
+        eprintln!("error: the backup has a lane that is not valid, though its checksums are right");
+        std::process::exit(1)
+    };
+    runtime::process::contain_panic(fail, work)
 }
 
 /// What a restore would bring back. If `until_us` is no longer kept, the error names the nearest that are.

@@ -10,10 +10,13 @@
 //! would undo it. So a replay adds each part of a delta only to the spans that were copied before
 //! that delta [backup-replay-once]. From the last span's position on, the image is the whole lane as
 //! of one position.
+//!
+//! Checksums have no key, so anybody who can write a backup can make them match. No length, offset or
+//! position is used before it has been checked.
 
 use probes::{Rule, follows_rule};
 
-use crate::delta::{self, Extent};
+use crate::delta::{self, Extent, Plane};
 use crate::geometry::PageSpan;
 use crate::pages::{self, LanePages, PageSlice};
 use crate::{Geometry, Position};
@@ -97,12 +100,14 @@ impl LaneImage {
     pub fn add_spans(&mut self, mut spans: &[u8]) -> Result<(), MalformedImage> {
         let geometry = *self.pages.geometry();
         while !spans.is_empty() {
-            let position = Position(take_u64(&mut spans)?);
-            self.length = take_u32(&mut spans)?;
+            let position = take_position(&mut spans)?;
+            require(self.span_positions.last().is_none_or(|&last| last <= position))?;
+            self.length = take_length(&mut spans, &geometry)?;
             let span = PageSpan { first: take_u32(&mut spans)?, count: take_u32(&mut spans)? };
             let span_pages = geometry.background_span_pages;
             require(span.first as usize == self.span_positions.len() * span_pages as usize)?;
-            require(span.count <= span_pages)?;
+            require(span.count <= span_pages && span.first == self.pages.count())?;
+            require(geometry.bytes_of(span.end()) <= geometry.capacity_bytes.into())?;
             let bytes = take(&mut spans, geometry.bytes_of(span.count) as usize)?;
             let checksums = take(&mut spans, span.count as usize * pages::CHECKSUM_BYTES)?;
             self.pages.grow_to(geometry.bytes_of(span.end()) as u32);
@@ -119,14 +124,17 @@ impl LaneImage {
     /// label above `last_label`. Returns whether it has stopped there.
     pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, MalformedImage> {
         let (first_span, last_span) = self.span_position_range()?;
+        let geometry = *self.pages.geometry();
         while !log.is_empty() {
-            let (label, mut position) = (take_u64(&mut log)?, Position(take_u64(&mut log)?));
+            let (label, mut position) = (take_u64(&mut log)?, take_position(&mut log)?);
             let mut batch = take_sized(&mut log)?;
             require(
                 self.replayed.map_or(position.0 <= first_span.0 + 1, |it| it.0 + 1 == position.0),
             )?;
             while !batch.is_empty() {
-                let (length, delta) = (take_u32(&mut batch)?, take_sized(&mut batch)?);
+                let (length, delta) =
+                    (take_length(&mut batch, &geometry)?, take_sized(&mut batch)?);
+                require(is_within_capacity(delta, &geometry))?;
                 if position <= last_span && follows_rule(Rule::BackupReplayOnce) {
                     delta::extents(delta).for_each(|it| self.add_to_earlier_spans(position, it));
                 } else if label <= last_label {
@@ -172,6 +180,26 @@ impl LaneImage {
 
 fn require(is_well_formed: bool) -> Result<(), MalformedImage> {
     is_well_formed.then_some(()).ok_or(MalformedImage)
+}
+
+/// Whether `delta` is made of whole extents, each of which lies within the largest lane.
+fn is_within_capacity(delta: &[u8], geometry: &Geometry) -> bool {
+    let max_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+    let fits = |Extent { plane, offset, bytes }: Extent<'_>| {
+        let (unit, end) = (pages::bytes_per_page(geometry, plane), offset as usize + bytes.len());
+        let is_aligned = (offset as usize).is_multiple_of(unit) && end.is_multiple_of(unit);
+        end <= max_pages * unit && (plane == Plane::Bytes || is_aligned)
+    };
+    delta::is_whole(delta) && delta::extents(delta).all(fits)
+}
+
+fn take_length(input: &mut &[u8], geometry: &Geometry) -> Result<u32, MalformedImage> {
+    take_u32(input).and_then(|it| require(it <= geometry.capacity_bytes).map(|()| it))
+}
+
+/// No lane gets near the end of the positions, so counting on from one cannot overflow.
+fn take_position(input: &mut &[u8]) -> Result<Position, MalformedImage> {
+    take_u64(input).and_then(|it| require(it < u64::MAX / 2).map(|()| Position(it)))
 }
 
 fn take<'a>(input: &mut &'a [u8], size: usize) -> Result<&'a [u8], MalformedImage> {

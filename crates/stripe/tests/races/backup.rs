@@ -85,3 +85,39 @@ fn a_write_that_is_retracted_is_never_in_a_backup_though_every_parity_holds_it_f
     late.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
     assert_eq!(late.verified_bytes(0), Ok(stripe.owner(0).bytes()));
 }
+
+/// Every word of a copy and of its log in turn is given each value that is likely to be at a limit.
+#[test]
+fn no_number_in_a_copy_or_its_log_is_trusted() {
+    let (mut stripe, mut spans, mut progress) =
+        (TestStripe::new(), Vec::new(), CopyProgress::Next(0));
+    stripe.owner(0).start_backup_log();
+    loop {
+        stripe.write(0, 100, &[spans.len() as u8 | 2; 40]).unwrap();
+        stripe.deliver();
+        let CopyProgress::Next(first) = progress else { break };
+        progress = stripe.copy_saved_pages(0, first, &mut spans);
+    }
+    let sound = [spans, stripe.owner(0).take_backup_log(0, Vec::new())];
+    let read = |[spans, log]: &[Vec<u8>; 2]| {
+        let mut image = LaneImage::new(Geometry::MINIATURE);
+        image.add_spans(spans)?;
+        image.replay(log, 0)?;
+        image.verified_bytes(0).map(<[u8]>::len)
+    };
+    assert_eq!(read(&sound), Ok(LENGTH as usize));
+
+    let capacity = u64::from(Geometry::MINIATURE.capacity_bytes);
+    for (which, at) in (0..2).flat_map(|it| (0..sound[it].len()).map(move |at| (it, at))) {
+        for value in [0, 1, 3, capacity / 16, capacity - 1, capacity + 1, 1 << 31, u64::MAX] {
+            for size in [4, 8] {
+                let mut forged = sound.clone();
+                forged[which][at..]
+                    .iter_mut()
+                    .zip(&value.to_le_bytes()[..size])
+                    .for_each(|(to, from)| *to = *from);
+                assert!(read(&forged).unwrap_or(0) <= capacity as usize);
+            }
+        }
+    }
+}

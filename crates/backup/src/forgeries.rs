@@ -1,0 +1,122 @@
+//! Fuzzes the readers with objects whose checksums are right.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use cluster::{ClusterId, MapVersion, NodeId, RestoreSource};
+use compression::Codec;
+use fastrand::Rng;
+use keyspace::{HashField, Superblock, Value};
+use stripe::Geometry;
+
+use crate::builder::{LaneBuilder, LaneFormat};
+use crate::load::visit_keys;
+use crate::*;
+
+const CLUSTER: ClusterId = ClusterId(1);
+
+fn any_number(random: &mut Rng) -> u64 {
+    let limits = [u32::MAX.into(), u64::MAX / 2, u64::MAX];
+    if random.u8(..5) > 0 { random.u64(..3) } else { limits[random.usize(..3)] - random.u64(..2) }
+}
+
+fn any_slots(random: &mut Rng) -> SlotSpan {
+    let [first, last] = [(); 2].map(|()| any_number(random) as u16);
+    if random.u8(..5) > 0 { SlotSpan::ALL } else { SlotSpan { first, last } }
+}
+
+/// A backup of an empty lane, in which any number may be out of place.
+fn forged_store(random: &mut Rng) -> MemoryStore {
+    let (store, log) = (MemoryStore::default(), LogName { node: NodeId(1), began: MapVersion(1) });
+    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
+    for _ in 0..random.usize(1..4) {
+        let [generation, number, first_segment, time, chain, parts, last_segment, keys] =
+            [(); 8].map(|()| any_number(random));
+        let rank = CheckpointRank { generation, version: MapVersion(1), number };
+        let name = CheckpointName { slots: any_slots(random), rank, log, first_segment };
+        let manifest = Manifest { chain, place: random.u8(..), parts: parts as u32, last_segment };
+        put(NewObject::manifest(name.manifest(CLUSTER, time), manifest));
+        let spans = vec![Bytes::from(vec![0; 20]); random.usize(..3)];
+        put(NewObject::new(name.part(CLUSTER, 0), &(), spans));
+        for _ in 0..random.usize(..4) {
+            let [number, closed_at_us, complete_at_us] = [(); 3].map(|()| any_number(random));
+            let (slots, has_writes) = (any_slots(random), random.bool());
+            let (stored, pending) = (Some((CheckpointName { slots, ..name }, time)), Some(name));
+            let entry =
+                ChainEntry { chain, slots, complete_at_us, keys, has_writes, stored, pending };
+            let segment = SegmentName { log, number, closed_at_us }.object(CLUSTER);
+            let logs = vec![Bytes::new(); random.usize(..3)];
+            put(NewObject::new(segment, &vec![entry; random.usize(..3)], logs));
+        }
+    }
+    let [from, point] = [(); 2].map(|()| any_number(random) / random.u64(1..1002));
+    store.put(&format!("{CLUSTER}/moments/{from}-{point}"), Vec::new()).unwrap();
+    store
+}
+
+#[test]
+fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
+    let (random, mut restored) = (&mut Rng::with_seed(1), 0);
+    for _ in 0..3000 {
+        let (store, until_us) = (forged_store(random), random.bool().then(|| any_number(random)));
+        let survey = BackupSurvey::read(&store, CLUSTER).unwrap();
+        let _ = survey.plan(&[SlotSpan::ALL], until_us);
+        for step in verify_steps(&survey.catalog) {
+            let _ = step.run(&store, Geometry::MINIATURE);
+        }
+        let (url, skips_damage) = (String::new(), false);
+        let source =
+            RestoreSource { url, cluster: CLUSTER, is_import: false, until_us, skips_damage };
+        let keys = BackupKeys::new(source, Geometry::MINIATURE);
+        restored += usize::from(keys.read(&store, SlotSpan::ALL, &mut |_| Ok(())).is_ok());
+        let (now_us, retention) = (1_800_000_000_000_000, Retention::DEFAULT);
+        let pruning = ClusterPruning { now_us, retention, members: Vec::new() };
+        let _ = retention::prune_cluster(&store, CLUSTER, &pruning);
+    }
+    assert!(restored > 30, "only {restored} forgeries were good enough to be read through");
+}
+
+/// A lane with every kind of value, large and small, some of them compressed.
+fn varied_lane(format: &LaneFormat, superblock: Superblock) -> Vec<u8> {
+    let mut builder = LaneBuilder::new(format, superblock, 0, u32::MAX);
+    for number in 0..60 {
+        let names = (0..[1, 4, 200][number % 3]).map(|it| format!("member {it}").into_bytes());
+        let field = |name| HashField {
+            name,
+            value: vec![7; number],
+            expires_at_ms: (number % 8 == 1).then_some(9),
+        };
+        let value = match number % 4 {
+            0 => Value::String("a phrase that repeats ".repeat(number).into()),
+            1 => Value::Hash(names.map(field).collect()),
+            2 => Value::Set(names.collect()),
+            _ => Value::SortedSet(names.map(|it| (it, number as f64)).collect()),
+        };
+        let (key, expires_at_ms) = (format!("key {number}"), (number % 5 == 0).then_some(9));
+        let (key, value) = (key.as_bytes(), &value);
+        builder
+            .add(KeyPiece { key, is_first: true, value, expires_at_ms, dictionary: None })
+            .unwrap();
+    }
+    builder.finish().unwrap().0
+}
+
+/// The keyspace asserts what it assumes of a lane, so a forged one may panic, which the reader's thread
+/// contains. Nothing could contain a walk that never ends.
+#[test]
+fn no_byte_of_a_lane_keeps_its_reader_busy_for_ever() {
+    let (random, superblock) = (&mut Rng::with_seed(1), Superblock::new(0..=16383, 7));
+    let format = LaneFormat { codec: Some(Codec::Fast), trained: Mutex::default() };
+    let sound = varied_lane(&format, superblock);
+    for _ in 0..3000 {
+        let mut lane = sound.clone();
+        for _ in 0..random.usize(1..8) {
+            let end = if random.bool() { 1024 } else { lane.len() };
+            lane[random.usize(..end)] = [0, 0xff, random.u8(..)][random.usize(..3)];
+        }
+        let mut builder = LaneBuilder::new(&format, superblock, 0, 1 << 20);
+        let visit = &mut |piece: KeyPiece<'_>| builder.add(piece);
+        let read = || visit_keys(&lane, SlotSpan::ALL, visit, || BackupError::UnstorableKey);
+        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read));
+    }
+}
