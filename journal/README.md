@@ -258,3 +258,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
 - [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
 - [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.
+- [229 A restore that was run again](229-a-restore-that-was-run-again.md). The job in the map says what it covers, what was given up since, and what it skipped.
+- [231 A forged object killed every node that restored it](231-a-forged-object-killed-every-restorer.md). Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
+- [232 A cancelled restore erased keys that it had not touched](232-a-cancelled-restore-erased-untouched-keys.md). A half-written lane says so in its first bytes, and only such a lane is emptied.
+- [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, LaneId, MapVersion};
+use crate::{ClusterId, LaneId, MapVersion, SlotRange};
 
 /// Where a cluster is backed up to. Credentials are never in the map: each node has its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,22 +36,62 @@ pub struct RestoreSource {
     pub skips_damage: bool,
 }
 
-/// A restore. It stays in the map until the operator has seen its end.
+/// A restore. It stays in the map until the operator has seen its end, and has all that it takes to tell
+/// what is left to do if the command is run again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreJob {
     /// Chosen at random by the operator's command.
     pub id: u64,
     /// The version at which the job began.
     pub began: MapVersion,
-    /// Where the keys come from. With none, the job empties the lanes of one that was cancelled.
+    /// Where the keys come from. With none, the job opens the lanes of one that was cancelled, and empties
+    /// those that are half written.
     pub source: Option<RestoreSource>,
     /// How far the job has got.
     pub phase: RestorePhase,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
+    /// Whether the operator asked for every lane.
+    pub is_of_all_lanes: bool,
+    /// The lanes that have been restored and opened.
+    pub restored: LaneSet,
+    /// The lanes that were restored, and have been emptied since by accepting their loss.
+    pub given_up: LaneSet,
+    /// The slots of restored lanes that have been left empty, in order.
+    pub skipped: Vec<SlotRange>,
+    /// The closed lanes that have lost an owner.
+    pub orphaned: LaneSet,
+    /// The closed lanes that have lost two. Their source may be what kills them, so no third loads it.
+    pub suspended: LaneSet,
+}
+
+impl RestoreSource {
+    /// Whether both are the same keys as of the same moment.
+    pub fn has_same_keys(&self, other: &Self) -> bool {
+        *self == Self { skips_damage: self.skips_damage, ..other.clone() }
+    }
 }
 
 impl RestoreJob {
+    /// A job that is to load the `closed` lanes, and has done nothing yet.
+    pub fn new(id: u64, began: MapVersion, source: Option<RestoreSource>, closed: LaneSet) -> Self {
+        let (restored, given_up, skipped, orphaned, suspended) = Default::default();
+        let (phase, is_of_all_lanes) = (RestorePhase::Loading, false);
+        Self {
+            id,
+            began,
+            source,
+            phase,
+            closed,
+            is_of_all_lanes,
+            restored,
+            given_up,
+            skipped,
+            orphaned,
+            suspended,
+        }
+    }
+
     /// Whether some lanes may be half written.
     pub fn is_loading(&self) -> bool {
         self.phase == RestorePhase::Loading && !self.closed.is_empty()
@@ -83,6 +123,21 @@ impl LaneSet {
     /// Whether the set has no lane.
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|&mask| mask == 0)
+    }
+
+    /// The lanes that are in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
+    }
+
+    /// The lanes that are in both sets.
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.iter().filter(|&lane| other.contains(lane)).collect()
+    }
+
+    /// The lanes that are not in `other`.
+    pub fn difference(&self, other: &Self) -> Self {
+        self.iter().filter(|&lane| !other.contains(lane)).collect()
     }
 
     /// The lanes, in order.
@@ -149,6 +204,8 @@ pub struct RestoreStats {
     pub job: u64,
     /// The closed lanes that wait for the controllers, each with its owner's incarnation.
     pub lanes: Vec<(LaneId, MapVersion, LaneRestoreState)>,
+    /// The slots of those lanes that have been left empty.
+    pub skipped_slots: Vec<SlotRange>,
     /// How much the node has written into lanes.
     pub loaded_bytes: u64,
     /// The keys of the lanes that the node has finished.
@@ -166,6 +223,7 @@ pub enum LaneRestoreState {
     Empty,
     /// The lane has keys.
     Occupied,
-    /// The lane has been overwritten with all its keys from the source.
+    /// The lane has been overwritten with all its keys from the source. If there is none, the lane is
+    /// not half written.
     Loaded,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cluster::{
-    BackupStats, ClusterMap, LaneId, RestorePhase, RestoreSource, RestoreStats, SlotRange,
+    BackupStats, ClusterMap, LaneId, LaneSet, RestorePhase, RestoreSource, RestoreStats, SlotRange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -63,13 +63,19 @@ pub struct RestoreStatus {
     pub phase: RestorePhase,
     /// The slots that are refused until they are restored, in order.
     pub closed_slots: Vec<SlotRange>,
+    /// Whether the operator asked for every slot.
+    pub is_of_all_slots: bool,
+    /// The slots that were restored, and have been emptied since by accepting their loss.
+    pub given_up_slots: Vec<SlotRange>,
+    /// The slots that have been left empty.
+    pub skipped_slots: Vec<SlotRange>,
     /// How much the living nodes have written into lanes.
     pub loaded_bytes: u64,
     /// The keys of the lanes that the living nodes have finished.
     pub loaded_keys: u64,
     /// Why some lanes cannot be loaded, one line for each.
     pub errors: Vec<String>,
-    /// Why some slots have been left empty.
+    /// Why some slots have been left empty, as far as the living nodes know.
     pub skipped: Vec<String>,
 }
 
@@ -165,19 +171,26 @@ impl RestoreStatus {
         };
         let sum =
             |figure: fn(&RestoreStats) -> u64| reports().map(figure).fold(0, u64::saturating_add);
+        let slots_of = |lanes: &LaneSet| {
+            Vec::from_iter(map.slots.iter().filter(|it| lanes.contains(it.lane)).copied())
+        };
+        let suspension = |range| {
+            let slots = format::slots(&[range], 1);
+            format!("slots {slots}: two nodes in turn have failed while restoring them")
+        };
+        let suspended = slots_of(&job.suspended.intersection(&job.closed));
+        let suspensions: Vec<_> = suspended.into_iter().map(suspension).collect();
         Some(Self {
             id: job.id,
             source: job.source.clone(),
             phase: job.phase,
-            closed_slots: map
-                .slots
-                .iter()
-                .filter(|it| job.closed.contains(it.lane))
-                .copied()
-                .collect(),
+            closed_slots: slots_of(&job.closed),
+            is_of_all_slots: job.is_of_all_lanes,
+            given_up_slots: slots_of(&job.given_up),
+            skipped_slots: job.skipped.clone(),
             loaded_bytes: sum(|it| it.loaded_bytes),
             loaded_keys: sum(|it| it.loaded_keys),
-            errors: in_order_of_slots(reports().flat_map(|it| &it.errors)),
+            errors: in_order_of_slots(reports().flat_map(|it| &it.errors).chain(&suspensions)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),
         })
     }

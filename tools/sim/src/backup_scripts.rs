@@ -3,7 +3,8 @@
 
 use backup::{BackupKeys, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
-use cluster::{MapVersion, NodeId};
+use cluster::{ClusterId, MapVersion, NodeId, RestoreJob, RestoreSource};
+use controller::{AdminReply, AdminRequest, LossList, RestoreScope};
 use status::BackupStatus;
 use stripe::Geometry;
 
@@ -178,4 +179,81 @@ fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
     world.set_clock(world.holder(0), 48 * HOUR_US);
     world.wait(30_000);
     world.assert_backup_has("good", until_us);
+}
+
+impl World {
+    fn restore_job(&self) -> RestoreJob {
+        self.map().settings.restore.clone().unwrap()
+    }
+
+    fn replace_everything(&mut self, source: RestoreSource) {
+        let (scope, loss) = (RestoreScope::Everything, LossList::default());
+        let request = AdminRequest::Restore { id: 1, replaces: None, source, scope, loss };
+        assert_eq!(self.repeat_admin_request(&request).unwrap(), AdminReply::Done);
+    }
+
+    fn cancel_restore(&mut self) {
+        self.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
+        self.await_recovery().unwrap();
+    }
+
+    fn assert_reads(&mut self, reply: &str) {
+        let get = std::iter::once(vec!["GET".into(), KEY.into()]);
+        DirectClient::connect(self, KEY).exchange(self, get, reply, 1);
+    }
+}
+
+#[test]
+fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_write() {
+    let mut world = backed_up_cluster(6);
+    world.set("kept");
+    world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
+    world.wait(1000);
+    world.assert_reads("-LOADING");
+    world.kill(&[0]);
+    world.cancel_restore();
+    world.assert_reads("kept");
+    assert_eq!(world.restore_job().skipped, []);
+    world.audit().unwrap();
+}
+
+/// The owner dies in the middle, so only the lane itself can tell its heir.
+#[test]
+fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {
+    let mut world = backed_up_cluster(6);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("gone");
+    DirectClient::fill_every_lane(&mut world, 3000, "a value");
+    world.finish_backup_round().unwrap();
+    world.replace_everything(world.restore_source(None));
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!() };
+    let loaded_bytes = |world: &mut World| {
+        let stats = world.processes.nodes.get_mut(&owner).unwrap().node.stats();
+        stats.restore.map_or(0, |it| it.loaded_bytes)
+    };
+    while loaded_bytes(&mut world) < 8 << 10 {
+        world.run_until(world.network.now + millis(1) / 10).unwrap();
+    }
+    world.backup_store.down_until = world.network.now + millis(60_000);
+    world.kill(&[0]);
+    world.cancel_restore();
+    world.assert_reads("$-1");
+    assert!(world.restore_job().skipped.contains(&world.map().slots[0]));
+}
+
+#[test]
+fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
+    let mut world = backed_up_cluster(7);
+    world.set("kept");
+    world.finish_backup_round().unwrap();
+    world.backup_store.down_until = world.network.now + millis(5000);
+    world.replace_everything(world.restore_source(None));
+    for _ in 0..2 {
+        world.kill(&[0]);
+        world.wait(2000);
+    }
+    world.wait(5000);
+    world.assert_reads("-LOADING");
+    world.await_recovery().unwrap();
+    world.assert_reads("kept");
 }

@@ -53,6 +53,9 @@ pub enum AdminRequest {
     Restore {
         /// A random number that names the job.
         id: u64,
+        /// The job that the operator saw in the map. The request was chosen on that account, so it is
+        /// refused if the map has another. A restore of lost lanes goes by its list instead.
+        replaces: Option<u64>,
         /// Where the keys come from.
         source: RestoreSource,
         /// Which lanes to restore.
@@ -60,7 +63,7 @@ pub enum AdminRequest {
         /// What [`RestoreScope::Lost`] may give up. The other scopes ignore it.
         loss: LossList,
     },
-    /// Replaces a restore by a job that empties the lanes that it may have left half written.
+    /// Replaces a restore by a job that opens its lanes, and first empties those that are half written.
     CancelRestore {
         /// A random number that names the new job.
         id: u64,
@@ -108,6 +111,8 @@ pub enum RestoreScope {
     Lost,
     /// No others.
     Unfinished,
+    /// Those that the job in the map had restored, and whose loss has been accepted since.
+    GivenUp,
 }
 
 /// What came of an [`AdminRequest`].

@@ -1,24 +1,62 @@
 //! A restore's steps in the map: lanes are closed, checked for keys, and opened one by one.
 
 use cluster::{
-    ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, RestoreJob, RestorePhase,
-    RestoreSource,
+    ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, RestoreJob,
+    RestorePhase, RestoreSource, SlotRange,
 };
 
 use super::{MapBuilder, PlanInput};
+use crate::RestoreScope;
 
-/// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed.
+/// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed. A job
+/// that goes on with another's work also answers for what that one has left undone.
 pub(crate) fn begin_loading(
     builder: &mut MapBuilder,
     (id, source): (u64, Option<RestoreSource>),
+    scope: RestoreScope,
     lanes: impl IntoIterator<Item = LaneId>,
 ) {
-    let former = builder.map.settings.restore.take();
-    let unfinished = former.iter().filter(|job| job.is_loading());
-    let closed = unfinished.flat_map(|job| job.closed.iter()).chain(lanes).collect();
-    let began = builder.version();
-    builder.map.settings.restore =
-        Some(RestoreJob { id, began, source, phase: RestorePhase::Loading, closed });
+    let mut job = RestoreJob::new(id, builder.version(), source, lanes.into_iter().collect());
+    job.is_of_all_lanes = scope == RestoreScope::Everything;
+    let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
+    if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
+        job.closed = job.closed.union(&former.closed);
+        if scope == RestoreScope::GivenUp {
+            job.closed = job.closed.union(&former.given_up);
+        }
+        let mut sources = job.source.iter().zip(&former.source);
+        job.is_of_all_lanes |= former.is_of_all_lanes && sources.any(|(a, b)| a.has_same_keys(b));
+        job.restored = former.restored.difference(&job.closed);
+        job.given_up = former.given_up.difference(&job.closed);
+        job.skipped = former.skipped;
+        job.skipped.retain(|it| job.restored.contains(it.lane));
+    }
+    builder.map.settings.restore = Some(job);
+}
+
+/// Records that the loss of some lanes has been accepted, which undoes their restore.
+pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
+    let Some(job) = &mut builder.map.settings.restore else { return };
+    let undone = job.restored.intersection(&slots.iter().map(|it| it.lane).collect());
+    (job.restored, job.given_up) = (job.restored.difference(&undone), job.given_up.union(&undone));
+}
+
+/// Counts the closed lanes whose owners in `before` have failed, and have heirs in this version.
+pub(crate) fn note_failed_restorers(before: &ClusterMap, builder: &mut MapBuilder) {
+    let (map, version) = (&builder.map, builder.version());
+    let is_reading = |job: &&RestoreJob| job.is_loading() && job.source.is_some();
+    let job = map.settings.restore.as_ref().filter(is_reading);
+    let Some(job) = job.filter(|job| job.began != version) else { return };
+    let has_failed = |node| map.members.get(&node).is_none_or(|it| it.state != MemberState::Up);
+    let is_orphaned = |&lane: &LaneId| {
+        let former = before.owner(lane).node;
+        former != map.owner(lane).node && has_failed(former)
+    };
+    let orphaned: LaneSet = job.closed.iter().filter(is_orphaned).collect();
+    if let Some(job) = builder.map.settings.restore.as_mut().filter(|_| !orphaned.is_empty()) {
+        job.suspended = job.suspended.union(&orphaned.intersection(&job.orphaned));
+        job.orphaned = job.orphaned.union(&orphaned);
+    }
 }
 
 /// Acts on what the closed lanes' owners have reported.
@@ -27,9 +65,10 @@ pub(crate) fn begin_loading(
 /// overwriting the lane. Call this before any lane changes owner in this version.
 pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     let Some(mut job) = builder.map.settings.restore.take() else { return };
+    let stats_on =
+        |lane| input.reports.get(&builder.map.holder(lane)?.node)?.stats?.restore.as_ref();
     let report_on = |lane: LaneId| {
-        let owner = builder.map.holder(lane)?;
-        let stats = input.reports.get(&owner.node)?.stats?.restore.as_ref()?;
+        let (owner, stats) = (builder.map.holder(lane)?, stats_on(lane)?);
         let is_current = |it: &&(LaneId, MapVersion, _)| (it.0, it.1) == (lane, owner.incarnation);
         stats.lanes.iter().find(is_current).filter(|_| stats.job == job.id).map(|it| it.2)
     };
@@ -43,8 +82,14 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
             job.phase = RestorePhase::Loading;
         }
         RestorePhase::Loading if states().any(|it| it == Some(LaneRestoreState::Loaded)) => {
-            let left = reports.iter().filter(|it| it.1 != Some(LaneRestoreState::Loaded));
-            job.closed = left.map(|&(lane, _)| lane).collect();
+            let loaded = reports.iter().filter(|it| it.1 == Some(LaneRestoreState::Loaded));
+            let loaded: LaneSet = loaded.map(|&(lane, _)| lane).collect();
+            for (lane, stats) in loaded.iter().filter_map(|lane| Some((lane, stats_on(lane)?))) {
+                job.skipped.extend(stats.skipped_slots.iter().filter(|it| it.lane == lane));
+            }
+            job.skipped.sort_unstable_by_key(|it| it.first);
+            (job.closed, job.restored) =
+                (job.closed.difference(&loaded), job.restored.union(&loaded));
         }
         _ => {}
     }
@@ -55,11 +100,21 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
 /// clients may have written to it.
 pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<RestoreJob> {
     match (&ours.settings.restore, &theirs.settings.restore) {
-        (Some(our), Some(their)) if our.id == their.id => Some(RestoreJob {
-            phase: our.phase.max(their.phase),
-            closed: our.closed.iter().filter(|&lane| their.closed.contains(lane)).collect(),
-            ..our.clone()
-        }),
+        (Some(our), Some(their)) if our.id == their.id => {
+            let mut skipped = [&our.skipped[..], &their.skipped].concat();
+            skipped.sort_unstable_by_key(|it| (it.first, it.last));
+            skipped.dedup();
+            Some(RestoreJob {
+                phase: our.phase.max(their.phase),
+                closed: our.closed.intersection(&their.closed),
+                restored: our.restored.union(&their.restored),
+                given_up: our.given_up.union(&their.given_up),
+                skipped,
+                orphaned: our.orphaned.union(&their.orphaned),
+                suspended: our.suspended.union(&their.suspended),
+                ..our.clone()
+            })
+        }
         // A side that has seen a job begin, and no longer has it, has ended it.
         (our, their) => {
             let is_unseen = |job: &&RestoreJob, by: &ClusterMap| !by.history.includes(job.began);

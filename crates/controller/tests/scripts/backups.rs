@@ -22,7 +22,7 @@ fn owned(cluster: &TestCluster, node: usize) -> Vec<(LaneId, MapVersion)> {
     own.map(|(lane, owner)| (lane, owner.incarnation)).collect()
 }
 
-fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {
+fn restore_request(id: u64, replaces: Option<u64>, scope: RestoreScope) -> AdminRequest {
     let source = RestoreSource {
         url: "there".to_owned(),
         cluster: ClusterId(1),
@@ -30,15 +30,16 @@ fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {
         skips_damage: false,
         is_import: false,
     };
-    assert_eq!(
-        cluster.admin_request(AdminRequest::Restore {
-            id,
-            source,
-            scope,
-            loss: LossList::default()
-        }),
-        AdminReply::Done
-    );
+    AdminRequest::Restore { id, replaces, source, scope, loss: LossList::default() }
+}
+
+fn begin_restore(cluster: &mut TestCluster, id: u64, scope: RestoreScope) {
+    let replaces = cluster.map().settings.restore.as_ref().map(|job| job.id);
+    assert_eq!(cluster.admin_request(restore_request(id, replaces, scope)), AdminReply::Done);
+}
+
+fn job(cluster: &TestCluster) -> RestoreJob {
+    cluster.map().settings.restore.clone().unwrap()
 }
 
 fn report_loaded(cluster: &mut TestCluster, node: usize, job: u64, lanes: &[(LaneId, MapVersion)]) {
@@ -146,4 +147,50 @@ fn writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_rest
     assert!(claimed_ms >= Some(12_000), "{claimed_ms:?}");
     cluster.run(ms(20_000));
     assert_eq!(lost_writes_ms(&cluster), claimed_ms);
+}
+
+#[test]
+fn a_restore_is_refused_if_its_operator_has_not_seen_the_job_in_the_map() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let reply = cluster.admin_request(restore_request(8, None, RestoreScope::Everything));
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    assert_eq!(job(&cluster).id, 7);
+}
+
+#[test]
+fn the_map_keeps_the_skipped_slots_through_restarts_and_further_runs() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lanes = owned(&cluster, 0);
+    let range = *cluster.map().slots.iter().find(|it| it.lane == lanes[0].0).unwrap();
+    let skipped = vec![SlotRange { last: range.first, ..range }];
+    report_loaded(&mut cluster, 0, 7, &lanes);
+    cluster.nodes[0].stats.restore.as_mut().unwrap().skipped_slots = skipped.clone();
+    cluster.until("the lane is opened", |it| job(it).restored.contains(range.lane));
+
+    cluster.nodes[0].stats.restore = None;
+    cluster.restart_controllers();
+    cluster.run(ms(2000));
+    begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+    assert_eq!(cluster.status().restore.unwrap().skipped_slots, skipped);
+    begin_restore(&mut cluster, 9, RestoreScope::Everything);
+    assert_eq!(cluster.status().restore.unwrap().skipped_slots, []);
+}
+
+#[test]
+fn a_lane_is_not_handed_to_a_third_restorer_until_the_operator_asks_again() {
+    let mut cluster = TestCluster::of(12);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lane = cluster.map().slots[0].lane;
+    for is_suspended in [false, true] {
+        let owner = cluster.map().owner(lane).node;
+        cluster.set(cluster.nodes.iter().position(|it| it.id == owner), Killed);
+        cluster.until("it has an heir", |it| it.map().owner(lane).node != owner);
+        cluster.settle();
+        assert_eq!(job(&cluster).suspended.contains(lane), is_suspended);
+    }
+    assert!(cluster.status().warnings.concat().contains("two nodes in turn have failed"));
+    begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+    assert!(job(&cluster).closed.contains(lane) && job(&cluster).suspended.is_empty());
 }

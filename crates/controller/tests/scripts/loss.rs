@@ -272,7 +272,13 @@ fn requests(list: &LossList) -> [AdminRequest; 2] {
     };
     [
         AdminRequest::AcceptLoss(list.clone()),
-        AdminRequest::Restore { id: 1, source, scope: RestoreScope::Lost, loss: list.clone() },
+        AdminRequest::Restore {
+            id: 1,
+            replaces: None,
+            source,
+            scope: RestoreScope::Lost,
+            loss: list.clone(),
+        },
     ]
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A lane carries its own progress, which so ends with it. The schedulers make every decision.
 
-use backup::LoadedLane;
+use backup::{LoadedLane, SlotSpan};
 use cluster::{LaneRestoreState, MonoTime};
 use keyspace::IndexWalk;
 
@@ -16,6 +16,10 @@ pub struct IndexFirst {
 /// How far a closed lane has got.
 pub enum RestoreStep {
     Checking,
+    /// The restore has been cancelled, and the lane may be half written.
+    Inspecting,
+    /// The lane waits for the operator.
+    Suspended,
     /// The lane waits for its turn, perhaps after an attempt that failed.
     Queued {
         ready_at: MonoTime,
@@ -24,7 +28,8 @@ pub enum RestoreStep {
     /// The driver is building the lane's bytes, for the request with this id.
     Building(u64),
     Writing(LaneWrite),
-    Reported(LaneRestoreState),
+    /// The lane waits for the controllers, with the slots that have been left empty.
+    Reported(LaneRestoreState, Vec<SlotSpan>),
 }
 
 pub struct LaneWrite {

@@ -8,6 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use backup::{BackupKeys, BackupSurvey, KeyPiece, KeySource, MemoryStore, SlotSpan};
+use cluster::SlotRange;
 use redis::cmd;
 use status::{ClusterStatus, Health};
 use testkit::program::CapturedRun;
@@ -149,6 +150,160 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
         cluster.run(&again).map(drop)
     };
     scene().unwrap();
+}
+
+/// Runs a restore whose command fails, since the first lane's pages are hidden meanwhile, and waits
+/// until the nodes have finished it by themselves.
+fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<()> {
+    let mut parts = files_in(Path::new(url));
+    parts.retain(|path| path.to_string_lossy().contains("/pages/00000-"));
+    parts.iter().try_for_each(|it| fs::rename(it, it.with_extension("hidden")))?;
+    expect_refusal(cluster, words, "is missing")?;
+    parts.iter().try_for_each(|it| fs::rename(it.with_extension("hidden"), it))?;
+    await_status(cluster, "the restore to finish", |status| {
+        status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
+    })?;
+    await_status(cluster, "protection", |it| it.health == Health::Protected).map(drop)
+}
+
+/// Kills and restarts the owner of slot 0 and another holder of its stripe, and returns the lost slots.
+fn lose_first_lane(cluster: &mut TestCluster) -> Result<Vec<SlotRange>> {
+    let status = await_status(cluster, "protection", |it| it.health == Health::Protected)?;
+    let has_slot_0 = |lane: &status::LaneStatus| lane.slots.iter().any(|it| it.0.0 == 0);
+    let stripe = status.stripes.iter().find(|it| it.places.iter().flatten().any(has_slot_0));
+    let mut lanes = Vec::from_iter(stripe.context("no stripe has slot 0")?.places.iter().flatten());
+    lanes.sort_by_key(|lane| !has_slot_0(lane));
+    let node_at = |address| cluster.nodes().find(|&node| cluster.address(node) == address);
+    let victims = lanes[..2].iter().map(|it| node_at(it.address.clone()).map(ProcessId::Node));
+    let victims = victims.collect::<Option<Vec<_>>>().context("a holder is no node")?;
+    cluster.kill_at_once(&victims);
+    victims.iter().try_for_each(|&node| cluster.restart(node))?;
+    let status = await_status(cluster, "the loss to be settled", |status| {
+        let living = status.nodes.iter().filter(|node| node.living).count();
+        let is_settled = living == 5 && status.stripes.iter().all(|it| it.slack != 0);
+        is_settled && status.health == Health::Unavailable
+    })?;
+    Ok(status.lost_slots)
+}
+
+/// One key for each of some hundreds of slots.
+fn spread_keys() -> impl Iterator<Item = (u16, String)> {
+    (0..16384).step_by(64).map(|slot| (slot, testkit::Slot(slot).key("spread")))
+}
+
+fn set_all(cluster: &TestCluster, value: &str) -> Result<()> {
+    let mut client = client_of(cluster);
+    spread_keys().try_for_each(|(_, key)| ask(&mut client, &key, cmd("SET").arg(&key).arg(value)))
+}
+
+fn expect_all<'a>(cluster: &TestCluster, expected: impl Fn(u16) -> Option<&'a str>) -> Result<()> {
+    let mut client = client_of(cluster);
+    spread_keys().try_for_each(|(slot, key)| {
+        let value: Option<String> = ask(&mut client, &key, cmd("GET").arg(&key))?;
+        ensure!(value.as_deref() == expected(slot), "slot {slot} has {value:?}");
+        Ok(())
+    })
+}
+
+/// A cluster whose keys were good at the moment that is returned, and have been spoilt since.
+fn spoilt_cluster(url: &str) -> Result<(TestCluster, String)> {
+    let cluster = start(plan(5, (3, 1), &["--backup", url]));
+    set_all(&cluster, "good")?;
+    cluster.run(&["backup"])?;
+    let until = unix_seconds(SystemTime::now());
+    cluster.run(&["backup"])?;
+    set_all(&cluster, "mistake")?;
+    cluster.run(&["backup"])?;
+    Ok((cluster, until))
+}
+
+/// Runs a command that may be refused, with nothing changed, until the controller knows enough.
+fn run_patiently(cluster: &TestCluster, words: &[&str]) -> Result<String> {
+    wait_for("the command to be taken", TEST_TIMEOUT, || match cluster.run(words) {
+        Err(error) if format!("{error:#}").contains("not all known") => Err(error),
+        outcome => Ok(outcome),
+    })?
+}
+
+#[test]
+fn a_finished_restore_is_not_repeated_whatever_the_count_of_keys() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    let undo = ["restore", "--until", &until, "--replace"];
+    interrupt(&cluster, &url, &undo)?;
+    let mut client = client_of(&cluster);
+    spread_keys().try_for_each(|(_, key)| ask::<()>(&mut client, &key, cmd("DEL").arg(&key)))?;
+    await_keys(&cluster, 0)?;
+    ensure!(run_patiently(&cluster, &undo)?.contains("not repeated"));
+    expect_all(&cluster, |_| None)
+}
+
+#[test]
+fn a_finished_restore_of_lost_slots_does_not_stand_for_one_of_all() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    lose_first_lane(&mut cluster)?;
+    interrupt(&cluster, &url, &["restore", "--until", &until, "--lost"])?;
+    cluster.run(&["restore", "--until", &until, "--replace"])?;
+    expect_all(&cluster, |_| Some("good"))
+}
+
+#[test]
+fn a_restore_that_is_run_again_brings_back_what_was_given_up_and_keeps_the_rest() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let undo = ["restore", "--until", &until, "--replace"];
+    interrupt(&cluster, &url, &undo)?;
+    set_all(&cluster, "newer")?;
+    let lost = lose_first_lane(&mut cluster)?;
+    cluster.run(&["accept-loss"]).ok();
+    cluster.run(&["accept-loss", "--yes"])?;
+    cluster.wait_until("protected")?;
+
+    expect_refusal(&cluster, &undo[..3], "--replace")?;
+    cluster.run(&undo)?;
+    let is_lost = |slot| lost.iter().any(|it| (it.first.0..=it.last.0).contains(&slot));
+    expect_all(&cluster, |slot| Some(if is_lost(slot) { "good" } else { "newer" }))
+}
+
+#[test]
+fn a_restore_that_finished_long_ago_does_not_hold_up_that_of_a_new_loss() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    interrupt(&cluster, &url, &["restore", "--until", &until, "--replace"])?;
+    set_all(&cluster, "newer")?;
+    cluster.run(&["backup"])?;
+    lose_first_lane(&mut cluster)?;
+    cluster.run(&["restore", "--lost"])?;
+    expect_all(&cluster, |_| Some("newer"))
+}
+
+#[test]
+fn a_backup_is_restored_into_the_cluster_that_made_it_however_full_that_was() -> Result<()> {
+    for tag in ["", "{one}"] {
+        let (_dir, url) = backup_dir();
+        let node_flags = vec!["--memory".into(), "64MiB".into()];
+        let controller_flags = vec!["--backup".into(), url];
+        let cluster = start(ClusterPlan { node_flags, controller_flags, ..plan(6, (2, 2), &[]) });
+        let (mut client, mut keys, mut refusals) = (client_of(&cluster), 0, 0);
+        for number in 0.. {
+            let key = format!("{tag}{number}");
+            let slot = testkit::Slot(commands::slot_of(key.as_bytes()).0);
+            let set = cmd("SET").arg(&key).arg(noise(number, 6000)).clone();
+            let is_saved = wait_for("an answer", TEST_TIMEOUT, || match client.ask(slot, &set) {
+                Err(error) if error.to_string().contains("OOM") => Ok(false),
+                outcome => Ok(outcome.map(|_| true)?),
+            })?;
+            (keys, refusals) = (keys + usize::from(is_saved), refusals + usize::from(!is_saved));
+            if refusals == 50 {
+                break;
+            }
+        }
+        cluster.run(&["backup", "--stall-timeout", "120"])?;
+        cluster.run(&["restore", "--replace", "--stall-timeout", "120"])?;
+        await_keys(&cluster, keys)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# 231 A forged object killed every node that restored it
+
+**How it showed.** A part of 64 bytes said that its lane was 4 GiB long, with its checksums put right. The node that read it aborted, and so did each heir, until the other slots' keys were lost too.
+
+**Cause.** The reader trusted an object once its checksum was right, any panic stops a node, and a closed lane was loaded by whoever owned it next.
+
+**Fix.** Three lines of defence.
+
+1. Every length, offset, position and count of a name, manifest, span or delta is checked as it is read, and a walk of a lane's keys has a bound, since the fuzzer found cycles.
+2. The fuzzer also tripped twelve of the keyspace's own assertions, which lie on the path of every request. So a panic while a lane is loaded stops only that thread, and is the lane's error. `backup verify` and `export` exit with an error.
+3. Whatever else may kill a restorer, a closed lane that has lost two owners is suspended until the command is run again.
+
+**Cost.** Two failures of a lane's owners during one restore now need a second run, whatever their cause. A contained panic leaks its thread and that lane's memory, once for each run.
+A forged log can still make a reader touch up to a whole lane's capacity, 4 GiB, for about 12 MB of objects.
+
+**Tests.** `no_number_in_a_copy_or_its_log_is_trusted`, `no_number_in_a_name_a_manifest_or_a_segment_is_trusted`, `no_byte_of_a_lane_keeps_its_reader_busy_for_ever`, `a_panic_in_a_load_is_its_outcome`,
+`a_lane_is_not_handed_to_a_third_restorer_until_the_operator_asks_again`, `a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third`.
