@@ -37,4 +37,6 @@ pub struct LaneWrite {
     pub written_bytes: usize,
     /// The lane's generation at the first step. A change means that steps may have been retracted.
     pub generation: u64,
+    /// Since when the lane has been refused the memory for its next step.
+    pub refused_since: Option<MonoTime>,
 }

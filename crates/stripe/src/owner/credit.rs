@@ -61,7 +61,7 @@ impl Owner {
         }
         if length <= self.granted_length() {
             Ok(())
-        } else if self.space_refused {
+        } else if self.space_refused && !self.may_yet_be_granted(length) {
             reach(RarePath::SpaceRefused);
             Err(TxnError::Full)
         } else {
@@ -106,6 +106,13 @@ impl Owner {
         for follower in self.followers.iter_mut().filter(|f| f.credit.granted_bytes < bytes) {
             follower.credit.claim(follower.id, bytes, io);
         }
+    }
+
+    /// Whether the lane may grow to `length` if the claims that are outstanding are granted. A claim is for
+    /// more than is needed, so a holder that has granted less may still have granted enough.
+    fn may_yet_be_granted(&self, length: u32) -> bool {
+        let most = |it: &SpaceCredit| it.claimed_bytes.unwrap_or(it.granted_bytes);
+        length <= self.reserved_bytes && self.followers.iter().all(|it| length <= most(&it.credit))
     }
 
     /// The length that this node and every follower have reserved memory for.
