@@ -308,15 +308,12 @@ mod tests {
 
     #[test]
     fn a_panic_in_a_load_is_its_outcome() {
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            runtime::process::stop_if_contained(&panic.to_string());
-            report(panic);
-        }));
         let (sender, outcomes) = outcome_channel();
         let workers = Workers { sender, idle: Mutex::default(), stores: Mutex::default() };
         let job = Arc::new(StoreJob::new(load_from("")));
-        thread::spawn(move || workers.contain_panic(&job, || panic!("forged")));
+        // This is what the hook does. A thread that stopped in a real one would keep other tests from setting theirs.
+        let panic = || runtime::process::stop_if_contained("forged");
+        thread::spawn(move || workers.contain_panic(&job, panic));
         let outcome = outcomes.recv_timeout(TIMEOUT).unwrap();
         assert!(matches!(outcome, (7, StoreOutcome::Crashed(it)) if it.contains("forged")));
     }

@@ -93,7 +93,8 @@ fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
     assert!(status.error.unwrap().contains("check that it is mounted"));
     assert!(world.finish_backup_round().is_err());
 
-    world.backup_store.unmounted = None;
+    // No restore can go to a moment at which the node's log went elsewhere.
+    (world.backup_store.unmounted, world.backup_oracle) = Default::default();
     world.finish_backup_round().unwrap();
     world.assert_owners_rank_highest();
     assert_eq!(world.backup_status().error, None);
