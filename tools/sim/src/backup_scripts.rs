@@ -100,11 +100,20 @@ fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
     assert_eq!(world.backup_status().error, None);
 }
 
-/// A key of the first lane, whose owner also prunes the backup.
-const KEY: &str = "b";
+/// A key of slot 0, whose owner also prunes the backup.
+const KEY: &str = "06S";
 const HOUR_US: i64 = 3_600_000_000;
 
 impl World {
+    fn key_owner(&self) -> ActorId {
+        assert_eq!(commands::slot_of(KEY.as_bytes()).0, 0);
+        self.holder(self.map().slots[0].lane.place)
+    }
+
+    fn kill_key_owner(&mut self) {
+        self.inject(Fault::End(self.key_owner(), MachineState::Stopped));
+    }
+
     fn set(&mut self, value: &str) {
         DirectClient::connect(self, KEY).fill(self, 1, |_| KEY.into(), value);
     }
@@ -140,10 +149,10 @@ impl World {
 fn a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment() {
     let mut world = backed_up_cluster(4);
     world.backup_checked_at = TrueTime::MAX;
-    world.set_clock(world.holder(0), HOUR_US);
+    world.set_clock(world.key_owner(), HOUR_US);
     world.set("early");
     world.wait(500);
-    world.set_clock(world.holder(0), 0);
+    world.set_clock(world.key_owner(), 0);
     world.set("last");
     let until_us = world.quiet_moment_us();
     world.set("mistake");
@@ -157,13 +166,13 @@ fn an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_mad
     world.set("good");
     let until_us = world.quiet_moment_us();
     world.set("mistake");
-    let owner = world.holder(0);
+    let owner = world.key_owner();
     world.inject(Fault::End(owner, MachineState::Stopped));
     world.inject(Fault::Start(owner));
     world.set_clock(owner, -HOUR_US);
     world.await_recovery().unwrap();
-    while world.holder(0) != owner {
-        world.kill(&[0]);
+    while world.key_owner() != owner {
+        world.kill_key_owner();
         world.await_recovery().unwrap();
     }
     world.assert_backup_has("good", until_us);
@@ -177,7 +186,7 @@ fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
     let until_us = world.quiet_moment_us();
     world.set("mistake");
     world.wait(20_000);
-    world.set_clock(world.holder(0), 48 * HOUR_US);
+    world.set_clock(world.key_owner(), 48 * HOUR_US);
     world.wait(30_000);
     world.assert_backup_has("good", until_us);
 }
@@ -211,7 +220,7 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(1000);
     world.assert_reads("-LOADING");
-    world.kill(&[0]);
+    world.kill_key_owner();
     world.cancel_restore();
     world.assert_reads("kept");
     assert_eq!(world.restore_job().skipped, []);
@@ -227,7 +236,7 @@ fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {
     DirectClient::fill_every_lane(&mut world, 3000, "a value");
     world.finish_backup_round().unwrap();
     world.replace_everything(world.restore_source(None));
-    let ActorId::Node(owner) = world.holder(0) else { unreachable!() };
+    let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
     let loaded_bytes = |world: &mut World| {
         let stats = world.processes.nodes.get_mut(&owner).unwrap().node.stats();
         stats.restore.map_or(0, |it| it.loaded_bytes)
@@ -236,7 +245,7 @@ fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {
         world.run_until(world.network.now + millis(1) / 10).unwrap();
     }
     world.backup_store.down_until = world.network.now + millis(60_000);
-    world.kill(&[0]);
+    world.kill_key_owner();
     world.cancel_restore();
     world.assert_reads("$-1");
     assert!(world.restore_job().skipped.contains(&world.map().slots[0]));
@@ -250,7 +259,7 @@ fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
     world.backup_store.down_until = world.network.now + millis(5000);
     world.replace_everything(world.restore_source(None));
     for _ in 0..2 {
-        world.kill(&[0]);
+        world.kill_key_owner();
         world.wait(2000);
     }
     world.wait(5000);
