@@ -264,3 +264,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.
 - [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
 - [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
+- [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.

@@ -39,7 +39,7 @@ var episodes = []episode{
 	{"distant", "long round trips everywhere, a stop of all links, and faults", withSpares, (*run).distant},
 	{"tmpfs", "the hosts' tmpfs is full, and they die or are restarted", anyLayout, (*run).fullTmpfs},
 	{"flips", "bits flip in lanes, beside other faults, with --verify-reads", anyLayout, (*run).flips},
-	{"flips-plain", "the same without --verify-reads", anyLayout, (*run).flips},
+	{"flips-plain", "the same with the default flags", anyLayout, (*run).flips},
 	{"clocks", "the time of day of hosts and controllers steps, beside other faults", anyLayout, (*run).wrongClocks},
 	{"late", "writes that timed out are delivered after later ones", withSpares, (*run).late},
 	{"until", "restore --until, with faults and wrong clocks before and after that moment", anyLayout, (*run).until},

@@ -31,14 +31,16 @@ fn set(world: &mut World, key: &str, value: &str) {
 }
 
 /// Saves `new`, and has the holder of `place` go back to before that, beside some `other_faults`. No node
-/// may then give the old value, and in the end the new one must be read.
-fn is_found_out(place: u8, other_faults: impl FnOnce(&mut World)) {
+/// may then give the old value, and the `last_reply` must come in the end.
+fn is_found_out(place: u8, last_reply: &str, other_faults: impl FnOnce(&mut World)) {
     let ((mut world, key), (mut earlier, _)) = (cluster_with_a_key(), cluster_with_a_key());
     let actor @ ActorId::Node(address) = world.holder(place) else { unreachable!() };
     let mut snapshot = earlier.processes.nodes.remove(&address).unwrap();
     let id = snapshot.node.id();
     set(&mut world, &key, "new");
 
+    let holders = (0..6).map(|place| world.holder(place));
+    let witnesses = holders.chain([ActorId::Controller(0)]).collect();
     other_faults(&mut world);
     world.inject(Fault::End(actor, MachineState::Stopped));
     world.processes.failures.note_spoilt_memory(address);
@@ -47,6 +49,8 @@ fn is_found_out(place: u8, other_faults: impl FnOnce(&mut World)) {
     world.processes.nodes.insert(address, snapshot);
     world.network.wake(actor, world.network.now);
 
+    // All who could tell it are late, so the node must hold back by itself until then.
+    world.inject(Fault::Stall(witnesses, vec![actor], millis(400)));
     let mut replies = String::new();
     for _ in 0..80 {
         replies = DirectClient::connect(&mut world, &key).ask_briefly(
@@ -56,7 +60,7 @@ fn is_found_out(place: u8, other_faults: impl FnOnce(&mut World)) {
         );
         assert!(!replies.contains("old"), "a read gave the old value");
     }
-    assert!(replies.contains("new"), "{replies}");
+    assert!(replies.contains(last_reply), "{replies}");
     assert_ne!(world.processes.nodes[&address].node.id(), id);
 }
 
@@ -67,20 +71,25 @@ fn pause(world: &mut World, places: &[u8]) {
 
 #[test]
 fn a_parity_that_is_set_back_gives_no_old_value_to_the_heir_of_a_dead_owner() {
-    is_found_out(PARITIES[0], |world| {
+    is_found_out(PARITIES[0], "new", |world| {
         pause(world, &PARITIES[1..]);
         world.kill(&[0]);
     });
 }
 
 #[test]
+fn keys_are_refused_if_the_last_parity_of_a_dead_owner_is_set_back() {
+    is_found_out(PARITIES[0], "CLUSTERDOWN", |world| world.kill(&[0, PARITIES[1]]));
+}
+
+#[test]
 fn an_owner_that_is_set_back_serves_no_old_value_while_its_parities_are_paused() {
-    is_found_out(0, |world| pause(world, &PARITIES));
+    is_found_out(0, "new", |world| pause(world, &PARITIES));
 }
 
 #[test]
 fn a_node_that_is_set_back_is_found_out_by_its_peers_if_no_controller_can_tell() {
-    is_found_out(PARITIES[0], |world| {
+    is_found_out(PARITIES[0], "new", |world| {
         world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
         world.inject(Fault::Start(ActorId::Controller(0)));
     });

@@ -95,6 +95,7 @@ impl<'a> LocalLayout<'a> {
         }
         words.extend(confirm_reads.then(|| "--confirm-reads".into()));
         words.extend(verify_reads.then(|| "--verify-reads".into()));
+        words.extend(self.args.no_verify_reads.then(|| "--no-verify-reads".into()));
         words.extend(self.args.no_scripts.then(|| "--no-scripts".into()));
         words
     }

@@ -67,9 +67,12 @@ pub struct UpArgs {
     /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
-    /// Check the pages of every read against their checksums
+    /// Check the pages of every read against their checksums, as is the default
     #[arg(long)]
     verify_reads: bool,
+    /// Skip that check, so that reads are faster and may return a flipped bit
+    #[arg(long, conflicts_with = "verify_reads")]
+    no_verify_reads: bool,
     /// Refuse EVAL, EVALSHA and SCRIPT LOAD
     #[arg(long)]
     no_scripts: bool,

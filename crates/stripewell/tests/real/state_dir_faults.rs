@@ -204,6 +204,40 @@ fn damaged_pages_are_found_out_and_repaired() {
     });
 }
 
+#[test]
+fn by_default_no_read_returns_a_bit_that_has_flipped() {
+    with_cluster(small_plan_with_state_dirs(), |cluster, _| {
+        let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+        let (slot, value) = (Slot(1), noise(1, 300));
+        wait_for("a write", TEST_TIMEOUT, || {
+            Ok(client.ask(slot, cmd("SET").arg(slot.key("flipped")).arg(&value))?)
+        })?;
+        // A parity may have the same bytes, where the other lanes have none.
+        let status = await_rest(cluster)?;
+        let lanes = status.stripes.iter().flat_map(|stripe| stripe.places.iter().flatten());
+        let has_slot = |&(first, last): &(cluster::HashSlot, cluster::HashSlot)| {
+            (first.0..=last.0).contains(&slot.0)
+        };
+        let owner =
+            &{ lanes }.find(|lane| lane.slots.iter().any(has_slot)).context("no owner")?.address;
+        let node =
+            cluster.nodes().find(|&node| cluster.address(node) == *owner).context("no node")?;
+        let mut flips = 0;
+        for_each_file(&dir_of(cluster, node), "pages", |file| {
+            let found = fs::read(file)?.windows(value.len()).position(|it| it == value);
+            flips += found.iter().count();
+            found.map_or(Ok(()), |at| overwrite(file, at as u64, &[value[0] ^ 1]))
+        })?;
+        ensure!(flips > 0, "the value was not found");
+
+        let read = wait_for("a read", TEST_TIMEOUT, || {
+            Ok(client.ask(slot, cmd("GET").arg(slot.key("flipped")))?)
+        })?;
+        ensure!(read == redis::Value::BulkString(value), "the flipped bit was served");
+        Ok(())
+    });
+}
+
 /// A command that starts one more node of `cluster` on `dir`.
 fn node_on(cluster: &TestCluster, dir: &Path) -> Command {
     let controller = cluster.supervised(ProcessId::Controller(0)).advertised().to_string();
