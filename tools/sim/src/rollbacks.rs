@@ -79,7 +79,14 @@ fn a_parity_that_is_set_back_gives_no_old_value_to_the_heir_of_a_dead_owner() {
 
 #[test]
 fn keys_are_refused_if_the_last_parity_of_a_dead_owner_is_set_back() {
-    is_found_out(PARITIES[0], "CLUSTERDOWN", |world| world.kill(&[0, PARITIES[1]]));
+    is_found_out(PARITIES[0], "CLUSTERDOWN", |world| {
+        // The heir is chosen in time, but its fence arrives only after the parity has been set back.
+        let nodes = world.scenario.layout.node_addresses().map(ActorId::Node);
+        let senders = nodes.chain([ActorId::Controller(0)]).collect();
+        world.inject(Fault::Stall(senders, vec![world.holder(PARITIES[0])], millis(60)));
+        world.kill(&[0, PARITIES[1]]);
+        world.run_until(world.network.now + millis(50)).unwrap();
+    });
 }
 
 #[test]
