@@ -9,4 +9,5 @@ as fit in a sixteenth of its memory, at 24 KiB each.
 
 **Cost.** A long reply takes a system call for every 8 KiB. A node of 128 MiB takes 341 TLS clients, and one of 4 GiB the usual 10,000.
 
-**Tests.** `unread_replies_under_tls_stay_within_the_bound`, `a_node_takes_no_more_tls_clients_than_fit_in_its_memory`.
+**Tests.** `tls_takes_little_of_a_clients_replies_at_a_time`, `a_node_takes_no_more_tls_clients_than_fit_in_its_memory`.
+`unread_replies_under_tls_stay_within_the_bound` checks the sum, but passed before too: the failure needs smaller socket buffers than a test can give a node.

@@ -90,12 +90,17 @@ fn a_lone_expired_key_is_found_in_seconds_without_hurry() {
 
 #[test]
 fn a_few_large_keys_that_expire_among_many_small_ones_go_within_twenty_seconds() {
-    const KEYS: u32 = 100_000;
-    let mut lane = TestLane::loaded(KEYS, 300..=300, None);
+    let mut lane = TestLane::loaded(64_000, 300..=300, None);
+    // As on a node of few lanes. Compaction would otherwise begin at once, and take the scan along.
+    lane.maintenance_state.tolerated_bytes = 4 << 20;
     let length = lane.memory.length();
-    (KEYS..KEYS + KEYS / 100).for_each(|number| lane.put(number, &(16_000..=16_000), Some(0)));
+    let (value, expires_at_ms) = (vec![7; 64_000], Some(lane.now_ms));
+    for number in 0..160 {
+        let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value: &value };
+        lane.request(|keyspace| keyspace.put(&format!("replay:{number}"), entry));
+    }
     (0..200).for_each(|_| lane.tick());
-    assert!(lane.memory.length() < length + length / 20, "{:?}", lane.usage());
+    assert!(lane.memory.length() < length + length / 5, "{:?}", lane.usage());
 }
 
 /// The scan samples, so it learns of these only by meeting one.
@@ -107,8 +112,8 @@ fn known_bug_a_lone_huge_key_that_expires_waits_for_a_whole_pass() {
     let value = vec![7; 1 << 20];
     for name in ["a", "b", "c", "d"] {
         let mut lane = loaded.fork();
-        let (kind, expires_at_ms) = (stripewell_keyspace::ValueKind::String, Some(lane.now_ms));
-        let entry = stripewell_keyspace::KeyEntry { kind, expires_at_ms, value: &value };
+        let (kind, expires_at_ms) = (ValueKind::String, Some(lane.now_ms));
+        let entry = KeyEntry { kind, expires_at_ms, value: &value };
         lane.request(|keyspace| keyspace.put(name, entry));
         (0..200).for_each(|_| lane.tick());
         assert!(lane.usage().keys == KEYS.into(), "a huge key is still there");

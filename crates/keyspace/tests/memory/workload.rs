@@ -46,7 +46,7 @@ pub struct TestLane {
     pub keys: u32,
     pub requests: CostTotals,
     pub maintenance: CostTotals,
-    maintenance_state: MaintenanceState,
+    pub maintenance_state: MaintenanceState,
     random: SmallRng,
     noise: Vec<u8>,
 }

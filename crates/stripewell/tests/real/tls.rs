@@ -1,6 +1,6 @@
 //! TLS on every connection.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -291,5 +291,26 @@ fn a_node_takes_no_more_tls_clients_than_fit_in_its_memory() -> Result<()> {
     let cluster = certificates.cluster_with(&["--memory", "96MiB"])?;
     let info = certificates.client(&cluster.address(0))?.call(&["INFO", "clients"])?;
     ensure!(info.contains("maxclients:256\r"), "{info}");
+    Ok(())
+}
+
+/// What TLS has taken is out of the ledger's sight. A record is no longer than what it took at once.
+#[test]
+fn tls_takes_little_of_a_clients_replies_at_a_time() -> Result<()> {
+    const REPLY_BYTES: usize = 200_000;
+    let certificates = TestCertificates::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
+    let mut client = certificates.client(&cluster.address(0))?;
+    ensure!(client.call(&["PING"])? == "PONG");
+    client.send(&["ECHO", &"x".repeat(REPLY_BYTES)], 1)?;
+    let (socket, mut read_bytes) = (&mut client.stream.sock, 0);
+    while read_bytes < REPLY_BYTES {
+        let mut header = [0; 5];
+        socket.read_exact(&mut header)?;
+        let length = usize::from(u16::from_be_bytes([header[3], header[4]]));
+        ensure!(length < 9 << 10, "a record has {length} bytes");
+        socket.read_exact(&mut vec![0; length])?;
+        read_bytes += length;
+    }
     Ok(())
 }
