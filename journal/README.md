@@ -265,3 +265,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
 - [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
 - [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
+- [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.

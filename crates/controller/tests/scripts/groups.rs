@@ -102,9 +102,13 @@ struct Pod {
 
 impl Pod {
     fn new(hosts: usize, per_host: usize, racks: Option<usize>) -> Self {
+        Self::with_id(0, hosts, per_host, racks)
+    }
+
+    fn with_id(draw: u64, hosts: usize, per_host: usize, racks: Option<usize>) -> Self {
         let (nodes, stripes) = (hosts * per_host, Some((23 * 24 * per_host / 8) as u16));
         let config = BootstrapConfig { stripes, ..bootstrap_config(SIX_TWO, nodes) };
-        let mut pod = Self { cluster: TestCluster::new(config), per_host, racks };
+        let mut pod = Self { cluster: TestCluster::new(config).with_id(draw), per_host, racks };
         pod.start(0..hosts);
         pod
     }
@@ -148,8 +152,8 @@ impl Pod {
 
 #[test]
 fn each_server_of_a_new_pod_has_one_parity_node_and_shares_few_groups_with_any_other() {
-    for racks in [None, Some(7), Some(12)] {
-        let pod = Pod::new(24, 4, racks);
+    for (draw, racks) in (0..8).flat_map(|draw| [None, Some(7), Some(12)].map(|it| (draw, it))) {
+        let pod = Pod::with_id(draw, 24, 4, racks);
         let figures = assert_few_peers(&format!("{racks:?} racks"), &pod.cluster, PEERS_AT_HOME);
         assert!(figures.rebuild_sources >= 19.0 && figures.busiest_source <= 0.56, "{figures:?}");
         assert!(figures.fatal_triples <= 0.33 && figures.busiest_host <= 1.05, "{figures:?}");
@@ -189,12 +193,17 @@ fn a_narrow_pod_has_no_parity_nodes() {
 
 #[test]
 fn a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves() {
-    for (per_host, racks) in [(1, None), (4, None), (4, Some(8))] {
-        let mut pod = Pod::new(24, per_host, racks);
+    let shapes = [(1, None), (4, None), (4, Some(8))];
+    for (draw, (per_host, racks)) in (0..3).flat_map(|draw| shapes.map(|it| (draw, it))) {
+        let mut pod = Pod::with_id(draw, 24, per_host, racks);
         let formed = LayoutFigures::of(&pod.cluster.map());
         for host in 0..4 {
+            // The lanes of a host that has only parities go to data nodes, which each gain k peers.
+            let map = pod.cluster.map();
+            let role = |node: usize| map.members[&NodeId(node as u64)].role.unwrap();
+            let has_data = pod.nodes(host..host + 1).any(|it| role(it).kind == LaneKind::Data);
             pod.kill(host..host + 1);
-            assert_few_peers("without a host", &pod.cluster, 5.5);
+            assert_few_peers("without a host", &pod.cluster, if has_data { 5.5 } else { 7.25 });
             let earlier = moves(&pod.cluster);
             // Its replacement is in the same rack.
             pod.start(host + 24..host + 25);
