@@ -11,7 +11,10 @@
 3. Whatever else may kill a restorer, a closed lane that has lost two owners is suspended until the command is run again.
 
 **Cost.** Two failures of a lane's owners during one restore now need a second run, whatever their cause. A contained panic leaks its thread and that lane's memory, once for each run.
-A forged log can still make a reader touch up to a whole lane's capacity, 4 GiB, for about 12 MB of objects.
+
+**Still open.** A forged log can make a reader touch up to a lane's capacity, 4 GiB, for about 12 MB of objects. A node that dies of that costs at most one heir.
+A bound by the size of the objects would refuse a true backup of values that are zeros, and one by the node's limits a restore from large nodes into small ones.
+`known_bug_a_small_forged_log_makes_its_reader_hold_a_lane_of_any_size` shows it.
 
 **Tests.** `no_number_in_a_copy_or_its_log_is_trusted`, `no_number_in_a_name_a_manifest_or_a_segment_is_trusted`, `no_byte_of_a_lane_keeps_its_reader_busy_for_ever`, `a_panic_in_a_load_is_its_outcome`,
 `a_lane_is_not_handed_to_a_third_restorer_until_the_operator_asks_again`, `a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third`.

@@ -121,3 +121,16 @@ fn no_number_in_a_copy_or_its_log_is_trusted() {
         }
     }
 }
+
+/// A true log of values that are all zeros grows its lane as fast, so no ratio can tell the two apart.
+#[test]
+#[should_panic(expected = "make a lane of")]
+fn known_bug_a_small_forged_log_makes_its_reader_hold_a_lane_of_any_size() {
+    let mut image = LaneImage::new(Geometry::MINIATURE);
+    image.add_spans(&[0; 20]).unwrap();
+    let words = [0, 0, 1, 0, 8, Geometry::MINIATURE.capacity_bytes, 0];
+    let log = words.map(u32::to_le_bytes).concat();
+    let lane_bytes =
+        image.replay(&log, 0).and_then(|_| image.verified_bytes(0)).map_or(0, <[u8]>::len);
+    assert!(lane_bytes < 1000 * log.len(), "{} bytes make a lane of {lane_bytes}", log.len());
+}

@@ -300,7 +300,16 @@ fn a_backup_is_restored_into_the_cluster_that_made_it_however_full_that_was() ->
             }
         }
         cluster.run(&["backup", "--stall-timeout", "120"])?;
-        cluster.run(&["restore", "--replace", "--stall-timeout", "120"])?;
+        let until = unix_seconds(SystemTime::now());
+        cluster.run(&["backup", "--stall-timeout", "120"])?;
+        wait_for("every key to be flushed", TEST_TIMEOUT, || {
+            for address in cluster.addresses() {
+                client.send_to(&address, &[cmd("FLUSHALL")])?;
+            }
+            Ok(())
+        })?;
+        await_keys(&cluster, 0)?;
+        cluster.run(&["restore", "--until", &until, "--replace", "--stall-timeout", "120"])?;
         await_keys(&cluster, keys)?;
     }
     Ok(())

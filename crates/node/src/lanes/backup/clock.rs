@@ -10,6 +10,9 @@ use cluster::{ClockReading, FromNode, MonoTime, TimeReport};
 
 /// A clock within this of the median is left alone.
 const TOLERANCE_US: i64 = 1_000_000;
+/// A smaller correction is not applied. A thread that is held up between reading its two clocks sees a step
+/// forward and then one back, which do not quite cancel.
+const MIN_CORRECTION_US: u64 = 250_000;
 /// A median that has moved is followed after this long, since most clocks may be briefly wrong at once.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A backup needs no controller, so it goes by the node's own clock if no median comes in this time.
@@ -51,7 +54,12 @@ impl BackupClock {
     #[inline]
     pub fn correct(&mut self, now: ClockReading) -> ClockReading {
         self.correction_us -= now.step_since(std::mem::replace(&mut self.last_reading, now));
-        ClockReading { unix_us: now.unix_us.saturating_add_signed(self.correction_us), ..now }
+        let correction_us =
+            Some(self.correction_us).filter(|it| it.unsigned_abs() >= MIN_CORRECTION_US);
+        ClockReading {
+            unix_us: now.unix_us.saturating_add_signed(correction_us.unwrap_or(0)),
+            ..now
+        }
     }
 
     /// Whether nothing may be dated yet.
@@ -146,6 +154,17 @@ mod tests {
         let (_, has_jumped_back) = clock.handle_report(report, now).unwrap();
         let ahead_us = clock.correct(now).unix_us.wrapping_sub(unix_us).cast_signed();
         ((ahead_us as f64 / 1e6).round() as i64, has_jumped_back)
+    }
+
+    #[test]
+    fn a_delay_between_reading_the_two_clocks_leaves_no_error_behind() {
+        let at = |ms: u64, delay_ms: u64| ClockReading {
+            instant: MonoTime(ms * 1000),
+            unix_us: true_us(0) + (ms + delay_ms) * 1000,
+        };
+        let mut clock = BackupClock::new(at(0, 0));
+        clock.correct(at(1, 400));
+        assert_eq!(clock.correct(at(402, 0)).unix_us, at(402, 0).unix_us);
     }
 
     #[test]
