@@ -184,8 +184,7 @@ func (r *run) round(kinds []string, count int) {
 				sleep(1)
 			}
 		case "flip":
-			// Plain reads are put to the test in an episode of their own.
-			if budget <= 0 || r.rec.Episode == "mix" && !r.options.verifyReads {
+			if budget <= 0 {
 				continue
 			}
 			budget--
