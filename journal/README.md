@@ -266,3 +266,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
 - [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
 - [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.
+- [308 Verdicts of the recorded check](308-verdicts-of-the-recorded-check.md). Each run's counts, and each breach with its cause.
