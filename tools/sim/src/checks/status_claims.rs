@@ -153,10 +153,10 @@ impl World {
                 let is_running = |machines: &Vec<NodeAddress>| {
                     machines.iter().all(|&address| self.runs_as_member(address, map))
                 };
-                let places = |stripe| self.processes.failures.surviving_places(stripe, map);
+                let places = |stripe| self.processes.failures.undamaged_places(stripe, map);
                 let is_at_hand =
                     |(stripe, _)| places(stripe).filter(is_running).count() >= map.code.k.into();
-                self.is_undisturbed() && !self.flipped && map.stripes_with_ids().all(is_at_hand)
+                self.is_undisturbed() && map.stripes_with_ids().all(is_at_hand)
             }
             Claim::NeedsNode => {
                 let running = map.members.iter().filter(|(id, _)| {

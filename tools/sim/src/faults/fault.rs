@@ -157,6 +157,7 @@ impl World {
         let bit = (skipped + self.rng.between(0, length * 8 - 1)) as u64;
         info!("bit {bit} flips at {node_address:?}");
         self.flipped = true;
+        self.processes.failures.note_flip(lane);
         #[cfg(debug_assertions)]
         node.flip_bit(lane, bit);
     }

@@ -257,16 +257,24 @@ impl Nemesis {
         }
     }
 
-    /// Plans bit flips and crashes. A damaged lane counts as one failure, which leaves room for m -
-    /// 1 crashes.
+    /// Plans bit flips, crashes and a false alarm. A damaged lane counts as one failure, which leaves room
+    /// for m - 1 others, those of a stripe that is already short included.
     fn plan_decay(&mut self, map: &ClusterMap, now: TrueTime) {
-        let mut faults = Vec::new();
-        for (stripe, _) in map.stripes_with_ids() {
+        let (mut faults, m) = (Vec::new(), usize::from(map.code.m));
+        let failed = |stripe: &Stripe| {
+            stripe.places.iter().filter(|it| it.is_none_or(|it| it.stand_in)).count()
+        };
+        let bears_more = |it: &Stripe| failed(it) < m && !it.halted && !it.lacks_quorum(map.code);
+        for (stripe, _) in map.stripes_with_ids().filter(|(_, it)| bears_more(it)) {
             let place = self.rng.between(0, map.code.width() - 1) as u8;
             faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.rng.between(1, 6)]);
         }
-        for _ in 0..self.rng.between(0, usize::from(map.code.m) - 1) {
+        let is_any_short = map.stripes.iter().any(|stripe| failed(stripe) > 0);
+        for _ in 0..self.rng.between(0, if is_any_short { 0 } else { m - 1 }) {
             faults.push(Fault::End(ActorId::Node(self.any_holder(map)), MachineState::Stopped));
+        }
+        if self.rng.chance(0.5) {
+            faults.push(Fault::Suspect(self.any_holder(map), self.rng.millis(100, 1000)));
         }
         let spread = self.rng.millis(10, 1000);
         for fault in faults {
