@@ -1,6 +1,6 @@
 # A store that forgets
 
-> **Replaced in part by [045](045-leases-from-the-stripe.md):** what concerns leases.
+> **Replaced in part by [045](045-leases-from-the-stripe.md):** what concerns leases. [207](207-a-fork-cost-places.md) replaces the merge.
 
 **Problem.** The store may be emptied, or restored from an old copy. A controller that trusts it could then give a
 lease to an owner that was replaced, hand out a version number twice, or form a new cluster over the old one.

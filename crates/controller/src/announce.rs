@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
-use cluster::{MapUpdate, NodeId, ToNode};
+use cluster::{MapUpdate, NodeId, StripeId, ToNode};
 
 use crate::sessions::MapRelation;
-use crate::{Controller, ControllerOutput};
+use crate::{Controller, ControllerOutput, SessionId};
 
 impl Controller {
     /// Sends a new map to every node at once.
@@ -33,6 +33,24 @@ impl Controller {
             node_session.answered_at = self.now;
             let keepalive = ToNode::Update(MapUpdate::Changes(Vec::new()));
             self.outputs.push_back(ControllerOutput::Send(node_session.session, keepalive));
+        }
+    }
+
+    /// Tells a node which of these `stripes` it may free its dropped pages of.
+    pub(crate) fn confirm_epochs(&mut self, session: SessionId, stripes: &[StripeId]) {
+        let Some(map) = self.store.map() else { return };
+        let confirmed_epoch = |&id: &StripeId| {
+            let stripe = map.stripes.get(usize::from(id.0)).filter(|it| !it.halted)?;
+            let has_entered = |node| {
+                let relation = self.nodes.records.get(&node).map(|it| it.map_relation(Some(map)));
+                matches!(relation, Some(MapRelation::Ours(version)) if version >= stripe.epoch)
+            };
+            let holders = stripe.placed().filter(|(_, it)| it.whole && has_entered(it.node));
+            (holders.count() >= map.code.k.into()).then_some((id, stripe.epoch))
+        };
+        let epochs = Vec::from_iter(stripes.iter().filter_map(confirmed_epoch));
+        if !epochs.is_empty() {
+            self.outputs.push_back(ControllerOutput::Send(session, ToNode::Confirmed(epochs)));
         }
     }
 

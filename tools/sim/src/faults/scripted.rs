@@ -95,6 +95,7 @@ impl ScriptedScenario {
         Self::LeaseWithoutStore,
         Self::StoreForgetsReplacement,
         Self::ForkedMap,
+        Self::ForkedMap,
         Self::ReplaceAfterHalt,
         Self::HalfCut,
         Self::HalfCut,
@@ -284,7 +285,7 @@ fn forget_replacement(owner: ActorId, whole_run: Duration, script: &mut FaultScr
 fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
     let (mut many, controllers) = (script.nodes(), script.controllers());
     script.rng.shuffle(&mut many);
-    let few = many.split_off(many.len() - script.rng.between(1, 3));
+    let few = many.split_off(many.len() - script.rng.between(1, 4));
     let (set_back_at, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
     script.now(Fault::Stall(controllers.clone(), many.clone(), set_back_at));
     script.partition(few.clone(), many.clone(), apart);

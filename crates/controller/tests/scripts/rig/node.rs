@@ -96,7 +96,10 @@ impl FakeNode {
                 self.send_to(peer, now);
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
-            ToNode::RequestMap | ToNode::HighestHeartbeat { .. } | ToNode::Time(_) => {}
+            ToNode::RequestMap
+            | ToNode::HighestHeartbeat { .. }
+            | ToNode::Time(_)
+            | ToNode::Confirmed(_) => {}
         }
     }
 
@@ -129,6 +132,7 @@ impl FakeNode {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept(),
+            dropped: Vec::new(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
