@@ -5,7 +5,8 @@
 **Cause.** A value's pieces were all joined before any limit was applied to it, and compression lets a byte stand for 88.
 
 **Fix.** The limits are applied to each piece as it is read, and the rest of a value that has passed one is skipped.
+A string is expanded only as far as shows it to be too long, and the check of a file keeps only the sizes of values.
 
-**What is left.** The bound is a constant, but not a small one: a collection of up to 1 GiB is legitimate, and so is a string of 512 MiB in a file.
+**What is left.** The bound is a constant, but not a small one: a packed collection is one string of up to 512 MiB, and staging holds one collection of up to 1 GiB.
 
-**Test.** `no_more_of_a_value_is_kept_once_it_has_passed_a_limit`.
+**Tests.** `no_more_of_a_value_is_kept_once_it_has_passed_a_limit`, `a_string_in_a_file_is_kept_only_as_far_as_shows_it_to_be_too_long`.

@@ -36,8 +36,34 @@ pub struct RdbFiles {
 }
 
 /// Takes a key that has not expired, the index of its file, and its value or why it cannot be held.
-type FileKeyVisitor<'a> =
-    &'a mut dyn FnMut(FileKey, usize, Result<Value, String>) -> anyhow::Result<()>;
+type FileKeyVisitor<'a, V> =
+    &'a mut dyn FnMut(FileKey, usize, Result<V, String>) -> anyhow::Result<()>;
+
+/// What a reading keeps of a value.
+trait Gathered: From<Value> {
+    fn add(&mut self, piece: Value);
+}
+
+impl Gathered for Value {
+    fn add(&mut self, piece: Value) {
+        self.append(piece);
+    }
+}
+
+/// A check keeps only the size, so it takes little memory whatever the file expands to.
+struct RawBytes(usize);
+
+impl From<Value> for RawBytes {
+    fn from(piece: Value) -> Self {
+        Self(piece.raw_bytes())
+    }
+}
+
+impl Gathered for RawBytes {
+    fn add(&mut self, piece: Value) {
+        self.0 += piece.raw_bytes();
+    }
+}
 
 impl RdbFiles {
     /// The file at `url`, or the `*.rdb` files of a directory, unless it has a backup too.
@@ -92,8 +118,8 @@ impl RdbFiles {
         let mut is_shared = vec![false; HashSlot::COUNT.into()];
         let libraries = self.read("Checking", &mut |key, file, value| {
             match value {
-                Ok(value) => {
-                    (keys, raw_bytes) = (keys + 1, raw_bytes + key.name.len() + value.raw_bytes());
+                Ok(RawBytes(bytes)) => {
+                    (keys, raw_bytes) = (keys + 1, raw_bytes + key.name.len() + bytes);
                     let slot = slot_index(&key);
                     is_shared[slot] |= *first_file_of[slot].get_or_insert(file) != file;
                 }
@@ -131,7 +157,7 @@ impl RdbFiles {
     /// The masters of a cluster have no slot in common, so only other files need this reading.
     fn check_keys_differ(&self, is_shared: &[bool]) -> anyhow::Result<()> {
         let mut file_of = HashMap::new();
-        let libraries = self.read("Comparing", &mut |key, file, value| {
+        let libraries = self.read::<RawBytes>("Comparing", &mut |key, file, value| {
             if value.is_ok()
                 && is_shared[slot_index(&key)]
                 && let Some(other) = file_of.insert(XxHash3_128::oneshot(&key.name), file)
@@ -167,14 +193,14 @@ impl RdbFiles {
             return Ok(());
         }
         let mut writer = self.staged.writer(store, RUN_BYTES);
-        self.read("Sorting", &mut |key, _, value| {
+        self.read::<Value>("Sorting", &mut |key, _, value| {
             Ok(value.map_or(Ok(()), |value| writer.push(&key.name, &value, key.expires_at_ms))?)
         })?;
         Ok(writer.finish()?)
     }
 
     /// Reads every file from its start. Returns how many libraries of functions they have.
-    fn read(&self, work: &str, visit: FileKeyVisitor<'_>) -> anyhow::Result<u64> {
+    fn read<V: Gathered>(&self, work: &str, visit: FileKeyVisitor<'_, V>) -> anyhow::Result<u64> {
         let bar = progress::bar(work, "{bytes}/{total_bytes}")?;
         bar.set_length(self.size_bytes);
         let (now_ms, mut libraries) = (runtime::clock::now().unix_us / 1000, 0);
@@ -218,14 +244,14 @@ fn slot_index(key: &FileKey) -> usize {
 /// The value, or why it cannot be held. An empty collection gives neither, as Redis drops it too.
 ///
 /// A few bytes of a file can expand without bound, so no piece is taken after one that passes a limit.
-fn storable(
+fn storable<V: Gathered>(
     key: &FileKey,
     mut next_piece: impl FnMut() -> Result<Option<Value>, RdbError>,
-) -> Result<Option<Result<Value, String>>, RdbError> {
+) -> Result<Option<Result<V, String>>, RdbError> {
     if let Some(name) = key.unsupported_type {
         return Ok(Some(Err(format!("holding a {name}"))));
     }
-    let (mut value, mut size_bytes) = (None::<Value>, 0);
+    let (mut value, mut size_bytes) = (None::<V>, 0);
     while let Some(piece) = next_piece()? {
         size_bytes += piece.raw_bytes() + 64 * piece.member_count();
         let reason = match piece.exceeded_limit(&key.name) {
@@ -237,8 +263,8 @@ fn storable(
         };
         match (reason, &mut value) {
             (Some(reason), _) => return Ok(Some(Err(reason.to_owned()))),
-            (None, Some(value)) => value.append(piece),
-            (None, None) => value = Some(piece),
+            (None, Some(value)) => value.add(piece),
+            (None, None) => value = Some(piece.into()),
         }
     }
     Ok(value.map(Ok))
@@ -261,7 +287,9 @@ mod tests {
                 assert!(pieces <= most_pieces, "it went on reading");
                 Ok(Some(Value::Set(vec![vec![0; member_bytes]])))
             };
-            assert!(storable(&key, endless).unwrap().unwrap().unwrap_err().contains(reason));
+            assert!(
+                storable::<Value>(&key, endless).unwrap().unwrap().unwrap_err().contains(reason)
+            );
         }
     }
 }

@@ -35,7 +35,7 @@ impl ValueDecoder {
             }
             Encoding::Packed(container, layout) => {
                 read_earliest_expiry(layout)?;
-                Self::Packed { layout, items: PackedItems::new(container, input.string()?)? }
+                Self::Packed { layout, items: PackedItems::new(container, input.container()?)? }
             }
             Encoding::Unsupported(it) => return Err(RdbError::UnsupportedType(it.type_name())),
         })

@@ -8,7 +8,7 @@
 
 use std::io::{self, BufRead, Write};
 
-use keyspace::Value;
+use keyspace::{MAX_VALUE_BYTES, Value};
 
 use crate::checksum::Checksummed;
 use crate::decode::ValueDecoder;
@@ -50,6 +50,8 @@ pub struct FileKey {
 
 /// Reads the keys of a file in order. The checksum is at the end, so a caller that must not act on a
 /// damaged file reads it through first.
+///
+/// A string that is too long for any lane is cut to one byte over that limit, so it is still too long.
 pub struct FileReader<R> {
     input: Input<Checksummed<R>>,
     dialect: Dialect,
@@ -62,7 +64,8 @@ pub struct FileReader<R> {
 impl<R: BufRead> FileReader<R> {
     /// Reads the file's header.
     pub fn new(source: R) -> RdbResult<Self> {
-        let mut input = Input::new(Checksummed::new(source), MAX_STRING_BYTES);
+        let mut input = Input::new(Checksummed::new(source), MAX_STRING_BYTES)
+            .keeping_at_most(MAX_VALUE_BYTES + 1);
         let header: [u8; 9] = input.array()?;
         let digits = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
         let version = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());

@@ -20,16 +20,23 @@ pub struct Input<R> {
     max_string_bytes: usize,
     /// What the compressed strings that are yet to come may expand to, in all.
     expandable_bytes: usize,
+    /// How much of a string [`Self::string`] gives.
+    kept_bytes: usize,
 }
 
 impl<R: Read> Input<R> {
     pub fn new(source: R, max_string_bytes: usize) -> Self {
-        Self { source, max_string_bytes, expandable_bytes: usize::MAX }
+        Self { source, max_string_bytes, expandable_bytes: usize::MAX, kept_bytes: usize::MAX }
     }
 
     /// Bounds the time that expanding takes, which the length of the input hardly does.
     pub fn expanding_to_at_most(self, expandable_bytes: usize) -> Self {
         Self { expandable_bytes, ..self }
+    }
+
+    /// Has longer strings cut short, so that they take no memory.
+    pub fn keeping_at_most(self, kept_bytes: usize) -> Self {
+        Self { kept_bytes, ..self }
     }
 
     pub fn array<const N: usize>(&mut self) -> RdbResult<[u8; N]> {
@@ -53,6 +60,15 @@ impl<R: Read> Input<R> {
     }
 
     pub fn string(&mut self) -> RdbResult<Vec<u8>> {
+        self.start_of_string(self.kept_bytes)
+    }
+
+    /// A string that holds a whole collection.
+    pub fn container(&mut self) -> RdbResult<Vec<u8>> {
+        self.start_of_string(usize::MAX)
+    }
+
+    fn start_of_string(&mut self, kept_bytes: usize) -> RdbResult<Vec<u8>> {
         let integer: i32 = match self.byte()? {
             0xc0 => i8::from_le_bytes(self.array()?).into(),
             0xc1 => i16::from_le_bytes(self.array()?).into(),
@@ -63,10 +79,17 @@ impl<R: Read> Input<R> {
                 let left = self.expandable_bytes.checked_sub(length);
                 self.expandable_bytes =
                     left.ok_or(RdbError::StringTooLong(self.max_string_bytes))?;
-                return lzf::expand(&self.bytes(compressed_length)?, length)
+                return lzf::expand(&self.bytes(compressed_length)?, length, kept_bytes)
                     .ok_or(RdbError::Malformed("a compressed string does not expand"));
             }
-            first => return self.finish_length(first).and_then(|length| self.bytes(length)),
+            first => {
+                let length = self.finish_length(first).and_then(|it| self.checked_length(it))?;
+                let start = self.bytes(length.min(kept_bytes) as u64)?;
+                if length > kept_bytes {
+                    self.skip_bytes((length - kept_bytes) as u64)?;
+                }
+                return Ok(start);
+            }
         };
         Ok(integer.to_string().into_bytes())
     }

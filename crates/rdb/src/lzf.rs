@@ -6,8 +6,9 @@
 //! 111DDDDD LLLLLLLL DDDDDDDD    repeat L + 9 bytes from D + 1 back
 //! ```
 
-/// Returns `None` unless `compressed` expands to exactly `length` bytes.
-pub fn expand(mut compressed: &[u8], length: usize) -> Option<Vec<u8>> {
+/// Returns `None` unless `compressed` expands to exactly `length` bytes. If that is over `kept_bytes`, it
+/// gives only so many, and does not look at the rest.
+pub fn expand(mut compressed: &[u8], length: usize, kept_bytes: usize) -> Option<Vec<u8>> {
     let mut out = Vec::new();
     let next_byte = |bytes: &mut &[u8]| bytes.split_off_first().map(|byte| usize::from(*byte));
     while let Some(control) = next_byte(&mut compressed) {
@@ -25,6 +26,10 @@ pub fn expand(mut compressed: &[u8], length: usize) -> Option<Vec<u8>> {
         }
         if out.len() > length {
             return None;
+        }
+        if out.len() > kept_bytes {
+            out.truncate(kept_bytes);
+            return Some(out);
         }
     }
     (out.len() == length).then_some(out)

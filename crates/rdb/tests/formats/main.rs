@@ -127,6 +127,22 @@ fn a_string_cannot_expand_beyond_the_limit() {
 }
 
 #[test]
+fn a_string_in_a_file_is_kept_only_as_far_as_shows_it_to_be_too_long() {
+    let length = |bytes: usize| [&[0x80][..], &(bytes as u32).to_be_bytes()].concat();
+    let (runs, most) = (20_000, keyspace::MAX_VALUE_BYTES);
+    let packed = [&b"\0a"[..], &b"\xe0\xff\0".repeat(runs)].concat();
+    let compressed = [vec![0xc3], length(packed.len()), length(1 + 264 * runs), packed].concat();
+    let plain = |bytes| [length(bytes), vec![b'a'; bytes]].concat();
+    for (string, kept) in [(compressed, most + 1), (plain(3 * most), most + 1), (plain(most), most)]
+    {
+        let file = [&b"REDIS0009\0\x01k"[..], &string, b"\0\x01l\x01v\xff", &[0; 8]].concat();
+        let keys = read_file(&file).unwrap();
+        assert!(keys["k"].0 == Ok(Value::String(vec![b'a'; kept])));
+        assert_eq!(keys["l"].0, Ok(Value::String(text("v"))));
+    }
+}
+
+#[test]
 fn the_limit_is_on_all_the_compressed_strings_of_a_payload() {
     let string = [&[0xc3, 5, 0x41, 0x09, 0, b'x'][..], &[0xe0, 0xff, 0]].concat();
     let payload = any_input::sealed(&[&[4, 1], &string[..], &string].concat(), 9);
