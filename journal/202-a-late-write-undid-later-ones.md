@@ -7,20 +7,24 @@ delayed ones after a drain was cancelled.
 **Cause.** A connection outlived its lanes' absence, and nothing in a request tells its age.
 
 **Fix.** A request is younger than its connection, and no more is known. So a node stamps each connection, and each arrival of a data lane (`node/src/ownership.rs`).
-A connection that is still in the listen queue, a handshake or a login gets the stamp of when the queue was last seen empty. A write is refused if its connection is older than:
+A connection that is still in the listen queue, a handshake or a login gets the stamp of when the queue was last seen empty.
+If the kernel had to answer its SYN again, it gets the stamp from before the first answer, since its request may have been held up with the last ACK. A write is refused if its connection is older than:
 
 - the lane's return, however it left, and even if the connection was made after it had left, by a client with an old map;
 - an absence of the node: a map that does not list it as up, or a pause of 2 s. That covers a halt, and a pause that no controller saw;
-- the first arrival of the lane, if the client has hung up. No map sent that lane's requests here before, and every heir has old connections that must go on working.
+- the first arrival of the lane, if the client has hung up. No map sent that lane's requests here before, and every heir has old connections that must go on working;
+- that arrival, and the last map that listed an earlier process at the node's address. A node that was restarted empty cannot know which lanes its clients still expect there.
 
 The refusal is `MOVED` to the same node, which then answers what it has received and closes. Stock clients follow that by themselves. Reads go on until then.
 `ASK` would have proved a request recent with no new connection, but only for clients that send `ASKING` on the same one.
 
 **Cost.** Each older connection that writes to a lane that has come back is made again, once for each batch of lanes. Requests that it had on the way at that moment get no answer.
-A request on an older connection costs one more look-up.
+A request on an older connection costs one more look-up, and each accept one more system call.
 
 **What no node can know.** A request that is delayed while its lane stays, or on its way to a node that never had the lane, looks like any other, as in Redis.
-So does one on a connection whose handshake's last packet was delayed too. Only the client can end those, by closing with a reset after a timeout, which develop.md now says.
+So does one whose handshake was held up while the kernel was answering with SYN cookies, which keep no count. Only the client can end those, by closing with a reset after a timeout, which develop.md now says.
 
 **Tests.** `tools/sim/src/late_requests.rs` has a script for each way. The simulator's checker now orders a write before any that a later owner has saved, the scenario `LateRequests` delays
-requests past a return, and the rule `refuse-late-writes` is planted. `a_connection_in_the_listen_queue_keeps_the_stamp_from_before_it` covers the real port.
+requests past a return, and the rule `refuse-late-writes` is planted. `a_connection_in_the_listen_queue_keeps_the_stamp_from_before_it` and `a_connection_whose_handshake_was_held_up_keeps_the_stamp_from_before_it` cover the real port.
+The checker excuses only a write whose expiry had passed by its answer. That is answered only if it changes nothing: `a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing`.
+`known_bug_a_write_that_the_network_has_delayed_undoes_nothing_while_its_lane_stays` shows what is left.

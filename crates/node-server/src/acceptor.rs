@@ -1,7 +1,10 @@
 //! Accepts connections at a listening port, and backs off after errors.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use auth::ACCEPT_RETRY;
 use cluster::MonoTime;
@@ -12,6 +15,8 @@ use runtime::logging::LogThrottle;
 
 /// Above the length of any listen queue, which the kernel's `somaxconn` bounds.
 const MAX_QUEUED_CONNECTIONS: usize = 1 << 16;
+/// By default the kernel gives up on a handshake after it has answered its SYN again five times.
+const MAX_RESENDS: u32 = 6;
 
 /// A listening port. It gives each connection the last `Stamp` that is known to be no younger.
 pub struct Acceptor<Stamp> {
@@ -23,6 +28,10 @@ pub struct Acceptor<Stamp> {
     /// A later stamp, and how many more connections may be older than it. A queue that is never found
     /// empty would otherwise keep its stamp for ever.
     next_stamp: Option<(Stamp, usize)>,
+    /// Every connection in the queue has ended its handshake since this time.
+    emptied_at: MonoTime,
+    /// The stamps before `stamp` that a handshake may have outlasted, each with the time at which it ended.
+    earlier_stamps: VecDeque<(Stamp, MonoTime)>,
     log_throttle: LogThrottle,
 }
 
@@ -31,8 +40,16 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
     pub fn new(listener: std::net::TcpListener, poll: &Registry, token: Token) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         poll.register(&mut listener, token, Interest::READABLE)?;
-        let (stamp, log_throttle) = Default::default();
-        Ok(Self { listener, due: None, stamp, next_stamp: None, log_throttle })
+        let (stamp, next_stamp, emptied_at, earlier_stamps, log_throttle) = Default::default();
+        Ok(Self {
+            listener,
+            due: None,
+            stamp,
+            next_stamp,
+            emptied_at,
+            earlier_stamps,
+            log_throttle,
+        })
     }
 
     /// Records that connections are waiting.
@@ -71,15 +88,16 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
         match outcome {
             Ok((socket, from)) => {
                 match &mut self.next_stamp {
-                    Some((_, 0)) => self.take_next_stamp(),
+                    Some((_, 0)) => self.take_next_stamp(now),
                     Some((_, older)) => *older -= 1,
                     None => {}
                 }
-                return Some((socket, from, self.stamp));
+                let resends = tcp_info(&socket).map_or(0, |info| info.tcpi_total_retrans);
+                return Some((socket, from, self.stamp_after(resends)));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                self.due = None;
-                self.take_next_stamp();
+                (self.due, self.emptied_at) = (None, now);
+                self.take_next_stamp(now);
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -92,8 +110,43 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
         None
     }
 
-    fn take_next_stamp(&mut self) {
-        self.stamp = self.next_stamp.take().map_or(self.stamp, |(stamp, _)| stamp);
+    fn take_next_stamp(&mut self, now: MonoTime) {
+        let Some((stamp, _)) = self.next_stamp.take() else { return };
+        let is_needed = |ended| self.emptied_at - ended <= longest_handshake(MAX_RESENDS);
+        while self.earlier_stamps.front().is_some_and(|&(_, ended)| !is_needed(ended)) {
+            self.earlier_stamps.pop_front();
+        }
+        self.earlier_stamps.push_back((std::mem::replace(&mut self.stamp, stamp), now));
+    }
+
+    /// The stamp of a connection whose SYN had to be answered again so many times. Its client may have taken
+    /// it for open since the first answer, and sent a request that was held up with the last ACK.
+    fn stamp_after(&self, resends: u32) -> Stamp {
+        if resends == 0 {
+            return self.stamp;
+        }
+        let longest = longest_handshake(resends.min(MAX_RESENDS));
+        let rank = self.earlier_stamps.partition_point(|it| self.emptied_at - it.1 > longest);
+        self.earlier_stamps.get(rank).map_or(self.stamp, |&(stamp, _)| stamp)
+    }
+}
+
+/// The kernel waits a second before it answers again, and twice as long each time after that.
+fn longest_handshake(resends: u32) -> Duration {
+    Duration::from_secs(3 << resends)
+}
+
+#[allow(unsafe_code)]
+fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
+    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
+    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let start = info.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
+    unsafe {
+        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
+            0 => Ok(info.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 
@@ -122,6 +175,35 @@ mod tests {
         acceptor.handle_stamp(2);
         assert!(acceptor.deadline().is_some() && acceptor.accept(|_| false).is_none());
         assert_eq!(stamp_of_next_client(&mut acceptor, 2)?, [2]);
+        Ok(())
+    }
+
+    #[test]
+    fn a_connection_whose_handshake_was_held_up_keeps_the_stamp_from_before_it() -> io::Result<()> {
+        let (mut poll, listener) = (mio::Poll::new()?, std::net::TcpListener::bind("127.0.0.1:0")?);
+        listener.set_nonblocking(true)?;
+        // Loads the segment's flags, and drops it unless it has SYN or PSH. So a bare ACK is lost.
+        let filter = [(0x30, 0, 13), (0x45, 1, 0x0a), (0x06, 0, u32::MAX), (0x06, 0, 0)];
+        let filter = filter.map(|(code, skip, word)| socket2::SockFilter::new(code, 0, skip, word));
+        socket2::SockRef::from(&listener).attach_filter(&filter)?;
+        let mut client = std::net::TcpStream::connect(listener.local_addr()?)?;
+        let mut acceptor = Acceptor::new(listener, poll.registry(), Token(0))?;
+        acceptor.handle_stamp(1);
+        assert!(acceptor.accept(|_| false).is_none());
+
+        // The kernel answers the SYN again after a second, and the client counts that answer.
+        let segments = |client: &std::net::TcpStream| tcp_info(client).map(|it| it.tcpi_segs_in);
+        while segments(&client)? < 2 {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        io::Write::write_all(&mut client, b"a late request")?;
+        poll.poll(&mut mio::Events::with_capacity(1), None)?;
+        acceptor.handle_event();
+        assert_eq!(acceptor.accept(|_| false).map(|(_, _, stamp)| stamp), Some(0));
+
+        // On a slow path every handshake is like that, so an old stamp must not last.
+        acceptor.emptied_at = acceptor.emptied_at + Duration::from_secs(10);
+        assert_eq!([0, 1, 5].map(|resends| acceptor.stamp_after(resends)), [1, 1, 0]);
         Ok(())
     }
 }

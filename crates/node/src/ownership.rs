@@ -6,11 +6,12 @@
 //! connection. So a connection may not write to a lane that has come back since it was made.
 //!
 //! A lane that is here for the first time is different. Every heir has old connections, and no client had a
-//! map that sent that lane's requests here. Those are refused only if the client has hung up.
+//! map that sent that lane's requests here. Those are refused only if the client has hung up, or if they
+//! may have been meant for an earlier process at this address, whose lanes this one cannot know.
 
 use std::time::Duration;
 
-use cluster::{ClusterMap, Holder, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId};
+use cluster::{ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId};
 use probes::{Rule, follows_rule};
 
 /// A moment in the order of a node's changes of ownership. A connection has the stamp that was the latest
@@ -24,6 +25,9 @@ pub struct OwnershipLog {
     /// When the node was last paused for long, or found to be away. Its clients may have given up on any lane.
     absence: OwnershipStamp,
     is_up: bool,
+    /// Whether the map lists an earlier process at this node's address, and the stamp from which it has not.
+    has_predecessor: bool,
+    succession: OwnershipStamp,
     /// Every data lane of the cluster, by stripe and then by place.
     lanes: Vec<LaneRecord>,
     lanes_per_stripe: usize,
@@ -48,7 +52,11 @@ enum Tenure {
     Never,
     /// An earlier process at this node's address has the lane.
     Predecessor,
-    First(OwnershipStamp),
+    First {
+        since: OwnershipStamp,
+        /// An older connection may have been made for a predecessor that had the lane.
+        succession: OwnershipStamp,
+    },
     Left,
     Returned(OwnershipStamp),
 }
@@ -72,6 +80,13 @@ impl OwnershipLog {
         let known = self.known.replace(map.version());
         let has_missed_none = known.is_some_and(|it| map.history.between(it).is_empty());
         let stamp = OwnershipStamp(self.latest.0 + 1);
+        let has_predecessor = map
+            .members
+            .iter()
+            .any(|(&node, it)| node != id && it.profile.client_address == address);
+        if std::mem::replace(&mut self.has_predecessor, has_predecessor) || has_predecessor {
+            (self.succession, self.latest) = (stamp, stamp);
+        }
         self.lanes_per_stripe = map.code.k.into();
         self.lanes.resize(map.stripes.len() * self.lanes_per_stripe, LaneRecord::default());
 
@@ -97,10 +112,13 @@ impl OwnershipLog {
                 None => holder.incarnation != map.history.first(),
             };
             if !has_stayed {
-                record.tenure = record.tenure.after(holder, lane, map, id, address, stamp);
-                if holder.node == id {
+                record.tenure = if holder.node == id {
                     self.latest = stamp;
-                }
+                    record.tenure.after_arrival(lane, map, stamp, self.succession)
+                } else {
+                    let is_here = map.members[&holder.node].profile.client_address == address;
+                    record.tenure.after_move(is_here)
+                };
             }
         }
         if has_moved {
@@ -121,7 +139,9 @@ impl OwnershipLog {
         connected < self.absence
             || match self.lanes.get(index).map(|it| it.tenure) {
                 Some(Tenure::Returned(since)) => connected < since,
-                Some(Tenure::First(since)) => has_hung_up && connected < since,
+                Some(Tenure::First { since, succession }) => {
+                    connected < if has_hung_up { since } else { succession }
+                }
                 _ => false,
             }
     }
@@ -137,27 +157,29 @@ impl OwnershipLog {
 }
 
 impl Tenure {
-    /// The tenure of the node `id` once `holder` has become the lane's owner.
-    fn after(
+    /// The tenure once this node has become the lane's owner.
+    fn after_arrival(
         self,
-        holder: Holder,
         lane: LaneId,
         map: &ClusterMap,
-        id: NodeId,
-        address: &str,
-        stamp: OwnershipStamp,
+        since: OwnershipStamp,
+        succession: OwnershipStamp,
     ) -> Self {
-        let is_new_here = matches!(self, Self::Never | Self::Predecessor);
-        if holder.node == id {
-            let has_had_heirs = holder.has_returned()
-                && map.stripe(lane.stripe).layers_of(lane.place).nth(1).is_some();
-            let is_first = is_new_here && !has_had_heirs;
-            return if is_first { Self::First(stamp) } else { Self::Returned(stamp) };
-        }
+        let has_had_heirs = map.owner(lane).has_returned()
+            && map.stripe(lane.stripe).layers_of(lane.place).nth(1).is_some();
         match self {
-            _ if is_new_here && map.members[&holder.node].profile.client_address == address => {
-                Self::Predecessor
-            }
+            _ if has_had_heirs => Self::Returned(since),
+            Self::Never => Self::First { since, succession },
+            // It has never left this address.
+            Self::Predecessor => Self::First { since, succession: OwnershipStamp::default() },
+            _ => Self::Returned(since),
+        }
+    }
+
+    /// The tenure once another node has become the lane's owner, which may be one at this address.
+    fn after_move(self, is_at_this_address: bool) -> Self {
+        match self {
+            Self::Never | Self::Predecessor if is_at_this_address => Self::Predecessor,
             Self::Never => Self::Never,
             _ => Self::Left,
         }

@@ -8,7 +8,7 @@ use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
-use crate::network::SocketId;
+use crate::network::{MachineState, SocketId};
 use crate::regressions::cluster;
 use crate::time::millis;
 use crate::world::World;
@@ -173,6 +173,29 @@ fn a_connection_that_is_older_than_a_return_is_read_from_and_then_sent_to_connec
 }
 
 #[test]
+fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing() {
+    let mut world = idle_cluster(5);
+    let home = owner_in(&world.map());
+    let sockets = [0; 4].map(|_| connect(&mut world, LATE_CLIENT, home));
+    drain(&mut world, home);
+    move_home(&mut world, home);
+    let payload = rdb::dump(&rdb::Value::String(b"late".into()));
+    let mut restore = Vec::new();
+    let words = [&b"RESTORE"[..], KEY.as_bytes(), b"1", &payload, b"REPLACE", b"ABSTTL"];
+    encode_request(&mut restore, &words);
+    let set = encode(&[&["SET", KEY, "late", "PXAT", "1"]]);
+    for (request, sockets) in [set, restore].iter().zip(sockets.chunks(2)) {
+        ask_owner(&mut world, &["DEL", KEY]);
+        send(&mut world, sockets[0], request);
+        assert_eq!(receive(&mut world, sockets[0]).0, "+OK\r\n");
+        write_again(&mut world);
+        send(&mut world, sockets[1], request);
+        assert!(receive(&mut world, sockets[1]).0.starts_with("-MOVED"));
+        assert_nothing_is_undone(&mut world);
+    }
+}
+
+#[test]
 fn a_lane_that_is_new_to_a_node_takes_writes_from_old_connections_unless_they_have_hung_up() {
     let mut world = idle_cluster(5);
     let holders = [0, 1, 2, 3].map(|place| world.holder(place));
@@ -197,6 +220,37 @@ fn a_late_write_undoes_nothing_after_a_long_pause_that_no_controller_saw() {
     let controllers = (0..world.scenario.controllers).map(ActorId::Controller);
     world.inject(Fault::Pause(controllers.chain([owner]).collect(), millis(2500)));
     wait(&mut world, 3000);
+    write_again(&mut world);
+    assert_nothing_is_undone(&mut world);
+}
+
+#[test]
+fn a_late_write_undoes_nothing_once_its_lane_is_back_at_an_address_that_was_restarted_empty() {
+    let mut world = idle_cluster(5);
+    slow_repairs(&mut world);
+    let home = owner_in(&world.map());
+    world.inject(Fault::End(home, MachineState::Stopped));
+    await_owner(&mut world, |it| it != home);
+    world.inject(Fault::Start(home));
+    wait(&mut world, 500);
+    send_late_writes(&mut world, home);
+    write_again(&mut world);
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 << 20 }).unwrap();
+    let heir = owner_in(&world.map());
+    drain(&mut world, heir);
+    assert_eq!(owner_in(&world.map()), home);
+    assert_nothing_is_undone(&mut world);
+}
+
+/// Nothing tells this request from one that was sent just now, in Redis either (journal/202).
+#[test]
+#[should_panic(expected = "delayed")]
+fn known_bug_a_write_that_the_network_has_delayed_undoes_nothing_while_its_lane_stays() {
+    let mut world = idle_cluster(5);
+    let owner = owner_in(&world.map());
+    let socket = connect(&mut world, LATE_CLIENT, owner);
+    world.network.hold(LATE_CLIENT, owner);
+    send(&mut world, socket, &encode(&[&["SET", KEY, "delayed"]]));
     write_again(&mut world);
     assert_nothing_is_undone(&mut world);
 }

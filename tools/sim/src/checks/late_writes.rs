@@ -3,20 +3,28 @@
 //! The clients' histories alone show that a lane has been away: its node had answered on a connection, and
 //! another node then saved a write.
 
+use std::time::Duration;
+
 use super::linearizable::{CallOutcome, RecordedCall};
 use super::model::Op;
 use crate::actor::ActorId;
 
 /// The calls that prove the lane to have left since the connection of `calls[index]` was made. The call may
 /// not take effect after any of them. `node_of` gives the other end of a connection. Each write must give
-/// the key a new value, or it may have changed nothing.
+/// the key a new value, or it may have changed nothing. So may one whose expiry had passed by its answer, on a
+/// clock that is wrong by `skew`.
 pub fn later_owners_writes(
     calls: &[RecordedCall],
     index: usize,
+    skew: Duration,
     node_of: impl Fn(usize) -> Option<ActorId>,
 ) -> Vec<usize> {
     let own = calls[index].connection;
-    if !matches!(calls[index].op, Op::Set(..) | Op::Swap(_)) {
+    let is_write = match (&calls[index].op, &calls[index].outcome) {
+        (Op::Set(_, Some(expiry)), CallOutcome::Answered(_, at)) => *expiry > *at + skew,
+        (op, _) => matches!(op, Op::Set(..) | Op::Swap(_)),
+    };
+    if !is_write {
         return Vec::new();
     }
     let first_answer = calls[..index].iter().find_map(|call| match call.outcome {
