@@ -8,6 +8,7 @@
 
 - A cursor carries the node's count of moves, in nine spare bits. So a `SCAN` fails on any connection of a pool, and after any wait. A `KEYS` or a flush fails if a lane moves while it runs.
 - For 1 s after a move, no sweep begins. For 15 s, a node fails the first of each kind from each host, and from each older connection. The next succeeds.
+- After any time, it fails the first on a connection that has been idle since the move, if the last map that it gave there lacks a master. A busy client would have been redirected.
 
 Every node does this, not only the one that lost the lane. So a round may take any time, as long as its client is never idle for 15 s between two masters.
 
@@ -15,7 +16,13 @@ Every node does this, not only the one that lost the lane. So a round may take a
 refuse in a cluster that has been calm for any length of time. Making one node's flush empty the whole cluster would delete keys that nobody asked it to. So the bound stays, and develop.md gives it.
 For the same reason, two clients on one host that both connect after a move share one warning.
 
+|rejected|why|
+|---|---|
+|Warn every older connection, with no limit on time|A calm cluster would give an error for each idle connection of a pool.|
+|Warn a host whose last map from this node lacks a master|Clients refresh from any node. One that stops at its first error would need a try for each, for ever.|
+
 **Cost.** Sweeps fail for 1 s after a move, and once more at each node within 15 s. A scan cannot end while lanes keep moving, as in a long drain.
 
 **Tests.** `after_a_move_each_hosts_next_sweep_fails_on_any_connection_and_the_one_after_succeeds` and the four after it, and `a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection`.
-`known_bug_a_client_that_idles_for_long_between_two_masters_is_told_of_a_move` shows what is left.
+`an_idle_client_whose_map_lacks_a_master_is_told_however_long_ago_that_one_came` covers the third rule.
+`known_bug_a_client_that_idles_for_long_between_two_masters_is_told_of_a_move` and `known_bug_each_of_two_clients_that_connect_from_one_host_is_told_of_a_move` show what is left.

@@ -2,11 +2,14 @@
 //!
 //! After a failover every client asks at once, so each reply is encoded once for each map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use cluster::{ClusterId, ClusterMap, HashSlot, LaneRoute, MapVersion, MemberState, NodeId};
 use resp::{ReplyWriter, RespVersion};
+use rustc_hash::FxBuildHasher;
 
 /// The `CLUSTER` subcommands whose replies are cached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,8 +19,14 @@ pub enum TopologyReply {
     Nodes,
 }
 
+/// The hashes of the addresses of the nodes that have slots.
+pub type MasterAddresses = Arc<BTreeSet<u64>>;
+
 #[derive(Default)]
 pub struct TopologyCache {
+    /// The same set for as long as it stays true, since connections keep it.
+    addresses: MasterAddresses,
+    addresses_valid_for: Option<(ClusterId, MapVersion)>,
     valid_for: Option<(ClusterId, MapVersion, NodeId)>,
     replies: Vec<(TopologyReply, RespVersion, Vec<u8>)>,
 }
@@ -32,6 +41,18 @@ pub struct MasterNode<'a> {
 }
 
 impl TopologyCache {
+    pub fn addresses(&mut self, map: &ClusterMap) -> &MasterAddresses {
+        let valid_for = (map.cluster, map.version());
+        if self.addresses_valid_for.replace(valid_for) != Some(valid_for) {
+            let serving = masters(map).into_iter().filter(|master| !master.ranges.is_empty());
+            let addresses = serving.map(|it| FxBuildHasher.hash_one((it.host, it.port))).collect();
+            if addresses != *self.addresses {
+                self.addresses = Arc::new(addresses);
+            }
+        }
+        &self.addresses
+    }
+
     pub fn write(
         &mut self,
         view: TopologyReply,
@@ -41,7 +62,7 @@ impl TopologyCache {
     ) {
         let valid_for = map.map(|map| (map.cluster, map.version(), myself));
         if valid_for.is_none() || valid_for != self.valid_for {
-            *self = Self { valid_for, replies: Vec::new() };
+            (self.valid_for, self.replies) = (valid_for, Vec::new());
         }
         let protocol = reply.protocol;
         let known = self.replies.iter().position(|known| (known.0, known.1) == (view, protocol));

@@ -10,6 +10,7 @@ use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::scan_progress::ScanProgress;
 use crate::sweep_guard::SweepWarnings;
+use crate::topology::MasterAddresses;
 use crate::watch::SessionWatches;
 
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub struct ClientSession {
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
     pub sweep_warnings: SweepWarnings,
+    /// The nodes with slots in the last map that the connection was given.
+    pub shown_masters: Option<MasterAddresses>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
     /// Advanced when a request has been answered. It seeds the next one's random numbers.
@@ -35,6 +38,8 @@ pub struct ClientSession {
     pub recent_runs: RecentRuns,
     pub latest_command: &'static str,
     pub latest_us: u64,
+    /// When the request before the latest came.
+    pub previous_us: u64,
     pub opened_us: u64,
     pub address: String,
     pub name: String,

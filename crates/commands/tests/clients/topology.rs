@@ -254,6 +254,63 @@ fn a_node_that_is_away_gives_no_list_of_nodes_without_itself() {
     assert_contains(clients.ask("cluster slots"), "10.0.0.2");
 }
 
+#[test]
+fn a_node_that_was_restarted_empty_answers_for_none_of_the_lanes_of_its_address() {
+    let mut clients = TestClients::new();
+    (0..4).for_each(|lane| give_away(&mut clients, lane, NodeId(2)));
+    change_map(&mut clients, |map| {
+        map.members.get_mut(&NodeId(2)).unwrap().profile.client_address = "10.0.0.1:7000".into();
+    });
+    let sweeps = ["flushall", "scan 0", "keys *", "dbsize"];
+    for request in sweeps.iter().chain(&["randomkey", "cluster countkeysinslot 0"]) {
+        assert_contains(clients.ask(request), "TRYAGAIN");
+    }
+
+    // Another node is shown the lost slots, and a client with an older map may not know that one.
+    change_map(&mut clients, |map| {
+        map.stripes.iter_mut().for_each(|stripe| stripe.halted = true);
+        map.members.get_mut(&NodeId(2)).unwrap().state = MemberState::Silent;
+        map.members.insert(NodeId(0), map.members[&NodeId(3)].clone());
+    });
+    sweeps.iter().for_each(|request| assert_contains(clients.ask(request), "CLUSTERDOWN"));
+}
+
+#[test]
+fn an_idle_client_whose_map_lacks_a_master_is_told_however_long_ago_that_one_came() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    for (request, error) in SWEEPS {
+        // What the client asks after the move, the lane's new owner, and whether the sweep must fail.
+        for (since, owner, fails) in [
+            (None, 3, true),
+            (None, 2, false),
+            (Some("cluster slots"), 3, false),
+            (Some("ping"), 3, false),
+        ] {
+            let mut clients = filled(100);
+            give_away(&mut clients, 0, NodeId(2));
+            clients.ask("cluster slots; ping");
+            give_away(&mut clients, 1, NodeId(owner));
+            note_move(&mut clients, HOUR, true);
+            clients.host.unix_us += 2 * HOUR.as_micros() as u64;
+            since.map(|since| clients.ask(since));
+            assert_eq!(clients.ask(request).starts_with(error), fails, "{request}, {since:?}");
+            assert!(!clients.ask(request).starts_with(error));
+        }
+    }
+}
+
+/// The second client's request is the same as the first one's next try (journal/215).
+#[test]
+#[should_panic(expected = "UNCERTAIN")]
+fn known_bug_each_of_two_clients_that_connect_from_one_host_is_told_of_a_move() {
+    let mut clients = filled(100);
+    note_move(&mut clients, SWEEP_BLACKOUT, false);
+    reconnect(&mut clients, "10.1.1.1:50");
+    clients.ask("flushall");
+    reconnect(&mut clients, "10.1.1.1:51");
+    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+}
+
 /// Its request is the same as that of a client which begins in a calm cluster (journal/215).
 #[test]
 #[should_panic(expected = "UNCERTAIN")]
