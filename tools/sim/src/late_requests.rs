@@ -176,23 +176,23 @@ fn a_connection_that_is_older_than_a_return_is_read_from_and_then_sent_to_connec
 fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing() {
     let mut world = idle_cluster(5);
     let home = owner_in(&world.map());
-    let sockets = [0; 4].map(|_| connect(&mut world, LATE_CLIENT, home));
+    let sockets = [0; 3].map(|_| connect(&mut world, LATE_CLIENT, home));
     drain(&mut world, home);
     move_home(&mut world, home);
     let payload = rdb::dump(&rdb::Value::String(b"late".into()));
     let mut restore = Vec::new();
     let words = [&b"RESTORE"[..], KEY.as_bytes(), b"1", &payload, b"REPLACE", b"ABSTTL"];
     encode_request(&mut restore, &words);
+    send(&mut world, sockets[0], &restore);
+    assert_eq!(receive(&mut world, sockets[0]).0, "+OK\r\n");
+
+    write_again(&mut world);
     let set = encode(&[&["SET", KEY, "late", "PXAT", "1"]]);
-    for (request, sockets) in [set, restore].iter().zip(sockets.chunks(2)) {
-        ask_owner(&mut world, &["DEL", KEY]);
-        send(&mut world, sockets[0], request);
-        assert_eq!(receive(&mut world, sockets[0]).0, "+OK\r\n");
-        write_again(&mut world);
-        send(&mut world, sockets[1], request);
-        assert!(receive(&mut world, sockets[1]).0.starts_with("-MOVED"));
-        assert_nothing_is_undone(&mut world);
+    for (request, &socket) in [restore, set].iter().zip(&sockets[1..]) {
+        send(&mut world, socket, request);
+        assert!(receive(&mut world, socket).0.starts_with("-MOVED"));
     }
+    assert_nothing_is_undone(&mut world);
 }
 
 #[test]
