@@ -130,6 +130,7 @@ fn newcomers_do_not_keep_the_holders_of_a_halted_stripe_away() {
     cluster.join();
     cluster.run(ms(1000));
     cluster.cut_between(0..3, [6]);
+    cluster.run(ms(1000));
     cluster.set(0..3, Running);
     assert!(cluster.until("they resume", |it| !it.has_halted()) < ms(2000));
     cluster.run(ms(3000));

@@ -66,7 +66,7 @@ fn late_heartbeats_do_not_restart_the_age_of_a_stall() {
     (1..4).for_each(|peer| cluster.cut(0, peer));
     for _ in 0..12 {
         jam.last(&mut cluster, ms(2000), |_| false);
-        cluster.controllers[0].deaf_to.insert(0);
+        cluster.controllers[0].deaf_to.extend(0..4);
         jam.last(&mut cluster, ms(300), |_| false);
         cluster.controllers[0].deaf_to.clear();
     }
