@@ -4,7 +4,7 @@
 
 **Cause.** Such a node was neither replaced nor counted as sound, so the stripe seemed to have under k places.
 
-**Fix.** After half a second of silence, a controller asks two peers that have no stall with the node to relay its heartbeats and statistics. It then counts as heard, in plans and in `status`, which warns of it.
+**Fix.** After half a second of silence, or two if the connection is open, a controller asks two peers that have no stall with the node to relay its heartbeats and statistics. It then counts as heard, in plans and in `status`, which warns of it.
 The node and its relay first catch up with each other's maps. So it follows every change, and a later map than the store's still stops all planning.
 Heartbeats are numbered, and one that another has overtaken is ignored. Replacing such nodes instead would have spent protection on healthy ones, and set controllers against each other.
 

@@ -1,6 +1,6 @@
 # What TLS held for peers, outside the ledger
 
-**How it showed.** In a test, 64 peers stopped reading, and TLS kept up to 512 KiB of encrypted bytes for each. The ledger does not see those, so a congestion in a wide pod could take a node beyond its bound.
+**How it showed.** In a test, 64 peers stopped reading, and TLS kept 28 MB of encrypted bytes for them. The ledger does not see those, so a congestion in a wide pod could take a node beyond its bound.
 
 **Cause.** A long write is encrypted whole, to save system calls (`journal/140`), and what the socket does not take stays.
 

@@ -5,6 +5,7 @@
 //! reports it could be neither replaced nor counted on, and would block every takeover in its stripes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, PAUSE_THRESHOLD, REPLACEMENT_TIMEOUT};
 use cluster::{MonoTime, NodeId, PodId};
@@ -21,6 +22,10 @@ const MAX_REJOIN_PROBES: usize = 48;
 /// How many peers relay a node's reports, and among how many they are looked for.
 const RELAYS_PER_NODE: usize = 2;
 const MAX_RELAYS_TRIED: usize = 12;
+/// A node whose connection is open may only be short of CPU time, and relays would take more of that.
+const RELAY_DELAY: Duration = Duration::from_secs(2);
+/// Each new relay may cost a connection, so a round starts only this many.
+const MAX_NEW_RELAYS: usize = 32;
 /// The most nodes that one peer relays for, so that their reports do not crowd out its own.
 const MAX_NODES_PER_RELAY: usize = 32;
 
@@ -87,7 +92,8 @@ impl ProbeScheduler {
     /// The peers that are due to be asked for the reports of the members that are not heard directly.
     pub fn due_relays(&mut self, evidence: &Evidence) -> Vec<IndirectProbe> {
         let needs_relay = |&node: &NodeId| {
-            evidence.is_relayed(node) || evidence.silence(node) >= REPLACEMENT_TIMEOUT
+            let delay = if evidence.is_connected(node) { RELAY_DELAY } else { REPLACEMENT_TIMEOUT };
+            evidence.is_relayed(node) || evidence.silence(node) >= delay
         };
         let mut unheard = evidence.map.members.keys().copied().filter(needs_relay).peekable();
         if evidence.now < self.renew_relays_at || unheard.peek().is_none() {
@@ -95,13 +101,18 @@ impl ProbeScheduler {
         }
         self.renew_relays_at = evidence.now + ACK_TIMEOUT;
         let (candidates, mut loads) = (ProberCandidates::of(evidence), BTreeMap::new());
-        let mut relays = Vec::new();
+        let (mut relays, mut new_count) = (Vec::new(), 0);
         for peer in unheard {
+            let is_new = !evidence.heard.contains_key(&peer);
+            if is_new && new_count >= MAX_NEW_RELAYS {
+                continue;
+            }
             let reaches = |relay: &NodeId| !evidence.has_stall(*relay, peer);
             let has_room = |relay: &NodeId| loads.get(relay) < Some(&MAX_NODES_PER_RELAY);
             let tried = candidates.nearest(peer).filter(has_room).take(MAX_RELAYS_TRIED);
             for prober in Vec::from_iter(tried.filter(reaches).take(RELAYS_PER_NODE)) {
                 *loads.entry(prober).or_default() += 1;
+                new_count += usize::from(is_new);
                 relays.push(IndirectProbe { prober, peer });
             }
         }
