@@ -24,8 +24,8 @@ pub fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_ho
     let (mut lost, mut worst) = (Vec::new(), layout.inherited_slots(&[]));
     for _ in BTreeSet::from_iter(gone).len()..spare_hosts {
         let next = others.iter().filter(|&host| *host != layout.own_host && !lost.contains(host));
-        let trials =
-            next.map(|&host| (layout.inherited_slots(&[&lost[..], &[host]].concat()), host));
+        let totals = layout.inherited_slots_with_each_host(&lost);
+        let trials = next.map(|&host| (totals[host], host));
         let Some((slots, host)) = trials.max_by(|one, other| one.0.total_cmp(&other.0)) else {
             break;
         };
@@ -89,21 +89,41 @@ impl<'a> Layout<'a> {
         shares.map(|(hosts, weight)| f64::from(*weight) * self.share(hosts, lost, nodes)).sum()
     }
 
+    /// The same for each host, were it lost too. Every node works this out for every map, so a stripe that
+    /// has all its lanes is tried only with its own hosts.
+    fn inherited_slots_with_each_host(&self, lost: &[usize]) -> Vec<f64> {
+        let (nodes, mut totals) = (self.nodes_by_rack.iter().sum(), vec![0.0; self.hosts.len()]);
+        let (everyone, mut trial) = (Vec::from_iter(0..self.hosts.len()), [lost, &[0]].concat());
+        for (hosts, weight) in self.stripes.iter().filter(|it| !it.0.contains(&self.own_host)) {
+            let is_complete =
+                hosts.len() == self.code.width() && !hosts.iter().any(|host| lost.contains(host));
+            for &host in if is_complete { &hosts[..] } else { &everyone } {
+                trial[lost.len()] = host;
+                totals[host] += f64::from(*weight) * self.share(hosts, &trial, nodes);
+            }
+        }
+        totals
+    }
+
     /// How much of a lane the node would get of a stripe that is on `hosts`. Other pods count too, since
     /// they take the lanes that a stripe's own has no room for.
     fn share(&self, hosts: &[usize], lost: &[usize], nodes: usize) -> f64 {
-        let left = || hosts.iter().filter(|host| !lost.contains(host));
-        let rack_of = |&host: &usize| self.hosts[host].rack;
-        let in_rack = |rack| left().filter(|&host| rack_of(host) == rack).count();
-        let is_full = |host: &usize| in_rack(rack_of(host)) >= self.code.m.into();
-        let lanes = self.code.width() - left().count();
-        if lanes == 0 || is_full(&self.own_host) {
+        let left: ArrayVec<usize, MAX_WIDTH> =
+            hosts.iter().copied().filter(|host| !lost.contains(host)).collect();
+        let racks: ArrayVec<usize, MAX_WIDTH> =
+            left.iter().map(|&it| self.hosts[it].rack).collect();
+        let in_rack = |rack| racks.iter().filter(|&&it| it == rack).count();
+        let (lanes, m) = (self.code.width() - left.len(), usize::from(self.code.m));
+        if lanes == 0 || in_rack(self.hosts[self.own_host].rack) >= m {
             return 0.0;
         }
-        let barred = left().chain(lost).map(|host| match is_full(host) {
-            true if lost.contains(host) => 0.0,
-            true => self.nodes_by_rack[rack_of(host)] as f64 / in_rack(rack_of(host)) as f64,
-            false => self.hosts[*host].nodes as f64,
+        let barred = left.iter().chain(lost).map(|host| {
+            let Host { rack, nodes } = self.hosts[*host];
+            match in_rack(rack) {
+                count if count < m => nodes as f64,
+                _ if lost.contains(host) => 0.0,
+                count => self.nodes_by_rack[rack] as f64 / count as f64,
+            }
         });
         let takers = nodes as f64 - barred.sum::<f64>();
         // A host takes one lane of a stripe at most.
