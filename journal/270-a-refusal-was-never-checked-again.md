@@ -7,4 +7,4 @@ The controller takes a node back only when its links are clear.
 
 **Fix.** A link that was refused is dialled again, as one with a message waiting is. **Cost:** five dials a second from each such peer, until the node leaves the map.
 
-**Test.** `a_node_is_up_again_once_the_firewall_that_refused_its_peers_is_lifted`.
+**Test.** `a_link_that_was_refused_is_dialled_again_though_it_has_nothing_to_send`.
