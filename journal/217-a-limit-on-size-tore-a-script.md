@@ -5,7 +5,7 @@
 **Cause.** Only the meter's limits rolled a request back. The others were ordinary errors, after which earlier writes stand.
 
 **Fix.** The limits on keys, members, values, patterns, labels, a script's text, `DUMP` and `RESTORE` all end the whole request.
-The interpreter's limits on nesting, the stack and its patterns can still be caught, since scripts guard `cjson` with `pcall`. A script that meets one and then fails is rolled back.
+The interpreter's limits on nesting, the stack, its patterns and the text of a number can still be caught, since scripts guard `cjson` with `pcall`. A script that meets one and then fails is rolled back.
 
 **Cost.** `redis.pcall` no longer catches the first kind, and `EXEC` gives one error in place of its list of replies.
 

@@ -69,6 +69,14 @@ impl<'a> RunBudget<'a> {
         if self.unreported_steps < STEPS_PER_BATCH { Ok(()) } else { self.report_steps() }
     }
 
+    /// Pays for reading `text` as a number. If it is too long to be taken for one, a limit has been met.
+    pub fn spend_on_number(&mut self, text: &[u8]) -> Result<(), StopReason> {
+        if text.len() > crate::number::MAX_NUMBER_BYTES {
+            self.host.note_limit();
+        }
+        self.spend(text.len())
+    }
+
     /// Pays for one fast pass over this many bytes.
     #[inline]
     pub fn spend_on_bytes(&mut self, bytes: usize) -> Result<(), StopReason> {

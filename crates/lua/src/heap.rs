@@ -93,7 +93,8 @@ impl<'a> TableHeap<'a> {
         match value {
             Value::Number(number) => Ok(Some(*number)),
             Value::String(text) => {
-                self.budget.spend(8 + text.len())?;
+                self.budget.spend(8)?;
+                self.budget.spend_on_number(text)?;
                 Ok(number::parse(text))
             }
             _ => Ok(None),

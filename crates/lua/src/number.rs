@@ -3,7 +3,7 @@
 use crate::budget::{RunBudget, StopReason};
 
 /// Parsing cannot be interrupted, so a longer text is not taken for a number.
-const MAX_NUMBER_BYTES: usize = 64 << 10;
+pub const MAX_NUMBER_BYTES: usize = 64 << 10;
 
 /// Converts as a C cast does on x86, where any value that does not fit becomes the least integer.
 pub fn truncate(value: f64) -> i64 {

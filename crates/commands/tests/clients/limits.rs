@@ -155,6 +155,8 @@ fn a_script_that_fails_on_a_limit_of_the_interpreter_is_rolled_back() {
         "local t = {} for i = 1, 200 do t = {t} end cjson.encode(t)",
         "cmsgpack.unpack(string.char(0x91):rep(200) .. '1')",
         "local function f() return 1 + f() end f()",
+        "return ('0'):rep(70000) + 1",
+        "return tonumber(('0'):rep(70000), 2) + 1",
     ] {
         let script = format!("redis.call('decrby', KEYS[1], 10) {excess}");
         assert_contains(clients.send(&["eval", &script, "1", "gold"]), "rolled back");

@@ -178,7 +178,7 @@ fn tonumber(call: &mut NativeCall) -> VmResult {
         }
         base @ 2..=36 => {
             let text = call.string(0)?;
-            call.budget().spend(text.len())?;
+            call.budget().spend_on_number(&text)?;
             number::parse_in_base(&text, base as u32)
         }
         _ => return call.fail_on_argument(1, "base out of range"),
