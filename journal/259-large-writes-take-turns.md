@@ -14,4 +14,4 @@ We did not set room aside for each owner instead. At 6 MiB each, that takes a th
 **Cost.** One new message between nodes. A large write runs twice, and waits a round trip for each follower. A node makes one at a time, and its lane's other writes may wait behind it.
 Large means over 128 KiB on small nodes, and over 4.6 MB in a full pod of nodes of 14 GiB, or a quarter of that while much is unsaved. Without `--memory`, nothing changes.
 
-**Test.** `large_writes_of_many_owners_keep_their_parity_nodes_within_their_memory`.
+**Tests.** `large_writes_of_many_owners_keep_their_parity_nodes_within_their_memory`. Those in `permits.rs` lose messages and lanes in mid-permit.

@@ -129,7 +129,7 @@ impl WritePermits {
 
     /// The lanes of which [`Self::advance`] needs to know.
     pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
-        self.attempt.iter().map(|it| it.lane).chain(self.wanted.front().map(|&(lane, _)| lane))
+        self.attempt.iter().map(|it| it.lane).chain(self.wanted.iter().map(|&(lane, _)| lane))
     }
 
     /// Returns a lane whose write may now be made, if there is one.
@@ -157,7 +157,8 @@ impl WritePermits {
     }
 
     /// Ends an attempt that is over, and begins the next. `lanes` leaves out those that take no
-    /// writes now. Returns a lane whose writes should be tried again, if there is one.
+    /// writes now. Their writes ask again at the next tick: woken at once, they would run in every turn.
+    /// Returns a lane whose write may now be made, if there is one.
     pub fn advance(
         &mut self,
         lanes: &[(LaneId, LaneProgress)],
@@ -177,13 +178,12 @@ impl WritePermits {
                 outbox.send(follower, &PeerMessage::Permit(PermitMessage::Return));
             }
         }
+        self.wanted.retain(|&(lane, _)| progress(lane).is_some());
         if self.attempt.is_some() {
             return None;
         }
         let (lane, bytes) = self.wanted.pop_front()?;
-        let Some(mut followers) = progress(lane).map(|it| it.followers.clone()) else {
-            return Some(lane);
-        };
+        let mut followers = progress(lane)?.followers.clone();
         followers.sort_unstable();
         followers.dedup();
         self.attempts += 1;
@@ -230,5 +230,109 @@ impl Attempt {
         let request = PermitMessage::Request { attempt, bytes: self.bytes };
         outbox.send(follower, &PeerMessage::Permit(request));
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::StripeId;
+
+    use super::*;
+    use crate::limits::NodeLimits;
+
+    const FOLLOWERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
+    const LANES: [LaneId; 2] =
+        [LaneId { stripe: StripeId(0), place: 0 }, LaneId { stripe: StripeId(1), place: 0 }];
+
+    /// A node whose messages are all lost.
+    struct Rig {
+        permits: WritePermits,
+        outbox: Outbox,
+        now: MonoTime,
+    }
+
+    impl Rig {
+        fn new() -> Self {
+            let permits = WritePermits { pool_bytes: 100, ..WritePermits::new() };
+            let outbox = Outbox::new(NodeId(1), NodeLimits::real(None), MonoTime(0));
+            Self { permits, outbox, now: MonoTime(0) }
+        }
+
+        /// Takes a turn after `time`, in which only the `writable` lanes take writes.
+        fn advance(&mut self, time: Duration, writable: &[LaneId], stable: u64) -> Option<LaneId> {
+            self.now = self.now + time;
+            let progress =
+                || LaneProgress { followers: FOLLOWERS.into(), stable: Position(stable) };
+            let lanes = self.permits.lanes().filter(|lane| writable.contains(lane));
+            let lanes = Vec::from_iter(lanes.map(|lane| (lane, progress())));
+            self.permits.advance(&lanes, &mut self.outbox, self.now)
+        }
+
+        fn receive(&mut self, peer: NodeId, message: PermitMessage) -> Option<LaneId> {
+            self.permits.handle_message(peer, message, &mut self.outbox, self.now)
+        }
+
+        fn receive_grants(&mut self, attempt: u64) -> [Option<LaneId>; 2] {
+            FOLLOWERS.map(|follower| self.receive(follower, PermitMessage::Grant { attempt }))
+        }
+
+        fn granted(&self) -> Vec<NodeId> {
+            let granted = self.permits.requests.iter().filter(|it| it.granted_at.is_some());
+            granted.map(|it| it.owner).collect()
+        }
+    }
+
+    #[test]
+    fn the_next_large_write_waits_until_the_last_is_saved() {
+        let mut rig = Rig::new();
+        LANES.into_iter().for_each(|lane| rig.permits.want(lane, 1000));
+        rig.advance(Duration::ZERO, &LANES, 0);
+        assert_eq!(rig.receive_grants(1), [None, Some(LANES[0])]);
+        assert_eq!(LANES.map(|lane| rig.permits.allow(lane)), [true, false]);
+        rig.permits.record_sent(Position(7));
+        rig.advance(Duration::ZERO, &LANES, 6);
+        assert_eq!(rig.receive_grants(2), [None, None]);
+        rig.advance(Duration::ZERO, &LANES, 7);
+        assert_eq!(rig.receive_grants(2), [None, Some(LANES[1])]);
+    }
+
+    #[test]
+    fn a_lane_that_takes_no_writes_is_not_woken_and_holds_up_no_other() {
+        let mut rig = Rig::new();
+        LANES.into_iter().for_each(|lane| rig.permits.want(lane, 1000));
+        assert_eq!(rig.advance(Duration::ZERO, &LANES[1..], 0), None);
+        assert_eq!(rig.receive_grants(1), [None, Some(LANES[1])]);
+    }
+
+    #[test]
+    fn an_attempt_ends_with_its_lane_or_in_time_and_its_late_grants_count_for_nothing() {
+        for (time, writable) in [(Duration::ZERO, &[][..]), (PERMIT_TIMEOUT * 2, &LANES)] {
+            let mut rig = Rig::new();
+            rig.permits.want(LANES[0], 1000);
+            rig.advance(Duration::ZERO, &LANES, 0);
+            assert!(rig.permits.is_awaited_by(LANES[0]));
+            rig.advance(time, writable, 0);
+            assert!(rig.permits.is_idle());
+
+            rig.permits.want(LANES[0], 1000);
+            rig.advance(Duration::ZERO, &LANES, 0);
+            assert_eq!(rig.receive_grants(1), [None, None]);
+            assert_eq!(rig.receive_grants(2), [None, Some(LANES[0])]);
+            rig.advance(UNUSED_TIMEOUT * 2, &LANES, 0);
+            assert!(rig.permits.is_idle());
+        }
+    }
+
+    #[test]
+    fn a_follower_grants_in_order_what_fits_and_takes_back_what_is_not_returned() {
+        let mut rig = Rig::new();
+        for (owner, bytes) in [(4, 500), (5, 60), (6, 40), (7, 1)] {
+            rig.receive(NodeId(owner), PermitMessage::Request { attempt: 1, bytes });
+        }
+        assert_eq!(rig.granted(), [NodeId(4)]);
+        rig.receive(NodeId(4), PermitMessage::Return);
+        assert_eq!(rig.granted(), [NodeId(5), NodeId(6)]);
+        rig.advance(PERMIT_TIMEOUT * 2, &[], 0);
+        assert_eq!(rig.granted(), [NodeId(7)]);
     }
 }
