@@ -20,4 +20,5 @@ Packing them further would make every change of a sorted set sort it again, and 
 **Cost.** The lane format changes. A packed collection's trailer has 2 B more. A look-up in a hash of 129 to 1,024 fields scans it, at a few nanoseconds a field,
 and a change of a field's size rewrites what follows it. `HSCAN` returns such a hash whole.
 
-**Tests.** `inventories_of_100_bytes_to_4_kb_stay_under_the_promise`, `a_packed_collection_counts_as_what_clients_wrote`, `inventories_take_under_the_promised_share_of_real_memory`.
+**Tests.** `inventories_of_100_bytes_to_4_kb_stay_under_the_promise`, `a_packed_collection_counts_as_what_clients_wrote`, `inventories_take_under_the_promised_share_of_real_memory`,
+`inventories_match_a_model_around_the_limits_of_packing`, `status_warns_of_sets_of_short_ids_that_pass_the_promise`.

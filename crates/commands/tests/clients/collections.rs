@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
 
-/// Runs `test` with the hash `h` packed, and then large. It has `a`, `b`, and perhaps others.
+/// Runs `test` with the hash `h` packed, packed until a field gets an expiry, and large. It has `a`, `b`, and perhaps others.
 fn with_either_hash(test: impl Fn(&mut TestClients, usize)) {
-    for (others, encoding) in [(0, "listpack"), (500, "hashtable")] {
+    for (others, encoding) in [(0, "listpack"), (500, "hashtable"), (1100, "hashtable")] {
         let mut clients = TestClients::new();
         let fields: String = (0..others).map(|number| format!(" {number} v")).collect();
         clients.ask(&format!("hset h a 1 b 2{fields}"));

@@ -108,9 +108,12 @@ fn a_client_that_leaves_takes_its_queue_and_watches() {
 
 #[test]
 fn changing_one_field_at_the_same_size_changes_only_its_bytes() {
-    let mut clients = TestClients::new();
-    clients.host.measures_changes = true;
-    (0..200).for_each(|item| drop(clients.ask(&format!("hset inventory item{item} 1000"))));
-    assert_eq!(clients.ask("hincrby inventory item77 1111"), "2111");
-    assert_eq!(clients.host.changed_bytes, 4);
+    // The first hash is packed, and the second is large.
+    for items in [200, 1100] {
+        let mut clients = TestClients::new();
+        clients.host.measures_changes = true;
+        (0..items).for_each(|item| drop(clients.ask(&format!("hset inventory item{item} 1000"))));
+        assert_eq!(clients.ask("hincrby inventory item77 1111"), "2111");
+        assert_eq!(clients.host.changed_bytes, 4);
+    }
 }
