@@ -11,6 +11,8 @@ as after the takeover (`on_demand.rs`). A cache is never reported whole, and nev
 `status` now [warns beforehand](206-the-reserve-follows-the-racks.md) that room is short.
 
 **Cost.** Such keys are decoded again and again, at k times their size on the wire. Their stripes refuse writes, as with any stand-in, and their backup stands still.
-One read that needs more pages than the caches may keep does not finish. Any stand-in's rebuild begins up to 0.1 s later.
+One read that needs more pages than the caches may keep does not finish: `known_bug_a_read_that_is_larger_than_a_stand_ins_cache_never_finishes`.
+Keeping them while a read waits would let a full node pass its memory, which could be one more failure. Any stand-in's rebuild begins up to 0.1 s later.
 
-**Tests.** `a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room`, `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`.
+**Tests.** `a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room`, `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`,
+`a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back`.

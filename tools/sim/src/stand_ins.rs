@@ -1,0 +1,83 @@
+//! A stand-in whose node has no room for its lane, and so keeps only the pages that were read lately.
+
+use cluster::CompressionMode;
+
+use crate::actor::ActorId;
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::regressions::cluster;
+use crate::state_dirs::Filler;
+use crate::time::millis;
+use crate::world::World;
+
+const KEYS: usize = 200;
+
+fn key(index: usize) -> String {
+    format!("{{a}}{index}")
+}
+
+fn value(index: usize) -> String {
+    format!("{index:-<1000}")
+}
+
+/// Returns the cluster, and the owner that has died. Each other node has room for a third of its lane.
+fn cluster_without_room() -> (World, ActorId) {
+    let mut world = cluster(4, |it| {
+        (it.keeps_lanes, it.keys, it.skew) = (true, 1, millis(0));
+        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+        it.compression = CompressionMode::None;
+    });
+    world.set_load_level(LoadLevel::Idle);
+    let client = DirectClient::connect(&mut world, "{a}");
+    (0..KEYS).for_each(|it| client.fill(&mut world, 1, |_| key(it), &value(it)));
+    client.ask(&mut world, &["SET", "{a}brief", "x", "PX", "3000"]);
+    for holder in (0..4).map(|place| world.holder(place)).collect::<Vec<_>>() {
+        let ActorId::Node(address) = holder else { unreachable!("a holder is a node") };
+        if holder != client.owner {
+            world.inject(Fault::FillTmpfs(address, Some(Filler::Leaving(64 << 10))));
+        }
+    }
+    world.inject(Fault::End(client.owner, MachineState::Stopped));
+    world.wait(5000);
+    (world, client.owner)
+}
+
+fn read_every_key(world: &mut World) {
+    let client = DirectClient::connect(world, "{a}");
+    assert_eq!(client.ask(world, &["EXISTS", "{a}brief"]), ":0\r\n");
+    for index in 0..KEYS {
+        client.exchange(world, [vec!["GET".into(), key(index)]].into_iter(), &value(index), 1);
+    }
+}
+
+fn decoded_bytes(world: &mut World) -> u64 {
+    world.processes.nodes.values_mut().map(|it| it.node.stats().repair_done_bytes).sum()
+}
+
+#[test]
+fn a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back() {
+    let (mut world, owner) = cluster_without_room();
+    read_every_key(&mut world);
+    let before = decoded_bytes(&mut world);
+    read_every_key(&mut world);
+    assert!(decoded_bytes(&mut world) - before > 900 * KEYS as u64, "the pages were kept");
+
+    world.inject(Fault::Start(owner));
+    world.wait(5000);
+    assert_eq!(DirectClient::connect(&mut world, "{a}").owner, owner);
+    read_every_key(&mut world);
+}
+
+/// Its first pages are dropped before its last have come (journal/246).
+#[test]
+#[should_panic(expected = "the read has not finished")]
+fn known_bug_a_read_that_is_larger_than_a_stand_ins_cache_never_finishes() {
+    let (mut world, _) = cluster_without_room();
+    let keys = Vec::from_iter((0..16).map(key));
+    let mget = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
+    let client = DirectClient::connect(&mut world, "{a}");
+    let is_read = |_| client.ask_briefly(&mut world, &mget, millis(2000)).contains(&value(15));
+    assert!((0..3).any(is_read), "the read has not finished");
+}
