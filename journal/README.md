@@ -271,3 +271,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing.
 - [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
 - [309 A floor that stays in the future](309-a-floor-that-stays-in-the-future.md). Open: after several clocks were fast in a stall, new keys expire early.
+- [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
+- [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.

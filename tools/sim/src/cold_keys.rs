@@ -34,6 +34,11 @@ fn key(index: usize) -> String {
 impl ColdLane {
     /// A lane whose owner has died, and whose rebuild has been stopped after its first quarter.
     fn new() -> Self {
+        Self::after(|_, _| {})
+    }
+
+    /// The same, with the keys that `write_more` adds after the others.
+    fn after(write_more: impl FnOnce(&mut World, DirectClient)) -> Self {
         let mut rng = SimRng::new(0);
         let mut world = World::new(
             Scenario {
@@ -45,8 +50,6 @@ impl ColdLane {
                     fragmentation: 0.0,
                 },
                 memory_bytes: None,
-                // Long values of the workload that have expired would hurry the rebuild.
-                largest_value: 16,
                 confirm_reads: false,
                 keeps_lanes: false,
                 ..Scenario::new(&mut rng)
@@ -60,6 +63,7 @@ impl ColdLane {
         let client = DirectClient::connect(&mut world, &key(0));
         client.fill(&mut world, KEYS, key, VALUE);
         client.fill(&mut world, 1, |_| LONG_KEY.into(), &VALUE.repeat(40));
+        write_more(&mut world, client);
         let mut lane = Self { world, client };
 
         lane.set_repair_rate(50_000);
@@ -190,4 +194,23 @@ fn cold_reads_pass_over_a_holder_that_answers_late() {
     let hops = Vec::from_iter(cold_keys().map(|it| lane.get(it..it + 1)));
     assert!(hops.iter().filter(|&&it| it > 10.0).count() < 8, "{hops:.1?}");
     assert!(hops[..5].iter().any(|&it| it > 10.0), "the holder was not late: {hops:.1?}");
+}
+
+/// The rebuild has reached only the older keys, of which none expires.
+#[test]
+fn a_rebuild_is_hurried_once_its_newest_keys_have_expired_and_not_before() {
+    let mut lane = ColdLane::after(|world, client| {
+        let set = |it| ["SET", &key(it), VALUE, "EX", "10"].map(String::from).into();
+        for first in (KEYS..2 * KEYS).step_by(20) {
+            client.exchange(world, (first..first + 20).map(set), "+OK", 20);
+        }
+    });
+    let place = lane.world.map().lane_of(commands::slot_of(key(0).as_bytes())).place;
+    let is_whole = |lane: &ColdLane| {
+        lane.world.map().stripes[0].places[usize::from(place)].is_some_and(|it| it.whole)
+    };
+    lane.wait(millis(3000));
+    assert!(!is_whole(&lane));
+    lane.wait(millis(15_000));
+    assert!(is_whole(&lane));
 }

@@ -1,51 +1,47 @@
-//! Estimates how much of a lane has expired, from the pages that it has.
+//! Estimates how much of a lane has expired while it lacks pages.
+//!
+//! The keys at hand are the oldest and the hottest, and say little of the others (`journal/335`).
 
 use crate::block::HeapRecord;
+use crate::index::RECORDS_PER_STEP;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
-const BUCKETS_PER_SAMPLE: u32 = 16;
-/// A crowded bucket gives no more keys than this.
-const MAX_KEYS_PER_BUCKET: usize = 64;
+/// A sample decodes its records if more than one key in this many has an expiry. Fewer could not leave
+/// much dead data unless they were large, and most decodes would find none of them.
+const KEYS_PER_EXPIRING_KEY: u32 = 25;
+const DECODED_BUCKETS: u32 = 2;
+const BUCKETS_AT_HAND: u32 = 16;
 
-/// Some keys that were drawn at random.
+/// Some keys with an expiry that were drawn at random.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExpirySample {
-    /// How many there are.
-    pub keys: u32,
-    bytes: u64,
-    expired_bytes: u64,
-}
-
-impl ExpirySample {
-    /// The share of their bytes that had expired.
-    pub fn expired_share(self) -> f64 {
-        self.expired_bytes as f64 / self.bytes.max(1) as f64
-    }
-
-    /// Halves the weight of the keys so far.
-    pub fn halve(&mut self) {
-        *self = Self {
-            keys: self.keys / 2,
-            bytes: self.bytes / 2,
-            expired_bytes: self.expired_bytes / 2,
-        };
-    }
+    /// How many there are, by their weights.
+    pub keys: f64,
+    /// What those take that had expired.
+    pub expired_bytes: f64,
 }
 
 impl HashTable<'_> {
-    /// Adds the keys of some buckets to `sample`, but for those that would have to be decoded.
+    /// Adds the expiring keys of some buckets to `sample`, or none if it must wait for a page.
     pub fn sample_expiry(&self, random: u32, sample: &mut ExpirySample) -> Result<(), TxnAbort> {
-        let buckets = if self.heap.header.expiring_keys > 0 { self.heap.header.buckets } else { 0 };
-        for offset in 0..BUCKETS_PER_SAMPLE.min(buckets) {
-            let records = self.heap.records_at_hand(random.wrapping_add(offset) % buckets)?;
-            for record in records.into_iter().take(MAX_KEYS_PER_BUCKET) {
-                let expired_bytes = self.expired_bytes(record)?;
-                sample.keys += 1;
-                sample.bytes += u64::from(record.span.size().max(expired_bytes));
-                sample.expired_bytes += u64::from(expired_bytes);
+        let (header, mut drawn) = (&self.heap.header, *sample);
+        let decodes = header.expiring_keys > header.keys / KEYS_PER_EXPIRING_KEY;
+        let count = if decodes { DECODED_BUCKETS } else { BUCKETS_AT_HAND };
+        for offset in 0..count.min(header.buckets) {
+            let bucket = random.wrapping_add(offset) % header.buckets;
+            let records = if decodes {
+                let entries = self.heap.bucket_contents(bucket)?.entries;
+                self.heap.records(&entries[..entries.len().min(RECORDS_PER_STEP)])?
+            } else {
+                self.heap.records_at_hand(bucket)?
+            };
+            for record in records.into_iter().filter(|it| it.meta.has_any_expiry()) {
+                drawn.keys += 1.0;
+                drawn.expired_bytes += f64::from(self.expired_bytes(record)?);
             }
         }
+        *sample = drawn;
         Ok(())
     }
 

@@ -16,15 +16,21 @@ use super::table::LaneTable;
 use super::txn::TxnOptions;
 
 const LANES_AT_ONCE: usize = 2;
-/// The share of expired bytes is judged by between this many keys and eight times as many.
-const MIN_SAMPLED_KEYS: u32 = 64;
+/// What has expired is judged by at least this many keys.
+const MIN_SAMPLED_KEYS: f64 = 8.0;
+/// What each review leaves of the weight of the keys so far. It halves in under four seconds.
+const SAMPLE_DECAY: f64 = 0.98;
+/// A draw of keys whose pages have not come after this many reviews is given up.
+const MAX_TRIES_PER_DRAW: u32 = 10;
 
 #[derive(Default)]
 pub struct RebuildHurrier {
     /// The lanes to hurry, those with the most holes first.
     lanes: Vec<LaneId>,
     is_review_due: bool,
-    reviews: u32,
+    draws: u32,
+    /// How often the present draw has had to wait for pages.
+    tries: u32,
     /// The latest keys that were sampled in unfinished lanes.
     sample: ExpirySample,
 }
@@ -48,34 +54,42 @@ impl RebuildHurrier {
         let is_unfinished = |data: &DataLane| data.lacks_pages() && data.is_writable();
         let unfinished = table.data_lanes().filter(|(_, data)| is_unfinished(data));
         let mut lanes = Vec::from_iter(unfinished.map(|(id, data)| (id, data.usage)));
-        self.lanes.clear();
-        if lanes.is_empty() {
-            self.sample = ExpirySample::default();
-            return;
-        }
-        lanes.sort_unstable_by_key(|&(id, usage)| (Reverse(usage.hole_bytes), id));
-        self.reviews = self.reviews.wrapping_add(1);
-        self.sample_expiry(table, lanes[self.reviews as usize % lanes.len()].0, options);
-
         let record_bytes: u64 = lanes.iter().map(|(_, usage)| usage.record_bytes).sum();
         let hole_bytes: u64 = lanes.iter().map(|(_, usage)| usage.hole_bytes).sum();
-        let is_sampled = self.sample.keys >= MIN_SAMPLED_KEYS;
-        let expired_share = if is_sampled { self.sample.expired_share() } else { 0.0 };
-        let dead_bytes = hole_bytes + (record_bytes as f64 * expired_share) as u64;
         let allowed_bytes = (record_bytes + hole_bytes) / u64::from(MAX_FREE_RATIO)
             + table.budget.hole_bytes
             + table.limits.fixed_costs.allowance_bytes / 4;
+        let expiring_keys: u64 = lanes.iter().map(|(_, usage)| usage.expiring_keys).sum();
+        if expiring_keys > 0 && record_bytes + hole_bytes > allowed_bytes {
+            let expiring = lanes.iter().filter(|(_, usage)| usage.expiring_keys > 0);
+            let mut ids = Vec::from_iter(expiring.map(|&(id, _)| id));
+            ids.sort_unstable();
+            self.sample_expiry(table, ids[self.draws as usize % ids.len()], options);
+        } else {
+            self.sample = ExpirySample::default();
+        }
+
+        let ExpirySample { keys, expired_bytes } = self.sample;
+        let bytes_per_key = if keys < MIN_SAMPLED_KEYS { 0.0 } else { expired_bytes / keys };
+        let dead_bytes = hole_bytes + (expiring_keys as f64 * bytes_per_key) as u64;
+        self.lanes.clear();
         if dead_bytes > allowed_bytes {
+            lanes.sort_unstable_by_key(|&(id, usage)| (Reverse(usage.hole_bytes), id));
             self.lanes.extend(lanes.iter().map(|&(id, _)| id));
         }
     }
 
+    /// A draw that waits for pages is repeated, or only keys at hand would ever count.
     fn sample_expiry(&mut self, table: &mut LaneTable, id: LaneId, options: TxnOptions) {
-        if self.sample.keys > 8 * MIN_SAMPLED_KEYS {
-            self.sample.halve();
-        }
+        self.sample.keys *= SAMPLE_DECAY;
+        self.sample.expired_bytes *= SAMPLE_DECAY;
         let options = TxnOptions { verify: VerifyPages::Always, ..options };
-        let (sample, random) = (&mut self.sample, self.reviews.wrapping_mul(0x9e37_79b9));
-        table.request_pages(id, options, &mut |keys| keys.sample_expiry(random, sample));
+        let (sample, random) = (&mut self.sample, self.draws.wrapping_mul(0x9e37_79b9));
+        let waits =
+            table.request_pages(id, options, &mut |keys| keys.sample_expiry(random, sample));
+        self.tries += 1;
+        if !waits || self.tries == MAX_TRIES_PER_DRAW {
+            (self.draws, self.tries) = (self.draws.wrapping_add(1), 0);
+        }
     }
 }

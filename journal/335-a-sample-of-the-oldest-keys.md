@@ -1,0 +1,15 @@
+# 335 A sample of the oldest keys
+
+**How it showed.** A lane had lasting keys, and then as many that expire. In a slow rebuild those expired, and were not freed.
+In another lane a few old values had expired, and the rebuild passed `repair-rate` for no cause.
+
+**Cause.** The [hurry](257-dead-data-goes-in-time.md) judged the whole lane by the keys that needed no decode, and a rebuild begins with the oldest.
+
+**Fix.** The lane knows how many of its keys have an expiry, so only those are sampled. If they are over one in 25, the sample decodes its records,
+and a draw is repeated until its pages have come. Fewer are still judged by those at hand, but no longer speak for the other keys.
+
+**What is left.** A few large keys that expire in a slow rebuild are seen only once it has reached some of them.
+
+**Cost.** A node with over 10 MB of such lanes unfinished decodes about 140 pages a second past `repair-rate`.
+
+**Tests.** `a_rebuild_is_hurried_once_its_newest_keys_have_expired_and_not_before`. The other tests in `cold_keys.rs` have their workload's long values again.
