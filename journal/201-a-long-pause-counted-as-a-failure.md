@@ -33,3 +33,4 @@ A position or a floor in the map would not do: the map has no room for the delta
 
 **Tests.** `with_no_spare_host_a_paused_node_is_waited_for_however_long`, `a_key_that_expired_with_no_write_stays_gone_under_slower_clocks`,
 and `stripe/tests/races/witnesses.rs`, which plants a breach of each rule. The simulator no longer excuses a node that was given up, or an expired key in a halt.
+`known_bug_a_narrow_code_with_no_spare_host_serves_nothing_after_k_deaths` shows the last of the costs.
