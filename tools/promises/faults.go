@@ -137,7 +137,15 @@ func (r *run) destroy(host *machine, isPowerOff, counts bool) {
 	endSilence := r.silence(host)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.dead[host] = func() { endSilence(); mend(); host.faults.Add(-1) }
+	r.dead[host] = func() {
+		endSilence()
+		mend()
+		// A drain outlasts its node.
+		if !counts {
+			r.cancelDrain(host)
+		}
+		host.faults.Add(-1)
+	}
 	if !counts {
 		end()
 		return
