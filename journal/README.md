@@ -273,3 +273,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [309 A floor that stays in the future](309-a-floor-that-stays-in-the-future.md). Open: after several clocks were fast in a stall, new keys expire early.
 - [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
+- [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.

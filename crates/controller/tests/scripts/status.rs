@@ -398,3 +398,19 @@ fn a_stripe_with_too_many_lanes_in_a_rack_is_degraded_until_they_have_moved() {
     cluster.start(profile(10, 1, Some(3)));
     cluster.settle();
 }
+
+#[test]
+fn a_draining_node_that_is_restarted_in_a_halt_is_not_called_drained() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..7).map(keeping));
+    cluster.hold_rebuilds(true);
+    cluster.admin_request(AdminRequest::Drain { address: "n0:7000".to_owned() });
+    cluster.set(1..5, Paused);
+    cluster.run(ms(2000));
+    cluster.set([0], Killed);
+    cluster.restart(0);
+    cluster.run(ms(5000));
+    let nodes = cluster.status().nodes;
+    let node = nodes.iter().find(|it| it.living && it.address == "n0:7000").unwrap();
+    assert!(node.draining && !node.is_drained(), "it has the only copy of its lanes");
+}
