@@ -14,5 +14,6 @@ A pod's size also followed the controller's `--code`, which is meant to be read 
 
 **Left.** The special case stays. Without it every id changes, and then `a_new_host_is_filled_by_several_others_at_once` fails, and the search no longer misses the rule `await-return`: both rest on one layout.
 `groups_follow_drains_and_joins` fails for about half of all ids. It counts lanes, and a node with 25 small ones is within 5% of the mean in slots. For one id in ten a drain also leaves 6.1 peers a turn. Neither costs protection.
+`known_bug_a_drain_leaves_uneven_counts_of_lanes_for_some_cluster_ids` shows the first.
 
 **Tests.** `each_server_of_a_new_pod_has_one_parity_node_and_shares_few_groups_with_any_other`, `a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves`.

@@ -227,7 +227,11 @@ fn a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves() 
 
 #[test]
 fn groups_follow_drains_and_joins() {
-    let mut pod = Pod::new(24, 4, None);
+    follow_drains_and_joins(0);
+}
+
+fn follow_drains_and_joins(draw: u64) {
+    let mut pod = Pod::with_id(draw, 24, 4, None);
     for (host, most) in [(0, 5.5), (1, PEERS_AT_HOME), (2, 5.5)] {
         pod.drain(host..host + 1);
         assert_few_peers("after a drain", &pod.cluster, most);
@@ -308,4 +312,11 @@ fn every_lane_gets_home_in_whatever_order_the_moves_end() {
         }
         assert_few_peers(&format!("seed {seed}"), &pod.cluster, 8.0 / 3.0);
     }
+}
+
+/// `journal/285` says what is left.
+#[test]
+#[should_panic(expected = "lanes, not")]
+fn known_bug_a_drain_leaves_uneven_counts_of_lanes_for_some_cluster_ids() {
+    (1..8).for_each(follow_drains_and_joins);
 }
