@@ -15,12 +15,12 @@ use crate::sessions::{MapRelation, NodeRecord};
 const NEW_NODE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 impl Controller {
-    /// Whether some node has a map, or has just connected and has yet to say whether it has one.
+    /// Whether some node has a map or lanes, or has just connected and has yet to say whether it has.
     pub(crate) fn may_know_a_map(&self) -> bool {
         self.nodes.records.values().any(|record| {
             let awaits_heartbeat =
                 record.session.is_some_and(|node_session| node_session.heartbeat_at.is_none());
-            record.reported_map.is_some()
+            record.has_trace_of_cluster()
                 || awaits_heartbeat && self.now - record.last_heard_at < NEW_NODE_GRACE_PERIOD
         })
     }

@@ -38,10 +38,18 @@ fn port(profile: &NodeProfile) -> (&str, &str) {
 }
 
 impl Controller {
+    /// A store that has lost only its map is as good as `--cluster`.
+    pub(crate) fn formation(&self) -> Formation {
+        match (self.formation, self.former_cluster) {
+            (Formation::Unasked | Formation::OnRequest, Some(it)) => Formation::Formed(it),
+            (formation, _) => formation,
+        }
+    }
+
     /// Whether the node's map is worth asking for.
     pub(crate) fn wants_map_of(&self, record: &NodeRecord) -> bool {
         record.reported_map.is_some_and(|(cluster, version)| {
-            self.formation.allows(cluster)
+            self.formation().allows(cluster)
                 && self.offered_maps.get(&cluster).is_none_or(|it| it.version() < version)
         })
     }
@@ -53,7 +61,10 @@ impl Controller {
         let is_own = |map: &&Arc<ClusterMap>| {
             let (present, holders) = self.attendance(map);
             let is_largest = callers.values().all(|it| it.len() <= callers_of(map.cluster));
-            self.formation == Formation::Formed(map.cluster) || is_largest && 2 * present >= holders
+            match self.formation() {
+                Formation::Formed(cluster) => cluster == map.cluster,
+                _ => is_largest && 2 * present >= holders,
+            }
         };
         let map = self.offered_maps.values().find(is_own)?.clone();
         self.offered_maps.clear();
@@ -91,7 +102,12 @@ impl Controller {
     pub(crate) fn describe_formation(&self) -> String {
         let (callers, heard) = (self.callers_by_cluster(), self.non_members().count());
         let most = callers.iter().max_by_key(|(_, nodes)| nodes.len());
-        match (self.formation, most, self.bootstrap_error) {
+        let keeper = self.non_members().find(|(_, it)| it.has_trace_of_cluster());
+        match (self.formation(), most, self.bootstrap_error) {
+            (formation @ Formation::Formed(cluster), ..) if formation != self.formation => format!(
+                "The store has lost the map of cluster {cluster}. Waiting for one of its nodes to show \
+                 its own. For a new and empty cluster, stop the controllers and remove all of the store."
+            ),
             (Formation::Formed(cluster), ..) => {
                 format!(
                     "The store has no map. Waiting for a node of cluster {cluster} to show its own."
@@ -104,7 +120,12 @@ impl Controller {
                 pluralize(nodes.len(), "node"),
                 nodes[0]
             ),
-            (Formation::Unasked, None, _) if !self.offered_maps.is_empty() => {
+            (_, None, _) if let Some((_, it)) = keeper => format!(
+                "The store has no map, and {} has lanes of a cluster but not its map. Bring that \
+                 cluster's other nodes back, or empty the state directories to give its keys up.",
+                it.profile.client_address
+            ),
+            (_, None, _) if !self.offered_maps.is_empty() => {
                 "The store has no map, and the nodes that had one have stopped calling. Bring them \
                  back. For a new and empty cluster, restart this controller."
                     .to_owned()

@@ -61,6 +61,9 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
     }
     let list = loss.agree(&args.consent, &status)?;
     match client.request(AdminRequest::AcceptLoss(list)).await? {
+        AdminReply::LossAccepted(slots) if slots.is_empty() => {
+            print_line("No slot had to be emptied.")
+        }
         AdminReply::LossAccepted(slots) => {
             print_line(format!("Reopened, empty, {}", describe(&slots)))
         }
@@ -155,7 +158,7 @@ impl Loss {
         for slots in [&self.list.slots, &self.list.readable_slots] {
             Vec::from_iter(slots.iter().map(|range| range.lane)).hash(&mut hasher);
         }
-        self.list.silent_nodes.hash(&mut hasher);
+        (self.list.version, &self.list.silent_nodes).hash(&mut hasher);
         format!("{:010x}", hasher.finish() >> 24)
     }
 }
@@ -206,5 +209,9 @@ mod tests {
         assert_eq!(grown.agree(&args(None), &status).unwrap(), list(1));
         assert_eq!(first.agree(&args(Some(first.id())), &status).unwrap(), list(1));
         assert!(grown.agree(&args(Some(first.id())), &status).is_err());
+
+        let version = cluster::MapVersion(map.version().0 + 1);
+        let later = Loss { list: LossList { version, ..list(1) }, shown: None };
+        assert!(later.agree(&args(Some(first.id())), &status).is_err(), "its owners are others");
     }
 }

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use cluster::{ClusterMap, MapChange, MapVersion};
+use cluster::{ClusterId, ClusterMap, MapChange, MapVersion};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
+use tracing::warn;
 
 use super::{MapStore, record};
 
@@ -21,6 +22,8 @@ use super::{MapStore, record};
 const SAVE_TIMEOUT: Duration = Duration::from_millis(100);
 
 const MAP_FILE: &str = "map";
+/// The cluster's id, which is read only if there is no map.
+const CLUSTER_FILE: &str = "cluster";
 /// A copy of the map that nothing reads. Writing it shows that the map could be written.
 const TRIAL_FILE: &str = "trial";
 
@@ -29,6 +32,7 @@ type SaveFn = Arc<dyn Fn(&str, &[u8]) -> io::Result<()> + Send + Sync>;
 
 pub struct FileStore {
     saved: Option<Arc<ClusterMap>>,
+    former_cluster: Option<ClusterId>,
     saving: Option<JoinHandle<io::Result<Arc<ClusterMap>>>>,
     save: SaveFn,
 }
@@ -44,19 +48,23 @@ impl FileStore {
             );
             record::with_advice(error, advice)
         })?;
+        let former_cluster = fs::read_to_string(dir.join(CLUSTER_FILE)).ok();
+        let former_cluster = former_cluster.and_then(|it| it.parse().ok());
         let dir = dir.to_owned();
         let save = move |name: &str, bytes: &[u8]| {
             // The lock outlives the last write, even one that was given up on.
             let _held = &lock;
             save(&dir, name, bytes)
         };
-        Ok(Self { saved, saving: None, save: Arc::new(save) })
+        Ok(Self { saved, former_cluster, saving: None, save: Arc::new(save) })
     }
 
     /// An empty store whose writes go to `disk`, a test's fake.
     #[cfg(test)]
     pub fn on(disk: impl Fn(&[u8]) -> io::Result<()> + Send + Sync + 'static) -> Self {
-        Self { saved: None, saving: None, save: Arc::new(move |_, bytes| disk(bytes)) }
+        let save =
+            move |name: &str, bytes: &[u8]| if name == CLUSTER_FILE { Ok(()) } else { disk(bytes) };
+        Self { saved: None, former_cluster: None, saving: None, save: Arc::new(save) }
     }
 
     async fn finish_saving(&mut self, deadline: Instant) -> anyhow::Result<()> {
@@ -76,6 +84,10 @@ impl MapStore for FileStore {
         Ok(self.saved.clone())
     }
 
+    async fn former_cluster(&mut self) -> anyhow::Result<Option<ClusterId>> {
+        Ok(self.former_cluster)
+    }
+
     async fn swap(
         &mut self,
         expected: Option<MapVersion>,
@@ -88,8 +100,16 @@ impl MapStore for FileStore {
             return Ok(false);
         }
         let save = self.save.clone();
+        let is_new_cluster = self.saved.as_ref().is_none_or(|it| it.cluster != map.cluster);
         self.saving = Some(tokio::task::spawn_blocking(move || {
-            save(MAP_FILE, &record::pack(&map, map.settings.cluster_version)).map(|()| map)
+            save(MAP_FILE, &record::pack(&map, map.settings.cluster_version))?;
+            // The swap has taken place, whatever comes of this.
+            if is_new_cluster
+                && let Err(error) = save(CLUSTER_FILE, map.cluster.to_string().as_bytes())
+            {
+                warn!("cannot write the file `{CLUSTER_FILE}`: {error}");
+            }
+            Ok(map)
         }));
         self.finish_saving(deadline).await?;
         Ok(true)

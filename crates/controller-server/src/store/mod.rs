@@ -10,7 +10,7 @@ mod write_probe;
 use std::mem;
 use std::sync::Arc;
 
-use cluster::{ClusterMap, MapChange, MapVersion, MonoTime};
+use cluster::{ClusterId, ClusterMap, MapChange, MapVersion, MonoTime};
 use controller::{StoreReply, StoreRequest};
 pub use etcd::{EtcdArgs, EtcdStore};
 pub use file::FileStore;
@@ -26,6 +26,9 @@ use crate::metrics::StoreStats;
 pub trait MapStore: Send + 'static {
     /// The map as it is now.
     fn read(&mut self) -> impl Future<Output = anyhow::Result<Option<Arc<ClusterMap>>>> + Send;
+
+    /// The cluster whose map the store has held. That is kept apart, so that it outlasts a damaged map.
+    fn former_cluster(&mut self) -> impl Future<Output = anyhow::Result<Option<ClusterId>>> + Send;
 
     /// Writes `map` if the store holds version `expected`, and returns whether it did. After an
     /// error the swap may have taken place, or may yet.
@@ -110,7 +113,9 @@ async fn execute(store: &mut impl MapStore, request: StoreRequest) -> anyhow::Re
         StoreRequest::Read { known } => match store.read().await {
             Ok(Some(map)) if Some(map.version()) == known => StoreReply::Unchanged,
             Ok(Some(map)) => StoreReply::Found(map),
-            Ok(None) => StoreReply::Empty,
+            Ok(None) => {
+                store.former_cluster().await?.map_or(StoreReply::Empty, StoreReply::Emptied)
+            }
             Err(error) => StoreReply::Unsupported(error.downcast()?),
         },
         StoreRequest::Swap { expected, map, change } => {

@@ -36,7 +36,7 @@ pub enum AdminRequest {
     AcceptLoss(LossList),
     /// Asks what accepting the loss would give up.
     ListLoss,
-    /// Says that an operator has been shown this list. The controller keeps it until no stripe is halted.
+    /// Says that an operator has been shown this list. The controller keeps it until the loss is over.
     NoteShownLoss(LossList),
     /// Sets the most that one node sends for rebuilds, moves and scrubs.
     SetRepairRate {
@@ -78,7 +78,7 @@ pub enum AdminRequest {
 /// What accepting a loss would give up, or in a request, the most that it may.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossList {
-    /// The map that was looked at. A lane that has changed owner since is not on the list.
+    /// The latest incarnation among the lanes' owners. A lane that has changed owner since is not on the list.
     pub version: MapVersion,
     /// The slots whose nodes are missing, in order.
     pub slots: Vec<SlotRange>,
@@ -145,7 +145,8 @@ pub enum AdminReply {
     LossListed {
         /// What would be given up now.
         list: LossList,
-        /// The last list that an operator was shown of this loss, if any.
+        /// The last list that an operator was shown of this loss. If there was none, and nodes have fallen
+        /// silent since the loss began, it is `list` without them.
         shown: Option<LossList>,
     },
     /// The round has begun. It is over when no lane is [pending](status::BackupStatus).

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cluster::{ClusterMap, MapChange, MapVersion, UnsupportedClusterVersion};
+use cluster::{ClusterId, ClusterMap, MapChange, MapVersion, UnsupportedClusterVersion};
 
 /// A linearizable operation on the store. A controller has one under way at a time.
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub enum StoreReply {
     Found(Arc<ClusterMap>),
     /// The store holds no map.
     Empty,
+    /// The store holds no map, but still names the cluster whose map it had.
+    Emptied(ClusterId),
     /// The swap took place.
     Swapped,
     /// The store was not as expected.

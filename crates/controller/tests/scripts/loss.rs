@@ -402,3 +402,75 @@ fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
     cluster.store_is_slow = true;
     assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(lost));
 }
+
+/// The most that a command which names no list may agree to.
+fn default_consent(cluster: &mut TestCluster) -> LossList {
+    match cluster.admin_request(AdminRequest::ListLoss) {
+        AdminReply::LossListed { list, shown: Some(shown) } => list.common(&shown),
+        AdminReply::LossListed { list, shown: None } => list,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_node_that_fell_silent_during_a_loss_is_not_vouched_for_until_a_list_has_named_it() {
+    for restarts_controller in [false, true] {
+        let mut cluster = TestCluster::of(9);
+        cluster.set(0..3, Paused);
+        cluster.run(ms(5000));
+        let first = cluster.list_loss();
+        assert_eq!(default_consent(&mut cluster), first);
+        if restarts_controller {
+            cluster.admin_request(AdminRequest::NoteShownLoss(first));
+            cluster.restart_controllers();
+            cluster.run(ms(2000));
+        }
+        cluster.set([3], Paused);
+        cluster.run(ms(5000));
+        let list = default_consent(&mut cluster);
+        assert_refused(&mut cluster, &list, "nothing shows that these nodes have stopped: n3:7000");
+
+        let list = cluster.list_loss();
+        cluster.admin_request(AdminRequest::NoteShownLoss(list.clone()));
+        assert_eq!(default_consent(&mut cluster), list);
+    }
+}
+
+#[test]
+fn a_list_of_damaged_slots_is_remembered_though_no_stripe_is_halted() {
+    let mut cluster = TestCluster::of(8);
+    let damage = |cluster: &mut TestCluster, range: SlotRange| {
+        let owner = cluster.map().owner(range.lane).node.0 as usize;
+        cluster.nodes[owner].stats.undecodable_lanes.push(range.lane);
+        cluster.run(ms(200));
+    };
+    let slots = cluster.map().slots.clone();
+    damage(&mut cluster, slots[0]);
+    let list = cluster.list_loss();
+    cluster.admin_request(AdminRequest::NoteShownLoss(list));
+    cluster.admin_request(AdminRequest::Scrub);
+    damage(&mut cluster, slots[slots.len() / 2]);
+    assert_eq!(default_consent(&mut cluster).readable_slots, [slots[0]]);
+}
+
+/// A list's id is made of it, so it must not change until an owner does.
+#[test]
+fn a_list_stays_the_same_through_changes_that_leave_the_loss_as_it_is() {
+    let mut cluster = after_three_failures();
+    let list = cluster.list_loss();
+    cluster.admin_request(AdminRequest::Scrub);
+    assert_eq!(cluster.list_loss(), list);
+}
+
+/// The node pauses as the others die, and the operator vouches for every silent node without a list.
+#[test]
+#[should_panic(expected = "the paused node is given up")]
+fn known_bug_a_paused_node_that_was_never_listed_is_given_up_on_the_operators_word() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Killed);
+    cluster.set([3], Paused);
+    cluster.run(ms(5000));
+    let list = default_consent(&mut cluster);
+    cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert!(cluster.member_state(3) == Some(MemberState::Silent), "the paused node is given up");
+}

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! PREFIX/version        the map's version, in decimal: all that is read while nothing changes
+//! PREFIX/cluster        the cluster's id, which is read only if there is no version
 //! PREFIX/snapshot       a whole map
 //! PREFIX/changes/FROM   the steps from the snapshot to the present
 //! ```
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 pub use args::EtcdArgs;
-use cluster::{ClusterMap, MapChange, MapLog, MapUpdate, MapVersion};
+use cluster::{ClusterId, ClusterMap, MapChange, MapLog, MapUpdate, MapVersion};
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse,
 };
@@ -162,12 +163,14 @@ impl EtcdStore {
         &self,
         map: Arc<ClusterMap>,
     ) -> anyhow::Result<(Vec<TxnOp>, ChangeBacklog)> {
+        let cluster = map.cluster.to_string();
         let record =
             tokio::task::spawn_blocking(move || record::pack(&map, map.settings.cluster_version))
                 .await?;
         let operations = vec![
             TxnOp::get(self.key("snapshot"), Some(GetOptions::new().with_keys_only())),
             TxnOp::put(self.key("snapshot"), record, None),
+            TxnOp::put(self.key("cluster"), cluster, None),
             TxnOp::delete(self.key("changes/"), Some(DeleteOptions::new().with_prefix())),
         ];
         Ok((operations, ChangeBacklog::default()))
@@ -189,6 +192,11 @@ impl MapStore for EtcdStore {
             self.load().await?;
         }
         Ok(self.seen.clone())
+    }
+
+    async fn former_cluster(&mut self) -> anyhow::Result<Option<ClusterId>> {
+        let found = self.client.get(self.key("cluster")).await?;
+        Ok(found.kvs().first().and_then(|it| it.value_str().ok()?.parse().ok()))
     }
 
     async fn swap(

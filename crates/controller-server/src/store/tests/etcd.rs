@@ -89,6 +89,7 @@ async fn an_etcd_that_was_restored_or_emptied_is_seen_for_what_it_is() {
 
     raw.delete("/stripewell/version", None).await.unwrap();
     assert_eq!(read(&mut store).await, None);
+    assert_names(&mut open(&etcd), new.cluster).await;
     assert!(swap(&mut store, None, &new, None).await);
     assert_eq!(read(&mut open(&etcd)).await, Some(new));
 }

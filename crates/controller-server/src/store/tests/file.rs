@@ -13,6 +13,16 @@ async fn a_directory_keeps_the_contract() {
         .await;
 }
 
+#[tokio::test]
+async fn a_directory_names_its_cluster_after_its_map_is_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || FileStore::open(dir.path());
+    let open = || testkit::wait_for("the lock", testkit::TEST_TIMEOUT, open).unwrap();
+    let map = found(&mut open()).await;
+    fs::remove_file(dir.path().join("map")).unwrap();
+    assert_names(&mut open(), map.cluster).await;
+}
+
 #[test]
 fn a_directory_that_another_user_could_have_planted_links_in_is_refused() {
     let (dir, precious) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());

@@ -45,6 +45,19 @@ async fn swap(
     }
 }
 
+/// Checks that a store which has lost its map still names its cluster.
+async fn assert_names(store: &mut impl MapStore, cluster: ClusterId) {
+    let start = std::time::Instant::now();
+    let reply = loop {
+        match execute(store, StoreRequest::Read { known: None }).await {
+            Ok(reply) => break reply,
+            Err(error) => assert!(start.elapsed() < testkit::TEST_TIMEOUT, "{error:#}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    };
+    assert!(matches!(reply, StoreReply::Emptied(it) if it == cluster), "{reply:?}");
+}
+
 async fn found(store: &mut impl MapStore) -> Arc<ClusterMap> {
     let map = Arc::new(samples::map(8, 16));
     assert_eq!(read(store).await, None);

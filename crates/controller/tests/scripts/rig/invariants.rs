@@ -27,13 +27,19 @@ pub fn check_step(old: &ClusterMap, change: &MapChange, new: &ClusterMap) {
     let mut stepped = old.clone();
     stepped.apply(change).expect("the change applies");
     assert_eq!(&stepped, new);
+    for (_, stripe) in &change.stripes {
+        assert!(stripe.placed().filter(|(_, it)| it.whole).count() >= usize::from(new.code.k));
+    }
+}
+
+/// Checks that a change keeps the rules for hosts and racks.
+pub fn check_domains(change: &MapChange, new: &ClusterMap) {
     assert!(lanes_in_one_rack(new) <= usize::from(new.code.m));
     for (_, stripe) in &change.stripes {
         let proper = || stripe.placed().filter(|(_, holder)| !holder.stand_in);
         let hosts: BTreeSet<_> =
             proper().map(|(_, it)| &new.members[&it.node].profile.host).collect();
         assert_eq!(hosts.len(), proper().count(), "a host has two lanes of {stripe:?}");
-        assert!(stripe.placed().filter(|(_, it)| it.whole).count() >= usize::from(new.code.k));
     }
 }
 
