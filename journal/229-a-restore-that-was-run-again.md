@@ -9,7 +9,7 @@ After an interrupted `--lost`, a `--replace` to the same moment did nothing. Aft
 A run repeats a job if source, moment and scope are the same. It then starts nothing again, except the given-up lanes, and those only with `--replace`.
 The request names the job that the command saw, so a controller with an old map cannot cause a repetition either. A restore that has finished does not fail for want of taking its job out of the map.
 
-**Cost.** More fields in the map's job, in `status`, and in the request. A command that is killed in the instant between ending its job and exiting still leaves nothing to tell a second run from a new restore.
+**Cost.** More fields in the map's job, in `status`, and in the request. Once a job has ended, nothing tells a second run from a new restore. So the command prints its result first, and ends the job last.
 
 **Tests.** `a_finished_restore_is_not_repeated_whatever_the_count_of_keys`, `a_finished_restore_of_lost_slots_does_not_stand_for_one_of_all`,
 `a_restore_that_is_run_again_brings_back_what_was_given_up_and_keeps_the_rest`, `the_map_keeps_the_skipped_slots_through_restarts_and_further_runs`, `a_restore_is_refused_if_its_operator_has_not_seen_the_job_in_the_map`.

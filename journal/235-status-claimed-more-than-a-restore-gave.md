@@ -12,3 +12,6 @@ An owner withdraws its reports when its objects vanish or are outranked. Writes 
 A store that is swapped under a running node for a copy of itself is not noticed.
 
 **Tests.** `a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up`, `writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_restore_loses`.
+
+**Afterwards.** A node that was `Dead` counted as stopped, though a firewall can close a port too. Now only another process on its port does, so the bound grows until the lost nodes are started again.
+`nodes_whose_ports_are_closed_are_not_taken_to_have_stopped_writing` shows it.

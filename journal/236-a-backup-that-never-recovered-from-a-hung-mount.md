@@ -10,3 +10,5 @@ no attempt is failed, so a directory that is merely slow still gets there. Store
 **Cost.** A hung call keeps its thread and its object: about 25 threads for each task after a day. The backup goes on within 10 s of the repair, or a third of the hang's length.
 
 **Test.** `a_task_whose_call_never_returns_is_run_again`.
+
+**Afterwards.** On a slow directory the attempts that had been overtaken ran on, each with a lane in memory. Now they end at their next call: `an_attempt_that_has_been_overtaken_reads_no_further`.

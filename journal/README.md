@@ -274,3 +274,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
 - [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.
+- [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.
+- [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
+- [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.

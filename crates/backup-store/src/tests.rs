@@ -118,3 +118,14 @@ fn a_node_stores_nothing_in_a_directory_that_another_user_has_planted() {
         [plant("ours", 0o2770, None, STRANGER), plant("our-groups", 0o2770, STRANGER, None)];
     shared.iter().flatten().for_each(|directory| put(directory).unwrap());
 }
+
+#[test]
+fn the_file_of_a_put_that_was_cut_short_is_removed_and_no_object_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = BackupStore::open(&StoreUrl::Directory(dir.path().into())).unwrap();
+    store.put("cluster/log/000000", vec!["keys".into()]).unwrap();
+    let unfinished = dir.path().join("cluster/log/000001#1");
+    fs::write(&unfinished, "keys").unwrap();
+    store.delete_unfinished("cluster/log").unwrap();
+    assert!(!unfinished.exists() && store.contains("cluster/log/000000").unwrap());
+}

@@ -65,8 +65,14 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
             let _ = step.run(&store, Geometry::MINIATURE);
         }
         let (url, skips_damage) = (String::new(), false);
-        let source =
-            RestoreSource { url, cluster: CLUSTER, is_import: false, until_us, skips_damage };
+        let source = RestoreSource {
+            url,
+            cluster: CLUSTER,
+            is_import: false,
+            announced_us: None,
+            until_us,
+            skips_damage,
+        };
         let keys = BackupKeys::new(source, Geometry::MINIATURE);
         restored += usize::from(keys.read(&store, SlotSpan::ALL, &mut |_| Ok(())).is_ok());
         let (now_us, retention) = (1_800_000_000_000_000, Retention::DEFAULT);
@@ -74,6 +80,29 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
         let _ = retention::prune_cluster(&store, CLUSTER, &pruning);
     }
     assert!(restored > 30, "only {restored} forgeries were good enough to be read through");
+}
+
+#[test]
+fn a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow() {
+    let (store, log) = (MemoryStore::default(), LogName { node: NodeId(1), began: MapVersion(1) });
+    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
+    let rank = CheckpointRank { generation: 1, version: MapVersion(1), number: 0 };
+    let name = CheckpointName { slots: SlotSpan::ALL, rank, log, first_segment: 0 };
+    let manifest = Manifest { chain: 0, place: 0, parts: 1, last_segment: 0 };
+    put(NewObject::manifest(name.manifest(CLUSTER, 1), manifest));
+    let span = [0, 0, 64 << 20, 0, 0].map(u32::to_le_bytes).concat();
+    put(NewObject::part(CLUSTER, name, 0, span.into()));
+    put(NewObject::segment(CLUSTER, SegmentName { log, number: 0, closed_at_us: 1 }, []));
+
+    let (url, until_us, announced_us) = Default::default();
+    let (cluster, is_import, skips_damage) = (CLUSTER, false, true);
+    let source = RestoreSource { url, cluster, is_import, until_us, announced_us, skips_damage };
+    let keys = BackupKeys::new(source, Geometry::REAL);
+    // A source skips only a lane that it has refused before putting it together.
+    let skipped = |spare_bytes| {
+        Some(keys.read_within(&store, SlotSpan::ALL, spare_bytes, &mut |_| Ok(())).ok()?.len())
+    };
+    assert_eq!([skipped(1 << 20), skipped(64 << 20)], [Some(1), None]);
 }
 
 /// A lane with every kind of value, large and small, some of them compressed.

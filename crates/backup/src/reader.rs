@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cluster::ClusterId;
 use serde::de::DeserializeOwned;
-use stripe::{Geometry, LaneImage};
+use stripe::LaneImage;
 
 use crate::object::{self, ObjectHeader, SectionLocation};
 use crate::segment_index::{SegmentIndex, SegmentIndexCache};
@@ -55,17 +55,17 @@ pub(crate) struct SegmentRun<'a> {
 
 impl BackupReader<'_> {
     /// Shows `visit` the bytes of a checkpoint's lane, with the writes that were saved by `until_us`.
+    /// They are put together in `image`.
     pub fn with_lane<T>(
         self,
         (name, taken_at_us): (CheckpointName, u64),
         until_us: Option<u64>,
-        geometry: Geometry,
+        mut image: LaneImage,
         cache: &SegmentIndexCache,
         visit: impl FnOnce(&[u8]) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
         let manifest = self.manifest((name, taken_at_us))?;
         let invalid = |_| self.invalid_lane((name, taken_at_us));
-        let mut image = LaneImage::new(geometry);
         for first in (0..manifest.parts).step_by(PARTS_AT_ONCE) {
             let numbers = (first..manifest.parts).take(PARTS_AT_ONCE);
             let names: Vec<_> = numbers.map(|it| name.part(self.cluster, it)).collect();

@@ -67,11 +67,16 @@ pub(crate) fn prune_cluster(
         reach(RarePath::CheckpointRemoved);
         let parts = store.list_all(name.parts_folder(cluster))?;
         store.delete(parts.into_iter().map(|part| part.name).collect())?;
+        store.delete_unfinished(&name.parts_folder(cluster))?;
     }
     let mut departed = catalog::logs(store, cluster)?;
     departed.retain(|log| !members.contains(&log.node));
     // One damaged log must not keep the others from being pruned.
-    departed.into_iter().map(|log| prune_log(store, cluster, log)).fold(Ok(()), Result::and)
+    let prune = |log: LogName| {
+        store.delete_unfinished(&log.folder(cluster))?;
+        prune_log(store, cluster, log)
+    };
+    departed.into_iter().map(prune).fold(Ok(()), Result::and)
 }
 
 /// Removes the segments of a log that no checkpoint needs.

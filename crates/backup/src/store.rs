@@ -53,6 +53,11 @@ pub trait ObjectStore {
     /// Removes objects. It is no error if some are gone already.
     fn delete(&self, names: Vec<String>) -> Result<(), StoreError>;
 
+    /// Removes what unfinished puts have left in a folder. One that is still under way there may fail.
+    fn delete_unfinished(&self, _folder: &str) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// All the objects of one folder, in any order.
     fn list_all(&self, folder: String) -> Result<Vec<ObjectInfo>, StoreError> {
         Ok(self.list(&[(folder, String::new())])?.concat())

@@ -2,7 +2,7 @@
 
 use cluster::ClusterId;
 use keyspace::KeyspaceUsage;
-use stripe::Geometry;
+use stripe::{Geometry, LaneImage};
 
 use crate::load::visit_keys;
 use crate::reader::BackupReader;
@@ -68,7 +68,7 @@ impl VerifyStep {
         let outcome = reader.with_lane(
             checkpoint,
             until_us,
-            geometry,
+            LaneImage::new(geometry, u32::MAX),
             &SegmentIndexCache::default(),
             |lane| {
                 let invalid = || reader.invalid_lane(checkpoint);

@@ -32,6 +32,8 @@ pub struct RestoreSource {
     pub is_import: bool,
     /// Writes that were saved after this Unix time are left out.
     pub until_us: Option<u64>,
+    /// The moment that the operator was told, which a second run may name in place of `until_us`.
+    pub announced_us: Option<u64>,
     /// Whether slots with a damaged backup are left empty. Otherwise their lanes stay closed.
     pub skips_damage: bool,
 }
@@ -51,6 +53,8 @@ pub struct RestoreJob {
     pub phase: RestorePhase,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
+    /// The closed lanes that were left by a cancelled job. They keep their keys, unless they are half written.
+    pub cancelled: LaneSet,
     /// Whether the operator asked for every lane.
     pub is_of_all_lanes: bool,
     /// The lanes that have been restored and opened.
@@ -68,14 +72,15 @@ pub struct RestoreJob {
 impl RestoreSource {
     /// Whether both are the same keys as of the same moment.
     pub fn has_same_keys(&self, other: &Self) -> bool {
-        *self == Self { skips_damage: self.skips_damage, ..other.clone() }
+        let Self { announced_us, skips_damage, .. } = *self;
+        *self == Self { announced_us, skips_damage, ..other.clone() }
     }
 }
 
 impl RestoreJob {
     /// A job that is to load the `closed` lanes, and has done nothing yet.
     pub fn new(id: u64, began: MapVersion, source: Option<RestoreSource>, closed: LaneSet) -> Self {
-        let (restored, given_up, skipped, orphaned, suspended) = Default::default();
+        let (cancelled, restored, given_up, skipped, orphaned, suspended) = Default::default();
         let (phase, is_of_all_lanes) = (RestorePhase::Loading, false);
         Self {
             id,
@@ -83,6 +88,7 @@ impl RestoreJob {
             source,
             phase,
             closed,
+            cancelled,
             is_of_all_lanes,
             restored,
             given_up,

@@ -1,7 +1,7 @@
 //! The controller's part in backups: it puts the operator's setting into the map, and keeps track of
 //! how far each lane's backup has got. It never touches the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{
@@ -9,6 +9,8 @@ use cluster::{
     StripeId,
 };
 use status::LaneBackupProgress;
+
+use crate::report::client_port;
 
 /// Nodes report about this often. A backup is taken to keep up for that long after a report.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -71,9 +73,11 @@ impl BackupLedger {
             *self = Self { backup: began.map(|began| (began, now)), ..Self::default() };
         }
         // Holders that are only out of reach may not have heard of a halt, and go on among themselves.
+        // A closed port may be a firewall's doing, so only another process on it shows that one has ended.
+        let up = map.members.values().filter(|it| it.state == MemberState::Up);
+        let heard_ports: BTreeSet<_> = up.map(|it| client_port(&it.profile)).collect();
         let is_accounted_for = |node| {
-            let state = map.members.get(&node).map(|it| it.state);
-            matches!(state, None | Some(MemberState::Up | MemberState::Dead))
+            map.members.get(&node).is_none_or(|it| heard_ports.contains(&client_port(&it.profile)))
         };
         let stripes = map.stripes_with_ids();
         let stopped = stripes.filter(|(_, it)| it.halted && it.nodes().all(is_accounted_for));

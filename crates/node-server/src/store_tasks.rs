@@ -234,29 +234,43 @@ struct TimedStore<'a> {
     job: &'a StoreJob,
 }
 
+impl TimedStore<'_> {
+    /// Ends an attempt that another has overtaken. The node no longer counts the memory that it holds.
+    fn call<T>(&self, call: impl FnOnce() -> Result<T, StoreError>) -> Result<T, StoreError> {
+        match self.job.is_answered.load(Ordering::Relaxed) {
+            true => Err(StoreError("another attempt has ended first".to_owned())),
+            false => self.job.time_call(call),
+        }
+    }
+}
+
 impl ObjectStore for TimedStore<'_> {
     fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
-        self.job.time_call(|| self.store.put(name, pieces))
+        self.call(|| self.store.put(name, pieces))
     }
 
     fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        self.job.time_call(|| self.store.get(reads))
+        self.call(|| self.store.get(reads))
     }
 
     fn contains(&self, name: &str) -> Result<bool, StoreError> {
-        self.job.time_call(|| self.store.contains(name))
+        self.call(|| self.store.contains(name))
     }
 
     fn list(&self, folders: &[(String, String)]) -> Result<Vec<Vec<ObjectInfo>>, StoreError> {
-        self.job.time_call(|| self.store.list(folders))
+        self.call(|| self.store.list(folders))
     }
 
     fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        self.job.time_call(|| self.store.list_folders(folder))
+        self.call(|| self.store.list_folders(folder))
     }
 
     fn delete(&self, names: Vec<String>) -> Result<(), StoreError> {
-        self.job.time_call(|| self.store.delete(names))
+        self.call(|| self.store.delete(names))
+    }
+
+    fn delete_unfinished(&self, folder: &str) -> Result<(), StoreError> {
+        self.call(|| self.store.delete_unfinished(folder))
     }
 }
 
@@ -281,8 +295,14 @@ mod tests {
 
     fn load_from(url: &str) -> StoreRequest {
         let (cluster, until_us, skips_damage) = (ClusterId(1), None, false);
-        let source =
-            RestoreSource { url: url.into(), cluster, is_import: true, until_us, skips_damage };
+        let source = RestoreSource {
+            url: url.into(),
+            cluster,
+            is_import: true,
+            announced_us: None,
+            until_us,
+            skips_damage,
+        };
         let loader = LaneLoader::new(source, stripe::Geometry::REAL, None);
         let superblock = keyspace::Superblock::new(0..=0, 0);
         let task = StoreTask::Load { loader, superblock, now_ms: 0, max_bytes: 0 };
@@ -304,6 +324,18 @@ mod tests {
         std::fs::remove_file(pipe).unwrap();
         let outcome = outcomes.recv_timeout(TIMEOUT).unwrap();
         assert!(matches!(outcome, (7, StoreOutcome::Failed(it)) if it.contains("is missing")));
+    }
+
+    #[test]
+    fn an_attempt_that_has_been_overtaken_reads_no_further() {
+        let dir = tempfile::tempdir().unwrap();
+        let sender = outcome_channel().0;
+        let workers = Workers { sender, idle: Mutex::default(), stores: Mutex::default() };
+        let job = Arc::new(StoreJob::new(load_from(dir.path().to_str().unwrap())));
+        job.claim_answer();
+        assert!(
+            matches!(workers.run(&job), StoreOutcome::Failed(it) if it.contains("ended first"))
+        );
     }
 
     #[test]

@@ -80,7 +80,14 @@ fn export(source: &BackupSource, args: &ExportArgs) -> anyhow::Result<()> {
     print_line(format!("Exporting cluster {cluster} from {}, as of {moments}.", args.from));
 
     let (url, until_us) = (args.from.to_string(), args.until);
-    let origin = RestoreSource { url, cluster, is_import: false, until_us, skips_damage: false };
+    let origin = RestoreSource {
+        url,
+        cluster,
+        is_import: false,
+        announced_us: None,
+        until_us,
+        skips_damage: false,
+    };
     let keys = BackupKeys::new(origin, Geometry::REAL);
     let bar = progress::bar("Exporting", "{human_pos}/{human_len} keys")?;
     bar.set_length(plan.keys);

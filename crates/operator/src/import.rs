@@ -183,6 +183,7 @@ impl RdbFiles {
             url: text,
             cluster: id,
             is_import: true,
+            announced_us: None,
             until_us: None,
             skips_damage: false,
         })

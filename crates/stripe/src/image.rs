@@ -22,6 +22,8 @@ use crate::pages::{self, LanePages, PageSlice};
 use crate::{Geometry, Position};
 
 const BATCH_HEADER_BYTES: usize = 20;
+/// An image may grow by this much for each byte that it is given, which leaves room for a lane's holes.
+const GROWTH_PER_BYTE: u64 = 2;
 
 /// The bytes are not what an owner wrote, or some are missing or out of order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,18 +89,22 @@ pub struct LaneImage {
     /// The position of the last delta that was replayed, once there is one.
     replayed: Option<Position>,
     length: u32,
+    /// How far into the lane the spans and the log may reach, by now.
+    max_bytes: u64,
 }
 
 impl LaneImage {
-    /// An image with no spans.
-    pub fn new(geometry: Geometry) -> Self {
-        let pages = LanePages::new(geometry);
-        Self { pages, span_positions: Vec::new(), replayed: None, length: 0 }
+    /// An image with no spans. It may be `spare_bytes` longer than its spans and log account for, since
+    /// a log need not hold a value of zeros.
+    pub fn new(geometry: Geometry, spare_bytes: u32) -> Self {
+        let (pages, max_bytes) = (LanePages::new(geometry), spare_bytes.into());
+        Self { pages, span_positions: Vec::new(), replayed: None, length: 0, max_bytes }
     }
 
     /// Adds the next spans from [`Owner::copy_saved_pages`](crate::Owner).
     pub fn add_spans(&mut self, mut spans: &[u8]) -> Result<(), MalformedImage> {
         let geometry = *self.pages.geometry();
+        self.max_bytes += GROWTH_PER_BYTE * spans.len() as u64;
         while !spans.is_empty() {
             let position = take_position(&mut spans)?;
             require(self.span_positions.last().is_none_or(|&last| last <= position))?;
@@ -125,6 +131,8 @@ impl LaneImage {
     pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, MalformedImage> {
         let (first_span, last_span) = self.span_position_range()?;
         let geometry = *self.pages.geometry();
+        self.max_bytes += GROWTH_PER_BYTE * log.len() as u64;
+        let max_bytes = self.max_bytes.min(geometry.capacity_bytes.into()) as u32;
         while !log.is_empty() {
             let (label, mut position) = (take_u64(&mut log)?, take_position(&mut log)?);
             let mut batch = take_sized(&mut log)?;
@@ -134,7 +142,8 @@ impl LaneImage {
             while !batch.is_empty() {
                 let (length, delta) =
                     (take_length(&mut batch, &geometry)?, take_sized(&mut batch)?);
-                require(is_within_capacity(delta, &geometry))?;
+                let is_applied = position <= last_span || label <= last_label;
+                require(!is_applied || lies_within(delta, max_bytes, &geometry))?;
                 if position <= last_span && follows_rule(Rule::BackupReplayOnce) {
                     delta::extents(delta).for_each(|it| self.add_to_earlier_spans(position, it));
                 } else if label <= last_label {
@@ -155,6 +164,7 @@ impl LaneImage {
     pub fn verified_bytes(&mut self, place: u8) -> Result<&[u8], MalformedImage> {
         let (first_span, last_span) = self.span_position_range()?;
         require(self.replayed.unwrap_or(first_span).max(first_span) >= last_span)?;
+        require(u64::from(self.length) <= self.max_bytes)?;
         self.pages.grow_to(self.length);
         let pages = &self.pages;
         let is_valid = |page| pages.checksum_matches(place, pages.slice(PageSpan::page(page)));
@@ -182,9 +192,9 @@ fn require(is_well_formed: bool) -> Result<(), MalformedImage> {
     is_well_formed.then_some(()).ok_or(MalformedImage)
 }
 
-/// Whether `delta` is made of whole extents, each of which lies within the largest lane.
-fn is_within_capacity(delta: &[u8], geometry: &Geometry) -> bool {
-    let max_pages = geometry.page_count(geometry.capacity_bytes) as usize;
+/// Whether `delta` is made of whole extents, each of which lies within a lane of `max_bytes`.
+fn lies_within(delta: &[u8], max_bytes: u32, geometry: &Geometry) -> bool {
+    let max_pages = geometry.page_count(max_bytes) as usize;
     let fits = |Extent { plane, offset, bytes }: Extent<'_>| {
         let (unit, end) = (pages::bytes_per_page(geometry, plane), offset as usize + bytes.len());
         let is_aligned = (offset as usize).is_multiple_of(unit) && end.is_multiple_of(unit);

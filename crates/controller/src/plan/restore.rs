@@ -20,6 +20,8 @@ pub(crate) fn begin_loading(
     job.is_of_all_lanes = scope == RestoreScope::Everything;
     let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
+        let cancelled = if former.source.is_none() { &former.closed } else { &former.cancelled };
+        job.cancelled = cancelled.intersection(&former.closed).difference(&job.closed);
         job.closed = job.closed.union(&former.closed);
         if scope == RestoreScope::GivenUp {
             job.closed = job.closed.union(&former.given_up);

@@ -29,6 +29,7 @@ fn restore_request(id: u64, replaces: Option<u64>, scope: RestoreScope) -> Admin
         until_us: None,
         skips_damage: false,
         is_import: false,
+        announced_us: None,
     };
     AdminRequest::Restore { id, replaces, source, scope, loss: LossList::default() }
 }
@@ -120,8 +121,7 @@ fn a_lane_is_opened_only_on_its_present_owners_word_about_the_present_job() {
     cluster.until("the lane is opened", |it| !is_closed(it));
 }
 
-#[test]
-fn writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_restore_loses() {
+fn cluster_with_a_current_backup() -> TestCluster {
     let mut cluster = TestCluster::of(8);
     cluster.backup_config = to("a");
     cluster.restart_controllers();
@@ -133,13 +133,30 @@ fn writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_rest
         cluster.nodes[node].stats.backup = Some(BackupStats { began, lanes, ..Default::default() });
     }
     cluster.run(ms(1500));
+    cluster
+}
 
+#[test]
+fn nodes_whose_ports_are_closed_are_not_taken_to_have_stopped_writing() {
+    let mut cluster = cluster_with_a_current_backup();
+    // To the controller, these might as well be behind a firewall, and be taking writes.
+    cluster.set(0..3, Killed);
+    cluster.until("slots are lost", |it| !it.status().lost_slots.is_empty());
+    cluster.run(ms(12_000));
+    let claimed_ms = cluster.status().backup.unwrap().lost_writes_ms;
+    assert!(claimed_ms >= Some(12_000), "{claimed_ms:?}");
+}
+
+#[test]
+fn writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_restore_loses() {
+    let mut cluster = cluster_with_a_current_backup();
     // To the controller, these might as well be cut off from it alone, and be taking writes.
     cluster.set(0..8, Paused);
     cluster.run(ms(12_000));
     cluster.set(0..3, Killed);
     (0..8).for_each(|node| cluster.nodes[node].stats.backup = None);
     cluster.set(3..8, Running);
+    (0..3).for_each(|node| _ = cluster.restart(node));
     cluster.until("slots are lost", |it| !it.status().lost_slots.is_empty());
     cluster.run(ms(2000));
     let lost_writes_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lost_writes_ms;

@@ -267,6 +267,7 @@ fn requests(list: &LossList) -> [AdminRequest; 2] {
         url: "there".to_owned(),
         cluster: ClusterId(1),
         is_import: false,
+        announced_us: None,
         until_us: None,
         skips_damage: false,
     };

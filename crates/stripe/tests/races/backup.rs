@@ -14,7 +14,7 @@ fn copy(stripe: &mut TestStripe, mut meanwhile: impl FnMut(&mut TestStripe)) -> 
         progress = stripe.copy_saved_pages(0, first, &mut spans);
     }
     assert_eq!(progress, CopyProgress::Finished);
-    let mut image = LaneImage::new(Geometry::MINIATURE);
+    let mut image = LaneImage::new(Geometry::MINIATURE, u32::MAX);
     image.add_spans(&spans).unwrap();
     image
 }
@@ -100,7 +100,7 @@ fn no_number_in_a_copy_or_its_log_is_trusted() {
     }
     let sound = [spans, stripe.owner(0).take_backup_log(0, Vec::new())];
     let read = |[spans, log]: &[Vec<u8>; 2]| {
-        let mut image = LaneImage::new(Geometry::MINIATURE);
+        let mut image = LaneImage::new(Geometry::MINIATURE, u32::MAX);
         image.add_spans(spans)?;
         image.replay(log, 0)?;
         image.verified_bytes(0).map(<[u8]>::len)
@@ -122,15 +122,31 @@ fn no_number_in_a_copy_or_its_log_is_trusted() {
     }
 }
 
-/// A true log of values that are all zeros grows its lane as fast, so no ratio can tell the two apart.
+/// A true log of values that are all zeros grows its lane as fast, so the reader says what it can spare.
 #[test]
-#[should_panic(expected = "make a lane of")]
-fn known_bug_a_small_forged_log_makes_its_reader_hold_a_lane_of_any_size() {
-    let mut image = LaneImage::new(Geometry::MINIATURE);
-    image.add_spans(&[0; 20]).unwrap();
-    let words = [0, 0, 1, 0, 8, Geometry::MINIATURE.capacity_bytes, 0];
-    let log = words.map(u32::to_le_bytes).concat();
-    let lane_bytes =
-        image.replay(&log, 0).and_then(|_| image.verified_bytes(0)).map_or(0, <[u8]>::len);
-    assert!(lane_bytes < 1000 * log.len(), "{} bytes make a lane of {lane_bytes}", log.len());
+fn a_small_log_makes_its_reader_hold_no_more_than_it_can_spare() {
+    let capacity = Geometry::MINIATURE.capacity_bytes;
+    let log = [0, 0, 1, 0, 8, capacity, 0].map(u32::to_le_bytes).concat();
+    let read = |spare_bytes| {
+        let mut image = LaneImage::new(Geometry::MINIATURE, spare_bytes);
+        image.add_spans(&[0; 20]).unwrap();
+        image.replay(&log, 0).and_then(|_| image.verified_bytes(0)).map(<[u8]>::len).ok()
+    };
+    assert_eq!([read(capacity), read(capacity / 2)], [Some(capacity as usize), None]);
+}
+
+#[test]
+fn a_log_is_refused_before_it_touches_a_page_beyond_what_can_be_spared() {
+    let mut stripe = TestStripe::new();
+    stripe.owner(0).start_backup_log();
+    stripe.write(0, LENGTH - 1, &[7]).unwrap();
+    stripe.deliver();
+    let mut log = stripe.owner(0).take_backup_log(0, Vec::new());
+    log[8..16].copy_from_slice(&1u64.to_le_bytes());
+    let replay = |spare_bytes| {
+        let mut image = LaneImage::new(Geometry::MINIATURE, spare_bytes);
+        image.add_spans(&[0; 20]).unwrap();
+        image.replay(&log, 0).is_ok()
+    };
+    assert_eq!([replay(LENGTH), replay(0)], [true, false]);
 }

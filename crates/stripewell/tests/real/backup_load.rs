@@ -55,6 +55,10 @@ impl RecordedLoad {
         Self { writers: (0..WRITERS).map(spawn).collect(), stop, saved }
     }
 
+    pub fn saved(&self) -> usize {
+        self.saved.load(Ordering::Relaxed)
+    }
+
     /// Waits until about every key has been written twice more.
     pub fn await_writes(&self) -> Result<()> {
         let enough = self.saved.load(Ordering::Relaxed) + 2 * WRITERS * KEYS_PER_WRITER;

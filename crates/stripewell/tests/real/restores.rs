@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use backup::{BackupKeys, BackupSurvey, KeyPiece, KeySource, MemoryStore, SlotSpan};
@@ -15,7 +15,9 @@ use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, S3Server, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::backup_load::{RecordedLoad, ask, client_of};
-use crate::backups::{backup_dir, expect_refusal, files_in, findings, plan, start, time_in};
+use crate::backups::{
+    announced_moment, backup_dir, expect_refusal, files_in, findings, plan, start, time_in,
+};
 use crate::fixture::{await_status, lose, noise};
 use crate::key_oracle::{self, KeyOracle};
 
@@ -152,18 +154,26 @@ fn a_restore_that_is_run_again_never_moves_on_past_the_mistake() {
     scene().unwrap();
 }
 
-/// Runs a restore whose command fails, since the first lane's pages are hidden meanwhile, and waits
-/// until the nodes have finished it by themselves.
-fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<()> {
+/// Does `work` while the objects are hidden whose paths have this `pattern`.
+fn while_hidden<T>(url: &str, pattern: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let mut parts = files_in(Path::new(url));
-    parts.retain(|path| path.to_string_lossy().contains("/pages/00000-"));
+    parts.retain(|path| path.to_string_lossy().contains(pattern));
+    parts.retain(|path| !path.to_string_lossy().contains('#'));
     parts.iter().try_for_each(|it| fs::rename(it, it.with_extension("hidden")))?;
-    expect_refusal(cluster, words, "is missing")?;
+    let outcome = work()?;
     parts.iter().try_for_each(|it| fs::rename(it.with_extension("hidden"), it))?;
+    Ok(outcome)
+}
+
+/// Runs a restore whose command fails, since the first lane's pages are hidden meanwhile, and waits
+/// until the nodes have finished it by themselves. Returns what the command has printed.
+fn interrupt(cluster: &TestCluster, url: &str, words: &[&str]) -> Result<String> {
+    let printed =
+        while_hidden(url, "/pages/00000-", || expect_refusal(cluster, words, "is missing"))?;
     await_status(cluster, "the restore to finish", |status| {
         status.restore.as_ref().is_some_and(|job| job.closed_slots.is_empty())
     })?;
-    await_status(cluster, "protection", |it| it.health == Health::Protected).map(drop)
+    await_status(cluster, "protection", |it| it.health == Health::Protected).map(|_| printed)
 }
 
 /// Kills and restarts the owner of slot 0 and another holder of its stripe, and returns the lost slots.
@@ -236,6 +246,39 @@ fn a_finished_restore_is_not_repeated_whatever_the_count_of_keys() -> Result<()>
     await_keys(&cluster, 0)?;
     ensure!(run_patiently(&cluster, &undo)?.contains("not repeated"));
     expect_all(&cluster, |_| None)
+}
+
+/// The moment is shown to a millisecond, and is earlier than was asked for if the backup goes no further.
+#[test]
+fn a_restore_that_is_run_again_with_the_moment_that_it_announced_is_not_repeated() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (cluster, until) = spoilt_cluster(&url)?;
+    let beyond_the_backup = unix_seconds(SystemTime::now() + Duration::from_secs(3600));
+    for (until, value) in [(until, "newer"), (beyond_the_backup, "newest")] {
+        let printed = interrupt(&cluster, &url, &["restore", "--until", &until, "--replace"])?;
+        set_all(&cluster, value)?;
+        let moment = humantime::format_rfc3339_millis(announced_moment(&printed)?).to_string();
+        run_patiently(&cluster, &["restore", "--until", &moment, "--replace"])?;
+        expect_all(&cluster, |_| Some(value))?;
+        cluster.run(&["backup"])?;
+    }
+    Ok(())
+}
+
+/// The lanes that survive in a halted stripe cannot be opened, so the cancelled job still has them.
+#[test]
+fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let lost = while_hidden(&url, "/pages/", || {
+        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        let lost = lose_first_lane(&mut cluster)?;
+        expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
+        Ok(lost)
+    })?;
+    cluster.run(&["restore", "--lost", "--until", &until])?;
+    let is_lost = |slot| lost.iter().any(|it| (it.first.0..=it.last.0).contains(&slot));
+    expect_all(&cluster, |slot| Some(if is_lost(slot) { "good" } else { "mistake" }))
 }
 
 #[test]
@@ -473,6 +516,7 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
             until_us: None,
             skips_damage: false,
             is_import: false,
+            announced_us: None,
         };
         let mut keys = Vec::new();
         let visit = &mut |KeyPiece { key, value, .. }: KeyPiece<'_>| {

@@ -10,6 +10,8 @@ use cluster::{ClockReading, FromNode, MonoTime, TimeReport};
 
 /// A clock within this of the median is left alone.
 const TOLERANCE_US: i64 = 1_000_000;
+/// One that has only just got further is drifting, and is drawn back at once.
+const MAX_DRIFT_US: u64 = 1_500_000;
 /// A smaller correction is not applied. A thread that is held up between reading its two clocks sees a step
 /// forward and then one back, which do not quite cancel.
 const MIN_CORRECTION_US: u64 = 250_000;
@@ -115,6 +117,13 @@ impl BackupClock {
         }
         match self.agreement {
             Agreement::Awaited(_) => {}
+            // A clock that is being slewed would be seconds off by the end of a dispute.
+            Agreement::Agreed if error_us(before_us) <= MAX_DRIFT_US => {
+                let margin_us = TOLERANCE_US / 2;
+                self.correction_us = before_us
+                    .clamp(least_us.saturating_sub(margin_us), most_us.saturating_add(margin_us));
+                return false;
+            }
             Agreement::Disputed(since) if now - since > DISPUTE_TIMEOUT => {
                 self.jumped_at = Some(now);
             }
@@ -165,6 +174,31 @@ mod tests {
         let mut clock = BackupClock::new(at(0, 0));
         clock.correct(at(1, 400));
         assert_eq!(clock.correct(at(402, 0)).unix_us, at(402, 0).unix_us);
+    }
+
+    /// A time daemon may change a clock's rate by a twelfth, for hours.
+    #[test]
+    fn a_clock_that_is_slewed_stays_with_the_median_and_holds_nothing_up() {
+        for rate_us in [83_000, -83_000] {
+            let clock =
+                &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
+            for second in 1..300 {
+                let (ahead_s, has_jumped_back) = report(clock, second, rate_us * second as i64, 0);
+                assert!(ahead_s.abs() <= 1 && !has_jumped_back, "{ahead_s} s at {second}");
+                assert!(clock.has_held_for(DISPUTE_TIMEOUT, MonoTime(second * 1_000_000)));
+            }
+        }
+    }
+
+    /// The node cannot tell this from a step of every clock, which it must not follow at once.
+    #[test]
+    #[should_panic(expected = "is misdated")]
+    fn known_bug_a_pause_that_is_hidden_from_a_node_misdates_its_backup_for_a_minute() {
+        let clock =
+            &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
+        report(clock, 1, 0, 0);
+        let ahead_s = Vec::from_iter((2..30).map(|it| report(clock, it, HOUR_US, HOUR_US).0)).pop();
+        assert_eq!(ahead_s, Some(3600), "the backup is misdated");
     }
 
     #[test]
