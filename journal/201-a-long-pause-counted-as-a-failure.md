@@ -26,7 +26,7 @@ A position or a floor in the map would not do: the map has no room for the delta
 - A takeover sends about 4k more small messages. The messages between nodes and a log's header have changed.
 - With no spare host, writes are refused from half a second after a parity falls silent. They used to be held for 1.5 s.
 - Expired keys are not freed while nothing can be saved, and a read of one takes a round trip.
-- If two clocks of a stalled stripe are ahead, its floor is too. Its keys then expire by that time until the clocks reach it.
+- If several clocks of a stalled stripe are ahead, a lane's floor is too. The keys that it has then expire by that time, until [the floor is released](309-a-floor-that-stays-in-the-future.md).
 - **With k at most m, as at 2+2, k absent holders and no spare host stop reads too**, until one host is back or added. `status` says so.
   The absent holders are k places, so they must be able to go on by themselves if the others fail. The others cannot tell that from being cut off,
   and if they served as well, their reads could be stale. One of the two halves must wait, and only waiting here loses nothing. The timer chose the other, and lost data.

@@ -270,7 +270,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
 - [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing.
 - [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
-- [309 A floor that stays in the future](309-a-floor-that-stays-in-the-future.md). Open: after several clocks were fast in a stall, new keys expire early.
+- [309 A floor that stayed in the future](309-a-floor-that-stays-in-the-future.md). After several clocks were fast in a stall, new keys expired early. The floor is now released.
 - [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
 - [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.

@@ -131,6 +131,9 @@ pub trait TxnMemory {
     /// Records that `key`, or a field of it, is being removed because it has expired.
     fn record_expiry(&mut self, _key: &[u8], _item: ExpiredItem) {}
 
+    /// Records that a client's write gives a key or a field this expiry.
+    fn record_deadline(&mut self, _at_ms: u64) {}
+
     /// How large the transaction has grown. A memory whose commits are free need not count.
     fn transaction_size(&self) -> TransactionSize {
         TransactionSize::default()

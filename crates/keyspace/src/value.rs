@@ -214,6 +214,9 @@ impl Keyspace<'_> {
             }
             Value::Hash(fields) => {
                 let now_ms = self.now_ms;
+                if let Some(soonest_ms) = fields.iter().filter_map(|it| it.expires_at_ms).min() {
+                    self.memory.record_deadline(soonest_ms);
+                }
                 let live =
                     fields.iter().filter(|it| it.expires_at_ms.is_none_or(|at| now_ms <= at));
                 let items = live.map(|field| (&*field.name, field));

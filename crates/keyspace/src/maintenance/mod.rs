@@ -30,6 +30,17 @@ pub struct MaintenanceState {
 }
 
 impl MaintenanceState {
+    /// Has the next steps *purge* the lane: make one urgent pass that reclaims all that has expired. None of
+    /// them may run at an earlier time than the one that is to be purged.
+    pub fn begin_purge(&mut self) {
+        self.expiry.purge = expire::Purge::Wanted;
+    }
+
+    /// Whether no purge is left to do. It holds only if the steps' writes do.
+    pub fn is_purged(&self) -> bool {
+        self.expiry.purge == expire::Purge::Done
+    }
+
     /// Learns from `attempt`, a copy of this state whose step was rolled back. Without that, the same step
     /// would fail for ever, and all work behind it would wait.
     pub(crate) fn handle_rollback(&mut self, attempt: &Self) {

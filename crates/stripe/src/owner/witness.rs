@@ -8,13 +8,16 @@
 //!
 //! Fewer than k places then lack them [witness-quorum], and every takeover asks k [ask-witnesses]. A new
 //! holder is whole only once every owner has told it [whole-when-told].
+//!
+//! Each lane has its own floor. Wrong clocks may put it in the future, so once the keys that it hides
+//! are deleted, the owner **releases** it in one more round.
 
 use std::cmp::Reverse;
 
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::{Owner, OwnerPhase};
-use crate::message::{FloorRequest, ToFollower, ToOwner};
+use crate::message::{FloorRequest, TimeFloor, ToFollower, ToOwner};
 use crate::{Contents, HolderId, LaneIo, LaneMessage, Position};
 
 /// The owner's view of one other holder.
@@ -38,31 +41,80 @@ struct Testimony {
     round: u64,
 }
 
+/// What an owner has asked of its witnesses' floors.
+#[derive(Default)]
+pub struct FloorRounds {
+    request: FloorRequest,
+    /// The latest time asked for since the last release. Some witness may have gone that far.
+    asked_ms: u64,
+    releases: u16,
+    is_releasing: bool,
+}
+
 impl Owner {
     /// The Unix time that the lane's clock must not be taken to be before. [obey-floor]
     #[inline]
     pub fn floor_ms(&self) -> u64 {
-        self.log.progress.floor_ms
+        self.witnessed_floor_ms(self.place)
+    }
+
+    /// The floor that this holder keeps for the data lane at `place`.
+    #[inline]
+    pub fn witnessed_floor_ms(&self, place: u8) -> u64 {
+        self.log.floor(place).unix_ms
+    }
+
+    /// The highest floor that a later owner may find.
+    #[inline]
+    pub fn highest_floor_ms(&self) -> u64 {
+        self.floor_ms().max(self.floor_rounds.asked_ms)
     }
 
     /// Begins a round, in which the witnesses raise their floors to `unix_ms`. None goes beyond its own
-    /// clock, since a floor never falls, and one wrong clock must not hold the stripe in the future.
+    /// clock, so that one wrong clock cannot hold the lane in the future.
     pub fn ask_for_floor(&mut self, unix_ms: u64) {
-        self.floor_request = FloorRequest { round: self.floor_request.round + 1, unix_ms };
+        let rounds = &mut self.floor_rounds;
+        rounds.request = FloorRequest { round: rounds.request.round + 1, unix_ms };
+        (rounds.asked_ms, rounds.is_releasing) = (rounds.asked_ms.max(unix_ms), false);
     }
 
     /// Goes on with that round. Once it is over, returns a time that no later owner will be before. Each
     /// will also begin with the lane as it is shown now.
     pub fn poll_floor(&mut self, io: &mut dyn LaneIo) -> Option<u64> {
         self.tell_witnesses(true, io);
-        let floor_ms = self.witnessed_floor()?.min(self.floor_request.unix_ms);
-        self.log.raise_floor(floor_ms, &mut self.pages);
+        let floor_ms = self.witnessed_floor(self.shown())?.min(self.floor_rounds.request.unix_ms);
+        let floor = self.own_floor(floor_ms.max(self.floor_ms()));
+        self.log.keep_floor(self.place.into(), floor, &mut self.pages);
         Some(floor_ms)
     }
 
-    /// The highest floor that fewer than k places lack, along with the lane as it is shown.
-    pub(super) fn witnessed_floor(&self) -> Option<u64> {
-        let (position, round) = (self.shown(), self.floor_request.round);
+    /// Begins a round in which the witnesses forget the floor. The deletion of every key that it hides must
+    /// be saved. The floor binds until the round is over, and stays if another round takes its place.
+    pub fn begin_floor_release(&mut self) {
+        self.ask_for_floor(0);
+        self.floor_rounds.releases = self.floor_rounds.releases.saturating_add(1);
+        self.floor_rounds.is_releasing = true;
+    }
+
+    /// Goes on with that round, and returns whether it is over. No later owner will then find the floor.
+    pub fn poll_floor_release(&mut self, io: &mut dyn LaneIo) -> bool {
+        self.tell_witnesses(true, io);
+        let is_over =
+            self.floor_rounds.is_releasing && self.witnessed_floor(Position::default()).is_some();
+        if is_over {
+            self.log.keep_floor(self.place.into(), self.own_floor(0), &mut self.pages);
+            self.floor_rounds.asked_ms = 0;
+        }
+        is_over
+    }
+
+    fn own_floor(&self, unix_ms: u64) -> TimeFloor {
+        TimeFloor { author: self.incarnation(), releases: self.floor_rounds.releases, unix_ms }
+    }
+
+    /// The highest floor that fewer than k places lack, along with the lane up to `position`.
+    pub(super) fn witnessed_floor(&self, position: Position) -> Option<u64> {
+        let round = self.floor_rounds.request.round;
         let floor_at = |id: HolderId| {
             if id == self.config.owner(self.place) || !follows_rule(Rule::WitnessQuorum) {
                 return Some(u64::MAX);
@@ -107,7 +159,8 @@ impl Owner {
     /// Tells each witness once, and again if that `is_needed` or lets it drop deltas. A whole one is sent
     /// deltas only if they are needed, since most cuts are saved at once.
     pub(super) fn tell_witnesses(&mut self, is_needed: bool, io: &mut dyn LaneIo) {
-        let (floor_ms, request) = (self.floor_ms(), self.floor_request);
+        let FloorRounds { request, is_releasing, .. } = self.floor_rounds;
+        let floor = self.own_floor(if is_releasing { 0 } else { self.floor_ms() });
         let present = Testimony { position: self.shown(), round: request.round };
         let has_deltas = self.stable() < present.position;
         for witness in self.witnesses.iter_mut().filter(|it| !it.is_awaited) {
@@ -124,7 +177,7 @@ impl Owner {
             let tail = lacks_tail.then(|| self.log.stream(self.place).tail_to(present.position));
             witness.has_deltas = if lacks_tail { has_deltas } else { witness.has_deltas };
             (witness.told, witness.is_awaited) = (Some(present), true);
-            let message = ToFollower::Witness { tail, floor_ms, request };
+            let message = ToFollower::Witness { tail, floor, request };
             io.send(witness.id, &LaneMessage::ToFollower(message));
         }
     }
@@ -164,15 +217,15 @@ impl Owner {
         let lane = usize::from(from.place);
         let reply = match message {
             ToFollower::Fence { epoch } => {
-                let (tail, floor_ms) = (self.log.stream(lane).tail(), self.floor_ms());
-                ToOwner::Fenced { epoch, tail, floor_ms }
+                let (tail, floor) = (self.log.stream(lane).tail(), self.log.floor(lane));
+                ToOwner::Fenced { epoch, tail, floor }
             }
-            ToFollower::Witness { tail, floor_ms, request } => {
+            ToFollower::Witness { tail, floor, request } => {
                 if tail.as_ref().is_some_and(|it| !it.deltas.is_empty()) {
                     reach(RarePath::DeltasWitnessed);
                 }
-                let floor_ms = floor_ms.max(request.unix_ms.min(io.unix_ms()));
-                self.log.witness(lane, tail, floor_ms, &mut self.pages);
+                self.log.keep_floor(lane, floor.raised(request, io.unix_ms()), &mut self.pages);
+                self.log.witness(lane, tail, &mut self.pages);
                 self.log.testify(lane, request)
             }
             _ => return,

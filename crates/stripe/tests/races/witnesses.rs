@@ -84,7 +84,7 @@ fn an_heir_is_not_whole_until_every_owner_has_told_it_what_to_witness() {
         let has_waited = !stripe.owner(HEIR).is_told();
         stripe.heal();
         stripe.deliver();
-        has_waited && stripe.owner(HEIR).is_told() && stripe.owner(HEIR).floor_ms() == 77
+        has_waited && stripe.owner(HEIR).is_told() && stripe.owner(HEIR).witnessed_floor_ms(0) == 77
     });
 }
 
@@ -156,5 +156,33 @@ fn a_holder_that_comes_back_takes_in_what_its_heir_has_witnessed() {
     stripe.stall(0, 1);
     [2, NODE_P, NODE_Q].into_iter().for_each(|holder| stripe.stall(holder, 1));
     stripe.announce();
-    assert_eq!(stripe.owner(1).floor_ms(), 77);
+    assert_eq!(stripe.owner(1).witnessed_floor_ms(0), 77);
+}
+
+#[test]
+fn a_floor_binds_no_other_lane() {
+    let mut stripe = TestStripe::new();
+    stripe.raise_floor(0, 77);
+    stripe.replace(&[1]);
+    assert_eq!(stripe.owner(HEIR).floor_ms(), 0);
+}
+
+#[test]
+fn a_floor_that_was_released_does_not_come_back_from_a_witness_that_missed_it() {
+    let mut stripe = TestStripe::new();
+    stripe.raise_floor(0, 77);
+    stripe.stall(0, NODE_Q);
+    assert!(stripe.release_floor(0));
+    stripe.replace(&[0]);
+    assert_eq!(stripe.owner(HEIR).floor_ms(), 0);
+}
+
+#[test]
+fn a_lower_floor_can_be_raised_after_a_release() {
+    let mut stripe = TestStripe::new();
+    stripe.raise_floor(0, 77);
+    assert!(stripe.release_floor(0));
+    assert_eq!(stripe.raise_floor(0, 33), Some(33));
+    stripe.replace(&[0]);
+    assert_eq!(stripe.owner(HEIR).floor_ms(), 33);
 }
