@@ -198,3 +198,31 @@ fn status_is_not_protected_while_a_link_is_stalled_and_nobody_can_be_replaced() 
     cluster.run(ms(200));
     assert_eq!(cluster.status().health, Health::Protected);
 }
+
+#[test]
+fn a_controller_behind_a_firewall_that_rejects_soon_stops_calling_the_others_dead() {
+    let mut cluster = TestCluster::of(8);
+    cluster.add_controller();
+    cluster.run(ms(500));
+    cluster.cuts_refuse = true;
+    (1..8).for_each(|peer| cluster.cut(0, peer));
+    cluster.controllers[0].deaf_to.extend(1..8);
+    cluster.controllers[1].deaf_to.insert(0);
+    cluster.run(ms(5000));
+    let versions = cluster.stored.len();
+    for _ in 0..600 {
+        cluster.run(ms(100));
+        assert_eq!(cluster.status().lost_slots, []);
+    }
+    // As when packets are dropped, it tries once every 30 s, in case the other controller has gone.
+    let has_halt = |map: &ClusterMap| map.stripes.iter().any(|stripe| stripe.halted);
+    assert!(cluster.stored[versions..].iter().filter(|(_, map)| has_halt(map)).count() <= 2);
+
+    cluster.heal();
+    cluster.controllers.iter_mut().for_each(|it| it.deaf_to.clear());
+    cluster.run(ms(5000));
+    cluster.set([1], ProcessState::Killed);
+    cluster.controllers[1].paused = true;
+    let took = cluster.until("it is dead", |it| it.member_state(1) == Some(MemberState::Dead));
+    assert!(took < ms(200), "{took:?}");
+}
