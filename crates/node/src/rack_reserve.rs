@@ -3,6 +3,9 @@
 //! A rack holds at most m lanes of a stripe. At 6+2 in four racks, a lost lane can so go only to its own
 //! rack, however much room the others have (`journal/206`). A node finds the hosts whose loss would bring
 //! it the most, if each lost lane were shared evenly among the nodes that may take it, and keeps room for that.
+//!
+//! Every node does so for every map. So a stripe's racks are counted once, and each host is then tried in a few
+//! steps (`journal/345`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,19 +23,16 @@ pub fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_ho
     let departed = map.settings.departures.values().filter(|it| it.pod == pod);
     let gone = departed.map(|it| it.host.as_str()).filter(|it| !layout.numbers.contains_key(it));
 
-    let others = BTreeSet::from_iter(layout.stripes.iter().flat_map(|(hosts, _)| hosts).copied());
-    let (mut lost, mut worst) = (Vec::new(), layout.inherited_slots(&[]));
-    for _ in BTreeSet::from_iter(gone).len()..spare_hosts {
-        let next = others.iter().filter(|&host| *host != layout.own_host && !lost.contains(host));
-        let totals = layout.inherited_slots_with_each_host(&lost);
-        let trials = next.map(|&host| (totals[host], host));
-        let Some((slots, host)) = trials.max_by(|one, other| one.0.total_cmp(&other.0)) else {
-            break;
-        };
+    let (mut lost, mut worst) = (Vec::new(), 0.0_f64);
+    let mut spare_hosts = spare_hosts.saturating_sub(BTreeSet::from_iter(gone).len());
+    loop {
+        let (slots, with_each_host) = layout.inherited_slots(&lost, spare_hosts > 0);
+        let next = with_each_host.into_iter().max_by(|one, other| one.1.total_cmp(&other.1));
+        worst = worst.max(slots).max(next.map_or(0.0, |(_, slots)| slots));
+        let Some((host, _)) = next.filter(|_| spare_hosts > 1) else { return worst };
         lost.push(host);
-        worst = worst.max(slots);
+        spare_hosts -= 1;
     }
-    worst
 }
 
 /// The nodes that are up, by host and rack, and the stripes of one node's pod.
@@ -46,8 +46,17 @@ struct Layout<'a> {
     stripes: Vec<(ArrayVec<usize, MAX_WIDTH>, u32)>,
 }
 
+#[derive(Clone, Copy)]
 struct Host {
     rack: usize,
+    nodes: usize,
+}
+
+/// What one stripe has of a rack.
+#[derive(Clone, Copy, Default)]
+struct RackUse {
+    lanes: usize,
+    /// The nodes on the hosts of those lanes, and on the rack's lost hosts.
     nodes: usize,
 }
 
@@ -83,50 +92,135 @@ impl<'a> Layout<'a> {
         Some(Self { code: map.code, numbers, hosts, nodes_by_rack, own_host, stripes })
     }
 
-    fn inherited_slots(&self, lost: &[usize]) -> f64 {
-        let nodes = self.nodes_by_rack.iter().sum();
-        let shares = self.stripes.iter().filter(|(hosts, _)| !hosts.contains(&self.own_host));
-        shares.map(|(hosts, weight)| f64::from(*weight) * self.share(hosts, lost, nodes)).sum()
-    }
-
-    /// The same for each host, were it lost too. Every node works this out for every map, so a stripe that
-    /// has all its lanes is tried only with its own hosts.
-    fn inherited_slots_with_each_host(&self, lost: &[usize]) -> Vec<f64> {
-        let (nodes, mut totals) = (self.nodes_by_rack.iter().sum(), vec![0.0; self.hosts.len()]);
-        let (everyone, mut trial) = (Vec::from_iter(0..self.hosts.len()), [lost, &[0]].concat());
-        for (hosts, weight) in self.stripes.iter().filter(|it| !it.0.contains(&self.own_host)) {
-            let is_complete =
-                hosts.len() == self.code.width() && !hosts.iter().any(|host| lost.contains(host));
-            for &host in if is_complete { &hosts[..] } else { &everyone } {
-                trial[lost.len()] = host;
-                totals[host] += f64::from(*weight) * self.share(hosts, &trial, nodes);
-            }
-        }
-        totals
-    }
-
-    /// How much of a lane the node would get of a stripe that is on `hosts`. Other pods count too, since
-    /// they take the lanes that a stripe's own has no room for.
-    fn share(&self, hosts: &[usize], lost: &[usize], nodes: usize) -> f64 {
-        let left: ArrayVec<usize, MAX_WIDTH> =
-            hosts.iter().copied().filter(|host| !lost.contains(host)).collect();
-        let racks: ArrayVec<usize, MAX_WIDTH> =
-            left.iter().map(|&it| self.hosts[it].rack).collect();
-        let in_rack = |rack| racks.iter().filter(|&&it| it == rack).count();
-        let (lanes, m) = (self.code.width() - left.len(), usize::from(self.code.m));
-        if lanes == 0 || in_rack(self.hosts[self.own_host].rack) >= m {
-            return 0.0;
-        }
-        let barred = left.iter().chain(lost).map(|host| {
-            let Host { rack, nodes } = self.hosts[*host];
-            match in_rack(rack) {
-                count if count < m => nodes as f64,
-                _ if lost.contains(host) => 0.0,
-                count => self.nodes_by_rack[rack] as f64 / count as f64,
-            }
-        });
-        let takers = nodes as f64 - barred.sum::<f64>();
+    /// What the node would inherit if these hosts were `lost`. If it `tries_more`, also what it would with each
+    /// other host of the stripes lost too.
+    ///
+    /// Other pods count as takers, since they get the lanes that a stripe's own has no room for.
+    fn inherited_slots(&self, lost: &[usize], tries_more: bool) -> (f64, Vec<(usize, f64)>) {
+        let (m, own) = (usize::from(self.code.m), self.hosts[self.own_host]);
+        let nodes: usize = self.nodes_by_rack.iter().sum();
         // A host takes one lane of a stripe at most.
-        (lanes as f64 / takers.max(1.0)).min(1.0 / self.hosts[self.own_host].nodes as f64)
+        let share = |lanes: usize, barred: usize| {
+            lanes as f64 / nodes.saturating_sub(barred).max(lanes * own.nodes).max(1) as f64
+        };
+        let barred_in = |rack: usize, it: RackUse| match it.lanes < m {
+            true => it.nodes,
+            false => self.nodes_by_rack[rack],
+        };
+        let mut racks = vec![RackUse::default(); self.nodes_by_rack.len()];
+        lost.iter().for_each(|&it| racks[self.hosts[it].rack].nodes += self.hosts[it].nodes);
+        let lost_nodes: usize = lost.iter().map(|&it| self.hosts[it].nodes).sum();
+
+        let mut is_tried = vec![false; self.hosts.len()];
+        self.stripes.iter().flat_map(|it| &it.0).for_each(|&it| is_tried[it] = tries_more);
+        lost.iter().chain([&self.own_host]).for_each(|&it| is_tried[it] = false);
+        let tried = Vec::from_iter((0..self.hosts.len()).filter(|&it| is_tried[it]));
+
+        let (mut total, mut gains) = (0.0, vec![0.0; self.hosts.len()]);
+        for (hosts, weight) in self.stripes.iter().filter(|it| !it.0.contains(&self.own_host)) {
+            let left = || hosts.iter().copied().filter(|host| !lost.contains(host));
+            let (mut lanes, mut barred) = (self.code.width(), lost_nodes);
+            for Host { rack, nodes } in left().map(|it| self.hosts[it]) {
+                let was = racks[rack];
+                racks[rack] = RackUse { lanes: was.lanes + 1, nodes: was.nodes + nodes };
+                barred = barred + barred_in(rack, racks[rack]) - barred_in(rack, was);
+                lanes -= 1;
+            }
+            let (weight, own_lanes) = (f64::from(*weight), racks[own.rack].lanes);
+            let now = if own_lanes < m { share(lanes, barred) } else { 0.0 };
+            total += weight * now;
+            for host in left() {
+                let rack = self.hosts[host].rack;
+                if own_lanes < m + usize::from(rack == own.rack) {
+                    let then = RackUse { lanes: racks[rack].lanes - 1, ..racks[rack] };
+                    let barred = barred + barred_in(rack, then) - barred_in(rack, racks[rack]);
+                    gains[host] += weight * (share(lanes + 1, barred) - now);
+                }
+            }
+            // The loss of any other host leaves fewer takers.
+            for &host in tried.iter().take_while(|_| now > 0.0) {
+                let Host { rack, nodes } = self.hosts[host];
+                if racks[rack].lanes < m && !hosts.contains(&host) {
+                    gains[host] += weight * (share(lanes, barred + nodes) - now);
+                }
+            }
+            for Host { rack, nodes } in left().map(|it| self.hosts[it]) {
+                racks[rack] = RackUse { lanes: 0, nodes: racks[rack].nodes - nodes };
+            }
+        }
+        (total, tried.into_iter().map(|host| (host, total + gains[host])).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::time::Instant;
+
+    use super::*;
+    use crate::limits::tests::{SIX_TWO, first_map};
+
+    /// The same as [`Layout::inherited_slots`], by listing the takers of each stripe.
+    fn counted_slots(layout: &Layout, lost: &[usize]) -> f64 {
+        let slots = layout.stripes.iter().map(|(hosts, weight)| {
+            let left = Vec::from_iter(hosts.iter().filter(|it| !lost.contains(it)));
+            let may_take = |host: &usize| {
+                let is_near = |it: &&&usize| layout.hosts[***it].rack == layout.hosts[*host].rack;
+                left.iter().filter(is_near).count() < layout.code.m.into()
+                    && !hosts.contains(host)
+                    && !lost.contains(host)
+            };
+            let takers = (0..layout.hosts.len()).filter(may_take).map(|it| layout.hosts[it].nodes);
+            let even = (layout.code.width() - left.len()) as f64 / takers.sum::<usize>() as f64;
+            let most = 1.0 / layout.hosts[layout.own_host].nodes as f64;
+            if may_take(&layout.own_host) { f64::from(*weight) * even.min(most) } else { 0.0 }
+        });
+        slots.sum()
+    }
+
+    #[test]
+    fn each_trial_agrees_with_a_count_of_the_takers() {
+        for (racks, nodes_per_host) in [(&[4; 4][..], 1), (&[8, 6, 5, 4], 2), (&[3, 3, 3, 2, 1], 3)]
+        {
+            let mut map = first_map(SIX_TWO, racks, nodes_per_host);
+            let (weights, nodes) =
+                (map.stripe_weights(), Vec::from_iter(map.members.keys().copied()));
+            map.members.get_mut(&nodes[0]).unwrap().state = MemberState::Silent;
+            for &node in &nodes[1..] {
+                let layout = Layout::around(&map, node, &weights).unwrap();
+                for lost in [&[][..], &[(layout.own_host + 1) % layout.hosts.len()]] {
+                    let (slots, with_each_host) = layout.inherited_slots(lost, true);
+                    assert!((slots - counted_slots(&layout, lost)).abs() < 1e-6);
+                    assert_eq!(with_each_host.len(), layout.hosts.len() - 1 - lost.len());
+                    for (host, slots) in with_each_host {
+                        let counted = counted_slots(&layout, &[lost, &[host]].concat());
+                        assert!(
+                            (slots - counted).abs() < 1e-6,
+                            "{racks:?}: {slots}, not {counted}"
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Both are timed in turn, at their best, so a busy machine changes little.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "the test reads the clock")]
+    fn the_reserve_in_a_pod_of_960_nodes_takes_little_longer_than_a_count_of_their_lanes() {
+        let map = first_map(SIX_TWO, &[12, 8, 6, 4], 32);
+        let (weights, &node) = (map.stripe_weights(), map.members.keys().next().unwrap());
+        let time = |work: &dyn Fn()| {
+            let began = Instant::now();
+            work();
+            began.elapsed()
+        };
+        let times = Vec::from_iter((0..100).map(|_| {
+            let reserve = time(&|| _ = black_box(inherited_slots(&map, node, &weights, 2)));
+            (reserve, time(&|| _ = black_box(map.lane_counts())))
+        }));
+        let reserve = times.iter().map(|it| it.0).min().unwrap();
+        let count = times.iter().map(|it| it.1).min().unwrap();
+        assert!(reserve < 3 * count, "{reserve:?} against {count:?}");
     }
 }
