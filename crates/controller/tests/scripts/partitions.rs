@@ -110,6 +110,50 @@ fn two_racks_with_a_controller_each_that_lose_each_other_do_not_take_turns() {
     }
 }
 
+/// Two of eight hosts and one of three controllers lose all the others, but not the store.
+fn with_a_controller_on_the_lesser_side(cuts_refuse: bool) -> TestCluster {
+    let mut cluster = TestCluster::of(8);
+    (cluster.has_relays, cluster.cuts_refuse) = (true, cuts_refuse);
+    (0..2).for_each(|_| cluster.add_controller());
+    cluster.run(ms(1000));
+    for (seat, unheard) in [0..2, 0..2, 2..8].into_iter().enumerate() {
+        cluster.controllers[seat].deaf_to.extend(unheard);
+    }
+    cluster.cut_between(0..2, 2..8);
+    cluster.run(ms(2000));
+    cluster
+}
+
+fn halts_within(cluster: &mut TestCluster, seconds: u64) -> usize {
+    let first = cluster.stored.len() - 1;
+    cluster.run(ms(seconds * 1000));
+    cluster.stored[first..].iter().filter(|(_, map)| map.stripes.iter().any(|it| it.halted)).count()
+}
+
+#[test]
+fn controllers_on_both_sides_of_a_firewall_that_refuses_do_not_take_turns() {
+    let mut cluster = with_a_controller_on_the_lesser_side(true);
+    assert_eq!(halts_within(&mut cluster, 20), 0);
+    assert_eq!(cluster.status().health, Health::Protected);
+    assert_eq!(cluster.controllers[2].controller.status().health, Health::Unknown);
+
+    // Once it has heard them again, their closed ports mean what they did.
+    cluster.heal();
+    cluster.controllers.iter_mut().for_each(|it| it.deaf_to.clear());
+    cluster.settle();
+    cluster.controllers.drain(..2);
+    cluster.set([5], Killed);
+    assert!(cluster.until("it is replaced", |it| it.lanes(5) == 0) < ms(300));
+}
+
+/// It cannot tell whether the controller that it defers to is still running, so it tries again every 30 s.
+#[test]
+#[should_panic(expected = "the stripes were halted again")]
+fn known_bug_a_controller_on_the_lesser_side_halts_every_stripe_for_a_moment_twice_a_minute() {
+    let mut cluster = with_a_controller_on_the_lesser_side(false);
+    assert_eq!(halts_within(&mut cluster, 70), 0, "the stripes were halted again");
+}
+
 #[test]
 fn newcomers_that_reach_no_member_are_blamed_however_many_they_are() {
     let mut cluster = TestCluster::of(8);
