@@ -278,3 +278,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
 - [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
 - [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
+- [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
