@@ -12,7 +12,7 @@ Checkpoints are pruned only by a time that the median has confirmed, and that ha
 To end a node's chains at every step of its clock was tried first. It mends only the first case, and copies all the node's lanes each time.
 
 **Cost.** Three small messages a second between each node and each controller, in a cluster with a backup. A new node's backup begins about 0.1 s later, or after 3 s and by its own clock if no controller gives a median.
-If most hosts are wrong for over a minute, or as a node starts, so are the dates.
+If most hosts are wrong for over a minute, so are the dates.
 
 **Tests.** `a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment`, `an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_made`,
 `a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention`, `a_step_of_every_clock_is_followed_only_if_it_lasts`.
@@ -20,6 +20,4 @@ If most hosts are wrong for over a minute, or as a node starts, so are the dates
 **Afterwards.** A clock that was being slewed, by a twelfth, got 6 s off in each minute of dispute. Its lanes were then copied again, and it never pruned. One that has only just left the tolerance is now drawn back at once:
 `a_clock_that_is_slewed_stays_with_the_median_and_holds_nothing_up`.
 
-**Still open.** If a hypervisor hides a pause from a node's `CLOCK_BOOTTIME`, the node dates its backup too early for a minute, and `--until` can then give its slots a later state than it announces.
-To the node that looks like a step of every clock. A controller could say whether the median has been steady, but one whose own pause was hidden would then misdate every node.
-`known_bug_a_pause_that_is_hidden_from_a_node_misdates_its_backup_for_a_minute` shows it.
+A node that starts while most clocks are wrong, or whose pause is hidden from it, is the subject of [343](343-a-node-with-no-good-time-to-go-on-from.md).

@@ -19,6 +19,6 @@ Each run is of the release build, with fresh seeds and two or three episodes at 
 |9d88847|`fork` 820007|P1: 83 keys stayed refused, with two deaths.|a merge of two maps, known, and fixed later; three episodes then passed|
 |9d88847|`crashes` 820023|P3: keys were out for 5.3 s.|Probably the machine: one pinned node was slow, and then silent, as the load rose to 1,000. Two more runs of the seed had outages of 0.7 and 2.1 s.|
 |9e445383|`clocks` 830012|P2, P14: once fast clocks were right again, new keys expired early, and some fields late.|[309](309-a-floor-that-stays-in-the-future.md), new, and open at that commit|
-|780ca520|`until` 840016|P31: a restore kept 1,292 values from after its moment.|Every host's clock was an hour slow for 3 s while a node started, which [230](230-a-backup-dated-by-one-clock.md) leaves open.|
+|780ca520|`until` 840016|P31: a restore kept 1,292 values from after its moment.|Every host's clock was an hour slow for 3 s while a node started, which [343](343-a-node-with-no-good-time-to-go-on-from.md) has fixed since.|
 
 **Torture's stalled rebuild.** `--cold-data 2000 --rate 30000 --state-dirs --seed 11` had once stalled at a load of 400. At 5b934c2 and a load of 100 to 130, three minutes of it passed, with 35 faults. The stall's cause is still unknown.

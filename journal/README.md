@@ -279,3 +279,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
 - [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
 - [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
+- [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.

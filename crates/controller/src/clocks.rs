@@ -1,5 +1,6 @@
 //! The median of the hosts' clocks, by which nodes date their backups. One host's wrong clock cannot move
-//! it, and nor can this controller's own.
+//! it, and nor can this controller's own. The median of the dates that the nodes give is reported too, for a
+//! node that has no good time of its own to go on from.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,45 +20,64 @@ pub(crate) struct HostClocks {
     last_reading: ClockReading,
     /// When this controller's own clock was last set. What was measured against it before is void.
     stepped_at: MonoTime,
-    offsets: BTreeMap<NodeId, (MonoTime, ClockOffset)>,
-    median: Option<(MonoTime, Option<ClockOffset>)>,
+    /// Each node's clock, and the correction that dates its backup.
+    offsets: BTreeMap<NodeId, (MonoTime, ClockOffset, Option<i64>)>,
+    /// The median of the clocks, and that of the dates.
+    medians: Option<(MonoTime, [Option<ClockOffset>; 2])>,
 }
 
 impl HostClocks {
     pub fn advance(&mut self, now: ClockReading) {
         if now.step_since(std::mem::replace(&mut self.last_reading, now)) != 0 {
-            (self.stepped_at, self.median) = (now.instant, None);
+            (self.stepped_at, self.medians) = (now.instant, None);
         }
     }
 
-    pub fn record(&mut self, node: NodeId, sent_at: MonoTime, offset: ClockOffset) {
-        self.offsets.insert(node, (sent_at.min(self.last_reading.instant), offset));
+    pub fn record(
+        &mut self,
+        node: NodeId,
+        sent_at: MonoTime,
+        offset: ClockOffset,
+        correction_us: Option<i64>,
+    ) {
+        self.offsets.insert(node, (sent_at.min(self.last_reading.instant), offset, correction_us));
     }
 
     pub fn report(&mut self, requested_at: MonoTime, map: Option<&ClusterMap>) -> TimeReport {
         let ClockReading { instant: now, unix_us } = self.last_reading;
-        if self.median.is_none_or(|(at, _)| now - at > MEDIAN_LIFETIME) {
-            self.offsets.retain(|_, (at, _)| *at > self.stepped_at && now - *at < OFFSET_LIFETIME);
-            self.median = Some((now, map.and_then(|map| self.median_in(map))));
+        if self.medians.is_none_or(|(at, _)| now - at > MEDIAN_LIFETIME) {
+            self.offsets.retain(|_, (at, ..)| *at > self.stepped_at && now - *at < OFFSET_LIFETIME);
+            self.medians = Some((now, map.map_or([None; 2], |map| self.medians_in(map))));
         }
-        let median_ahead_us = self.median.and_then(|(_, median)| median);
-        TimeReport { requested_at, sent_at: now, unix_us, median_ahead_us }
+        let [median_ahead_us, dating_ahead_us] = self.medians.map_or([None; 2], |(_, it)| it);
+        TimeReport { requested_at, sent_at: now, unix_us, median_ahead_us, dating_ahead_us }
     }
 
-    /// The nodes of a host share a clock, so each host counts once. This controller's clock breaks a tie.
-    fn median_in(&self, map: &ClusterMap) -> Option<ClockOffset> {
-        let mut hosts = BTreeMap::<_, Option<ClockOffset>>::new();
+    /// The nodes of a host share a clock, so each host counts once. This controller's clock breaks a tie
+    /// between clocks, and their median one between dates.
+    fn medians_in(&self, map: &ClusterMap) -> [Option<ClockOffset>; 2] {
+        let mut hosts = BTreeMap::<_, [Option<ClockOffset>; 2]>::new();
         for (node, member) in map.members.iter().filter(|(_, it)| it.state == MemberState::Up) {
-            let offset = hosts.entry(&member.profile.host).or_default();
-            *offset = offset.or(self.offsets.get(node).map(|&(_, offset)| offset));
+            let [clock, date] = hosts.entry(&member.profile.host).or_default();
+            if let Some(&(_, (least, most), correction_us)) = self.offsets.get(node) {
+                let corrected = |by| (least.saturating_add(by), most.saturating_add(by));
+                (*clock, *date) =
+                    (clock.or(Some((least, most))), date.or(correction_us.map(corrected)));
+            }
         }
-        let mut offsets: Vec<_> = hosts.values().flatten().copied().collect();
-        if 2 * offsets.len() <= hosts.len() {
-            return None;
+        let [clocks, dates] =
+            [0, 1].map(|kind| Vec::from_iter(hosts.values().filter_map(|it| it[kind])));
+        if 2 * clocks.len() <= hosts.len() {
+            return [None; 2];
         }
-        offsets.extend(offsets.len().is_multiple_of(2).then_some((0, 0)));
-        let median = |mut ends: Vec<i64>| *ends.select_nth_unstable(offsets.len() / 2).1;
-        let (least, most) = offsets.iter().copied().unzip();
-        Some((median(least), median(most)))
+        let clock = median(clocks, (0, 0));
+        [Some(clock), (!dates.is_empty()).then(|| median(dates, clock))]
     }
+}
+
+fn median(mut offsets: Vec<ClockOffset>, tie_breaker: ClockOffset) -> ClockOffset {
+    offsets.extend(offsets.len().is_multiple_of(2).then_some(tie_breaker));
+    let middle = |mut ends: Vec<i64>| *ends.select_nth_unstable(offsets.len() / 2).1;
+    let (least, most) = offsets.iter().copied().unzip();
+    (middle(least), middle(most))
 }

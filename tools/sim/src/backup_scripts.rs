@@ -179,6 +179,29 @@ fn an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_mad
 }
 
 #[test]
+fn a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was_made() {
+    let mut world = backed_up_cluster(6);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("good");
+    let until_us = world.quiet_moment_us();
+    world.set("mistake");
+    let owner = world.key_owner();
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = -HOUR_US);
+    world.wait(1500);
+    world.inject(Fault::Start(owner));
+    world.set_clock(owner, -HOUR_US);
+    world.wait(1500);
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 0);
+    world.await_recovery().unwrap();
+    while world.key_owner() != owner {
+        world.kill_key_owner();
+        world.await_recovery().unwrap();
+    }
+    world.assert_backup_has("good", until_us);
+}
+
+#[test]
 fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
     let mut world = backed_up_cluster(4);
     world.backup_checked_at = TrueTime::MAX;

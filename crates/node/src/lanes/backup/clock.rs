@@ -2,7 +2,8 @@
 //! pruning deletes by them, so they must not follow one machine's clock wherever it goes.
 //!
 //! The node's own clock gives the rate, and its steps are left out. Controllers report the median of all
-//! hosts' clocks. That sets the time at first, and again if the two have been apart for a minute.
+//! hosts' clocks. That sets the time if the two have been apart for a minute. They also report the median of
+//! the other nodes' dates. That sets it at first, and if both medians agree that it is wrong.
 
 use std::time::Duration;
 
@@ -17,6 +18,10 @@ const MAX_DRIFT_US: u64 = 1_500_000;
 const MIN_CORRECTION_US: u64 = 250_000;
 /// A median that has moved is followed after this long, since most clocks may be briefly wrong at once.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Or after this long, if the other nodes' dates agree with it. That outlasts a controller's stale measurements.
+const OUTVOTED_TIMEOUT: Duration = Duration::from_secs(4);
+/// That holds the backup up, so it is not done for the seconds by which a median of ill-kept clocks may wander.
+const OUTVOTED_GAP_US: i64 = 30_000_000;
 /// A backup needs no controller, so it goes by the node's own clock if no median comes in this time.
 const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +33,8 @@ pub struct BackupClock {
     /// What is added to the node's time of day.
     correction_us: i64,
     agreement: Agreement,
+    /// Since when both medians have agreed that the time is wrong.
+    outvoted_since: Option<MonoTime>,
     requested_at: MonoTime,
     /// When the time last jumped to follow the median, other than at first.
     jumped_at: Option<MonoTime>,
@@ -47,6 +54,7 @@ impl BackupClock {
             last_reading: now,
             correction_us: 0,
             agreement: Agreement::Awaited(now.instant),
+            outvoted_since: None,
             requested_at: now.instant,
             jumped_at: None,
         }
@@ -67,6 +75,9 @@ impl BackupClock {
     /// Whether nothing may be dated yet.
     pub fn is_awaited(&self, now: MonoTime) -> bool {
         matches!(self.agreement, Agreement::Awaited(since) if now - since < FIRST_MEDIAN_TIMEOUT)
+            || self
+                .outvoted_since
+                .is_some_and(|since| now - since < OUTVOTED_TIMEOUT + MAX_ROUND_TRIP)
     }
 
     /// Whether most hosts have this time, and it has not jumped in the last `span`.
@@ -97,13 +108,42 @@ impl BackupClock {
         // The monotonic clock may run slow.
         let delay_us = round_trip.as_micros() as i64 * 9 / 8;
         let ahead_us = now.unix_us.wrapping_sub(report.unix_us).cast_signed();
-        let has_jumped_back = report.median_ahead_us.is_some_and(|(least_us, most_us)| {
+        let beyond_own = |(least_us, most_us): (i64, i64)| {
             let most_us = most_us.max(least_us).saturating_add(delay_us);
-            let [least_us, most_us] = [least_us, most_us].map(|it| it.saturating_sub(ahead_us));
-            self.follow_median(least_us, most_us, now.instant)
+            (least_us.saturating_sub(ahead_us), most_us.saturating_sub(ahead_us))
+        };
+        let has_jumped_back = report.median_ahead_us.is_some_and(|clocks| {
+            self.follow_medians(
+                beyond_own(clocks),
+                report.dating_ahead_us.map(beyond_own),
+                now.instant,
+            )
         });
         let ahead_us = (ahead_us.saturating_sub(delay_us), ahead_us);
-        Some((FromNode::ClockOffset { sent_at: report.sent_at, ahead_us }, has_jumped_back))
+        let correction_us =
+            (!matches!(self.agreement, Agreement::Awaited(_))).then_some(self.correction_us);
+        Some((
+            FromNode::ClockOffset { sent_at: report.sent_at, ahead_us, correction_us },
+            has_jumped_back,
+        ))
+    }
+
+    fn follow_medians(
+        &mut self,
+        clocks: (i64, i64),
+        dates: Option<(i64, i64)>,
+        now: MonoTime,
+    ) -> bool {
+        // Most clocks may be wrong just as this node starts.
+        let first = dates.filter(|_| matches!(self.agreement, Agreement::Awaited(_)));
+        let has_jumped_back = first.is_some_and(|it| self.follow_median(it.0, it.1, now));
+        let own = (self.correction_us, self.correction_us);
+        let gap_us = |a: (i64, i64), b: (i64, i64)| a.0.max(b.0).saturating_sub(a.1.min(b.1));
+        let is_outvoted = dates.is_some_and(|dates| {
+            gap_us(own, dates) > OUTVOTED_GAP_US && gap_us(dates, clocks) <= MAX_DRIFT_US as i64
+        });
+        self.outvoted_since = is_outvoted.then(|| self.outvoted_since.unwrap_or(now));
+        self.follow_median(clocks.0, clocks.1, now) || has_jumped_back
     }
 
     /// The median is from `least_us` to `most_us` ahead of the node's own clock.
@@ -124,8 +164,11 @@ impl BackupClock {
                     .clamp(least_us.saturating_sub(margin_us), most_us.saturating_add(margin_us));
                 return false;
             }
-            Agreement::Disputed(since) if now - since > DISPUTE_TIMEOUT => {
-                self.jumped_at = Some(now);
+            Agreement::Disputed(since)
+                if now - since > DISPUTE_TIMEOUT
+                    || self.outvoted_since.is_some_and(|it| now - it > OUTVOTED_TIMEOUT) =>
+            {
+                (self.jumped_at, self.outvoted_since) = (Some(now), None);
             }
             Agreement::Disputed(_) => return false,
             Agreement::Agreed => {
@@ -155,11 +198,26 @@ mod tests {
     /// Gives the clock a report, with the node's clock and the median each ahead by so much. Returns
     /// how many seconds the backup's time is then ahead, and whether it has jumped back.
     fn report(clock: &mut BackupClock, second: u64, own_us: i64, median_us: i64) -> (i64, bool) {
+        report_with_dates(clock, second, [own_us, median_us], None)
+    }
+
+    fn report_with_dates(
+        clock: &mut BackupClock,
+        second: u64,
+        [own_us, median_us]: [i64; 2],
+        dates_us: Option<i64>,
+    ) -> (i64, bool) {
+        let dating_ahead_us = dates_us.zip(dates_us);
         let (instant, unix_us) = (MonoTime(second * 1_000_000), true_us(second));
         let now = ClockReading { instant, unix_us: unix_us.strict_add_signed(own_us) };
         let median_ahead_us = Some((median_us, median_us));
-        let report =
-            TimeReport { requested_at: instant, sent_at: instant, unix_us, median_ahead_us };
+        let report = TimeReport {
+            requested_at: instant,
+            sent_at: instant,
+            unix_us,
+            median_ahead_us,
+            dating_ahead_us,
+        };
         let (_, has_jumped_back) = clock.handle_report(report, now).unwrap();
         let ahead_us = clock.correct(now).unix_us.wrapping_sub(unix_us).cast_signed();
         ((ahead_us as f64 / 1e6).round() as i64, has_jumped_back)
@@ -190,15 +248,31 @@ mod tests {
         }
     }
 
-    /// The node cannot tell this from a step of every clock, which it must not follow at once.
     #[test]
-    #[should_panic(expected = "is misdated")]
-    fn known_bug_a_pause_that_is_hidden_from_a_node_misdates_its_backup_for_a_minute() {
+    fn a_node_whose_pause_was_hidden_from_it_copies_nothing_until_it_has_the_others_time() {
         let clock =
             &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
         report(clock, 1, 0, 0);
-        let ahead_s = Vec::from_iter((2..30).map(|it| report(clock, it, HOUR_US, HOUR_US).0)).pop();
-        assert_eq!(ahead_s, Some(3600), "the backup is misdated");
+        for second in 2..30 {
+            let (ahead_s, _) = report_with_dates(clock, second, [HOUR_US; 2], Some(HOUR_US));
+            let is_awaited = clock.is_awaited(MonoTime(second * 1_000_000));
+            assert_eq!((ahead_s, is_awaited), if second < 7 { (0, true) } else { (3600, false) });
+        }
+    }
+
+    /// No node has an earlier time to go on from.
+    #[test]
+    #[should_panic(expected = "is misdated")]
+    fn known_bug_nodes_that_all_start_while_most_clocks_are_wrong_misdate_the_backup_for_a_minute()
+    {
+        let unix_us = true_us(0).strict_add_signed(-HOUR_US);
+        let clock = &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us });
+        report(clock, 1, -HOUR_US, -HOUR_US);
+        let ahead_s = Vec::from_iter(
+            (2..30).map(|it| report_with_dates(clock, it, [0; 2], Some(-HOUR_US)).0),
+        )
+        .pop();
+        assert_eq!(ahead_s, Some(0), "the backup is misdated");
     }
 
     #[test]
