@@ -17,11 +17,12 @@ So that a full tmpfs seldom comes to that, the directory holds a reserve of 3 Mi
 Growth also stops at the same share of the node's part of the tmpfs as of `--memory`. That part is what it uses, and an even share of what is free among its host's nodes.
 
 **Cost.** 3 MiB of tmpfs a node, and without `--memory` the capacity that `--memory` would cost. One new message. A few comparisons for each write.
-While a parity has no room for a delta, the stripe's lanes get `OOM`, even for deletes, and decodes that need that owner's pages wait. A takeover waits if a holder has no room for its cut, reserve and all.
+While a parity has no room for a delta, the stripe's lanes get `OOM`, even for deletes. Reads go on ([330](330-reads-that-needed-room.md)).
 
-**Still open.** That wait keeps the lane's keys out until there is room, and `status` does not say why. It took a program that seizes every block as it is freed, and large writes in flight at a restart. No write was lost.
-To serve without that parity would need a cut that it has not confirmed [cut-confirmed], and was not tried.
-`known_bug_a_takeover_waits_for_a_parity_whose_tmpfs_has_no_room_for_the_cut` shows it.
+**Still open.** A takeover waits if its new owner has no room for the cut, reserve and all, or if a follower and all but m-1 of the other holders have none. The lane's keys are out until there is room, and `status` does not say why.
+It took a program that seizes every block as it is freed, and large writes in flight at a restart. No write was lost.
+A cut that is not saved may be shown only once m others keep it in their files, or a later owner could begin without it.
+`known_bug_a_takeover_waits_while_no_holder_has_room_for_its_cut` shows it.
 
 **Tests.** `a_write_that_the_files_have_no_room_for_is_refused_and_the_lane_stays_kept`, `the_reserve_lets_logs_grow_in_a_full_file_system_and_lanes_not`,
 `a_parity_takes_no_delta_that_it_has_no_room_for_and_its_owner_then_refuses_writes`, `a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_layer`, `a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit`.

@@ -8,7 +8,7 @@ An owner that was set back halted its stripe.
 **Fix.** There are two proofs, and on either the node gives up its lanes and joins as a new one, which is one failure.
 
 - A peer acknowledges bytes that the node has not sent. A gap in what it receives is no proof, since a peer that was itself set back causes that too.
-- A controller has had a higher number in a heartbeat than the node's own.
+- A controller has had a higher number in a heartbeat than the node's own. [331](331-a-snapshot-that-went-unnoticed.md) adds a third proof, from the map.
 
 After a pause, or the loss of every controller, the node asks for that number. Until it has an answer it answers no fence or returning holder, and after a pause asks for no lease.
 It stops waiting after a second, or once every controller's port is closed, since reads and takeovers must go on without controllers.

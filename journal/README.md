@@ -280,3 +280,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
 - [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
 - [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
+- [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
+- [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
+- [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick, and after a pause.

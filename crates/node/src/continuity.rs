@@ -5,8 +5,9 @@
 //! controller that has had a higher number than the node's own has heard a later self.
 //!
 //! From inside, a snapshot looks like a **break**: a pause, or the loss of every controller. After one the
-//! number stands still, and the node vouches for none of its pages until a controller has answered. If none
-//! does, nobody can tell, and it goes on.
+//! number stands still, and the node vouches for none of its pages until a controller has answered with that
+//! very number. A lower one is from a controller that was not listening. If no other comes, nobody can tell,
+//! and the node goes on.
 
 use std::time::Duration;
 
@@ -54,7 +55,8 @@ impl Continuity {
 
     /// Takes a controller's answer. Returns whether it proves that the node has been rolled back.
     pub fn handle_answer(&mut self, question: u64, highest_number: u64) -> bool {
-        if question == self.breaks {
+        let can_tell = highest_number >= self.heartbeat_number;
+        if question == self.breaks && (can_tell || self.withheld.is_none()) {
             (self.is_confirmed, self.withheld) = (true, None);
         }
         highest_number > self.heartbeat_number
@@ -69,9 +71,10 @@ impl Continuity {
         FromNode::AskHighestHeartbeat { question: self.breaks }
     }
 
+    /// It is zero after a break, so that no controller learns its answer from the node that asks.
     pub fn next_heartbeat_number(&mut self) -> u64 {
         self.heartbeat_number += u64::from(self.is_confirmed);
-        self.heartbeat_number
+        if self.is_confirmed { self.heartbeat_number } else { 0 }
     }
 
     #[inline]

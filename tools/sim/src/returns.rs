@@ -24,7 +24,7 @@ const VALUE: &str = "a value that fills most of a page, with its key";
 const SLOW_REPAIR_BYTES_PER_S: u64 = 1200;
 const ABSENCE: Duration = millis(2000);
 
-fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
+pub fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
     let mut rng = SimRng::new(seed);
     let random = Scenario::new(&mut rng);
     let scenario = Scenario {
@@ -55,7 +55,7 @@ fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
 }
 
 /// The machine that has each place whole, if its node runs and is up in the map.
-fn whole_holders(world: &World) -> Vec<Option<NodeAddress>> {
+pub fn whole_holders(world: &World) -> Vec<Option<NodeAddress>> {
     let map = world.map();
     let is_sound = |it: &Holder| it.whole && map.members[&it.node].state == MemberState::Up;
     let places = map.stripes[0].places.iter();
@@ -139,27 +139,4 @@ fn a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_
         (whole_holders(world)[0] == Some(holder)).then_some(()).ok_or("it is not back".to_owned())
     };
     world.run_to(ABSENCE, is_back).unwrap();
-}
-
-/// Every follower must hold the cut before its owner serves (journal/204).
-#[test]
-#[should_panic(expected = "the key is not served")]
-fn known_bug_a_takeover_waits_for_a_parity_whose_tmpfs_has_no_room_for_the_cut() {
-    let mut world = filled_cluster(0, 8, true);
-    let (holders, key) = (whole_holders(&world), "long");
-    let client = DirectClient::connect(&mut world, key);
-    client.fill(&mut world, 1, |_| key.into(), &"a".repeat(20_000));
-    let parity = holders[usize::from(CODE.k)].unwrap();
-    world.inject(Fault::FillTmpfs(parity, Some(Filler::Greedy)));
-    // The other program takes what the idle log gives back.
-    world.run_until(world.network.now + ABSENCE).unwrap();
-    client.send_and_forget(&mut world, &["SET", key, &"b".repeat(20_000)]);
-    world.run_until(world.network.now + millis(200)).unwrap();
-
-    world.inject(Fault::End(client.owner, MachineState::Stopped));
-    world.inject(Fault::Start(client.owner));
-    world.run_until(world.network.now + ABSENCE).unwrap();
-    let reply =
-        DirectClient::connect(&mut world, key).ask_briefly(&mut world, &["GET", key], ABSENCE);
-    assert!(reply.starts_with("$20000"), "the key is not served: {reply}");
 }

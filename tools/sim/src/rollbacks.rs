@@ -1,11 +1,15 @@
 //! Nodes that go back to a snapshot of their memory. The snapshot is the same node in a second run of the
 //! same seed, which has been stopped earlier.
 
+use std::time::Duration;
+
 use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::regressions::cluster;
+use crate::scenario::Scenario;
+use crate::state_dirs::Tampering;
 use crate::time::millis;
 use crate::world::World;
 
@@ -13,9 +17,10 @@ use crate::world::World;
 const PARITIES: [u8; 2] = [4, 5];
 
 /// An idle cluster, and a key of its first lane that has the value `old`.
-fn cluster_with_a_key() -> (World, String) {
+fn cluster_with_a_key(adjust: fn(&mut Scenario)) -> (World, String) {
     let mut world = cluster(9, |it| {
         (it.layout.code.k, it.controllers, it.drift) = (4, 1, false);
+        adjust(it);
         (it.network.latency, it.store_latency) = (millis(1), millis(1));
     });
     world.stop_clients().unwrap();
@@ -33,15 +38,31 @@ fn set(world: &mut World, key: &str, value: &str) {
 /// Saves `new`, and has the holder of `place` go back to before that, beside some `other_faults`. No node
 /// may then give the old value, and the `last_reply` must come in the end.
 fn is_found_out(place: u8, last_reply: &str, other_faults: impl FnOnce(&mut World)) {
-    let ((mut world, key), (mut earlier, _)) = (cluster_with_a_key(), cluster_with_a_key());
+    let meanwhile = |world: &mut World, key: &str| {
+        set(world, key, "new");
+        other_faults(world);
+    };
+    is_found_out_in(|_| (), place, last_reply, meanwhile, millis(400));
+}
+
+/// Like [`is_found_out`], where `meanwhile` saves `new`, and all who could tell the node are `late`.
+fn is_found_out_in(
+    adjust: fn(&mut Scenario),
+    place: u8,
+    last_reply: &str,
+    meanwhile: impl FnOnce(&mut World, &str),
+    late: Duration,
+) {
+    let ((mut world, key), (mut earlier, _)) =
+        (cluster_with_a_key(adjust), cluster_with_a_key(adjust));
     let actor @ ActorId::Node(address) = world.holder(place) else { unreachable!() };
     let mut snapshot = earlier.processes.nodes.remove(&address).unwrap();
     let id = snapshot.node.id();
-    set(&mut world, &key, "new");
 
     let holders = (0..6).map(|place| world.holder(place));
     let witnesses = holders.chain([ActorId::Controller(0)]).collect();
-    other_faults(&mut world);
+    meanwhile(&mut world, &key);
+    world.rolled_back = true;
     world.inject(Fault::End(actor, MachineState::Stopped));
     world.processes.failures.note_spoilt_memory(address);
     world.network.set_machine_state(actor, MachineState::Running);
@@ -49,24 +70,33 @@ fn is_found_out(place: u8, last_reply: &str, other_faults: impl FnOnce(&mut Worl
     world.processes.nodes.insert(address, snapshot);
     world.network.wake(actor, world.network.now);
 
-    // All who could tell it are late, so the node must hold back by itself until then.
-    world.inject(Fault::Stall(witnesses, vec![actor], millis(400)));
+    // The node must hold back by itself until then.
+    world.inject(Fault::Stall(witnesses, vec![actor], late));
+    assert_never_old(&mut world, &key, last_reply);
+    assert_ne!(world.processes.nodes[&address].node.id(), id);
+}
+
+fn assert_never_old(world: &mut World, key: &str, last_reply: &str) {
     let mut replies = String::new();
     for _ in 0..80 {
-        replies = DirectClient::connect(&mut world, &key).ask_briefly(
-            &mut world,
-            &["GET", &key],
-            millis(100),
-        );
+        replies = DirectClient::connect(world, key).ask_briefly(world, &["GET", key], millis(100));
         assert!(!replies.contains("old"), "a read gave the old value");
     }
     assert!(replies.contains(last_reply), "{replies}");
-    assert_ne!(world.processes.nodes[&address].node.id(), id);
 }
 
 fn pause(world: &mut World, places: &[u8]) {
     let actors = places.iter().map(|&place| world.holder(place)).collect();
     world.inject(Fault::Pause(actors, millis(3000)));
+}
+
+/// The heir is chosen in time, but its fence arrives only after the first parity has been set back.
+fn kill_the_owner_and_the_second_parity(world: &mut World) {
+    let nodes = world.scenario.layout.node_addresses().map(ActorId::Node);
+    let senders = nodes.chain([ActorId::Controller(0)]).collect();
+    world.inject(Fault::Stall(senders, vec![world.holder(PARITIES[0])], millis(60)));
+    world.kill(&[0, PARITIES[1]]);
+    world.run_until(world.network.now + millis(50)).unwrap();
 }
 
 #[test]
@@ -79,14 +109,7 @@ fn a_parity_that_is_set_back_gives_no_old_value_to_the_heir_of_a_dead_owner() {
 
 #[test]
 fn keys_are_refused_if_the_last_parity_of_a_dead_owner_is_set_back() {
-    is_found_out(PARITIES[0], "CLUSTERDOWN", |world| {
-        // The heir is chosen in time, but its fence arrives only after the parity has been set back.
-        let nodes = world.scenario.layout.node_addresses().map(ActorId::Node);
-        let senders = nodes.chain([ActorId::Controller(0)]).collect();
-        world.inject(Fault::Stall(senders, vec![world.holder(PARITIES[0])], millis(60)));
-        world.kill(&[0, PARITIES[1]]);
-        world.run_until(world.network.now + millis(50)).unwrap();
-    });
+    is_found_out(PARITIES[0], "CLUSTERDOWN", kill_the_owner_and_the_second_parity);
 }
 
 #[test]
@@ -100,4 +123,64 @@ fn a_node_that_is_set_back_is_found_out_by_its_peers_if_no_controller_can_tell()
         world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
         world.inject(Fault::Start(ActorId::Controller(0)));
     });
+}
+
+#[test]
+fn a_controller_that_has_not_heard_the_node_before_does_not_end_its_wait() {
+    let second = ActorId::Controller(1);
+    let meanwhile = |world: &mut World, key: &str| {
+        set(world, key, "new");
+        world.inject(Fault::End(second, MachineState::Stopped));
+        kill_the_owner_and_the_second_parity(world);
+        world.inject(Fault::Start(second));
+    };
+    is_found_out_in(|it| it.controllers = 2, PARITIES[0], "CLUSTERDOWN", meanwhile, millis(700));
+}
+
+#[test]
+fn an_owner_that_goes_back_to_before_its_last_restart_serves_no_old_value() {
+    let meanwhile = |world: &mut World, key: &str| {
+        let owner = world.holder(0);
+        world.inject(Fault::End(owner, MachineState::Stopped));
+        world.inject(Fault::Start(owner));
+        // Its former id is forgotten by all.
+        world.wait(120_000);
+        set(world, key, "new");
+        pause(world, &PARITIES);
+    };
+    is_found_out_in(|it| it.keeps_lanes = true, 0, "new", meanwhile, Duration::ZERO);
+}
+
+/// Puts the first lane's old files back under its owner, once that `is_paused`.
+fn put_old_files_under_a_living_owner(tampering: Tampering, is_paused: bool) {
+    let (mut world, key) = cluster_with_a_key(|it| it.keeps_lanes = true);
+    let ActorId::Node(address) = world.holder(0) else { unreachable!() };
+    world.inject(Fault::CopyStateDir(address));
+    set(&mut world, &key, "new");
+    if is_paused {
+        world.inject(Fault::Pause(vec![ActorId::Node(address)], millis(220)));
+    }
+    world.rolled_back = true;
+    world.processes.state_dirs.tamper(address, tampering, &mut world.rng);
+    world.processes.failures.note_spoilt_memory(address);
+    world.wait(if is_paused { 150 } else { 110 });
+    assert_never_old(&mut world, &key, "new");
+}
+
+#[test]
+fn old_files_that_are_put_back_under_a_paused_node_give_no_old_value() {
+    put_old_files_under_a_living_owner(Tampering::OverwriteLanesWithCopy, true);
+}
+
+#[test]
+fn old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick() {
+    put_old_files_under_a_living_owner(Tampering::OverwriteLanesWithCopy, false);
+}
+
+/// They match each other, and the process has no other copy of the checksums (journal/332).
+#[test]
+#[should_panic(expected = "a read gave the old value")]
+fn known_bug_old_pages_and_checksums_are_served_if_they_are_put_under_a_living_node_without_their_log()
+ {
+    put_old_files_under_a_living_owner(Tampering::OverwritePagesWithCopy, true);
 }

@@ -75,6 +75,8 @@ struct WaitingStream {
     messages: VecDeque<Box<[u8]>>,
     /// Whether the first is a delta, so that the stream has been aligned.
     is_aligned: bool,
+    /// Whether the sender has been told that the first waits.
+    is_reported: bool,
     /// Whether the first is a layer's reply to a returning holder.
     stalls_return: bool,
 }
@@ -156,7 +158,8 @@ impl Lanes {
                 if !self.make_room_for(from, envelope, &message) {
                     stream.stalls_return = matches!(message, LaneMessage::FromLayer(_));
                     let notice = message.notice_of_no_room();
-                    if !std::mem::replace(&mut stream.is_aligned, notice.is_some()) {
+                    stream.is_aligned = message.stable_mark().is_some();
+                    if !std::mem::replace(&mut stream.is_reported, notice.is_some()) {
                         reach(RarePath::MessageAwaitedRoom);
                         let envelope = Envelope { from: envelope.to, ..envelope };
                         let io = &mut NodeLaneIo { envelope, resources: &mut self.table.resources };
@@ -167,7 +170,7 @@ impl Lanes {
                 }
                 self.deliver(from, envelope, message, map, now);
                 stream.messages.pop_front();
-                stream.is_aligned = false;
+                (stream.is_aligned, stream.is_reported) = (false, false);
             }
         }
     }

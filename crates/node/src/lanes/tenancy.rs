@@ -31,6 +31,11 @@ impl Tenancy {
         self.nodes[0]
     }
 
+    /// Whether `node` is this one, or one of its earlier ids.
+    pub fn includes(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node)
+    }
+
     /// The last version that has been followed.
     pub fn version(&self) -> MapVersion {
         self.version

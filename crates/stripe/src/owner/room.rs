@@ -2,18 +2,21 @@
 //!
 //! Writes are refused. Reads go on, even at an heir: a page that has been decoded and not written need not
 //! outlive the process, so it is *cached* in private memory, and stays absent to all but reads.
+//!
+//! A read that meets an expired key removes it. So a transaction may write whatever room there is, and only
+//! its commit is refused.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use probes::{RarePath, reach};
 
-use super::{Owner, OwnerPhase, TxnError};
+use super::{FollowerProgress, Owner, OwnerPhase};
 use crate::geometry::PageSpan;
 use crate::message::{ToFollower, ToOwner};
 use crate::pages::{PageChecksum, PageSlice};
 use crate::region::Need;
-use crate::{DirListing, HolderId, LaneMessage, UndoLog};
+use crate::{DirListing, HolderId, LaneIo, LaneMessage, Position, UndoLog};
 
 /// The absent pages that can be read, with their checksums.
 pub type CachedPages = BTreeMap<u32, PageChecksum>;
@@ -51,6 +54,14 @@ impl Owner {
         }
     }
 
+    /// Whether an older log has been written over the lane's.
+    pub fn has_old_files(&self) -> bool {
+        match &self.phase {
+            OwnerPhase::AwaitingHandover(copy) => copy.has_old_files(),
+            _ => self.log.has_old_files(),
+        }
+    }
+
     /// Whether the lane's files have yet to get their first room.
     pub fn awaits_files(&self) -> bool {
         match &self.phase {
@@ -71,10 +82,30 @@ impl Owner {
         }
     }
 
-    /// Whether a delta waits for room at some follower.
+    /// Whether the lane's stream waits for room at some follower.
     #[inline]
-    pub(super) fn is_follower_full(&self) -> bool {
-        self.followers.iter().any(|follower| follower.held < follower.lacks_room_for)
+    pub fn is_follower_full(&self) -> bool {
+        self.followers.iter().any(FollowerProgress::is_full)
+    }
+
+    /// Whether a request to `holder` would be answered soon. One to a full follower waits behind the stream.
+    pub(super) fn may_answer(&self, holder: HolderId, io: &dyn LaneIo) -> bool {
+        io.is_reachable(holder) && !self.followers.iter().any(|it| it.id == holder && it.is_full())
+    }
+
+    /// A follower with no room for the cut is as good as absent: witnesses keep the cut in its place.
+    pub(super) fn handle_no_room(
+        &mut self,
+        from: HolderId,
+        position: Position,
+        io: &mut dyn LaneIo,
+    ) {
+        let Some(follower) = self.follower(from) else { return };
+        follower.lacks_room_for = Some(position);
+        if let OwnerPhase::Confirming = self.phase {
+            self.tell_witnesses(true, io);
+            self.serve_if_confirmed(io);
+        }
     }
 
     /// Keeps a decoded page for reads only.
@@ -86,14 +117,22 @@ impl Owner {
     }
 
     /// Makes room for the cached pages among some that are about to be written, which are then decoded again.
+    /// Returns false if some stay cached.
     #[cold]
-    pub(super) fn uncache(&mut self, pages: Range<u32>) -> Result<(), TxnError> {
+    pub(super) fn uncache(&mut self, pages: Range<u32>) -> bool {
         while let Some((&page, _)) = self.cached.range(pages.clone()).next() {
             if !self.pages.reserve_span(PageSpan::page(page), Need::Growth) {
-                return Err(TxnError::Full);
+                return false;
             }
             self.cached.remove(&page);
         }
-        Ok(())
+        true
+    }
+}
+
+impl FollowerProgress {
+    #[inline]
+    pub(super) fn is_full(&self) -> bool {
+        self.lacks_room_for.is_some_and(|position| self.held < position || !self.is_aligned)
     }
 }

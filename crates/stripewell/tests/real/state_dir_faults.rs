@@ -109,7 +109,6 @@ fn an_old_copy_that_rsync_puts_back_is_found_out() {
 
 #[test]
 fn a_directory_that_is_rolled_back_in_place_gives_no_wrong_answer() {
-    // The node cannot tell when it starts. It learns it from its peers, or is caught up by them.
     spoil_under_load(
         |dir, old| old.roll_back(dir),
         |cluster, victims| {
