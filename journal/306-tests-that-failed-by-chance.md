@@ -5,7 +5,7 @@ A turn is bounded in CPU time, and silence in real time, so a node with a twenti
 Made to share one core with 8 or 20 spinning processes, the node gave the same two failures in 4 of 4 runs, and the kernel's count of its wait for a core explained each.
 
 These tests, and two like them, now read that count. A failed round is void only if some node was found silent, and each such node waited for 350 ms in 500: all of a silence but a heartbeat's interval and the longest turn.
-Any other failure stands, and so do eight void rounds. A node that was stopped for 1.2 s, and so was silent without waiting for a core, still failed both tests. No limit or load changed.
+Any other failure stands, and so do a wrong value in any round and eight void rounds. A node that was stopped for 1.2 s, and so was silent without waiting for a core, still failed both tests. No limit or load changed.
 
 **An ignored `SIGHUP`.** Under `nohup`, `children_end_with_up_however_it_ends` started an `up` that inherited the ignored signal, and rightly went on running. The test now starts it with the default action.
 

@@ -1,8 +1,8 @@
 //! Expiry in a lane that is full, and across owners whose clocks differ.
 
 use stripewell_keyspace::{
-    KeyEntry, Keyspace, MaintenanceState, MemberUpdate, PlainMemory, Superblock, TxnMemory,
-    Unmetered, ValueKind,
+    KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, MemberUpdate, PlainMemory,
+    Superblock, TxnMemory, Unmetered, ValueKind,
 };
 
 const HASH: &[u8] = b"hash";
@@ -82,4 +82,26 @@ fn a_new_field_is_kept_though_an_earlier_owners_clock_had_passed_its_expiry() {
     assert_eq!(field_count(2000, memory), 201);
     assert_eq!(field_count(60_001, memory), 200);
     at(60_001, memory, |keys| keys.check()).unwrap();
+}
+
+#[test]
+fn a_purge_is_urgent_until_nothing_is_left_that_a_slower_clock_would_treat_otherwise() {
+    let memory = &mut PlainMemory::default();
+    (0..20_000).for_each(|key| assert!(set(memory, &format!("{key}"), None)));
+    (0..20).for_each(|key| assert!(set(memory, &format!("brief{key}"), Some(5000))));
+    for field in 0..2000 {
+        set_field(0, memory, &field.to_string(), (field % 10 == 0).then_some(5000));
+    }
+    // An ordinary pass is under way, and has let some of them be.
+    let state = &mut MaintenanceState::default();
+    (0..100).for_each(|_| _ = at(1, memory, |keys| keys.maintain(state)).unwrap());
+
+    state.begin_purge();
+    while !state.is_purged() {
+        let backlog = at(9000, memory, |keys| keys.maintain(state)).unwrap();
+        assert!(backlog == MaintenanceBacklog::Urgent || state.is_purged());
+    }
+    assert_eq!(at(0, memory, |keys| keys.usage()).unwrap().keys, 20_001);
+    set_field(1000, memory, "new", Some(2000));
+    assert_eq!([1000, 3000].map(|now_ms| field_count(now_ms, memory)), [1801, 1800]);
 }

@@ -24,6 +24,16 @@ pub struct KeyOracle {
     pub failures: usize,
 }
 
+/// Marks the failure that nothing excuses.
+#[derive(Debug)]
+pub struct WrongAnswer(String);
+
+impl std::fmt::Display for WrongAnswer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
 pub fn name(key: usize) -> String {
     format!("key:{key}")
 }
@@ -91,7 +101,7 @@ impl KeyOracle {
         let value = wait_for("a read", TEST_TIMEOUT, || self.succeed(&["GET", &name(key)]))?;
         let saved = &self.saved[key];
         let is_right = value == *saved || self.doubtful.contains(&(key, value.clone()));
-        ensure!(is_right, "{} holds {value:.20}, not {saved:.20}", name(key));
+        ensure!(is_right, WrongAnswer(format!("{} holds {value:.20}, not {saved:.20}", name(key))));
         Ok(())
     }
 

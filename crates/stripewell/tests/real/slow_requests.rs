@@ -10,7 +10,7 @@ use testkit::raw_client::{RawClient, read_until_closed};
 use testkit::{ClusterPlan, CoreWaitWatch, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::with_cluster;
-use crate::key_oracle::KeyOracle;
+use crate::key_oracle::{KeyOracle, WrongAnswer};
 use crate::program::{BINARY, small_plan};
 
 /// Tens of milliseconds, and well within a script's budget.
@@ -20,7 +20,8 @@ const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 ///
 /// A turn is bounded in CPU time, but silence is measured in real time, so a node that gets no core is
 /// rightly replaced. A failed round is void only if the kernel shows that of every node that was found
-/// silent: it waited for all of a silence but what a sound node takes between two heartbeats.
+/// silent: it waited for all of a silence but what a sound node takes between two heartbeats. A wrong
+/// answer is never void.
 fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<()>) -> Result<()> {
     const ROUNDS: usize = 8;
     let excess = REPLACEMENT_TIMEOUT - HEARTBEAT_INTERVAL - MAX_TURN;
@@ -38,7 +39,7 @@ fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<
             |&node: &usize| log.contains(&format!("{} is silent", cluster.address(node)));
         let silent = Vec::from_iter(cluster.nodes().filter(was_silent));
         let was_starved = |&node: &usize| waits[node].reached(excess, REPLACEMENT_TIMEOUT);
-        if silent.is_empty() || !silent.iter().all(was_starved) {
+        if error.is::<WrongAnswer>() || silent.is_empty() || !silent.iter().all(was_starved) {
             return Err(error.context(format!("the controller logged:\n{log}")));
         }
         eprintln!("a void round, since the nodes {silent:?} got no core: {error:#}");
