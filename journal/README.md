@@ -283,3 +283,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
 - [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
 - [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick, and after a pause.
+- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.

@@ -185,9 +185,19 @@ fn cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap() -> Result<()> {
 
 #[test]
 fn a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue() -> Result<()> {
+    a_get_overtakes_a_crowd_that_has_waited(200, 10)
+}
+
+/// So many take longer to try than a request is held.
+#[test]
+fn a_crowd_that_is_overdue_goes_back_to_the_fair_queue_too() -> Result<()> {
+    a_get_overtakes_a_crowd_that_has_waited(800, 20)
+}
+
+fn a_get_overtakes_a_crowd_that_has_waited(crowd: usize, head_start: usize) -> Result<()> {
     let mut cluster = TestCluster::start(small_plan())?;
     let (mut cheap, key) = connect(&cluster)?;
-    let hogs = (0..200).map(|_| RawClient::connect(cluster.address(0)));
+    let hogs = (0..crowd).map(|_| RawClient::connect(cluster.address(0)));
     let mut hogs = hogs.collect::<Result<Vec<_>, _>>()?;
     hogs.iter_mut().try_for_each(|hog| hog.call(&["PING"]).map(drop))?;
 
@@ -202,7 +212,7 @@ fn a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue() -> Result<(
     hogs.iter().try_for_each(|hog| hog.stream.set_nonblocking(true))?;
     let answered = || hogs.iter().filter(|hog| hog.stream.peek(&mut [0]).is_ok()).count();
     wait_for("some scripts to end", TEST_TIMEOUT, || {
-        ensure!(answered() >= 10);
+        ensure!(answered() >= head_start);
         Ok(())
     })?;
 
