@@ -90,11 +90,15 @@ impl OwnershipLog {
         self.lanes_per_stripe = map.code.k.into();
         self.lanes.resize(map.stripes.len() * self.lanes_per_stripe, LaneRecord::default());
 
-        let lanes = map
-            .stripes_with_ids()
+        // The route of a halted stripe also depends on the members.
+        let changed = map.stripes_with_ids().filter(|(_, it)| Some(it.epoch) > known || it.halted);
+        let lanes = changed
             .flat_map(|(stripe, _)| (0..map.code.k).map(move |place| LaneId { stripe, place }));
         let (host_of_lost_slots, mut has_moved) = (map.host_of_lost_slots(), false);
-        for (lane, record) in lanes.zip(&mut self.lanes) {
+        for lane in lanes {
+            let index =
+                usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
+            let record = &mut self.lanes[index];
             let holder = map.owner(lane);
             let shown_at = match map.route(lane) {
                 LaneRoute::Owner(node) => Some(node),

@@ -4,20 +4,51 @@
 //! rack, however much room the others have (`journal/206`). A node finds the hosts whose loss would bring
 //! it the most, if each lost lane were shared evenly among the nodes that may take it, and keeps room for that.
 //!
-//! Every node does so for every map. So a stripe's racks are counted once, and each host is then tried in a few
-//! steps (`journal/345`).
+//! Every node needs that for every map. So it is worked out again only if a lane or a member has changed places,
+//! and a stripe's racks are then counted once for all the hosts that are tried (`journal/345`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 
 use arrayvec::ArrayVec;
 use cluster::{ClusterMap, ErasureCode, MemberState, NodeId, Stripe};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHasher};
 
 const MAX_WIDTH: usize = (ErasureCode::MAX_K + ErasureCode::MAX_M) as usize;
 
+/// Remembers the last result of [`inherited_slots`], with a hash of all that it depends on.
+#[derive(Default)]
+pub struct RackReserve(Option<(u64, f64)>);
+
+impl RackReserve {
+    pub fn inherited_slots(
+        &mut self,
+        map: &ClusterMap,
+        node: NodeId,
+        weights: &[u32],
+        spare_hosts: usize,
+    ) -> f64 {
+        // A member's host and rack never change.
+        let mut hasher = FxHasher::default();
+        (node, weights, spare_hosts).hash(&mut hasher);
+        for (id, member) in &map.members {
+            (id, member.pod, member.state == MemberState::Up).hash(&mut hasher);
+        }
+        map.settings.departures.values().for_each(|it| (&it.host, it.pod).hash(&mut hasher));
+        for stripe in &map.stripes {
+            stripe.pod.hash(&mut hasher);
+            let proper = stripe.places.iter().flatten().filter(|it| !it.stand_in);
+            proper.for_each(|it| it.node.hash(&mut hasher));
+        }
+        let hash = hasher.finish();
+        self.0.take_if(|known| known.0 != hash);
+        self.0.get_or_insert_with(|| (hash, inherited_slots(map, node, weights, spare_hosts))).1
+    }
+}
+
 /// The slots' worth of lanes that `node` would inherit, at worst, if `spare_hosts` hosts of its pod had
 /// failed. Those that have failed lately are among them. It is zero if no rack is large enough to matter.
-pub fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_hosts: usize) -> f64 {
+fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_hosts: usize) -> f64 {
     let Some(layout) = Layout::around(map, node, weights) else { return 0.0 };
     let pod = map.members[&node].pod;
     let departed = map.settings.departures.values().filter(|it| it.pod == pod);
@@ -202,6 +233,25 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_reserve_is_kept_until_a_lane_or_a_member_changes_places() {
+        let map = first_map(SIX_TWO, &[8, 6, 5, 4], 1);
+        let (weights, &node) = (map.stripe_weights(), map.members.keys().next().unwrap());
+        let is_kept_after = |change: &dyn Fn(&mut ClusterMap)| {
+            let (mut reserve, mut map) = (RackReserve::default(), map.clone());
+            reserve.inherited_slots(&map, node, &weights, 2);
+            reserve.0.as_mut().unwrap().1 = -1.0;
+            change(&mut map);
+            reserve.inherited_slots(&map, node, &weights, 2) < 0.0
+        };
+        assert!(is_kept_after(&|map| map.stripes[3].places[0].as_mut().unwrap().whole = false));
+        assert!(!is_kept_after(&|map| map.stripes[3].places[0].as_mut().unwrap().stand_in = true));
+        assert!(!is_kept_after(&|map| map.stripes[3].places[7] = None));
+        assert!(!is_kept_after(
+            &|map| map.members.last_entry().unwrap().get_mut().state = MemberState::Dead
+        ));
     }
 
     /// Both are timed in turn, at their best, so a busy machine changes little.

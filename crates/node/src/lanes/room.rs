@@ -18,6 +18,7 @@ use super::held::LaneRole;
 use super::io::NodeLaneIo;
 use crate::continuity::Withheld;
 use crate::limits::NodeLimits;
+use crate::rack_reserve::RackReserve;
 use crate::transport::{Envelope, PeerMessage};
 
 /// Growth leaves this much of a node's part of its tmpfs for logs, or a sixteenth if that is less.
@@ -38,7 +39,12 @@ pub struct TmpfsShare {
 impl TmpfsShare {
     pub const ALL: Self = Self { nodes: 1, fillable: 1.0 };
 
-    pub fn of(map: &ClusterMap, node: NodeId, limits: NodeLimits) -> Self {
+    pub fn of(
+        map: &ClusterMap,
+        node: NodeId,
+        limits: NodeLimits,
+        reserve: &mut RackReserve,
+    ) -> Self {
         let Some(me) = map.members.get(&node) else { return Self::ALL };
         let is_here =
             |node| map.members.get(&node).is_some_and(|it| it.profile.host == me.profile.host);
@@ -49,7 +55,8 @@ impl TmpfsShare {
             held += u32::from(stripe.holders().any(|(_, it)| it.node == node));
             inheritable += u32::from(!stripe.holders().any(|(_, it)| is_here(it.node)));
         }
-        let growth = NodeLimits { lane_bytes: Some(NOMINAL_BYTES), ..limits }.growth(map, node);
+        let growth =
+            NodeLimits { lane_bytes: Some(NOMINAL_BYTES), ..limits }.growth(map, node, reserve);
         // A host takes no second lane of a stripe, so it needs no room for one.
         let least = f64::from(held.max(1)) / f64::from(held.max(1) + inheritable);
         let fillable = (growth.total_bytes as f64 / NOMINAL_BYTES as f64).max(least);
@@ -215,7 +222,7 @@ mod tests {
     fn a_node_leaves_room_in_its_tmpfs_for_the_lanes_that_it_may_inherit() {
         let limit_bytes = |map: ClusterMap, used_bytes| {
             let node = map.stripes[0].places[0].unwrap().node;
-            TmpfsShare::of(&map, node, NodeLimits::real(None))
+            TmpfsShare::of(&map, node, NodeLimits::real(None), &mut RackReserve::default())
                 .limit_bytes(used_bytes, (1 << 30) - used_bytes)
         };
         for used_bytes in [0, 500 << 20, 1 << 30] {
