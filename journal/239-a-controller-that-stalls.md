@@ -15,6 +15,6 @@ The search for a role, which took most of those plans, is no longer repeated for
 
 **On 960 real nodes**, sharing one machine with other work, every key was read 9 s after a rack had died. In one pod of 30 hosts in uneven racks, a host that lost power was found within seconds, and its lanes were given to others.
 But the nodes then ran short of CPU time, and most keys went unanswered for over a minute, in 3 runs of 3. In a profile, over half of their time went to working out the reserve for racks, for each map.
-That now takes fewer steps, which was not enough. It has yet to be run on a machine with nothing else to do.
+[345](345-the-reserve-for-racks-starved-large-pods.md) mends that.
 
 **Tests.** `crates/controller/tests/scripts/stalls.rs`. `longest_turns_in_few_or_uneven_racks` measures the plans.

@@ -23,5 +23,7 @@ One run each, on a machine that was busy with other work. No answer was wrong in
 
 **What remains.** A silent node is still waited for for 10 s in a congestion, and a living one is replaced if a link of its carries nothing for as long.
 From outside the two cannot be told from a power loss and a cut, so any shorter or longer wait only trades one for the other. Neither costs protection.
+Under six hosts, or where only one group is saturated, congestion goes unrecognised, and a living node is replaced after 3 s at most. Two hosts then explain nearly every stall, as they would had they failed.
+No better sign has been tried (`known_bug_congestion_under_six_hosts_is_taken_for_a_failure`).
 
 **Tests.** `an_overloaded_path_stays_full_and_its_queue_short`, `a_lane_is_at_full_speed_soon_after_a_stall_and_then_has_no_limit`, and in the simulator `a_lane_that_has_been_slow_to_save_keeps_fewer_writes_in_flight_for_a_while`.

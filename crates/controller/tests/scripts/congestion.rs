@@ -109,6 +109,35 @@ fn congestion_that_narrows_to_the_parities_of_one_group_costs_no_lane() {
     assert_eq!(*cluster.map(), before);
 }
 
+/// The links between so many hosts stall in turn for a moment, and then one does for 5 s.
+fn nodes_replaced_in_a_congestion_of(hosts: usize) -> usize {
+    let profiles = (0..hosts).map(|n| profile(n, 1, None));
+    let mut cluster = TestCluster::formed(ErasureCode { k: 2, m: 2 }, profiles);
+    let links = Vec::from_iter((0..hosts).flat_map(|one| (0..one).map(move |other| (one, other))));
+    for round in 0..20 {
+        // Each host has one stalled link at a time, so that it reports a different peer each time.
+        let stalled = links.iter().filter(|&&(one, other)| (one + other) % hosts == round % hosts);
+        let stalled = stalled.filter(|&&link| link != (1, 0));
+        if round == 10 {
+            assert_eq!(cluster.ever_away(), []);
+            cluster.cut(0, 1);
+        }
+        stalled.clone().for_each(|&(one, other)| cluster.cut(one, other));
+        cluster.run(ms(300));
+        stalled.for_each(|&(one, other)| cluster.restore_link(one, other));
+        cluster.run(ms(200));
+    }
+    cluster.ever_away().len()
+}
+
+/// Congestion is known by three links with no host in common, and five hosts have only two.
+#[test]
+#[should_panic(expected = "a living node was replaced")]
+fn known_bug_congestion_under_six_hosts_is_taken_for_a_failure() {
+    assert_eq!(nodes_replaced_in_a_congestion_of(8), 0);
+    assert_eq!(nodes_replaced_in_a_congestion_of(5), 0, "a living node was replaced");
+}
+
 #[test]
 fn one_bad_host_does_not_keep_a_pod_congested() {
     let (mut cluster, ..) = congested();
