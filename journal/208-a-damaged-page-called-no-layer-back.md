@@ -6,7 +6,11 @@ That page's keys were refused for good, and `accept-loss` emptied two lanes for 
 **Cause.** A stripe needed its layers only if under k places were whole. But a page can be short of k sources while its stripe is not.
 
 **Fix.** A stripe with an undecodable lane is short. Every layer at hand is called back, no slow parity is replaced, and no damage counts as a loss meanwhile.
+So is one whose owner has a page to decode and no whole parity to ask: no decode fails there, and the new parities wait for that same page. Seeds found that after the first fix.
 **Cost:** one catch-up, in which that lane takes no request.
 
-**Tests.** `a_page_that_cannot_be_decoded_calls_back_a_layer_that_was_left_to_the_rebuild`, `a_damaged_page_is_repaired_from_a_layer`.
+**Tests.** `a_page_that_cannot_be_decoded_calls_back_a_layer_that_was_left_to_the_rebuild`, `a_damaged_page_is_repaired_from_a_layer`, `a_damaged_page_is_repaired_from_a_layer_though_no_parity_is_whole`.
 The simulator now flips bits in short stripes and beside false alarms, and counts a flip against its own lane only.
+
+**Still open.** If the parities are dead too, the page is beyond repair. Its keys are refused, but `status` does not name them, and the new parities wait for it for good: `known_bug_a_damaged_page_beside_dead_parities_holds_up_their_rebuild_for_good`.
+Calling the page undecodable would let `accept-loss` empty a lane that a parity, once filled, could still repair.
