@@ -194,93 +194,94 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 Each tells how a bug showed, its cause, its fix and its test.
 
-- [305 Tests that passed with their promise broken](305-tests-that-passed-with-their-promise-broken.md). Promises 1 to 4 now name tests that fail under a breach of one line.
-- [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.
-- [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
-- [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
+- [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
+- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
+- [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
+- [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
+- [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
 - [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
+- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing.
+- [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
+- [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
+- [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.
+- [211 A flip in a log's header was never found](211-a-flip-in-a-logs-header.md). Each tick checks the header, and mends it.
+- [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
+- [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
+- [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
+- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each client's next sweep fails.
+- [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
+- [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
+- [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.
+- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
+- [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
+- [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
+- [222 A flip during a transaction was sealed in](222-a-flip-in-a-transaction-was-sealed-in.md). The commit verifies its pages once more.
+- [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.
+- [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
 - [225 A loss that went beyond its list](225-a-loss-beyond-its-list.md). The controller gives up only listed lanes, of nodes that are known or said to have stopped.
 - [226 A refusal that took effect](226-a-refusal-that-took-effect.md). A request is not refused while a swap that carries it may land.
 - [227 Served keys that were called refused](227-served-keys-called-refused.md). Slots with an undecodable page are listed apart, and given up only on request.
+- [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
+- [229 A restore that was run again](229-a-restore-that-was-run-again.md). The job in the map says what it covers, what was given up since, and what it skipped.
+- [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
+- [231 A forged object killed every node that restored it](231-a-forged-object-killed-every-restorer.md). Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
+- [232 A cancelled restore erased keys that it had not touched](232-a-cancelled-restore-erased-untouched-keys.md). A half-written lane says so in its first bytes, and only such a lane is emptied.
+- [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
+- [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.
+- [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
+- [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.
 - [237 A maze of certificates](237-a-maze-of-certificates.md). Every verifier refuses a chain with many paths before it searches.
 - [238 Keys that share a bucket](238-keys-that-share-a-bucket.md). A crowded bucket makes the index grow, and no step is tried again as it was.
-- [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
-- [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
-- [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
-- [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
-- [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
-- [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
-- [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
-- [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
-- [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
-- [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.
-- [211 A flip in a log's header was never found](211-a-flip-in-a-logs-header.md). Each tick checks the header, and mends it.
-- [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
-- [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.
-- [222 A flip during a transaction was sealed in](222-a-flip-in-a-transaction-was-sealed-in.md). The commit verifies its pages once more.
-- [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
-- [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
-- [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.
-- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
-- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each client's next sweep fails.
-- [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
-- [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
-- [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
-- [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
-- [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.
-- [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.
-- [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
-- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
-- [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
-- [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
-- [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
-- [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
-- [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
-- [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
-- [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
-- [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.
-- [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
-- [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
-- [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
-- [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
-- [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
 - [239 A slow controller that never decided](239-a-controller-that-stalls.md). A stall is left out of each wait, and restarts none.
+- [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
 - [241 Two racks that replaced each other for ever](241-two-racks-that-took-turns.md). A stall keeps a node away whoever hears its other end.
 - [242 Nodes that only the controller could not hear](242-nodes-heard-through-their-peers.md). Peers relay their reports, and pass them the map.
 - [243 Hosts that were cut off together in a congestion](243-hosts-cut-off-in-a-congestion.md). They are not each other's excuse, and `status` tells of long stalls.
+- [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
 - [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.
-- [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
-- [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
-- [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped proves nothing.
+- [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.
+- [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
+- [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
+- [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.
+- [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
+- [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
+- [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.
+- [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
+- [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
+- [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
+- [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
+- [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
+- [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
 - [259 Large writes take turns](259-large-writes-take-turns.md). Many owners took their parity nodes beyond the bound.
-- [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.
-- [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
-- [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
-- [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
-- [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.
-- [229 A restore that was run again](229-a-restore-that-was-run-again.md). The job in the map says what it covers, what was given up since, and what it skipped.
-- [231 A forged object killed every node that restored it](231-a-forged-object-killed-every-restorer.md). Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
-- [232 A cancelled restore erased keys that it had not touched](232-a-cancelled-restore-erased-untouched-keys.md). A half-written lane says so in its first bytes, and only such a lane is emptied.
-- [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.
-- [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
-- [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
+- [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
+- [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
+- [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
+- [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
+- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
+- [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
 - [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
 - [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.
+- [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
+- [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
+- [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
+- [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped proves nothing.
+- [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.
+- [305 Tests that passed with their promise broken](305-tests-that-passed-with-their-promise-broken.md). Promises 1 to 4 now name tests that fail under a breach of one line.
+- [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.
+- [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
 - [308 Verdicts of the recorded check](308-verdicts-of-the-recorded-check.md). Each run's counts, and each breach with its cause.
-- [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
-- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing.
-- [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
 - [309 A floor that stayed in the future](309-a-floor-that-stays-in-the-future.md). After several clocks were fast in a stall, new keys expired early. The floor is now released.
-- [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
-- [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
+- [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
 - [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.
-- [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.
-- [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
-- [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
 - [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
-- [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
-- [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
 - [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
 - [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
 - [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick, and after a pause.
-- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
+- [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
+- [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
+- [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.
+- [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
+- [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
+- [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
+- [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
+- [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.

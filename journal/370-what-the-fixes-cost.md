@@ -1,0 +1,20 @@
+# 370 What the fixes cost
+
+Each bug's entry has its own cost. This is their sum, from d1f111d to 5c183b82, on a quiet machine of 32 cores.
+
+Ten nodes at 6+2 under `stripewell up`, with two million keys of `stripewell bench` and default flags. Each cell is the median of three runs, with their range. The two commits took turns.
+
+||d1f111d|5c183b82|change|
+|---|---|---|---|
+|requests per CPU second of the nodes, no pipelining|35.2k (32.6k–36.8k)|31.7k (30.7k–33.5k)|−10%|
+|the same, 16 deep|140k (138k–145k)|117k (114k–123k)|−16%|
+|resident memory of the nodes, once loaded|3,033 MiB (3,029–3,034)|3,048 MiB (3,045–3,051)|+0.5%|
+|longest outage of a key when two nodes are killed|78 ms (74–102)|110 ms (86–116)|+32 ms, and the ranges overlap|
+|the same when one freezes|514 ms (458–524)|522 ms (521–555)|within the range|
+
+Every answer was right. The outages are at 20,000 requests a second.
+
+In instructions, by `cargo xtask counts`, a write takes its owner 8% to 21% more, and each parity 3% to 9% more. A write now reserves room first, is counted in its directory's clock, and checks its pages again as it commits.
+Those counts are with `--no-verify-reads`, where a read takes up to 3% more. Reads now check their pages by default, which the table above includes.
+
+**The README's table and [the benchmarks](../docs/benchmarks.md) were measured before these fixes**, and name their commits.
