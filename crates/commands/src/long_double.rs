@@ -10,7 +10,7 @@ use rustc_apfloat::{Float, FloatConvert, Round};
 use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
 
-const MAX_TEXT_BYTES: usize = 5 * 1024 - 1;
+pub const MAX_TEXT_BYTES: usize = 5 * 1024 - 1;
 /// Every long double but zero and infinity is within this many powers of ten of 1.
 const MAX_DECIMAL_EXPONENT: i32 = 4952;
 const PARSE_NS_PER_DIGIT: usize = 50;

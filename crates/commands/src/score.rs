@@ -2,8 +2,8 @@
 
 use resp::ReplyWriter;
 
-use crate::failure::CommandResult;
-use crate::long_double::LongDouble;
+use crate::failure::{CommandResult, exceed};
+use crate::long_double::{self, LongDouble};
 use crate::meter::RequestMeter;
 
 /// Seventeen digits tell any two doubles apart.
@@ -12,6 +12,7 @@ const DIGITS: usize = 17;
 const FORMAT_NS: usize = 8_000;
 const PARSE_NS_PER_BYTE: usize = 20;
 const MAX_TEXT_BYTES: usize = 64 << 10;
+const TOO_LONG: &str = "ERR a score may take at most 64 KiB, or 5 KiB in hexadecimal";
 
 /// A score or a weight. It is never NaN, nor a number that a double would turn into zero or infinity.
 pub fn parse_score(text: &[u8], meter: &RequestMeter) -> CommandResult<Option<f64>> {
@@ -29,14 +30,21 @@ pub fn parse_bound(text: &[u8], meter: &RequestMeter) -> CommandResult<Option<f6
 
 fn parse_number(text: &[u8], meter: &RequestMeter) -> CommandResult<Option<f64>> {
     if text.len() > MAX_TEXT_BYTES {
-        return Ok(None);
+        return exceed(TOO_LONG);
     }
     meter.charge(text.len() * PARSE_NS_PER_BYTE)?;
     match str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok()) {
         Some(number) => Ok((!number.is_nan()).then_some(number)),
         // Only a hexadecimal number can be of use here.
+        None if text.len() > long_double::MAX_TEXT_BYTES && is_hexadecimal(text) => {
+            exceed(TOO_LONG)
+        }
         None => Ok(LongDouble::parse(text, meter)?.map(LongDouble::to_f64)),
     }
+}
+
+fn is_hexadecimal(text: &[u8]) -> bool {
+    matches!(text, [b'0', b'x' | b'X', ..] | [b'+' | b'-', b'0', b'x' | b'X', ..])
 }
 
 /// Shows `write` the text of `score`.

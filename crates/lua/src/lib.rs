@@ -51,6 +51,9 @@ pub trait ScriptHost {
     /// Reports an error that comes of one of this interpreter's own limits. The script may catch it.
     fn note_limit(&mut self) {}
 
+    /// The same, for a limit at which Redis raises the same error.
+    fn note_limit_of_redis(&mut self) {}
+
     /// Runs a command for the script, and returns its reply, or its error, in this protocol.
     fn call(
         &mut self,

@@ -112,6 +112,7 @@ fn every_limit_rolls_back_the_whole_script_or_transaction() {
     let long = |bytes: usize| "x".repeat(bytes + 1);
     let (value, member, pattern) = (long(MAX_VALUE_BYTES), long(MAX_MEMBER_BYTES), long(1024));
     let (key, script, payload) = (format!("{{k}}{pattern}"), long(64 << 10), long(4 << 20));
+    let (score, hexadecimal) = ("0".repeat((64 << 10) + 1), format!("0x{}", "0".repeat(5 << 10)));
     clients.ask("set {k}gold 100; hset {k}hash f v");
     for field in ["1", "2", "3", "4", "5"] {
         clients.send(&["hset", "{k}large", field, &value[1..]]);
@@ -126,6 +127,10 @@ fn every_limit_rolls_back_the_whole_script_or_transaction() {
         &["hscan", "{k}hash", "0", "match", &pattern],
         &["dump", "{k}large"],
         &["restore", "{k}copy", "0", &payload],
+        &["zadd", "{k}ranks", &score, "m"],
+        &["zincrby", "{k}ranks", &hexadecimal, "m"],
+        &["zremrangebyscore", "{k}ranks", &score, "1"],
+        &["zunionstore", "{k}copy", "1", "{k}ranks", "weights", &score],
     ];
     for words in in_both {
         let script = "redis.call('decrby', KEYS[1], 10) return redis.pcall(unpack(ARGV))";
@@ -147,6 +152,23 @@ fn every_limit_rolls_back_the_whole_script_or_transaction() {
 }
 
 #[test]
+fn a_script_that_fails_on_a_limit_that_redis_has_too_is_rolled_back() {
+    let mut clients = TestClients::new();
+    clients.ask("set gold 100");
+    for excess in [
+        "cjson.decode(('['):rep(1001))",
+        "unpack({}, 1, 9000)",
+        "string.byte(('a'):rep(9000), 1, -1)",
+        "struct.unpack(('b'):rep(9000), ('a'):rep(9000))",
+        "cmsgpack.unpack(('a'):rep(9000))",
+    ] {
+        let script = format!("redis.call('decrby', KEYS[1], 10) {excess}");
+        assert_contains(clients.send(&["eval", &script, "1", "gold"]), "too ");
+        assert_eq!(clients.ask("get gold"), "100", "{excess}");
+    }
+}
+
+#[test]
 fn a_script_that_fails_on_a_limit_of_the_interpreter_is_rolled_back() {
     let mut clients = TestClients::new();
     clients.ask("set gold 100");
@@ -157,6 +179,7 @@ fn a_script_that_fails_on_a_limit_of_the_interpreter_is_rolled_back() {
         "local function f() return 1 + f() end f()",
         "return ('0'):rep(70000) + 1",
         "return tonumber(('0'):rep(70000), 2) + 1",
+        "cjson.decode('0x' .. ('0'):rep(70000))",
     ] {
         let script = format!("redis.call('decrby', KEYS[1], 10) {excess}");
         assert_contains(clients.send(&["eval", &script, "1", "gold"]), "rolled back");

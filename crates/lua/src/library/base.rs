@@ -204,7 +204,7 @@ fn unpack(call: &mut NativeCall) -> VmResult {
     let (table, length) = call.list(0)?;
     let (first, last) = (call.integer_or(1, 1)?, call.integer_or(2, length)?);
     if last - first >= MAX_RESULTS {
-        return call.vm.fail("too many results to unpack");
+        return call.vm.exceed_as_redis("too many results to unpack");
     }
     for index in first..=last {
         let item = call.vm.heap.get(table, &index.into())?;

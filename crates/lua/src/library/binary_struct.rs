@@ -165,7 +165,7 @@ fn unpack(call: &mut NativeCall) -> VmResult {
     let mut format = FormatReader::new(&format);
     while let Some(StructField { kind, mut size, padding }) = format.next(offset, call)? {
         if call.vm.stack.len() - call.arguments.end >= MAX_RESULTS as usize {
-            return call.vm.fail("stack overflow (too many results)");
+            return call.vm.exceed_as_redis("stack overflow (too many results)");
         }
         if (kind, size) == (FieldKind::Chars, 0) {
             size = pop_size(call)?;

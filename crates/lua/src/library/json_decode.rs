@@ -110,6 +110,7 @@ impl JsonDecoder<'_, '_> {
             let mut value = match token {
                 JsonToken::Scalar(value) => value,
                 JsonToken::Mark(b'[' | b'{') if open.len() == self.max_depth => {
+                    self.heap.budget.host.note_limit_of_redis();
                     return Err(DecodeError::Syntax(format!(
                         "Found too many nested data structures ({}) at character {}",
                         self.max_depth + 1,
@@ -205,7 +206,11 @@ impl JsonDecoder<'_, '_> {
                 let length = number_length(rest);
                 self.heap.budget.spend(4 + length)?;
                 let is_allowed = self.takes_invalid_numbers || !is_beyond_json(rest);
-                let token = match (parse_number(&rest[..length]).filter(|_| is_allowed), rest[0]) {
+                let parsed = parse_number(&rest[..length]);
+                if parsed.is_none() && length > number::MAX_NUMBER_BYTES {
+                    self.heap.budget.host.note_limit();
+                }
+                let token = match (parsed.filter(|_| is_allowed), rest[0]) {
                     (None, b'+') if !is_allowed => JsonToken::Invalid("invalid token"),
                     (Some(number), _) => JsonToken::Scalar(number.into()),
                     (None, b'+' | b'-' | b'0'..=b'9') => JsonToken::Invalid("invalid number"),

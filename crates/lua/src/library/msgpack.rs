@@ -161,7 +161,7 @@ fn unpack(call: &mut NativeCall, limit: i64, offset: i64) -> VmResult {
         if count == MAX_RESULTS {
             return unpacker
                 .vm
-                .fail("too many return values at once; use unpack_one or unpack_limit");
+                .exceed_as_redis("too many return values at once; use unpack_one or unpack_limit");
         }
         let value = unpacker.value(0)?;
         unpacker.vm.stack.push(value);

@@ -38,7 +38,7 @@ fn byte(call: &mut NativeCall) -> VmResult {
     let (text, first) = (call.string(0)?, call.integer_or(1, 1)?);
     let bytes = &text[span(first, call.integer_or(2, first)?, text.len())];
     if bytes.len() > MAX_RESULTS as usize {
-        return call.vm.fail("stack overflow (string slice too long)");
+        return call.vm.exceed_as_redis("stack overflow (string slice too long)");
     }
     bytes.iter().try_for_each(|byte| call.push_result(f64::from(*byte)))
 }

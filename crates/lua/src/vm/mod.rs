@@ -416,6 +416,13 @@ impl<'a> Vm<'a> {
         self.fail(message)
     }
 
+    /// Raises the error that Redis raises at the same limit.
+    #[cold]
+    pub fn exceed_as_redis<T>(&mut self, message: impl Display) -> VmResult<T> {
+        self.heap.budget.host.note_limit_of_redis();
+        self.fail(message)
+    }
+
     /// Raises an error about a value, which may be an operand of the running instruction.
     #[cold]
     fn fail_on_operand<T>(
