@@ -19,6 +19,7 @@ The refusal is `MOVED` to the same node, which then answers what it has received
 `ASK` would have proved a request recent with no new connection, but only for clients that send `ASKING` on the same one.
 
 **Cost.** Each older connection that writes to a lane that has come back is made again, once for each batch of lanes. Requests that it had on the way at that moment get no answer.
+An idle connection pays this at its first write, however long the cluster has been calm by then. For a flush the refusal is `TRYAGAIN`.
 A request on an older connection costs one more look-up, and each accept one more system call.
 
 **What no node can know.** A request that is delayed while its lane stays, or on its way to a node that never had the lane, looks like any other, as in Redis.

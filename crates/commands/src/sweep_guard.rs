@@ -28,6 +28,13 @@ pub enum SweepKind {
 #[derive(Clone, Copy, Default)]
 pub struct SweepWarnings([u64; 3]);
 
+impl SweepWarnings {
+    /// Whether the connection has been warned of the last of `moves`, for any kind.
+    pub fn has_any_of(self, moves: LaneMoves) -> bool {
+        self.0.contains(&moves.count)
+    }
+}
+
 #[derive(Default)]
 pub struct SweepGuard {
     /// The hosts that have been warned since there were `move_count` moves.

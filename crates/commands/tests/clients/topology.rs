@@ -284,7 +284,10 @@ fn an_idle_client_whose_map_lacks_a_master_is_told_however_long_ago_that_one_cam
             (None, 3, true),
             (None, 2, false),
             (Some("cluster slots"), 3, false),
-            (Some("ping"), 3, false),
+            (Some("get a"), 3, false),
+            // Neither a pool's check of the connection nor a count can be redirected.
+            (Some("ping"), 3, true),
+            (Some("dbsize"), 3, true),
         ] {
             let mut clients = filled(100);
             give_away(&mut clients, 0, NodeId(2));
