@@ -20,4 +20,5 @@ A controller cannot tell if the snapshot is younger than the last heartbeat, a t
 **Cost.** After a pause, one round trip to a controller before the first request, or a second if none answers. One field and two messages.
 
 **Tests.** `a_parity_that_is_set_back_gives_no_old_value_to_the_heir_of_a_dead_owner`, `an_owner_that_is_set_back_serves_no_old_value_while_its_parities_are_paused`,
+`an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle`,
 `keys_are_refused_if_the_last_parity_of_a_dead_owner_is_set_back`, `a_node_that_is_set_back_is_found_out_by_its_peers_if_no_controller_can_tell`.

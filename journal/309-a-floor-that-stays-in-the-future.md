@@ -19,5 +19,6 @@ A note in the lane's header of the floor that had been purged was rejected. Witn
 While the lane can save nothing, the keys that it had still expire by the floor.
 
 **Tests.** `a_floor_from_fast_clocks_expires_no_key_that_is_written_once_they_are_right`, `a_floor_binds_no_other_lane`,
+`a_floor_is_released_only_once_the_last_key_that_it_hides_is_deleted`,
 `a_floor_that_was_released_does_not_come_back_from_a_witness_that_missed_it`, `a_lower_floor_can_be_raised_after_a_release`,
 `a_purge_is_urgent_until_nothing_is_left_that_a_slower_clock_would_treat_otherwise`. The episode passes with its seed.

@@ -9,6 +9,7 @@
 
 **Fix.** Only a controller that has had the node's very last number ends the wait early. Until then heartbeats carry none, so that no controller learns it from the node that asks.
 And the map is a third proof: it names each lane's pages by their origin. If it gives the pages that a node holds to a later id that the node never had, a later process has used its directory.
+That holds only while it [knows its earlier ids](350-a-predecessor-taken-for-a-successor.md).
 
 The simulator now counts any proof as a violation unless a node was really set back, so every seed looks for false ones.
 

@@ -151,6 +151,70 @@ fn an_owner_that_goes_back_to_before_its_last_restart_serves_no_old_value() {
     is_found_out_in(|it| it.keeps_lanes = true, 0, "new", meanwhile, Duration::ZERO);
 }
 
+/// The other data holders have heard nothing since the snapshot, so their links show no gap, and they would
+/// grant a lease.
+#[test]
+fn an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle() {
+    let meanwhile = |world: &mut World, key: &str| {
+        let (owner, others) = (world.holder(0), [1, 2, 3].map(|place| world.holder(place)));
+        world.inject(Fault::Stall(vec![owner], others.to_vec(), millis(450)));
+        set(world, key, "new");
+        pause(world, &PARITIES);
+        others.into_iter().for_each(|it| world.inject(Fault::Reset(owner, it)));
+        world.inject(Fault::Stall(vec![ActorId::Controller(0)], vec![owner], millis(700)));
+    };
+    is_found_out_in(|_| (), 0, "new", meanwhile, Duration::ZERO);
+}
+
+/// A parity is rebuilt, everything that knows of it stops, and the store is set back. The first holders come
+/// back without their records, and take their places. Then the heir brings the lost map, and the merge names
+/// their earlier ids, which they do not know.
+#[test]
+fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
+    let start = || {
+        let mut world =
+            cluster(16, |it| (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 1, true));
+        world.stop_clients().unwrap();
+        world
+    };
+    let (mut rehearsal, mut world) = (start(), start());
+    rehearsal.kill(&PARITIES[1..]);
+    rehearsal.wait(400);
+    let (heir, controller) = (rehearsal.holder(PARITIES[1]), ActorId::Controller(0));
+
+    let (backup, holders) = (world.map().version(), [0, 1, 2, 3, 4, 5].map(|it| world.holder(it)));
+    let informed = [&holders[..], &[heir, controller]].concat();
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let spares = Vec::from_iter(nodes.filter(|it| !informed.contains(it)));
+    world.inject(Fault::Stall(informed.clone(), spares.clone(), millis(600)));
+    world.kill(&PARITIES[1..]);
+    world.wait(400);
+    assert!(world.holder(PARITIES[1]) == heir && !world.map().stripes[0].is_repairing());
+    for &actor in &informed {
+        spares.iter().for_each(|&it| world.inject(Fault::Reset(actor, it)));
+        world.inject(Fault::End(actor, MachineState::Stopped));
+    }
+    world.wait(1000);
+    world.inject(Fault::SetStoreBack(Some(backup)));
+    for actor in holders {
+        let ActorId::Node(address) = actor else { unreachable!() };
+        world.processes.state_dirs.remove_map(address);
+        world.processes.state_dirs.remove_tenancy(address);
+        world.inject(Fault::Start(actor));
+    }
+    world.inject(Fault::Start(controller));
+    world.wait(10_000);
+    assert!(world.store.map().unwrap().stripes[0].placed().all(|(_, it)| it.has_returned()));
+
+    world.inject(Fault::Start(heir));
+    world.wait(15_000);
+    assert_eq!(world.reached[probes::RarePath::OldPagesRefused as usize], 0, "a false proof");
+    assert!(!world.map().stripes[0].halted);
+    world.await_recovery().unwrap();
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
 /// Puts the first lane's old files back under its owner, once that `is_paused`.
 fn put_old_files_under_a_living_owner(tampering: Tampering, is_paused: bool) {
     let (mut world, key) = cluster_with_a_key(|it| it.keeps_lanes = true);

@@ -10,6 +10,9 @@ use cluster::{ClusterMap, MapVersion, NodeId, VersionHistory};
 /// place that counted on one is then rebuilt.
 const MAX_TENANTS: usize = 31;
 
+/// Stands among the earlier ids for those whose record has been lost.
+const UNKNOWN_TENANTS: NodeId = NodeId(u64::MAX);
+
 /// Invariant: every lane that a map up to `begun` gave to one of `nodes` has been begun here, and no
 /// later one has taken a message.
 #[derive(Clone, Copy)]
@@ -31,9 +34,14 @@ impl Tenancy {
         self.nodes[0]
     }
 
-    /// Whether `node` is this one, or one of its earlier ids.
-    pub fn includes(&self, node: NodeId) -> bool {
-        self.nodes.contains(&node)
+    /// Whether `node` is known to be neither this one nor one of its earlier ids.
+    pub fn is_stranger(&self, node: NodeId) -> bool {
+        !self.nodes.contains(&node) && !self.nodes.contains(&UNKNOWN_TENANTS)
+    }
+
+    /// Notes that lanes have been found with no record of who held them.
+    pub fn note_unknown_predecessors(&mut self) {
+        self.nodes[1] = UNKNOWN_TENANTS;
     }
 
     /// The last version that has been followed.
