@@ -106,6 +106,14 @@ fn every_cited_test_exists() {
 }
 
 #[test]
+fn the_known_issues_name_every_test_of_an_open_bug_and_no_other() {
+    let is_of_bug = |name: &&str| name.starts_with("known_bug_");
+    let (tests, readme) = (test_names(), read("README.md"));
+    let tests: BTreeSet<_> = tests.iter().map(String::as_str).filter(is_of_bug).collect();
+    assert_eq!(BTreeSet::from_iter(code_spans(&readme).filter(is_of_bug)), tests);
+}
+
+#[test]
 fn the_design_names_every_rule_and_no_document_cites_another() {
     let rules: BTreeSet<_> = Rule::ALL.iter().map(|rule| rule.name()).collect();
     assert_eq!(cited_rules(&read("docs/design.md")), rules);
