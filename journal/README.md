@@ -258,6 +258,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
 - [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
 - [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
+- [267 A look back spilled an heir's lane](267-a-look-back-spilled-an-heirs-lane.md). A lane that does not grow takes no room.
 - [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
 - [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
 - [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.

@@ -157,3 +157,24 @@ fn lanes_keep_no_more_files_open_than_they_may() {
     drop((lane, dir));
     assert_kept(path.path(), &history, position);
 }
+
+/// A look back and a retraction both grow the lane to the length that it had, which is mostly the same.
+#[test]
+fn an_heir_whose_last_page_is_absent_needs_no_room_to_keep_its_length() {
+    let (_path, mut dir) = new_dir();
+    let mut pages = dir.create_lane(label(OWNER)).unwrap().pages;
+    pages.resize_to(LENGTH + 1);
+    dir.space().set_quota(0);
+    assert!(pages.reserve(LENGTH + 1, LENGTH + 1, Need::Change));
+    pages.grow(LENGTH + 1, LENGTH + 1);
+    assert!(!pages.has_spilled());
+}
+
+#[test]
+fn a_directory_with_no_room_is_refused_in_the_systems_own_words() {
+    let (path, space) =
+        (TempDir::with_prefix_in("stripewell-", "/dev/shm").unwrap(), DirSpace::default());
+    space.set_quota(0);
+    let error = StateDir::open_in(space, path.path(), GEOMETRY, BOOT).err().unwrap();
+    assert!(error.to_string().contains("No space left"), "{error}");
+}
