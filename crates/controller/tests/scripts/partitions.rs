@@ -270,3 +270,40 @@ fn a_controller_behind_a_firewall_that_rejects_soon_stops_calling_the_others_dea
     let took = cluster.until("it is dead", |it| it.member_state(1) == Some(MemberState::Dead));
     assert!(took < ms(200), "{took:?}");
 }
+
+/// Node 0 of six is behind a firewall that rejects, and the map calls it dead. It finds every port closed.
+fn with_a_node_behind_a_firewall(code: ErasureCode) -> TestCluster {
+    let mut cluster = TestCluster::formed(code, (0..6).map(|n| profile(n, 1, None)));
+    cluster.hold_rebuilds(true);
+    cluster.cuts_refuse = true;
+    cluster.cut_between([0], 1..6);
+    cluster.controllers[0].deaf_to.insert(0);
+    cluster.run(ms(1000));
+    assert_eq!(cluster.member_state(0), Some(MemberState::Dead));
+    cluster
+}
+
+/// The history of seed 310915. The controller writes no verdict, so no other can refute one.
+#[test]
+fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_word() {
+    let mut cluster = with_a_node_behind_a_firewall(ErasureCode { k: 2, m: 2 });
+    cluster.add_controller();
+    cluster.controllers[1].deaf_to.extend(1..6);
+    cluster.run(ms(3000));
+    assert_eq!(cluster.status().lost_slots, []);
+    let status = cluster.controllers[1].controller.status();
+    assert_eq!(status.health, Health::Unknown, "{}", status.summary);
+    assert!(status.lost_slots.is_empty() && !status.summary.contains("accept-loss"));
+}
+
+/// The history of seed 315098.
+#[test]
+fn a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_word() {
+    let mut cluster = with_a_node_behind_a_firewall(FOUR_TWO);
+    cluster.store_is_down = true;
+    cluster.controllers[0].deaf_to = (1..6).collect();
+    cluster.run(ms(3000));
+    let status = cluster.status();
+    assert_eq!(status.health, Health::Unknown, "{}", status.summary);
+    assert!(status.summary.contains("Ask another controller"), "{}", status.summary);
+}
