@@ -53,8 +53,11 @@ pub struct RestoreJob {
     pub phase: RestorePhase,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
-    /// The closed lanes that were left by a cancelled job. They keep their keys, unless they are half written.
+    /// The closed lanes that were left by a cancelled job, or that only one side of a fork had closed. They
+    /// keep their keys, unless they are half written.
     pub cancelled: LaneSet,
+    /// The lanes that were taken over from earlier jobs, by the version at which they were closed.
+    pub inherited: Vec<(MapVersion, LaneSet)>,
     /// Whether the operator asked for every lane.
     pub is_of_all_lanes: bool,
     /// The lanes that have been restored and opened.
@@ -89,6 +92,7 @@ impl RestoreJob {
             phase,
             closed,
             cancelled,
+            inherited: Vec::new(),
             is_of_all_lanes,
             restored,
             given_up,
@@ -96,6 +100,11 @@ impl RestoreJob {
             orphaned,
             suspended,
         }
+    }
+
+    /// The version at which a closed lane was asked for.
+    pub fn closed_at(&self, lane: LaneId) -> MapVersion {
+        self.inherited.iter().find(|(_, it)| it.contains(lane)).map_or(self.began, |it| it.0)
     }
 
     /// Whether some lanes may be half written.

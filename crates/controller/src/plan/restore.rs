@@ -1,5 +1,7 @@
 //! A restore's steps in the map: lanes are closed, checked for keys, and opened one by one.
 
+use std::collections::BTreeMap;
+
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
@@ -22,6 +24,12 @@ pub(crate) fn begin_loading(
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
         let cancelled = if former.source.is_none() { &former.closed } else { &former.cancelled };
         job.cancelled = cancelled.intersection(&former.closed).difference(&job.closed);
+        let mut inherited = BTreeMap::<_, Vec<_>>::new();
+        for lane in former.closed.difference(&job.closed).iter() {
+            inherited.entry(former.closed_at(lane)).or_default().push(lane);
+        }
+        job.inherited =
+            inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect();
         job.closed = job.closed.union(&former.closed);
         if scope == RestoreScope::GivenUp {
             job.closed = job.closed.union(&former.given_up);
@@ -98,8 +106,8 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     builder.map.settings.restore = Some(job);
 }
 
-/// The restore of a map that merges two timelines. A lane that either has opened stays open, since
-/// clients may have written to it.
+/// The restore of a map that merges two timelines. A lane that either has opened is not loaded again,
+/// since clients may have written to it.
 pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<RestoreJob> {
     match (&ours.settings.restore, &theirs.settings.restore) {
         (Some(our), Some(their)) if our.id == their.id => {
@@ -109,6 +117,7 @@ pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<R
             Some(RestoreJob {
                 phase: our.phase.max(their.phase),
                 closed: our.closed.intersection(&their.closed),
+                cancelled: our.cancelled.union(&their.cancelled),
                 restored: our.restored.union(&their.restored),
                 given_up: our.given_up.union(&their.given_up),
                 skipped,
@@ -121,7 +130,48 @@ pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<R
         (our, their) => {
             let is_unseen = |job: &&RestoreJob, by: &ClusterMap| !by.history.includes(job.began);
             let our = our.as_ref().filter(|job| is_unseen(job, theirs));
-            our.or(their.as_ref().filter(|job| is_unseen(job, ours))).cloned()
+            let their = their.as_ref().filter(|job| is_unseen(job, ours));
+            match (our, their) {
+                (Some(our), Some(their)) if their.is_loading() && !our.is_loading() => {
+                    Some(prevail(their, theirs, ours))
+                }
+                (Some(our), _) => Some(prevail(our, ours, theirs)),
+                (None, their) => their.map(|it| prevail(it, theirs, ours)),
+            }
         }
     }
+}
+
+/// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and
+/// opens none that it has half written. Only their owners know which those are.
+fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob {
+    let (mut job, rival) = (job.clone(), other.settings.restore.as_ref());
+    if !job.is_loading() {
+        return job;
+    }
+    // If a store has lost the very start of a restore, a second run cannot tell that it is one.
+    let twin = rival.filter(|it| {
+        let mut sources = job.source.iter().zip(&it.source);
+        job.is_of_all_lanes
+            && !own.history.includes(it.began)
+            && sources.any(|(a, b)| a.has_same_keys(b))
+    });
+    let is_opened = |&lane: &LaneId| {
+        let is_closed = rival.is_some_and(|it| it.closed.contains(lane));
+        other.history.includes(job.closed_at(lane)) && !is_closed
+            || twin.is_some_and(|it| it.restored.contains(lane))
+                && other.history.includes(own.owner(lane).origin)
+    };
+    let opened: LaneSet = job.closed.iter().filter(is_opened).collect();
+    let begun = rival.filter(|it| it.is_loading()).into_iter().flat_map(|rival| {
+        rival.closed.iter().filter(|&lane| !own.history.includes(rival.closed_at(lane)))
+    });
+    let begun = LaneSet::from_iter(begun).difference(&job.closed);
+    let skipped = rival.iter().flat_map(|it| &it.skipped);
+    job.skipped.extend(skipped.filter(|it| opened.contains(it.lane)));
+    job.skipped.sort_unstable_by_key(|it| it.first);
+    job.cancelled = job.cancelled.union(&opened).union(&begun);
+    job.suspended = job.suspended.difference(&opened);
+    (job.closed, job.restored) = (job.closed.union(&begun), job.restored.difference(&begun));
+    job
 }

@@ -211,3 +211,85 @@ fn a_lane_is_not_handed_to_a_third_restorer_until_the_operator_asks_again() {
     begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
     assert!(job(&cluster).closed.contains(lane) && job(&cluster).suspended.is_empty());
 }
+
+/// The map that follows `root` if the job in it is changed, on a timeline that the store never has.
+fn lost_timeline(
+    root: &ClusterMap,
+    change: impl Fn(MapVersion) -> Option<RestoreJob>,
+) -> ClusterMap {
+    let (mut next, to) = (root.clone(), MapVersion(root.version().0 + (1 << 40)));
+    next.settings.restore = change(to);
+    let mut lost = root.clone();
+    lost.apply(&MapChange { to, ..MapChange::diff(root, &next) }).unwrap();
+    lost
+}
+
+/// Has a node that has heard nothing since the fork show the `lost` map.
+fn merged_job(cluster: &mut TestCluster, lost: &ClusterMap) -> RestoreJob {
+    cluster.nodes[0].log = MapLog::default();
+    let update = ToNode::Update(MapUpdate::Snapshot(lost.clone().into()));
+    cluster.nodes[0].receive(update, cluster.now.instant);
+    cluster.until("they are merged", |it| it.map().descends_from(lost));
+    job(cluster)
+}
+
+fn to_be_loaded(job: &RestoreJob) -> Vec<LaneId> {
+    job.closed.difference(&job.cancelled).iter().collect()
+}
+
+fn with_opened(job: RestoreJob, lane: LaneId) -> RestoreJob {
+    let restored = LaneSet::from_iter([lane]);
+    RestoreJob { closed: job.closed.difference(&restored), restored, ..job }
+}
+
+#[test]
+fn a_restore_that_is_run_again_on_one_side_of_a_fork_loads_no_lane_that_the_other_has_opened() {
+    for (has_ended, scope) in [
+        (false, RestoreScope::Unfinished),
+        (true, RestoreScope::Unfinished),
+        (true, RestoreScope::Everything),
+    ] {
+        let mut cluster = TestCluster::of(8);
+        begin_restore(&mut cluster, 7, RestoreScope::Everything);
+        let (first, lane) = (job(&cluster), owned(&cluster, 0)[0].0);
+        let theirs = (!has_ended).then(|| with_opened(first.clone(), lane));
+        let lost = lost_timeline(&cluster.map(), |_| theirs.clone());
+        begin_restore(&mut cluster, 8, scope);
+        begin_restore(&mut cluster, 9, RestoreScope::Unfinished);
+        let expected = if scope == RestoreScope::Everything { Some(first) } else { theirs };
+        let merged = merged_job(&mut cluster, &lost);
+        assert_eq!(to_be_loaded(&merged), expected.as_ref().map_or(Vec::new(), to_be_loaded));
+    }
+}
+
+#[test]
+fn a_restore_that_each_side_of_a_fork_has_begun_loads_no_lane_twice() {
+    let mut cluster = TestCluster::of(8);
+    let (root, lane) = (cluster.map(), owned(&cluster, 0)[0].0);
+    begin_restore(&mut cluster, 8, RestoreScope::Everything);
+    let theirs = with_opened(RestoreJob { id: 7, ..job(&cluster) }, lane);
+    let lost = lost_timeline(&root, |began| Some(RestoreJob { began, ..theirs.clone() }));
+    assert_eq!(to_be_loaded(&merged_job(&mut cluster, &lost)), to_be_loaded(&theirs));
+}
+
+#[test]
+fn a_lane_that_one_side_of_a_fork_may_have_half_written_is_not_opened_by_the_others_job() {
+    for has_finished in [false, true] {
+        let mut cluster = TestCluster::of(8);
+        let (root, lane) = (cluster.map(), owned(&cluster, 0)[0].0);
+        begin_restore(&mut cluster, 8, RestoreScope::Everything);
+        let source = job(&cluster).source;
+        for node in 0..if has_finished { 8 } else { 1 } {
+            let lanes = owned(&cluster, node);
+            report_loaded(&mut cluster, node, 8, &lanes);
+        }
+        cluster.run(ms(2000));
+        assert!(job(&cluster).restored.contains(lane));
+        cluster.nodes[0].stats.restore = None;
+        cluster.run(ms(2000));
+        let lost = lost_timeline(&root, |began| {
+            Some(RestoreJob::new(7, began, source.clone(), LaneSet::from_iter([lane])))
+        });
+        assert!(merged_job(&mut cluster, &lost).closed.contains(lane));
+    }
+}
