@@ -14,7 +14,7 @@
 
 **A lane's size.** A forged log could still make a reader touch 4 GiB for about 12 MB of objects, on every node at once. A bound by the size of the objects would refuse a true backup of values that are zeros,
 and one by the node's limits a restore from large nodes into small ones. So the bound is their sum: twice the objects, and the longest lane that the node may hold.
-A true lane is refused, as damaged, only if it has grown by more zeros than that since its checkpoint, and so never by nodes as large as its own. The objects themselves are still read whole, however large.
+A true lane is refused, as damaged, only if it has grown by more zeros than that since its checkpoint, and so never by nodes as large as its own. [361](361-a-huge-object-was-read-whole.md) bounds the objects themselves.
 
 **Tests.** `a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow`, `a_log_is_refused_before_it_touches_a_page_beyond_what_can_be_spared`, `no_number_in_a_copy_or_its_log_is_trusted`, `no_number_in_a_name_a_manifest_or_a_segment_is_trusted`, `no_byte_of_a_lane_keeps_its_reader_busy_for_ever`, `a_panic_in_a_load_is_its_outcome`,
 `a_lane_is_not_handed_to_a_third_restorer_until_the_operator_asks_again`, `a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third`.

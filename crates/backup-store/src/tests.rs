@@ -57,8 +57,19 @@ fn an_object_of_any_size_is_stored_in_requests_of_bounded_size() {
 
     let bytes: Bytes = (0..UPLOAD_PART_BYTES * 5 / 2).map(|at| (at % 251) as u8).collect();
     store.put("folder/large", vec![bytes.slice(..100), bytes.slice(100..)]).unwrap();
-    let read = store.get(&[ObjectRead { name: "folder/large".to_owned(), range: None }]);
+    let (name, max_bytes) = ("folder/large".to_owned(), bytes.len() as u64);
+    let read = store.get(&[ObjectRead { name, range: None, max_bytes }]);
     assert!(read.unwrap() == [Some(bytes)]);
+}
+
+#[test]
+fn a_file_that_is_larger_than_its_reader_allows_is_not_read() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("file"), "12345").unwrap();
+    let store = BackupStore::open(&StoreUrl::Directory(directory.path().into())).unwrap();
+    let reads = [(None, 5), (None, 4), (Some(1..5), 4), (Some(1..5), 3)]
+        .map(|(range, max_bytes)| ObjectRead { name: "file".to_owned(), range, max_bytes });
+    assert_eq!(store.get(&reads).unwrap(), ["12345", "", "2345", ""].map(|it| Some(it.into())));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Fuzzes the readers with objects whose checksums are right.
 
+use std::cell::Cell;
 use std::sync::Mutex;
 
 use bytes::Bytes;
@@ -103,6 +104,89 @@ fn a_node_reads_no_lane_that_is_longer_than_its_objects_and_its_own_limit_allow(
         Some(keys.read_within(&store, SlotSpan::ALL, spare_bytes, &mut |_| Ok(())).ok()?.len())
     };
     assert_eq!([skipped(1 << 20), skipped(64 << 20)], [Some(1), None]);
+}
+
+/// A store that notes its longest answer.
+#[derive(Default)]
+struct MeteredStore {
+    store: MemoryStore,
+    longest_bytes: Cell<usize>,
+}
+
+impl ObjectStore for MeteredStore {
+    fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), StoreError> {
+        self.store.put(name, pieces)
+    }
+
+    fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let found = self.store.get(reads)?;
+        found.iter().flatten().for_each(|it| self.longest_bytes.update(|most| most.max(it.len())));
+        Ok(found)
+    }
+
+    fn contains(&self, name: &str) -> Result<bool, StoreError> {
+        self.store.contains(name)
+    }
+
+    fn list(&self, folders: &[(String, String)]) -> Result<Vec<Vec<ObjectInfo>>, StoreError> {
+        self.store.list(folders)
+    }
+
+    fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.store.list_folders(folder)
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), StoreError> {
+        self.store.delete(names)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Swollen {
+    Manifest,
+    Part,
+    Header,
+    Log,
+}
+
+/// Has a node with room for 1 MiB read a lane's backup, one piece of which has 40 MiB.
+fn assert_not_read_whole(swollen: Swollen) {
+    let (store, log) = (MeteredStore::default(), LogName { node: NodeId(1), began: MapVersion(1) });
+    let put = |it: NewObject| store.put(it.name(), it.encode()).unwrap();
+    let filler = |piece| vec![0u8; if piece == swollen { 40 << 20 } else { 0 }];
+    let (slots, rank) =
+        (SlotSpan::ALL, CheckpointRank { generation: 1, version: MapVersion(1), number: 0 });
+    let name = CheckpointName { slots, rank, log, first_segment: 0 };
+    let manifest = Manifest { chain: 0, place: 0, parts: 1, last_segment: 0 };
+    put(NewObject::new(name.manifest(CLUSTER, 1), &manifest, vec![filler(Swollen::Manifest)]));
+    put(NewObject::part(CLUSTER, name, 0, [vec![0; 20], filler(Swollen::Part)].concat().into()));
+    let (chain, complete_at_us, keys, has_writes, stored, pending) = Default::default();
+    let entry = ChainEntry { chain, slots, complete_at_us, keys, has_writes, stored, pending };
+    let segment = SegmentName { log, number: 0, closed_at_us: 1 }.object(CLUSTER);
+    let header = (vec![entry], filler(Swollen::Header));
+    put(match swollen {
+        Swollen::Header => NewObject::new(segment, &header, Vec::<Bytes>::new()),
+        _ => NewObject::new(segment, &header.0, vec![filler(Swollen::Log)]),
+    });
+
+    let (url, until_us, announced_us, is_import, skips_damage) = Default::default();
+    let source =
+        RestoreSource { url, cluster: CLUSTER, is_import, until_us, announced_us, skips_damage };
+    let keys = BackupKeys::new(source, Geometry::REAL);
+    let outcome = keys.read_within(&store, slots, 1 << 20, &mut |_| Ok(()));
+    assert!(store.longest_bytes.get() < 40 << 20, "a huge {swollen:?} is read whole");
+    assert!(outcome.unwrap_err().error.is_damage());
+}
+
+#[test]
+fn a_huge_manifest_part_or_header_is_damage_and_is_not_read() {
+    [Swollen::Manifest, Swollen::Part, Swollen::Header].into_iter().for_each(assert_not_read_whole);
+}
+
+#[test]
+#[should_panic(expected = "a huge Log is read whole")]
+fn known_bug_a_huge_forged_log_is_read_whole() {
+    assert_not_read_whole(Swollen::Log);
 }
 
 /// A lane with every kind of value, large and small, some of them compressed.

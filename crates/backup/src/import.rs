@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::load::{KeyPiece, KeySource, KeyVisitor};
 use crate::object::{self, ObjectHeader};
-use crate::reader::{BackupReader, flawed};
+use crate::reader::{BackupReader, MAX_WHOLE_READ_BYTES, flawed};
 use crate::{
     BackupError, NewObject, ObjectFlaw, ObjectRead, ObjectStore, SlotSpan, SlotsError, StoreError,
 };
@@ -117,18 +117,19 @@ fn read_run(
     slots: SlotSpan,
     visit: KeyVisitor<'_>,
 ) -> Result<(), BackupError> {
-    let read = |range: Range<u64>| -> Result<Bytes, BackupError> {
-        let bytes =
-            store.get(&[ObjectRead { name: name.to_owned(), range: Some(range) }])?.remove(0);
+    let read = |range: Range<u64>, max_bytes| -> Result<Bytes, BackupError> {
+        let read = ObjectRead { name: name.to_owned(), range: Some(range), max_bytes };
+        let bytes = store.get(&[read])?.remove(0);
         bytes.ok_or_else(|| flawed(name, ObjectFlaw::Missing))
     };
-    let header = ObjectHeader::<Vec<u16>>::decode(name, &read(0..header_bytes.max(1))?);
+    let start = read(0..header_bytes.max(1), MAX_WHOLE_READ_BYTES)?;
+    let header = ObjectHeader::<Vec<u16>>::decode(name, &start);
     let header = header.map_err(|flaw| flawed(name, flaw))?;
     let index_of = |slot| header.description.partition_point(|other| *other < slot);
     let sections = index_of(slots.first)..index_of(slots.last + 1);
     let Some(last) = sections.clone().next_back() else { return Ok(()) };
     let mut rest =
-        read(header.section_range(sections.start).start..header.section_range(last).end)?;
+        read(header.section_range(sections.start).start..header.section_range(last).end, u64::MAX)?;
     for index in sections {
         let Range { start, end } = header.section_range(index);
         let section = rest.split_to(rest.len().min((end - start) as usize));

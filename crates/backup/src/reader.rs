@@ -17,6 +17,10 @@ const PARTS_AT_ONCE: usize = 4;
 const SEGMENTS_AT_ONCE: usize = 64;
 /// The first read of a segment. It covers the header unless the node has some hundreds of lanes.
 const HEADER_READ_BYTES: u64 = 16 << 10;
+/// No true manifest is longer.
+const MAX_MANIFEST_BYTES: u64 = 4 << 10;
+/// No true part or header is half as long.
+pub(crate) const MAX_WHOLE_READ_BYTES: u64 = 32 << 20;
 
 /// Reads the objects of one cluster's backup.
 #[derive(Clone, Copy)]
@@ -109,9 +113,8 @@ impl BackupReader<'_> {
         self,
         checkpoints: &[(CheckpointName, u64)],
     ) -> Result<Vec<Result<Manifest, BackupError>>, BackupError> {
-        let reads =
-            checkpoints.iter().map(|&(name, time)| whole(name.manifest(self.cluster, time)));
-        let reads: Vec<_> = reads.collect();
+        let names = checkpoints.iter().map(|&(name, time)| name.manifest(self.cluster, time));
+        let reads: Vec<_> = names.map(|name| whole(name, MAX_MANIFEST_BYTES)).collect();
         let decode = |(read, bytes): (&ObjectRead, _)| Ok(decode(&read.name, bytes)?.0.description);
         Ok(reads.iter().zip(self.store.get(&reads)?).map(decode).collect())
     }
@@ -175,6 +178,7 @@ impl BackupReader<'_> {
         let read_start = |&(name, size_bytes): &(SegmentName, u64), wanted: u64| ObjectRead {
             name: name.object(self.cluster),
             range: (wanted < size_bytes).then_some(0..wanted),
+            max_bytes: wanted.min(MAX_WHOLE_READ_BYTES),
         };
         let reads: Vec<_> = segments.iter().map(|it| read_start(it, HEADER_READ_BYTES)).collect();
         let mut opened = Vec::new();
@@ -249,7 +253,8 @@ impl BackupReader<'_> {
         self,
         names: &[String],
     ) -> Result<Vec<(ObjectHeader<T>, Bytes)>, BackupError> {
-        let reads: Vec<_> = names.iter().cloned().map(whole).collect();
+        let reads: Vec<_> =
+            names.iter().map(|name| whole(name.clone(), MAX_WHOLE_READ_BYTES)).collect();
         names.iter().zip(self.store.get(&reads)?).map(|(name, it)| decode(name, it)).collect()
     }
 }
@@ -263,7 +268,11 @@ impl ChainSection {
 
     fn read(&self) -> Option<ObjectRead> {
         let range = Some(self.location.range());
-        self.needs_read().then(|| ObjectRead { name: self.name.clone(), range })
+        self.needs_read().then(|| ObjectRead {
+            name: self.name.clone(),
+            range,
+            max_bytes: u64::MAX,
+        })
     }
 
     /// As much of the section as came with the header.
@@ -274,8 +283,8 @@ impl ChainSection {
     }
 }
 
-fn whole(name: String) -> ObjectRead {
-    ObjectRead { name, range: None }
+fn whole(name: String, max_bytes: u64) -> ObjectRead {
+    ObjectRead { name, range: None, max_bytes }
 }
 
 fn decode<T: DeserializeOwned>(

@@ -27,6 +27,8 @@ pub struct ObjectRead {
     pub name: String,
     /// The part to read, which is not empty and lies within the object, or `None` for all of it.
     pub range: Option<Range<u64>>,
+    /// If there is more than this to read, the answer has no bytes, as for an object that was cut short.
+    pub max_bytes: u64,
 }
 
 /// Named objects. A folder is a prefix of names, without its last `/`.
@@ -91,13 +93,11 @@ impl ObjectStore for MemoryStore {
     }
 
     fn get(&self, reads: &[ObjectRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let read = |ObjectRead { name, range }: &ObjectRead| {
-            let bytes = self.objects.borrow().get(name)?.clone();
-            Some(
-                range
-                    .as_ref()
-                    .map_or(bytes.clone(), |it| bytes.slice(it.start as usize..it.end as usize)),
-            )
+        let read = |ObjectRead { name, range, max_bytes }: &ObjectRead| {
+            let whole = self.objects.borrow().get(name)?.clone();
+            let part = range.as_ref().map(|it| whole.slice(it.start as usize..it.end as usize));
+            let bytes = part.unwrap_or(whole);
+            Some(if bytes.len() as u64 > *max_bytes { Bytes::new() } else { bytes })
         };
         Ok(reads.iter().map(read).collect())
     }
