@@ -10,7 +10,7 @@ An owner checked that its checkpoint existed, but never that a restore would tak
 An owner that is outranked waits for its lease again, and copies the lane under the next *generation*, which now leads the rank. The incarnation stays in the rank: a successor lists later than the owner that it replaced,
 so it takes at least the same generation, and wins the tie however late the other's manifest lands.
 
-**Cost.** One more number in a checkpoint's name. Each node lists the manifests every 5 s, or at about a thousand a second if there are over 5,000. A foreign checkpoint goes unnoticed by `status` for that long, though never by `backup`.
+**Cost.** One more number in a checkpoint's name. Each node lists the manifests every 5 s, or at about a thousand a second if there are over 5,000. A foreign checkpoint goes unnoticed by `status` for that long, though never by `backup`: `known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing`.
 Two clusters with one id that both run take turns in the backup, and both say so in `status`.
 
 **Tests.** `a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners`, `the_checkpoints_of_another_timeline_are_outranked_unasked`.

@@ -289,3 +289,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.
 - [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
+- [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
+- [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound.

@@ -3,10 +3,11 @@
 //! That is the last list that an operator was shown. If there was none, the operator has at best looked at
 //! the status, some time after the loss began. A node that has fallen silent since may not have been
 //! meant, and may only be paused, so the operator's word that nodes have stopped does not cover it.
+//! Nor does it cover one that is only silent beside others that have died, which is another kind of fault.
 
 use std::time::Duration;
 
-use cluster::{MonoTime, NodeId};
+use cluster::{MonoTime, NodeId, Stripe};
 
 use crate::plan::Liveness;
 use crate::{Controller, LossList};
@@ -40,18 +41,27 @@ impl Controller {
     pub(crate) fn default_consent(&self, list: &LossList) -> Option<LossList> {
         self.consent.shown.clone().or_else(|| {
             let mut limit = list.clone();
-            limit.silent_nodes.retain(|&(node, _)| !self.fell_silent_during_loss(node));
+            let halted = self.map().into_iter().flat_map(|it| &it.stripes).filter(|it| it.halted);
+            let has_deaths = halted.flat_map(Stripe::nodes).any(|node| self.is_dead(node));
+            limit.silent_nodes.retain(|&(node, _)| {
+                self.is_closed(node) || !has_deaths && !self.fell_silent_during_loss(node)
+            });
             (limit != *list).then_some(limit)
         })
     }
 
+    fn is_dead(&self, node: NodeId) -> bool {
+        matches!(self.detector.liveness(node), Liveness::Dead { .. })
+    }
+
     /// A closed port or connection is no silence: it bears the operator out.
+    fn is_closed(&self, node: NodeId) -> bool {
+        self.is_dead(node)
+            || self.nodes.records.get(&node).is_none_or(|it| it.session.is_none() && !it.is_relayed)
+    }
+
     fn fell_silent_during_loss(&self, node: NodeId) -> bool {
-        let record = self.nodes.records.get(&node);
-        record.zip(self.consent.loss_since).is_some_and(|(record, since)| {
-            let is_closed = matches!(self.detector.liveness(node), Liveness::Dead { .. })
-                || record.session.is_none() && !record.is_relayed;
-            !is_closed && record.heartbeat_at > Some(since + SAME_FAULT_WINDOW)
-        })
+        let record = self.nodes.records.get(&node).zip(self.consent.loss_since);
+        record.is_some_and(|(it, since)| it.heartbeat_at > Some(since + SAME_FAULT_WINDOW))
     }
 }

@@ -141,7 +141,7 @@ impl World {
         };
         let keys = BackupKeys::new(self.restore_source(Some(until_us)), Geometry::MINIATURE);
         keys.read(&self.backup_store.objects, SlotSpan::ALL, visit).unwrap();
-        assert_eq!(found, Some(rdb::Value::String(value.into())));
+        assert_eq!(found, Some(rdb::Value::String(value.into())), "the backup has another value");
     }
 }
 
@@ -199,6 +199,43 @@ fn a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was
         world.await_recovery().unwrap();
     }
     world.assert_backup_has("good", until_us);
+}
+
+#[test]
+#[should_panic(expected = "the backup has another value")]
+fn known_bug_clocks_that_are_mostly_wrong_for_over_a_minute_misdate_the_backup() {
+    let mut world = backed_up_cluster(4);
+    world.backup_checked_at = TrueTime::MAX;
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 30_000_000);
+    world.set("early");
+    world.wait(70_000);
+    world.set("last");
+    let until_us = world.quiet_moment_us();
+    world.assert_backup_has("last", until_us);
+}
+
+#[test]
+#[should_panic(expected = "the backup has another value")]
+fn known_bug_a_store_that_is_swapped_for_a_copy_under_one_node_is_not_noticed() {
+    let mut world = backed_up_cluster(6);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("old");
+    world.finish_backup_round().unwrap();
+    let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
+    world.backup_store.unmounted = Some((owner, world.backup_store.objects.clone()));
+    world.set("new");
+    world.wait(6000);
+    let until_us = world.quiet_moment_us();
+    world.assert_backup_has("new", until_us);
+}
+
+#[test]
+#[should_panic(expected = "an outranked lane is called current")]
+fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
+    let mut world = backed_up_cluster(4);
+    world.add_rival_checkpoints();
+    let status = world.backup_status();
+    assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
 }
 
 #[test]

@@ -463,15 +463,55 @@ fn a_list_stays_the_same_through_changes_that_leave_the_loss_as_it_is() {
     assert_eq!(cluster.list_loss(), list);
 }
 
-/// The node pauses as the others die, and the operator vouches for every silent node without a list.
-#[test]
-#[should_panic(expected = "the paused node is given up")]
-fn known_bug_a_paused_node_that_was_never_listed_is_given_up_on_the_operators_word() {
+/// A node pauses as three others fail, and the operator vouches for every silent node without a list.
+fn accept_unlisted_loss_beside_a_paused_node(others: ProcessState, restarts: usize) {
     let mut cluster = TestCluster::of(9);
-    cluster.set(0..3, Killed);
+    cluster.set(0..3, others);
     cluster.set([3], Paused);
+    (0..restarts).for_each(|node| _ = cluster.restart(node));
     cluster.run(ms(5000));
     let list = default_consent(&mut cluster);
     cluster.admin_request(AdminRequest::AcceptLoss(list));
     assert!(cluster.member_state(3) == Some(MemberState::Silent), "the paused node is given up");
+}
+
+#[test]
+fn a_node_that_paused_as_the_others_died_is_not_given_up_unlisted() {
+    accept_unlisted_loss_beside_a_paused_node(Killed, 0);
+    accept_unlisted_loss_beside_a_paused_node(Killed, 3);
+}
+
+/// The others have lost their power, so no connection was closed.
+#[test]
+#[should_panic(expected = "the paused node is given up")]
+fn known_bug_a_paused_node_that_was_never_listed_is_given_up_on_the_operators_word() {
+    accept_unlisted_loss_beside_a_paused_node(Paused, 0);
+}
+
+/// Three machines are frozen or cut off, and three others are given their names and addresses.
+#[test]
+#[should_panic(expected = "living nodes are given up on nobody's word")]
+fn known_bug_a_twin_on_another_machine_counts_as_proof_that_a_node_has_ended() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Paused);
+    cluster.run(ms(5000));
+    (0..3).for_each(|node| cluster.start(cluster.nodes[node].profile.clone()));
+    cluster.run(ms(5000));
+    let list = LossList { silent_nodes: Vec::new(), ..cluster.list_loss() };
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert!(matches!(reply, AdminReply::Refused(_)), "living nodes are given up on nobody's word");
+}
+
+#[test]
+#[should_panic(expected = "slots are listed that lose nothing")]
+fn known_bug_a_loss_that_finished_stand_ins_avert_is_listed_all_the_same() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set([0], Killed);
+    cluster.run(ms(5000));
+    cluster.set(1..3, Killed);
+    cluster.run(ms(5000));
+    let listed = cluster.list_loss().slots;
+    let AdminReply::LossAccepted(emptied) = cluster.accept_loss() else { panic!("it is refused") };
+    assert!(emptied.iter().all(|it| listed.contains(it)));
+    assert!(listed == emptied, "slots are listed that lose nothing");
 }
