@@ -1,6 +1,6 @@
 //! A stand-in whose node has no room for its lane, and so keeps only the pages that were read lately.
 
-use cluster::CompressionMode;
+use cluster::{CompressionMode, LaneId, StripeId};
 
 use crate::actor::ActorId;
 use crate::clients::LoadLevel;
@@ -68,6 +68,18 @@ fn a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back() 
     world.wait(5000);
     assert_eq!(DirectClient::connect(&mut world, "{a}").owner, owner);
     read_every_key(&mut world);
+}
+
+#[test]
+fn a_scrub_ends_and_mends_a_parity_beside_a_stand_in_that_is_only_a_cache() {
+    let (mut world, _) = cluster_without_room();
+    world.inject(Fault::Flip(LaneId { stripe: StripeId(0), place: 2 }));
+    world.scrub().unwrap();
+    let stats = Vec::from_iter(world.processes.nodes.values_mut().map(|it| it.node.stats()));
+    assert_eq!(stats.iter().map(|it| it.damaged_parity_pages).sum::<u64>(), 1);
+    let before = decoded_bytes(&mut world);
+    read_every_key(&mut world);
+    assert!(decoded_bytes(&mut world) - before > 900 * KEYS as u64, "the pages were kept");
 }
 
 /// Its first pages are dropped before its last have come (journal/246).

@@ -1,7 +1,9 @@
 //! A stand-in whose node has no room for the lane. It rebuilds nothing, decodes the pages that clients
-//! ask for, and drops them all whenever its node says that they take too much.
+//! and scrubs ask for, and drops them all whenever its node says that they take too much.
 
-use super::Owner;
+use super::{Owner, PageRequest};
+use crate::LaneIo;
+use crate::message::PagePriority;
 use crate::page_set::PageSet;
 
 /// Memory is taken in the system's pages, each of which has this many of a lane's.
@@ -46,9 +48,7 @@ impl Owner {
     /// Makes every page absent again, as after the takeover. Nothing is dropped while a write could yet be
     /// retracted, or if a holder that returns might have to take a changed page from here.
     pub fn drop_on_demand_pages(&mut self) {
-        let is_settled = self.position() <= self.stable().max(self.settled);
-        let is_needed = self.config.provisional.contains(&self.place) && self.changed_bytes() > 0;
-        if self.on_demand_bytes() == 0 || !self.is_serving() || !is_settled || is_needed {
+        if self.on_demand_bytes() == 0 || !self.may_drop_pages() {
             return;
         }
         // A crash in between leaves files that fail their checks, and a stand-in's are never needed.
@@ -58,5 +58,28 @@ impl Owner {
         self.make_all_absent();
         self.log.commit_all(&mut self.pages);
         self.decode_only_on_demand();
+    }
+
+    /// Has the pages decoded that a scrub asks for, since no rebuild will bring them. Returns whether the
+    /// answer should wait for them. A cache that cannot be emptied takes none: it would outgrow its node.
+    pub(super) fn fetch_for_scrub(
+        &mut self,
+        request: &mut PageRequest,
+        io: &mut dyn LaneIo,
+    ) -> bool {
+        if request.priority != PagePriority::Scrub || !self.is_on_demand() {
+            return false;
+        }
+        if !request.is_fetched && self.may_drop_pages() {
+            request.is_fetched = true;
+            self.request_pages(request.span.pages(), io);
+        }
+        request.is_fetched && self.fetches.is_awaited(request.span) && !self.is_undecodable()
+    }
+
+    fn may_drop_pages(&self) -> bool {
+        let is_settled = self.position() <= self.stable().max(self.settled);
+        let is_needed = self.config.provisional.contains(&self.place) && self.changed_bytes() > 0;
+        self.is_serving() && is_settled && !is_needed
     }
 }

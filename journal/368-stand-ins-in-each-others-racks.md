@@ -1,0 +1,14 @@
+# 368 Stand-ins in each other's racks
+
+**How it showed.** In the simulator two owners in different racks lost their memory, and were restarted empty. Their stripe kept two stand-ins and refused writes for good, though both hosts were free.
+
+**Cause.** A provisional place counted against two racks: its layer's and its stand-in's. Each stand-in was in the rack that the other's heir needed, and neither could be promoted there.
+
+**Fix.** If a provisional place finds no heir, the search is repeated without the racks of the other provisional stand-ins. Their hosts still count, as do all layers.
+
+That puts no more than m places in a rack. Such a stand-in is no place: it is not whole, is no layer, grants no lease and witnesses nothing, and its stripe is not `protected`.
+It is promoted only if its rack then has under m other places. If the rack dies, it takes m places and a copy that nothing counted on.
+
+**Cost.** A stand-in whose rack has been filled is replaced rather than promoted, so its lane is rebuilt twice.
+
+**Test.** `stand_ins_do_not_keep_each_others_heirs_out_of_their_racks`. The simulator checks the racks of every map.
