@@ -75,6 +75,7 @@ type machine struct {
 	name, ip, dir string
 	index         int
 	words, env    []string
+	wrapper       []string // A command that becomes the program.
 	mu            sync.Mutex
 	pid           int
 	ended         chan struct{}
@@ -100,7 +101,7 @@ type options struct {
 	memoryMiB                            int
 	repairRate, compress                 string
 	secret, confirmReads, backup, noDirs bool
-	verifyReads, clocks                  bool
+	verifyReads, clocks, ownMounts       bool
 }
 
 func shell(input string, words ...string) {
@@ -132,7 +133,7 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 	}
 	os.MkdirAll("/run/netns", 0o755)
 	shell("", "mount", "-t", "tmpfs", "-o", "mode=755,size=8g", "tmpfs", "/run/netns")
-	os.MkdirAll(scratch+"/backup", 0o700)
+	os.MkdirAll(backupDir, 0o700)
 	script := "link set lo up\nlink add br0 type bridge\nlink set br0 address 02:00:00:00:00:01 up\n"
 	for _, ip := range []string{operatorIP, clientIP(0), clientIP(1), clientIP(2)} {
 		script += "addr add " + ip + "/24 dev br0\n"
@@ -166,7 +167,7 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		m.words = []string{binary, "controller", "--insecure", "--listen", m.ip + ":6999", "--etcd", joined(c.etcds, "http://IP:2379"), "--compress", o.compress,
 			"--code", fmt.Sprint(l.k, "+", l.m), "--nodes", fmt.Sprint(l.hosts * l.perHost)}
 		if o.backup {
-			m.words = append(m.words, "--backup", scratch+"/backup")
+			m.words = append(m.words, "--backup", backupDir)
 		}
 	}
 	for _, m := range c.hosts {
@@ -180,6 +181,9 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		}
 		if m.words = append(m.words, "--insecure", "--host", m.name, "--controller", joined(c.controllers, "IP:6999")); o.confirmReads {
 			m.words = append(m.words, "--confirm-reads")
+		}
+		if o.ownMounts {
+			m.wrapper = []string{"unshare", "--mount"}
 		}
 		if o.verifyReads {
 			m.words = append(m.words, "--verify-reads")
@@ -229,7 +233,7 @@ func (c *cluster) start(m *machine) {
 	must(err == nil, "%v", err)
 	defer log.Close()
 	fmt.Fprintf(log, "=== started at %.3f s, %s\n", seconds(now()), time.Now().UTC().Format("15:04:05.000"))
-	cmd := exec.Command("nsenter", append([]string{"--net=/run/netns/" + m.name}, m.words...)...)
+	cmd := exec.Command("nsenter", slices.Concat([]string{"--net=/run/netns/" + m.name}, m.wrapper, m.words)...)
 	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.Dir, cmd.SysProcAttr = log, log, slices.Concat(c.env, m.env), scratch, &syscall.SysProcAttr{Setpgid: true}
 	err = cmd.Start()
 	must(err == nil, "%v", err)

@@ -18,11 +18,12 @@ type episode struct {
 }
 
 var (
-	withSpares = []string{"6+2/10", "4+2/8", "6+2/10x2", "4+2/8x2"}
-	noSpares   = []string{"6+2/8", "4+2/6", "6+2/8x2", "4+2/6x3"}
-	inRacks    = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
-	twoPods    = []string{"4+2/36", "4+2/36r6"}
-	anyLayout  = []string{"6+2/10", "4+2/6", "6+2/10x2", "6+2/8", "4+2/8", "4+2/6x3", "6+2/9", "4+2/8x2", "6+2/8x2"}
+	withSpares  = []string{"6+2/10", "4+2/8", "6+2/10x2", "4+2/8x2"}
+	noSpares    = []string{"6+2/8", "4+2/6", "6+2/8x2", "4+2/6x3"}
+	inRacks     = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
+	twoPods     = []string{"4+2/36", "4+2/36r6"}
+	narrowCodes = []string{"2+2/4", "2+1/3", "3+2/5", "2+2/4x2", "3+1/4", "3+3/6"}
+	anyLayout   = []string{"6+2/10", "4+2/6", "6+2/10x2", "6+2/8", "4+2/8", "4+2/6x3", "6+2/9", "4+2/8x2", "6+2/8x2"}
 )
 
 // The longest come first, so that a short run ends sooner.
@@ -44,6 +45,12 @@ var episodes = []episode{
 	{"late", "writes that timed out are delivered after later ones", withSpares, (*run).late},
 	{"until", "restore --until, with faults and wrong clocks before and after that moment", anyLayout, (*run).until},
 	{"again", "a restore is interrupted, and run again after deaths, a loss, or new writes", withSpares, (*run).restoreAgain},
+	{"restore-fork", "etcd is set back into a restore while the hosts are split, and the restore is run again", []string{"4+2/8", "6+2/10", "6+2/10x2"}, (*run).restoreAcrossFork},
+	{"old-files", "old files are put back under nodes that are only paused, beside deaths and restarts", anyLayout, oldFiles("all files", "lane files", "lane files", "the directory, by renaming")},
+	{"old-pages", "the same with pages and checksums alone", anyLayout, oldFiles("pages and checksums")},
+	{"empty-backup", "one host's backup directory is swapped for an empty one", anyLayout, swapBackup(false)},
+	{"copied-backup", "one host's backup directory is swapped for a copy of itself", anyLayout, swapBackup(true)},
+	{"narrow", "a narrow code with no spare host: any number of hosts are away, and up to m die", narrowCodes, (*run).narrow},
 	{"loss-pause", "as beyond, but a sound host is paused while the loss is accepted or restored", anyLayout, (*run).beyond},
 	{"set-back", "etcd is set back or emptied while the network is split and hosts fail", append(slices.Clone(anyLayout), "2+2/6"), (*run).setBack},
 	{"fork", "etcd is set back to before some lanes moved, while the hosts are split in halves and m die", []string{"4+2/8", "6+2/10"}, (*run).fork},
@@ -87,6 +94,7 @@ func play(rec *Record, e episode, binary, logs string) {
 	}
 	o.verifyReads = e.name == "flips" || e.name == "mix" && rng.Intn(2) == 0
 	o.clocks = e.name == "clocks" || e.name == "until" || e.name == "mix" && runtime.GOARCH == "amd64" && rng.Intn(2) == 0
+	o.ownMounts = strings.HasSuffix(e.name, "-backup")
 	if e.name == "reject" {
 		o.noDirs = rng.Intn(2) == 0
 	}
@@ -366,6 +374,20 @@ func (r *run) longPause() {
 	hosts := r.someHosts(r.m + 1)
 	together(func() { r.pause(hosts[0], 15) }, func() { sleep(13); r.destroySome(hosts[1:], 0) })
 	sleep(2)
+}
+
+func (r *run) narrow() {
+	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
+		hosts, deaths := r.someHosts(r.layout.hosts), r.rng.Intn(r.m+1)
+		at, gap := oneOf(r.rng, 0, 0.5, 2), oneOf(r.rng, 0, 0.2, 1)
+		var bodies []func()
+		for _, host := range hosts[deaths:][:1+r.rng.Intn(min(r.m+1, len(hosts)-deaths))] {
+			how, from, length := oneOf(r.rng, "pause", "restart", "cut"), 2*r.rng.Float64(), oneOf(r.rng, 0.7, 3, 3, 12)
+			bodies = append(bodies, func() { sleep(from); r.keepAway(host, how, length) })
+		}
+		together(append(bodies, func() { sleep(at); r.destroySome(hosts[:deaths], gap) })...)
+		sleep(oneOf(r.rng, 0, 1, 9.0))
+	}
 }
 
 // setBack lets the map change after a snapshot, and restores that while a controller is with a part of the hosts.

@@ -78,7 +78,7 @@ func main() {
 	switch {
 	case *list:
 		for _, e := range episodes {
-			fmt.Printf("%-12s %s\n", e.name, e.about)
+			fmt.Printf("%-14s %s\n", e.name, e.about)
 		}
 	case *selfTest:
 		os.Exit(testJudge())
@@ -208,7 +208,7 @@ func printEpisode(v Verdict, dir string) {
 	} else if len(v.Broken) > 0 {
 		word = "FAIL"
 	}
-	fmt.Printf("%-5s %-11s %-8s seed %d: %d requests, %d faults, longest outage %.1f s, own stall %.2f s", word, v.Episode, v.Layout, v.Seed, v.Requests, v.Faults, seconds(v.LongestOutage), seconds(v.Stall))
+	fmt.Printf("%-5s %-13s %-8s seed %d: %d requests, %d faults, longest outage %.1f s, own stall %.2f s", word, v.Episode, v.Layout, v.Seed, v.Requests, v.Faults, seconds(v.LongestOutage), seconds(v.Stall))
 	if v.MemoryRatio > 0 {
 		fmt.Printf(", memory at most %.2fx", v.MemoryRatio)
 	}

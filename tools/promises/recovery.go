@@ -137,10 +137,25 @@ func (r *run) restoreAgain() {
 // writeNewKeys saves keys that no backup of an earlier moment has. Its result checks that they are there.
 func (l *load) writeNewKeys() (check func()) {
 	keys := keysEverywhere("wake:")
-	left, err := l.sweep(keys, live, 15*second, func(_ *client, k *key) step {
-		return step{command{"SET", k.name, k.name}, func(reply, Op) {}}
-	})
+	left, err := l.sweep(keys, live, 15*second, setToName)
 	must(len(left) == 0, "%d keys could not be written: %s", len(left), err)
+	return l.checkOfNewKeys(keys)
+}
+
+// writeWhereOpen does the same in those slots that take writes.
+func (l *load) writeWhereOpen() (check func()) {
+	keys := keysEverywhere("wake:")
+	left, _ := l.sweep(keys, live, second, setToName)
+	keys = slices.DeleteFunc(keys, func(k *key) bool { return slices.Contains(left, k) })
+	l.rec.note("keys that were written between two runs of a restore", len(keys))
+	return l.checkOfNewKeys(keys)
+}
+
+func setToName(_ *client, k *key) step {
+	return step{command{"SET", k.name, k.name}, func(reply, Op) {}}
+}
+
+func (l *load) checkOfNewKeys(keys []*key) func() {
 	return func() {
 		left, err := l.sweep(keys, live, 15*second, func(_ *client, k *key) step {
 			return step{command{"GET", k.name}, func(r reply, op Op) {
@@ -152,5 +167,43 @@ func (l *load) writeNewKeys() (check func()) {
 		if len(left) > 0 {
 			l.rec.breach("P31", "saved keys stay refused", "%d of %d, such as %s: %s", len(left), len(keys), left[0].name, err)
 		}
+	}
+}
+
+// restoreAcrossFork sets the store back to a moment in a restore, while the hosts are split, and runs the
+// command again on either side. That must bring every key, and erase nothing that was written since.
+func (r *run) restoreAcrossFork() {
+	words, ok := r.markMoment("pause", "restart")
+	if !ok {
+		return
+	}
+	hosts := r.someHosts(r.layout.hosts)
+	lesser := hosts[:oneOf(r.rng, 1, r.m, len(hosts)/2)]
+	// Thin links keep the restore going until the split.
+	var widen []func()
+	for _, host := range hosts {
+		widen = append(widen, r.throttle(host, "30mbit"))
+	}
+	out, _ := r.restore(append(slices.Clone(words), "--stall-timeout", "0")...)
+	must(r.snapshotStore(), "etcd gave no snapshot")
+	side := ips(lesser...)
+	endSplit, mendFirst := r.begin(away, "split off", lesser...), r.drop(side, r.others(side...), 100, true)
+	together(widen...)
+	must(r.status().Restore != nil, "the interrupted restore left no job: %s", out)
+	sleep(oneOf(r.rng, 2.0, 5))
+	// A slot takes writes only once it is restored, so each of these that is saved must stay.
+	check := r.load.writeWhereOpen()
+	side = append(slices.Concat(side, ips(r.etcds...)), r.controllers[0].ip)
+	if r.rng.Intn(3) > 0 {
+		side = append(side, operatorIP)
+	}
+	endControl, mend := r.begin(noControl, fmt.Sprint("the lesser side is now ", side)), r.drop(side, r.others(side...), 100, true)
+	mendFirst()
+	r.setStoreBack(false, r.controllers[:oneOf(r.rng, 1, 1, 3)])
+	length, isDone := oneOf(r.rng, 0.5, 3, 6), false
+	together(func() { _, isDone = r.restore(words...) }, func() { sleep(length); together(mend, endSplit, endControl) })
+	if (isDone || r.restoreOrBlame(words...)) && r.settle(false) {
+		r.load.readBack(r.load.keys, restored, "P31")
+		check()
 	}
 }
