@@ -11,5 +11,6 @@ But a merge may give a new incarnation to the node's earlier id, and with no rec
 **Cost.** For its next 30 ids, such a directory has only the other two proofs.
 
 **What is left.** By reasoning only: a node remembers 30 earlier ids, so one that is restarted more often than that while a fork stays unmerged could make the same mistake.
+To distrust the map once an id has been forgotten would cost every long-lived directory its third proof. `known_bug_a_node_that_is_restarted_over_thirty_times_takes_its_first_id_for_a_strangers` shows the forgetting.
 
 **Test.** `nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor`.

@@ -9,6 +9,6 @@ It could write no map, being unsure of its own in one seed and without the store
 
 **Cost.** If the only survivors of a disaster are nodes that the map calls away, and the controller cannot change the map, `status` says `unknown` where it said `unavailable`.
 
-**What is left.** If no controller can write the map, a witness behind such a firewall stays up in it. That looks just like the death of all the others.
+**What is left.** If no controller can write the map, a witness behind such a firewall stays up in it. That looks just like the death of all the others: `known_bug_with_no_store_a_witness_behind_a_firewall_that_rejects_gets_served_keys_called_refused`.
 
 **Tests.** `a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_word`, `a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_word`.

@@ -293,3 +293,8 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
 - [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound.
+- [465 A review of the changed tests and promises](465-a-review-of-the-changed-tests.md). One check had been loosened without need, and is back.
+- [466 A unit's memory limit was missed](466-a-units-memory-limit-was-missed.md). `server` reads the limits of all its control groups.
+- [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
+- [468 Two clocks that were read in the wrong order](468-two-clocks-read-in-the-wrong-order.md). A pause between them can only date a backup too early.
+- [469 Suspicions that were never reproduced](469-suspicions-that-were-never-reproduced.md). What is left of them, and three failures that were seen once.

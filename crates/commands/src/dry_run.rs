@@ -16,7 +16,7 @@ use crate::meter::RequestMeter;
 use crate::random::SplitMix64;
 use crate::request::{
     ClientId, CommandFlag, CommandHandler, CommandSpec, CommandTxn, KeySpec, MultiQueue,
-    SharedState,
+    SharedState, missing_right,
 };
 use crate::slot::slot_of;
 use crate::typed_keyspace::TypedKeyspace;
@@ -95,7 +95,14 @@ impl CommandEngine {
                     && command.keys != KeySpec::SCRIPT
                     || command.has_flag(CommandFlag::Fast)
                         && matches!(command.keys, KeySpec::At(1));
-                let session = shared.sessions.get(&client).filter(|_| cursor.bytes == 0);
+                let session = shared.sessions.get(&client);
+                // A value that is written may be sampled for a dictionary, even if it is rolled back.
+                let is_run = is_run
+                    && session.and_then(|it| it.user.as_ref()).is_some_and(|user| {
+                        user.is_unrestricted
+                            || matches!(missing_right(user, command, args, meter), Ok(None))
+                    });
+                let session = session.filter(|_| cursor.bytes == 0);
                 let queue = session.and_then(|session| session.queue.as_ref());
                 let queued = queue.into_iter().flat_map(MultiQueue::iter);
                 // Running a command looks its first key up.

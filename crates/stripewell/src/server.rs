@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -188,12 +188,28 @@ impl SupervisedNode {
     }
 }
 
-/// The machine's memory, or its container's if that is less.
+/// The machine's memory, or that of its container or unit if that is less.
 fn machine_memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
     let total = system.totalram as u64 * u64::from(system.mem_unit);
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    limit.trim().parse().map_or(total, |limit| total.min(limit))
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &groups).map_or(total, |limit| total.min(limit))
+}
+
+/// The lowest limit of the process's control groups, of either version, and of those above them.
+fn cgroup_limit_bytes(mount: &Path, groups: &str) -> Option<u64> {
+    let files = groups.lines().chain(["0::/"]).filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        match controllers {
+            "" => Some((mount.to_owned(), group, "memory.max")),
+            "memory" => Some((mount.join("memory"), group, "memory.limit_in_bytes")),
+            _ => None,
+        }
+    });
+    let paths = files.flat_map(|(root, group, name)| {
+        Path::new(group).ancestors().map(move |group| root.join(group).join(name))
+    });
+    paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
 }
 
 #[cfg(test)]
@@ -226,6 +242,26 @@ mod tests {
         );
         assert_eq!(nodes[3].words.join(" ".as_ref()), *last);
         assert!((0..16).all(|core| nodes[3].cores.is_set(core) == (core >= 12)));
+    }
+
+    #[test]
+    fn the_memory_limit_of_a_unit_or_of_its_slice_counts() {
+        let mount = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("system.slice/memory.max", "2000\n"),
+            ("system.slice/free.service/memory.max", "max\n"),
+            ("system.slice/tight.service/memory.max", "1000\n"),
+            ("memory/memory.limit_in_bytes", "3000\n"),
+        ] {
+            let path = mount.path().join(file);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        let limit = |groups| cgroup_limit_bytes(mount.path(), groups);
+        assert_eq!(limit("0::/system.slice/tight.service\n"), Some(1000));
+        assert_eq!(limit("0::/system.slice/free.service\n"), Some(2000));
+        assert_eq!(limit("5:cpu,cpuacct:/docker/1\n4:memory:/docker/1\n"), Some(3000));
+        assert_eq!(limit("0::/\n"), None);
     }
 
     #[test]

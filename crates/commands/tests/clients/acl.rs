@@ -1,6 +1,9 @@
 //! Users and their rights. `differential` compares what is refused with Redis.
 
-use stripewell_commands::{StepResult, UserTable};
+use std::ops::ControlFlow;
+
+use keyspace::{Keyspace, PlainMemory, Superblock};
+use stripewell_commands::{DryRunCursor, StepResult, UserTable};
 
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
@@ -237,4 +240,21 @@ fn client_kill_closes_only_the_connections_that_match() {
     let request = b"client kill id 1 skipme no\r\n";
     let step = clients.clients.step(clients.ids[0], request, &mut clients.host, &mut Vec::new());
     assert_eq!(step, StepResult::Close);
+}
+
+/// It is rolled back, but its values could become part of a dictionary.
+#[test]
+fn a_write_that_its_user_may_not_make_gets_no_dry_run() {
+    let mut clients = with_users(USERS);
+    clients.ask("auth shop new");
+    let (input, mut written) = (b"SET other 1\r\nSET {cart}1 1\r\n", Vec::new());
+    let cursor = &mut DryRunCursor::default();
+    _ = clients.clients.dry_run(clients.ids[0], input, cursor, 0, &mut |_, work| {
+        let mut memory = PlainMemory::default();
+        let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 0), 0);
+        work(&mut keys).unwrap();
+        written.push(keys.usage().unwrap().keys);
+        ControlFlow::Continue(())
+    });
+    assert_eq!(written, [0, 1]);
 }

@@ -296,6 +296,21 @@ fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_w
     assert!(status.lost_slots.is_empty() && !status.summary.contains("accept-loss"));
 }
 
+/// The store is down before the firewall is up, so the map goes on calling the witness up.
+#[test]
+#[should_panic(expected = "served keys are called refused")]
+fn known_bug_with_no_store_a_witness_behind_a_firewall_that_rejects_gets_served_keys_called_refused()
+ {
+    let mut cluster = TestCluster::of(6);
+    cluster.store_is_down = true;
+    cluster.cuts_refuse = true;
+    cluster.cut_between([0], 1..6);
+    cluster.controllers[0].deaf_to = (1..6).collect();
+    cluster.run(ms(3000));
+    assert!(cluster.map().stripes.iter().all(|stripe| !stripe.halted));
+    assert!(cluster.status().lost_slots.is_empty(), "served keys are called refused");
+}
+
 /// The history of seed 315098.
 #[test]
 fn a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_word() {

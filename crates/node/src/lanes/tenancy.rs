@@ -108,3 +108,19 @@ impl Tenancy {
         Some(Self { version, begun, nodes })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A merged map that gives its pages to that id then passes for proof of a snapshot.
+    #[test]
+    #[should_panic(expected = "is forgotten")]
+    fn known_bug_a_node_that_is_restarted_over_thirty_times_takes_its_first_id_for_a_strangers() {
+        let mut tenancy = Tenancy::new(NodeId(0));
+        (1..=30).for_each(|id| tenancy.pass_to(NodeId(id)));
+        assert!(!tenancy.is_stranger(NodeId(0)));
+        tenancy.pass_to(NodeId(31));
+        assert!(!tenancy.is_stranger(NodeId(0)), "an earlier id is forgotten");
+    }
+}

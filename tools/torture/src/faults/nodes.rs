@@ -40,7 +40,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    /// m nodes of a stripe freeze for 5 s, or about the 10 s after which its last slack is spent.
+    /// m nodes of a stripe freeze for 5 s, or for about the 10 s of the longest wait for silence.
     pub fn long_freeze(&mut self) -> Result<()> {
         let victims = self.stripe_peers(self.m());
         self.pause(&victims);

@@ -260,6 +260,17 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "is misdated")]
+    fn known_bug_a_hidden_pause_of_under_thirty_seconds_misdates_the_backup_for_a_minute() {
+        const PAUSE_US: i64 = 20_000_000;
+        let clock =
+            &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
+        report(clock, 1, 0, 0);
+        let reports = (2..30).map(|it| report_with_dates(clock, it, [PAUSE_US; 2], Some(PAUSE_US)));
+        assert_eq!(Vec::from_iter(reports).pop(), Some((20, false)), "the backup is misdated");
+    }
+
     /// No node has an earlier time to go on from.
     #[test]
     #[should_panic(expected = "is misdated")]

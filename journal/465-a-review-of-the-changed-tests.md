@@ -1,0 +1,47 @@
+# A review of the changed tests and promises
+
+Someone who wrote none of the fixes read every line that had been taken out of a test, the simulator or torture between d1f111d and cb5d34dd, and every change to promises.md.
+The programs in `clients/` are unchanged, and no test has been set to be ignored but one new measurement.
+
+## Less strict than before
+
+|what changed|verdict|
+|---|---|
+|The simulator compared no parity with its data in a stripe with a provisional place.|**Needless, and restored** wherever the lanes are at rest: in 19 of 43 such audits, in 1,500 seeds that all passed. The others keep a delta that cannot be saved, or a stand-in that is not whole.|
+|The seeds need not catch [one-epoch], [cut-confirmed], or the four rules of witnesses.|Stands. A script plants each, and fails unless it is caught. The first two had been caught by seeds as well, and the review did not look for new ones.|
+|With k at most m and k holders away, the simulator excuses refused reads.|Stands, as a known issue ([201](201-a-long-pause-counted-as-a-failure.md)). It excuses no loss, and no wider code.|
+|A stripe with no spare host counts as recovered with layers and unfinished stand-ins.|The old expectation was the bug. It holds only while the layer's node is not running.|
+|Pages that a node drops on another timeline are not judged at once.|Stands. The merge is now judged, which it was not.|
+|The simulator's operator starts every node if the store is empty or a stripe has no quorum, vouches for nodes that have ended, and runs a suspended restore again.|Stands. Each is a step that the guides now ask for, and [219](219-a-cluster-in-the-place-of-another.md), [225](225-a-loss-beyond-its-list.md) and [231](231-a-forged-object-killed-every-restorer.md) name its cost.|
+|A backup may hold an expired key that a reader has seen gone.|Stands. It is judged as absent, which is what a restore gives.|
+|Four tests of crowds play a round again if a node was starved.|Stands. The kernel's count decides, and a wrong answer is never void ([306](306-tests-that-failed-by-chance.md)).|
+|A host of parities may leave 7.25 peers a turn, not 5.5.|Stands. The old bound was wrong for such a host, and holds for all others ([285](285-layouts-that-depended-on-the-cluster-id.md)).|
+|The documents may be longer.|Stands.|
+
+## As strict, or stricter
+
+|what changed|why|
+|---|---|
+|Tests of the 10 s after which a node was given up, of a closed port as proof of death, and of the places that a fork cost|They expected the bugs. Their successors expect the opposite.|
+|Three races of writes in doubt, and one script of retractions in a merge|That mechanism is gone. `races/witnesses.rs` has the races' histories, with reads that must be answered and then stay.|
+|The cut is the longest tail in four races and one scenario.|The write was never acknowledged, so either value is right. They still name one exactly.|
+|The search plants [ask-witnesses] in place of the rule of doubt, with one more fault.|The old search still runs, and now reads every key within 1 s while nodes are away.|
+|The test of a power cut after failures no longer holds the announced moment to 2 s.|It had tried until that held. [A new test](290-a-test-of-the-backups-lag-that-could-not-fail.md) holds 80 moments to it.|
+|A laggard's write may never be acknowledged, and compression's count of raw bytes is exact.|Stricter.|
+|A flush in a test of torture is repeated until it says OK, `up` gets the default `SIGHUP`, and a torn stripe may show as "corrupt" or "missing".|Only the set-up, or the words of the same failure.|
+|Golden files, pinned counts, seeds of planted bugs, and the words of one error|They follow the formats and the code.|
+
+The simulator's excuses for a node that was given up, for the places of a fork after its merge, for "beyond repair" after any flip, and for expired keys in a halt are gone.
+It still excuses all lanes of a directory for one spoilt file, any `OOM` but a delete's under `--memory`, and how long keys are out in a storm.
+
+## The promises
+
+|weaker words|why they stay|
+|---|---|
+|At 2+2, two failures keep all keys out.|[201](201-a-long-pause-counted-as-a-failure.md) shows that one half must wait. It is a known issue too.|
+|Sweeps fail if lanes move.|[215](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). They used to answer wrongly.|
+|Over m hosts that are cut off in a congestion are replaced after 30 s.|They never were ([243](243-hosts-cut-off-in-a-congestion.md)). Until then they look like the congestion itself.|
+|A lane is not taken back if its tmpfs has no room.|The pages have nowhere to go, and it stays a layer ([204](204-a-full-tmpfs-cost-lanes.md)).|
+
+Three things are still "not covered". [220](220-a-node-that-went-back-to-a-snapshot.md) has the snapshot.
+A power cut leaves nothing of a store that acknowledges from memory. And an owner holds the only plain copy of its keys and makes the deltas and checksums, so nobody can contradict one that lies.
