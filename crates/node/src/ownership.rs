@@ -36,6 +36,8 @@ pub struct OwnershipLog {
     /// How many maps have changed the node at which any slot is shown, and the last of them.
     move_count: u64,
     last_move: Option<(OwnershipStamp, MonoTime)>,
+    /// The last of them that may have taken a slot from this node, and the count of moves with it.
+    last_loss: (OwnershipStamp, u64),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -94,7 +96,8 @@ impl OwnershipLog {
         let changed = map.stripes_with_ids().filter(|(_, it)| Some(it.epoch) > known || it.halted);
         let lanes = changed
             .flat_map(|(stripe, _)| (0..map.code.k).map(move |place| LaneId { stripe, place }));
-        let (host_of_lost_slots, mut has_moved) = (map.host_of_lost_slots(), false);
+        let host_of_lost_slots = map.host_of_lost_slots();
+        let (mut has_moved, mut has_lost) = (false, false);
         for lane in lanes {
             let index =
                 usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
@@ -110,8 +113,11 @@ impl OwnershipLog {
             let has_stayed = before.is_some_and(|(node, incarnation)| {
                 node == holder.node && (incarnation == holder.incarnation || has_missed_none)
             });
+            let is_elsewhere = before.is_some() && (!has_stayed || was_shown_at != shown_at);
+            // A version that was missed may have shown the lane here.
+            has_lost |= is_elsewhere && (was_shown_at == Some(id) || !has_missed_none);
             has_moved |= match before {
-                Some(_) => !has_stayed || was_shown_at != shown_at,
+                Some(_) => is_elsewhere,
                 // A first map does not say how long ago its lanes moved.
                 None => holder.incarnation != map.history.first(),
             };
@@ -129,6 +135,9 @@ impl OwnershipLog {
             self.latest = stamp;
             self.move_count += 1;
             self.last_move = Some((stamp, now));
+        }
+        if has_lost {
+            self.last_loss = (stamp, self.move_count);
         }
     }
 
@@ -156,6 +165,7 @@ impl OwnershipLog {
             count: self.move_count,
             calm: self.last_move.map_or(Duration::MAX, |(_, at)| now - at),
             is_connection_older: self.last_move.is_some_and(|(stamp, _)| connected < stamp),
+            count_at_last_loss: if connected < self.last_loss.0 { self.last_loss.1 } else { 0 },
         }
     }
 }

@@ -313,10 +313,28 @@ fn a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection() {
     let former = owner_in(&world.map());
     let flush = |world: &mut World| {
         let socket = connect(world, LATE_CLIENT, former);
-        ask(world, socket, &["FLUSHALL"])
+        let reply = ask(world, socket, &["FLUSHALL"]);
+        world.network.close(socket);
+        reply
     };
     drain(&mut world, former);
     wait(&mut world, 5000);
     assert!(flush(&mut world).starts_with("-UNCERTAIN"));
     assert_eq!(flush(&mut world), "+OK\r\n");
+}
+
+#[test]
+fn a_connection_that_has_outlived_its_nodes_lane_fails_one_flush_however_late() {
+    let mut world = idle_cluster(5);
+    let former = owner_in(&world.map());
+    let holders = [0, 1, 2, 3].map(|place| world.holder(place));
+    let bystander = holders.into_iter().find(|it| *it != former).unwrap();
+    let [slow, other] = [former, bystander].map(|node| connect(&mut world, LATE_CLIENT, node));
+    drain(&mut world, former);
+    wait(&mut world, 40_000);
+    let fresh = connect(&mut world, LATE_CLIENT, former);
+    assert_eq!(ask(&mut world, fresh, &["FLUSHALL"]), "+OK\r\n");
+    assert_eq!(ask(&mut world, other, &["FLUSHALL"]), "+OK\r\n");
+    assert!(ask(&mut world, slow, &["FLUSHALL"]).starts_with("-UNCERTAIN"));
+    assert_eq!(ask(&mut world, slow, &["FLUSHALL"]), "+OK\r\n");
 }

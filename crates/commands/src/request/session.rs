@@ -38,8 +38,6 @@ pub struct ClientSession {
     pub recent_runs: RecentRuns,
     pub latest_command: &'static str,
     pub latest_us: u64,
-    /// When the latest request with keys came. No other can be redirected.
-    pub latest_keyed_us: u64,
     pub opened_us: u64,
     pub address: String,
     pub name: String,

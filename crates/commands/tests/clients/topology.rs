@@ -140,10 +140,16 @@ const SWEEPS: [(&str, &str); 3] = [
 
 fn note_move(clients: &mut TestClients, calm: Duration, is_connection_older: bool) {
     let count = clients.host.moves.count + 1;
-    clients.host.moves = LaneMoves { count, calm, is_connection_older };
+    clients.host.moves = LaneMoves { count, calm, is_connection_older, ..clients.host.moves };
 }
 
 fn reconnect(clients: &mut TestClients, address: &str) {
+    clients.clients.close(clients.ids[0]);
+    connect_another(clients, address);
+}
+
+/// The first client's connection stays open.
+fn connect_another(clients: &mut TestClients, address: &str) {
     clients.ids[0] = clients.clients.open(address, clients.host.unix_us);
 }
 
@@ -284,8 +290,8 @@ fn an_idle_client_whose_map_lacks_a_master_is_told_however_long_ago_that_one_cam
             (None, 3, true),
             (None, 2, false),
             (Some("cluster slots"), 3, false),
-            (Some("get a"), 3, false),
-            // Neither a pool's check of the connection nor a count can be redirected.
+            // None of these is redirected, so the client has learned nothing.
+            (Some("get a"), 3, true),
             (Some("ping"), 3, true),
             (Some("dbsize"), 3, true),
         ] {
@@ -302,24 +308,82 @@ fn an_idle_client_whose_map_lacks_a_master_is_told_however_long_ago_that_one_cam
     }
 }
 
-/// The second client's request is the same as the first one's next try (journal/215).
 #[test]
-#[should_panic(expected = "UNCERTAIN")]
-fn known_bug_each_of_two_clients_that_connect_from_one_host_is_told_of_a_move() {
+fn each_of_two_clients_that_connect_from_one_host_is_told_of_a_move() {
+    for (request, error) in SWEEPS {
+        let mut clients = filled(100);
+        note_move(&mut clients, SWEEP_BLACKOUT, false);
+        for port in 50..53 {
+            connect_another(&mut clients, &format!("10.1.1.1:{port}"));
+            assert_contains(clients.ask(request), error);
+            assert!(!clients.ask(request).starts_with(error));
+        }
+    }
+}
+
+#[test]
+fn a_closed_connections_warning_goes_to_one_new_connection_of_the_same_description() {
     let mut clients = filled(100);
     note_move(&mut clients, SWEEP_BLACKOUT, false);
-    reconnect(&mut clients, "10.1.1.1:50");
-    clients.ask("flushall");
-    reconnect(&mut clients, "10.1.1.1:51");
     assert_contains(clients.ask("flushall"), "UNCERTAIN");
+    reconnect(&mut clients, "10.1.1.1:50");
+    for description in ["client setname another", "client setinfo lib-name another"] {
+        assert_contains(clients.ask(&format!("{description}; flushall")), "UNCERTAIN");
+        connect_another(&mut clients, "10.1.1.1:51");
+    }
+    // A client that stops at its first error passes here again for each master that comes later.
+    for port in 52..55 {
+        reconnect(&mut clients, &format!("10.1.1.1:{port}"));
+        assert_eq!(clients.ask("flushall"), "OK");
+    }
+    connect_another(&mut clients, "10.1.1.1:55");
+    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+}
+
+#[test]
+fn a_client_that_idles_for_long_between_two_masters_is_told_of_a_move() {
+    for (request, error) in SWEEPS {
+        let mut clients = filled(100);
+        note_move(&mut clients, Duration::from_secs(3600), true);
+        clients.host.moves.count_at_last_loss = clients.host.moves.count;
+        assert_contains(clients.ask(&format!("get a; cluster slots; {request}")), error);
+        assert!(!clients.ask(request).starts_with(error));
+        note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
+        assert!(!clients.ask(request).starts_with(error));
+    }
+}
+
+#[test]
+fn a_flush_that_has_begun_never_tells_redis_py_that_nothing_was_done() {
+    let (mut clients, mut input) = (filled(100), Vec::new());
+    clients.ask("client setinfo lib-name redis-py");
+    encode_request(&mut input, &["flushall"]);
+    clients.host.faults = vec![HostFault::Wait, HostFault::Nothing];
+    let step = clients.clients.step(clients.ids[0], &input, &mut clients.host, &mut Vec::new());
+    assert_eq!(step, StepResult::Waiting);
+    note_move(&mut clients, Duration::ZERO, true);
+    assert!(clients.exchange(0, &input).starts_with(b"-UNCERTAIN"));
+    clients.host.moves.calm = SWEEP_BLACKOUT;
+    assert_contains(clients.ask("flushall"), "CLUSTERDOWN slots have moved");
+}
+
+/// The second client's request is the same as the first one's next try, which must succeed (journal/215).
+#[test]
+#[should_panic(expected = "expected \"slots have moved\" in OK")]
+fn known_bug_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move() {
+    let mut clients = filled(100);
+    note_move(&mut clients, SWEEP_BLACKOUT, false);
+    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+    reconnect(&mut clients, "10.1.1.1:51");
+    assert_contains(clients.ask("flushall"), "slots have moved");
 }
 
 /// Its request is the same as that of a client which begins in a calm cluster (journal/215).
 #[test]
-#[should_panic(expected = "UNCERTAIN")]
-fn known_bug_a_client_that_idles_for_long_between_two_masters_is_told_of_a_move() {
+#[should_panic(expected = "expected \"slots have moved\" in OK")]
+fn known_bug_a_client_that_connects_long_after_a_move_is_told_of_it() {
     let mut clients = filled(100);
     give_away(&mut clients, 0, NodeId(2));
-    note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
-    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+    note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
+    assert_contains(clients.ask("flushall"), "slots have moved");
 }

@@ -71,6 +71,37 @@ fn valkey_go_caches_and_sees_every_change_through_a_death() -> Result<()> {
     cluster.check_alive()
 }
 
+/// None of the clients uses a key after the join, so none is ever redirected.
+#[test]
+fn redis_py_sweeps_a_new_master_too_though_the_application_only_tries_again() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let start = || StockClient::start(python("clients/python/sweep.py")?.arg(cluster.address(0)));
+    let [mut lister, mut scanner, mut flusher] = [start()?, start()?, start()?];
+    for client in [&mut lister, &mut scanner, &mut flusher] {
+        assert_eq!(client.ask_until_ok("fill")?, "1000");
+    }
+    let newcomer = cluster.add_node(&[])?;
+    let mut counter = StockClient::start(redis_py()?.args(cluster.addresses()))?;
+    wait_for("keys to move", TEST_TIMEOUT, || {
+        let count = redis_cli(&cluster.address(newcomer), "dbsize")?;
+        ensure!(count.trim().parse::<u64>()? > 0);
+        Ok(())
+    })?;
+    assert_eq!(lister.ask_until_ok("keys")?, "1000");
+    assert_eq!(scanner.ask_until_ok("scan")?, "1000");
+    assert_eq!(flusher.ask_until_ok("flush")?, "True");
+    for key in 0..1000 {
+        assert_eq!(counter.ask_until_ok(&format!("key{key}"))?, "None");
+    }
+    cluster.check_alive()
+}
+
+fn redis_cli(address: &str, command: &str) -> Result<String> {
+    let output =
+        Command::new("redis-cli").args(["-u", &format!("redis://{address}"), command]).output()?;
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 #[test]
 fn the_shop_sells_one_sword() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
