@@ -17,6 +17,9 @@ use runtime::logging::LogThrottle;
 const MAX_QUEUED_CONNECTIONS: usize = 1 << 16;
 /// By default the kernel gives up on a handshake after it has answered its SYN again five times.
 const MAX_RESENDS: u32 = 6;
+/// No client gives up on a request, and has another saved elsewhere, within this time. Counting shorter
+/// handshakes would make the first client after each change connect twice.
+const PROMPT_HANDSHAKE: Duration = Duration::from_millis(10);
 
 /// A listening port. It gives each connection the last `Stamp` that is known to be no younger.
 pub struct Acceptor<Stamp> {
@@ -92,8 +95,10 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
                     Some((_, older)) => *older -= 1,
                     None => {}
                 }
-                let resends = tcp_info(&socket).map_or(0, |info| info.tcpi_total_retrans);
-                return Some((socket, from, self.stamp_after(resends)));
+                let handshake = tcp_info(&socket).map_or(Duration::ZERO, |it| {
+                    handshake_time(it.tcpi_total_retrans, it.tcpi_rtt, it.tcpi_rttvar)
+                });
+                return Some((socket, from, self.stamp_after(handshake)));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 (self.due, self.emptied_at) = (None, now);
@@ -119,15 +124,26 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
         self.earlier_stamps.push_back((std::mem::replace(&mut self.stamp, stamp), now));
     }
 
-    /// The stamp of a connection whose SYN had to be answered again so many times. Its client may have taken
-    /// it for open since the first answer, and sent a request that was held up with the last ACK.
-    fn stamp_after(&self, resends: u32) -> Stamp {
-        if resends == 0 {
+    /// The stamp of a connection whose handshake took this long. Its client may have taken it for open since
+    /// the first answer to its SYN, and sent a request that was held up with the last ACK.
+    fn stamp_after(&self, handshake: Duration) -> Stamp {
+        if handshake < PROMPT_HANDSHAKE {
             return self.stamp;
         }
-        let longest = longest_handshake(resends.min(MAX_RESENDS));
-        let rank = self.earlier_stamps.partition_point(|it| self.emptied_at - it.1 > longest);
+        let rank = self.earlier_stamps.partition_point(|it| self.emptied_at - it.1 > handshake);
         self.earlier_stamps.get(rank).map_or(self.stamp, |&(stamp, _)| stamp)
+    }
+}
+
+/// The most that a handshake can have taken, by the kernel's figures for the new connection.
+fn handshake_time(resends: u32, rtt_us: u32, rtt_variance_us: u32) -> Duration {
+    match resends {
+        // A variance with no sample is Linux's sign of a SYN cookie that came back with no timestamp. Those
+        // are good for two minutes.
+        0 if rtt_us == 0 && rtt_variance_us > 0 => longest_handshake(MAX_RESENDS),
+        // The handshake is the only sample so far.
+        0 => Duration::from_micros(rtt_us.into()),
+        _ => longest_handshake(resends.min(MAX_RESENDS)),
     }
 }
 
@@ -178,8 +194,10 @@ mod tests {
         Ok(())
     }
 
-    #[test]
-    fn a_connection_whose_handshake_was_held_up_keeps_the_stamp_from_before_it() -> io::Result<()> {
+    /// The stamp of a client that connects under stamp 0, and is first heard from under stamp 1, after `delay`.
+    fn accept_late(
+        delay: impl FnOnce(&std::net::TcpStream) -> io::Result<()>,
+    ) -> io::Result<(Acceptor<u8>, Option<u8>)> {
         let (mut poll, listener) = (mio::Poll::new()?, std::net::TcpListener::bind("127.0.0.1:0")?);
         listener.set_nonblocking(true)?;
         // Loads the segment's flags, and drops it unless it has SYN or PSH. So a bare ACK is lost.
@@ -191,19 +209,45 @@ mod tests {
         acceptor.handle_stamp(1);
         assert!(acceptor.accept(|_| false).is_none());
 
-        // The kernel answers the SYN again after a second, and the client counts that answer.
-        let segments = |client: &std::net::TcpStream| tcp_info(client).map(|it| it.tcpi_segs_in);
-        while segments(&client)? < 2 {
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        delay(&client)?;
         io::Write::write_all(&mut client, b"a late request")?;
         poll.poll(&mut mio::Events::with_capacity(1), None)?;
         acceptor.handle_event();
-        assert_eq!(acceptor.accept(|_| false).map(|(_, _, stamp)| stamp), Some(0));
+        let stamp = acceptor.accept(|_| false).map(|(_, _, stamp)| stamp);
+        Ok((acceptor, stamp))
+    }
+
+    #[test]
+    fn a_connection_whose_handshake_was_held_up_keeps_the_stamp_from_before_it() -> io::Result<()> {
+        // The kernel answers the SYN again after a second, and the client counts that answer.
+        let (mut acceptor, stamp) = accept_late(|client| {
+            while tcp_info(client)?.tcpi_segs_in < 2 {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            Ok(())
+        })?;
+        assert_eq!(stamp, Some(0));
 
         // On a slow path every handshake is like that, so an old stamp must not last.
         acceptor.emptied_at = acceptor.emptied_at + Duration::from_secs(10);
-        assert_eq!([0, 1, 5].map(|resends| acceptor.stamp_after(resends)), [1, 1, 0]);
+        let stamps = [0, 1, 5].map(|resends| acceptor.stamp_after(handshake_time(resends, 50, 25)));
+        assert_eq!(stamps, [1, 1, 0]);
+
+        // A SYN cookie is never sent again. It comes back with a timestamp, or with no sign of its age.
+        let cookies = [(2_000, 1_000), (60_000_000, 30_000_000), (0, 250_000)];
+        let stamps =
+            cookies.map(|(rtt, spread)| acceptor.stamp_after(handshake_time(0, rtt, spread)));
+        assert_eq!(stamps, [1, 0, 0]);
+        Ok(())
+    }
+
+    #[test]
+    fn so_does_one_whose_syn_was_answered_only_once() -> io::Result<()> {
+        let (_, stamp) = accept_late(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            Ok(())
+        })?;
+        assert_eq!(stamp, Some(0));
         Ok(())
     }
 }

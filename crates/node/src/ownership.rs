@@ -5,9 +5,10 @@
 //! back, it would undo the later writes. All that is known is that a request is younger than its
 //! connection. So a connection may not write to a lane that has come back since it was made.
 //!
-//! A lane that is here for the first time is different. Every heir has old connections, and no client had a
-//! map that sent that lane's requests here. Those are refused only if the client has hung up, or if they
-//! may have been meant for an earlier process at this address, whose lanes this one cannot know.
+//! A lane is different if no map can have shown it here before, even in a halt or in a version that this node
+//! has missed. Every heir has old connections, and no client had a reason to send that lane's requests on
+//! them. Those are refused only if the client has hung up, or if they may have been meant for an earlier
+//! process at this address, whose lanes this one cannot know.
 
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ enum Tenure {
         /// An older connection may have been made for a predecessor that had the lane.
         succession: OwnershipStamp,
     },
+    /// Clients have been sent here for it, or may have been.
     Left,
     Returned(OwnershipStamp),
 }
@@ -80,7 +82,8 @@ impl OwnershipLog {
             self.handle_absence();
         }
         let known = self.known.replace(map.version());
-        let has_missed_none = known.is_some_and(|it| map.history.between(it).is_empty());
+        let missed = known.map(|it| map.history.between(it));
+        let has_missed_none = missed.as_ref().is_some_and(Vec::is_empty);
         let stamp = OwnershipStamp(self.latest.0 + 1);
         let has_predecessor = map
             .members
@@ -122,6 +125,12 @@ impl OwnershipLog {
                 None => holder.incarnation != map.history.first(),
             };
             if !has_stayed {
+                // It takes one version to give the lane to this node, and one more to take it away.
+                let unseen =
+                    count_before(missed.as_deref().unwrap_or_default(), holder.incarnation);
+                if unseen > u64::from(holder.node == id) {
+                    record.tenure = Tenure::Left;
+                }
                 record.tenure = if holder.node == id {
                     self.latest = stamp;
                     record.tenure.after_arrival(lane, map, stamp, self.succession)
@@ -129,6 +138,9 @@ impl OwnershipLog {
                     let is_here = map.members[&holder.node].profile.client_address == address;
                     record.tenure.after_move(is_here)
                 };
+            }
+            if shown_at == Some(id) && matches!(record.tenure, Tenure::Never) {
+                record.tenure = Tenure::Left;
             }
         }
         if has_moved {
@@ -170,6 +182,11 @@ impl OwnershipLog {
     }
 }
 
+/// How many of the versions in `runs` are before `version`.
+fn count_before(runs: &[(MapVersion, MapVersion)], version: MapVersion) -> u64 {
+    runs.iter().map(|(first, last)| version.0.min(last.0 + 1).saturating_sub(first.0)).sum()
+}
+
 impl Tenure {
     /// The tenure once this node has become the lane's owner.
     fn after_arrival(
@@ -197,5 +214,60 @@ impl Tenure {
             Self::Never => Self::Never,
             _ => Self::Left,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::StripeId;
+    use testkit::samples::{self, node_id};
+
+    use super::*;
+
+    const LANE: LaneId = LaneId { stripe: StripeId(0), place: 0 };
+    /// It has the lowest id, so lost slots are shown there.
+    const HERE: usize = 4;
+
+    /// Each step is a version of the map: the lane's owner, whether that is away, and whether this node sees it.
+    /// Returns whether it then refuses a write on a connection from before them all.
+    fn refuses_after(steps: &[(usize, bool, bool)]) -> bool {
+        let (mut map, mut log) = (samples::map(9, 1), OwnershipLog::default());
+        map.stripes[0].places[0].as_mut().unwrap().node = node_id(6);
+        let address = samples::member(HERE).profile.client_address;
+        log.handle_map(&map, node_id(HERE), &address, MonoTime(0));
+        let connected = log.latest();
+        for &(owner, is_away, is_seen) in steps {
+            let (version, node) = (MapVersion(map.version().0 + 1), node_id(owner));
+            map.history = map.history.continued(&[], version).unwrap();
+            let state = if is_away { MemberState::Silent } else { MemberState::Up };
+            map.members.get_mut(&node).unwrap().state = state;
+            let stripe = &mut map.stripes[0];
+            (stripe.epoch, stripe.halted) = (version, is_away);
+            if let Some(holder) = stripe.places[0].as_mut().filter(|it| it.node != node) {
+                (holder.node, holder.incarnation, holder.origin) = (node, version, version);
+            }
+            if is_seen {
+                log.handle_map(&map, node_id(HERE), &address, MonoTime(0));
+            }
+        }
+        log.may_be_late(LANE, connected, false)
+    }
+
+    #[test]
+    fn a_lane_is_new_if_no_map_can_have_shown_it_here() {
+        assert!(!refuses_after(&[(7, false, true), (HERE, false, true)]));
+        assert!(!refuses_after(&[(6, false, false), (HERE, false, true)]));
+        assert!(!refuses_after(&[(HERE, false, false), (HERE, false, false), (HERE, false, true)]));
+    }
+
+    #[test]
+    fn a_lane_that_was_shown_here_in_a_halt_is_not_new() {
+        assert!(refuses_after(&[(6, true, true), (6, false, true), (HERE, false, true)]));
+    }
+
+    #[test]
+    fn a_lane_that_may_have_been_here_in_a_map_that_was_missed_is_not_new() {
+        assert!(refuses_after(&[(HERE, false, false), (7, false, true), (HERE, false, true)]));
+        assert!(refuses_after(&[(HERE, false, false), (7, false, false), (HERE, false, true)]));
     }
 }
