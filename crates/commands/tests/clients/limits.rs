@@ -169,6 +169,25 @@ fn a_script_that_fails_on_a_limit_that_redis_has_too_is_rolled_back() {
 }
 
 #[test]
+fn a_script_that_catches_a_limit_and_returns_an_error_is_rolled_back() {
+    let mut clients = TestClients::new();
+    clients.ask("set gold 100");
+    for excess in ["unpack, {}, 1, 9000", "cmsgpack.unpack, string.char(0x91):rep(200) .. '1'"] {
+        let caught = format!("redis.call('decrby', KEYS[1], 10) local _, why = pcall({excess})");
+        let script = format!("{caught} return redis.error_reply('ERR ' .. why)");
+        assert_contains(clients.send(&["eval", &script, "1", "gold"]), "too ");
+        clients.ask("multi; decrby gold 1");
+        clients.send(&["eval", &script, "1", "gold"]);
+        assert!(clients.ask("exec").starts_with("ERR"));
+        assert_eq!(clients.ask("get gold"), "100", "{excess}");
+
+        let script = format!("{caught} return redis.call('incrby', KEYS[1], 11)");
+        assert_eq!(clients.send(&["eval", &script, "1", "gold"]), "101");
+        clients.ask("decr gold");
+    }
+}
+
+#[test]
 fn a_script_that_fails_on_a_limit_of_the_interpreter_is_rolled_back() {
     let mut clients = TestClients::new();
     clients.ask("set gold 100");
