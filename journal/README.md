@@ -208,7 +208,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
 - [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
 - [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
-- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each client's next sweep fails.
+- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each connection's next sweep fails.
 - [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
 - [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
 - [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.

@@ -11,7 +11,7 @@ actions = {
     "fill": lambda: sum(cluster.set(f"key{key}", "v") for key in range(1000)),
     "keys": lambda: len(cluster.keys(target_nodes=RedisCluster.PRIMARIES)),
     "scan": lambda: len(set(cluster.scan_iter(count=1000))),
-    "flush": lambda: cluster.flushall(),
+    "flush": lambda: all(cluster.flushall().values()),
 }
 
 for line in sys.stdin:
