@@ -10,8 +10,6 @@ use cluster::{
 };
 use status::LaneBackupProgress;
 
-use crate::report::client_port;
-
 /// Nodes report about this often. A backup is taken to keep up for that long after a report.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -75,9 +73,9 @@ impl BackupLedger {
         // Holders that are only out of reach may not have heard of a halt, and go on among themselves.
         // A closed port may be a firewall's doing, so only another process on it shows that one has ended.
         let up = map.members.values().filter(|it| it.state == MemberState::Up);
-        let heard_ports: BTreeSet<_> = up.map(|it| client_port(&it.profile)).collect();
+        let heard_ports: BTreeSet<_> = up.map(|it| it.profile.socket()).collect();
         let is_accounted_for = |node| {
-            map.members.get(&node).is_none_or(|it| heard_ports.contains(&client_port(&it.profile)))
+            map.members.get(&node).is_none_or(|it| heard_ports.contains(&it.profile.socket()))
         };
         let stripes = map.stripes_with_ids();
         let stopped = stripes.filter(|(_, it)| it.halted && it.nodes().all(is_accounted_for));

@@ -1,15 +1,22 @@
 //! `stripewell accept-loss`, and the list of a loss, which `restore --lost` shares.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::ErrorKind;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use cluster::SlotRange;
+use cluster::{NodeId, SlotRange};
 use controller::{AdminReply, AdminRequest, LossList};
 use status::{ClusterStatus, format};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
 use crate::controller_client::{ControllerClient, unexpected};
 use crate::{TargetArgs, print_line};
+
+/// A port that has not refused a connection in this time may be a paused machine's.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct AcceptLossArgs {
@@ -40,6 +47,7 @@ pub struct ConsentArgs {
 pub struct Loss {
     list: LossList,
     shown: Option<LossList>,
+    closed_nodes: Vec<NodeId>,
 }
 
 pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
@@ -59,7 +67,11 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
         }
         bail!("nothing was changed: to accept the loss, run it again with --yes {flags}");
     }
-    let list = loss.agree(&args.consent, &status)?;
+    accept(&mut client, loss.agree(&args.consent, &status).await?).await
+}
+
+/// Gives up no more than `list`, and says which slots that has emptied.
+pub async fn accept(client: &mut ControllerClient, list: LossList) -> anyhow::Result<ExitCode> {
     match client.request(AdminRequest::AcceptLoss(list)).await? {
         AdminReply::LossAccepted(slots) if slots.is_empty() => {
             print_line("No slot had to be emptied.")
@@ -75,13 +87,16 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
 impl Loss {
     pub async fn fetch(client: &mut ControllerClient) -> anyhow::Result<Self> {
         match client.request(AdminRequest::ListLoss).await? {
-            AdminReply::LossListed { list, shown } => Ok(Self { list, shown }),
+            AdminReply::LossListed { list, shown, closed_nodes } => {
+                Ok(Self { list, shown: shown.map(|it| *it), closed_nodes })
+            }
             other => Err(unexpected(&other)),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.list.slots.is_empty() && self.list.readable_slots.is_empty()
+        let LossList { slots, saved_slots, readable_slots, .. } = &self.list;
+        slots.is_empty() && saved_slots.is_empty() && readable_slots.is_empty()
     }
 
     pub fn list(&self) -> &LossList {
@@ -90,10 +105,16 @@ impl Loss {
 
     /// Prints the list, and tells the controllers so. Returns the flags that agree to all of it.
     pub async fn show(&self, client: &ControllerClient, status: &ClusterStatus) -> String {
-        let LossList { slots, readable_slots, silent_nodes, .. } = &self.list;
+        let LossList { slots, saved_slots, readable_slots, silent_nodes, .. } = &self.list;
         let mut flags = format!("--list {}", self.id());
         if !slots.is_empty() {
             print_line(format!("This would give up, for good, every key in {}\n", describe(slots)));
+        }
+        if !saved_slots.is_empty() {
+            print_line(format!(
+                "Stand-ins would bring back every key in {}\n",
+                describe(saved_slots)
+            ));
         }
         print_partly_rebuilt(slots, status);
         if !status.doubtful_slots.is_empty() {
@@ -129,21 +150,33 @@ impl Loss {
     }
 
     /// The most that the operator lets a controller give up.
-    pub fn agree(&self, args: &ConsentArgs, status: &ClusterStatus) -> anyhow::Result<LossList> {
+    pub async fn agree(
+        &self,
+        args: &ConsentArgs,
+        status: &ClusterStatus,
+    ) -> anyhow::Result<LossList> {
         ensure!(
             args.list.as_ref().is_none_or(|id| *id == self.id()),
             "nothing was changed, because the loss is no longer as it was listed: list it again"
         );
         ensure!(
-            args.delete_readable_keys || !self.list.slots.is_empty(),
+            args.delete_readable_keys
+                || !self.list.slots.is_empty()
+                || !self.list.saved_slots.is_empty(),
             "nothing was changed, because most keys of the damaged slots can still be read. To give \
              those up too, add --delete-readable-keys"
         );
-        let mut list = match self.shown.as_ref().filter(|_| args.list.is_none()) {
-            Some(shown) => self.list.clone().common(shown),
-            None => self.list.clone(),
-        };
+        let mut list = self.list.clone();
         list.silent_nodes.retain(|_| args.silent_nodes_are_stopped);
+        if args.list.is_none() {
+            let mut closed_nodes = self.closed_nodes.clone();
+            if self.shown.is_none() {
+                // If every member is gone, none is left to try the others' ports for the controller.
+                let untried = list.silent_nodes.iter().filter(|it| !closed_nodes.contains(&it.0));
+                closed_nodes.extend(refusing_nodes(untried.cloned().collect()).await);
+            }
+            list = list.by_default(self.shown.as_ref(), &closed_nodes);
+        }
         print_partly_rebuilt(&list.slots, status);
         if !args.delete_readable_keys && !list.readable_slots.is_empty() {
             let spared = std::mem::take(&mut list.readable_slots);
@@ -161,6 +194,16 @@ impl Loss {
         (self.list.version, &self.list.silent_nodes).hash(&mut hasher);
         format!("{:010x}", hasher.finish() >> 24)
     }
+}
+
+/// The nodes whose addresses refuse a connection. The system still accepts one for a paused process.
+async fn refusing_nodes(nodes: Vec<(NodeId, String)>) -> Vec<NodeId> {
+    let dial = |(node, address): (NodeId, String)| async move {
+        let dialed = tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await;
+        (dialed.ok()?.err()?.kind() == ErrorKind::ConnectionRefused).then_some(node)
+    };
+    let dials: JoinSet<_> = nodes.into_iter().map(dial).collect();
+    dials.join_all().await.into_iter().flatten().collect()
 }
 
 /// An heir still serves the pages that it had rebuilt or written when its stripe halted.
@@ -189,29 +232,50 @@ fn describe(slots: &[SlotRange]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use cluster::NodeId;
-
     use super::*;
 
-    #[test]
-    fn a_command_agrees_to_no_more_than_was_shown() {
+    fn args(list: Option<String>) -> ConsentArgs {
+        ConsentArgs { list, silent_nodes_are_stopped: true, ..Default::default() }
+    }
+
+    fn list(count: usize) -> LossList {
         let map = testkit::samples::map(8, 1);
-        let list = |count: usize| LossList {
+        LossList {
             version: map.version(),
             slots: map.slots[..count].to_vec(),
-            readable_slots: Vec::new(),
             silent_nodes: (0..count as u64).map(|it| (NodeId(it), String::new())).collect(),
-        };
-        let (status, first) = (ClusterStatus::default(), Loss { list: list(1), shown: None });
-        let grown = Loss { list: list(2), shown: Some(list(1)) };
-        let args =
-            |list| ConsentArgs { list, silent_nodes_are_stopped: true, ..Default::default() };
-        assert_eq!(grown.agree(&args(None), &status).unwrap(), list(1));
-        assert_eq!(first.agree(&args(Some(first.id())), &status).unwrap(), list(1));
-        assert!(grown.agree(&args(Some(first.id())), &status).is_err());
+            ..LossList::default()
+        }
+    }
 
-        let version = cluster::MapVersion(map.version().0 + 1);
-        let later = Loss { list: LossList { version, ..list(1) }, shown: None };
-        assert!(later.agree(&args(Some(first.id())), &status).is_err(), "its owners are others");
+    fn loss(list: LossList, shown: Option<LossList>) -> Loss {
+        Loss { list, shown, closed_nodes: Vec::new() }
+    }
+
+    #[tokio::test]
+    async fn a_command_agrees_to_no_more_than_was_shown() {
+        let (status, first) = (ClusterStatus::default(), loss(list(1), None));
+        let grown = loss(list(2), Some(list(1)));
+        assert_eq!(grown.agree(&args(None), &status).await.unwrap(), list(1));
+        assert_eq!(first.agree(&args(Some(first.id())), &status).await.unwrap(), list(1));
+        assert!(grown.agree(&args(Some(first.id())), &status).await.is_err());
+
+        let version = cluster::MapVersion(list(1).version.0 + 1);
+        let later = loss(LossList { version, ..list(1) }, None);
+        let agreed = later.agree(&args(Some(first.id())), &status).await;
+        assert!(agreed.is_err(), "its owners are others");
+    }
+
+    #[tokio::test]
+    async fn with_no_list_the_operators_word_covers_only_nodes_whose_ports_are_closed() {
+        let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let ended = tokio::net::TcpSocket::new_v4().unwrap();
+        ended.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut list = list(3);
+        list.silent_nodes[1].1 = ended.local_addr().unwrap().to_string();
+        list.silent_nodes[2].1 = paused.local_addr().unwrap().to_string();
+        let loss = Loss { closed_nodes: vec![NodeId(0)], ..loss(list.clone(), None) };
+        let agreed = loss.agree(&args(None), &ClusterStatus::default()).await.unwrap();
+        assert_eq!(agreed.silent_nodes, list.silent_nodes[..2]);
     }
 }

@@ -82,6 +82,8 @@ pub struct LossList {
     pub version: MapVersion,
     /// The slots whose nodes are missing, in order.
     pub slots: Vec<SlotRange>,
+    /// The slots that are refused now, but that stand-ins bring back with all their keys.
+    pub saved_slots: Vec<SlotRange>,
     /// The slots that a damaged page keeps from being repaired, though most of their keys can be read.
     pub readable_slots: Vec<SlotRange>,
     /// The nodes that must have stopped, and are not known to have, each with its client address.
@@ -89,8 +91,13 @@ pub struct LossList {
 }
 
 impl LossList {
-    /// What is on both lists.
-    pub fn common(mut self, other: &Self) -> Self {
+    /// What a command that names no list agrees to: what is also on the list that was `shown`. If none was,
+    /// the operator's word covers only the `closed_nodes`.
+    pub fn by_default(mut self, shown: Option<&Self>, closed_nodes: &[NodeId]) -> Self {
+        let Some(other) = shown else {
+            self.silent_nodes.retain(|(node, _)| closed_nodes.contains(node));
+            return self;
+        };
         self.version = self.version.min(other.version);
         self.slots.retain(|it| other.slots.contains(it));
         self.readable_slots.retain(|it| other.readable_slots.contains(it));
@@ -145,9 +152,10 @@ pub enum AdminReply {
     LossListed {
         /// What would be given up now.
         list: LossList,
-        /// The last list that an operator was shown of this loss. If there was none, and nodes have fallen
-        /// silent since the loss began, it is `list` without them.
-        shown: Option<LossList>,
+        /// The last list that an operator was shown of this loss.
+        shown: Option<Box<LossList>>,
+        /// The silent nodes whose ports have been found closed, or taken by another node.
+        closed_nodes: Vec<NodeId>,
     },
     /// The round has begun. It is over when no lane is [pending](status::BackupStatus).
     BackingUp {

@@ -369,7 +369,7 @@ fn the_list_that_was_shown_is_remembered_until_the_loss_is_over() {
     let mut cluster = after_three_failures();
     let list = cluster.list_loss();
     let shown = |cluster: &mut TestCluster| match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { shown, .. } => shown,
+        AdminReply::LossListed { shown, .. } => shown.map(|it| *it),
         other => panic!("{other:?}"),
     };
     cluster.admin_request(AdminRequest::NoteShownLoss(list.clone()));
@@ -407,8 +407,9 @@ fn a_request_whose_swap_has_landed_unconfirmed_gets_the_reply_of_that_swap() {
 /// The most that a command which names no list may agree to.
 fn default_consent(cluster: &mut TestCluster) -> LossList {
     match cluster.admin_request(AdminRequest::ListLoss) {
-        AdminReply::LossListed { list, shown: Some(shown) } => list.common(&shown),
-        AdminReply::LossListed { list, shown: None } => list,
+        AdminReply::LossListed { list, shown, closed_nodes } => {
+            list.by_default(shown.as_deref(), &closed_nodes)
+        }
         other => panic!("{other:?}"),
     }
 }
@@ -420,16 +421,17 @@ fn a_node_that_fell_silent_during_a_loss_is_not_vouched_for_until_a_list_has_nam
         cluster.set(0..3, Paused);
         cluster.run(ms(5000));
         let first = cluster.list_loss();
+        assert_eq!(default_consent(&mut cluster).silent_nodes, []);
+        cluster.admin_request(AdminRequest::NoteShownLoss(first.clone()));
         assert_eq!(default_consent(&mut cluster), first);
         if restarts_controller {
-            cluster.admin_request(AdminRequest::NoteShownLoss(first));
             cluster.restart_controllers();
             cluster.run(ms(2000));
         }
         cluster.set([3], Paused);
         cluster.run(ms(5000));
         let list = default_consent(&mut cluster);
-        assert_refused(&mut cluster, &list, "nothing shows that these nodes have stopped: n3:7000");
+        assert_refused(&mut cluster, &list, "n3:7000. If they are only paused");
 
         let list = cluster.list_loss();
         cluster.admin_request(AdminRequest::NoteShownLoss(list.clone()));
@@ -483,35 +485,47 @@ fn a_node_that_paused_as_the_others_died_is_not_given_up_unlisted() {
 
 /// The others have lost their power, so no connection was closed.
 #[test]
-#[should_panic(expected = "the paused node is given up")]
-fn known_bug_a_paused_node_that_was_never_listed_is_given_up_on_the_operators_word() {
+fn a_node_that_paused_as_the_others_fell_silent_is_not_given_up_unlisted() {
     accept_unlisted_loss_beside_a_paused_node(Paused, 0);
+}
+
+#[test]
+fn a_paused_node_that_a_new_controller_has_never_heard_is_not_given_up_unlisted() {
+    let mut cluster = TestCluster::of(9);
+    cluster.set(0..3, Killed);
+    cluster.set([3], Paused);
+    cluster.restart_controllers();
+    cluster.run(ms(5000));
+    let list = default_consent(&mut cluster);
+    assert_refused(&mut cluster, &list, "nothing shows that these nodes have stopped: n3:7000");
 }
 
 /// Three machines are frozen or cut off, and three others are given their names and addresses.
 #[test]
-#[should_panic(expected = "living nodes are given up on nobody's word")]
-fn known_bug_a_twin_on_another_machine_counts_as_proof_that_a_node_has_ended() {
+fn a_twin_on_another_machine_is_no_proof_that_a_node_has_ended() {
     let mut cluster = TestCluster::of(9);
     cluster.set(0..3, Paused);
     cluster.run(ms(5000));
-    (0..3).for_each(|node| cluster.start(cluster.nodes[node].profile.clone()));
+    for node in 0..3 {
+        cluster.start(NodeProfile { socket_id: 1, ..cluster.nodes[node].profile.clone() });
+    }
     cluster.run(ms(5000));
     let list = LossList { silent_nodes: Vec::new(), ..cluster.list_loss() };
     let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
     assert!(matches!(reply, AdminReply::Refused(_)), "living nodes are given up on nobody's word");
+    assert!(matches!(cluster.accept_loss(), AdminReply::LossAccepted(it) if !it.is_empty()));
 }
 
 #[test]
-#[should_panic(expected = "slots are listed that lose nothing")]
-fn known_bug_a_loss_that_finished_stand_ins_avert_is_listed_all_the_same() {
+fn a_loss_that_finished_stand_ins_avert_is_not_listed() {
     let mut cluster = TestCluster::of(6);
     cluster.set([0], Killed);
     cluster.run(ms(5000));
     cluster.set(1..3, Killed);
     cluster.run(ms(5000));
-    let listed = cluster.list_loss().slots;
+    let LossList { slots: listed, saved_slots, .. } = cluster.list_loss();
     let AdminReply::LossAccepted(emptied) = cluster.accept_loss() else { panic!("it is refused") };
     assert!(emptied.iter().all(|it| listed.contains(it)));
     assert!(listed == emptied, "slots are listed that lose nothing");
+    assert!(!saved_slots.is_empty(), "the command would find nothing to do");
 }
