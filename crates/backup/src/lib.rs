@@ -14,7 +14,7 @@
 //! 1. `task`: what a node asks of the store.
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
-//! 4. `moments`, `segment_index`, `object`, `names` and `error`: the format.
+//! 4. `marks`, `moments`, `segment_index`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
 mod builder;
@@ -24,6 +24,7 @@ mod error;
 mod forgeries;
 mod import;
 mod load;
+mod marks;
 mod moments;
 mod names;
 mod object;
@@ -40,6 +41,7 @@ pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, clusters};
 pub use error::{BackupError, ObjectFlaw, SlotsError};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};
+pub use marks::Mark;
 pub use moments::{KeptMoments, POINTS_PER_RETENTION, Retention};
 pub use names::{CheckpointName, CheckpointRank, LogName, SegmentName, SlotSpan};
 pub use object::{ChainEntry, Manifest, NewObject};
@@ -47,5 +49,5 @@ pub use plan::{BackupSurvey, RestorePlan};
 pub use retention::ClusterPruning;
 pub use spare_buffer::SpareBuffer;
 pub use store::{MemoryStore, ObjectInfo, ObjectRead, ObjectStore, StoreError};
-pub use task::{StoreOutcome, StoreRequest, StoreTask};
+pub use task::{StoreOutcome, StoreRequest, StoreSurvey, StoreTask, SurveyFindings};
 pub use verify::{VerifiedLanes, VerifyStep, verify_steps};

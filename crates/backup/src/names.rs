@@ -5,6 +5,7 @@
 //! CLUSTER/pages/CHECKPOINT/NUMBER      a part of that checkpoint's pages
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
 //! CLUSTER/moments/FROM-POINT-POINT     nothing, but its name says which moments are kept
+//! CLUSTER/marks/NUMBER-ROUND-LOG       nothing, but it shows that its node still writes here
 //!
 //! CHECKPOINT = FIRST_SLOT-LAST_SLOT-RANK-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
 //! RANK       = GENERATION-INCARNATION-NUMBER
@@ -225,6 +226,10 @@ pub(crate) fn pages_folder(cluster: ClusterId) -> String {
 
 pub(crate) fn logs_folder(cluster: ClusterId) -> String {
     format!("{cluster}/logs")
+}
+
+pub(crate) fn marks_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/marks")
 }
 
 pub(crate) fn moments_folder(cluster: ClusterId) -> String {

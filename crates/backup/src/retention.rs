@@ -15,7 +15,7 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use crate::catalog::{self, Catalog};
 use crate::reader::BackupReader;
 use crate::{
-    BackupError, CheckpointName, KeptMoments, LogName, ObjectFlaw, ObjectStore, Retention,
+    BackupError, CheckpointName, KeptMoments, LogName, Mark, ObjectFlaw, ObjectStore, Retention,
     SegmentName, names,
 };
 
@@ -69,6 +69,7 @@ pub(crate) fn prune_cluster(
         store.delete(parts.into_iter().map(|part| part.name).collect())?;
         store.delete_unfinished(&name.parts_folder(cluster))?;
     }
+    Mark::sweep(store, cluster, |it| !members.contains(&it.log.node))?;
     let mut departed = catalog::logs(store, cluster)?;
     departed.retain(|log| !members.contains(&log.node));
     // One damaged log must not keep the others from being pruned.

@@ -1,12 +1,14 @@
 //! What a node asks of the store. Its driver runs each task where it may block, and reports back.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use cluster::ClusterId;
+use cluster::{ClusterId, NodeId};
 use keyspace::Superblock;
 
 use crate::{
-    BackupError, CatalogSummary, ClusterPruning, LaneLoader, LoadedLane, LogName, NewObject,
+    BackupError, CatalogSummary, ClusterPruning, LaneLoader, LoadedLane, LogName, Mark, NewObject,
     ObjectStore, StoreError, retention,
 };
 
@@ -28,8 +30,8 @@ pub enum StoreTask {
     Put(NewObject),
     /// Asks whether the objects with these names still exist.
     Check(Vec<String>),
-    /// Does the same, and then lists the cluster's checkpoints.
-    Survey(Vec<String>, ClusterId),
+    /// Finds out whether the store still has the node's objects, and what the others have put there.
+    Survey(StoreSurvey),
     /// Removes what has passed the retention.
     Prune {
         /// The cluster.
@@ -52,6 +54,34 @@ pub enum StoreTask {
     },
 }
 
+/// What a [`StoreTask::Survey`] looks for.
+#[derive(Clone)]
+pub struct StoreSurvey {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The node's mark.
+    pub mark: Mark,
+    /// Whether that has yet to be stored.
+    pub is_mark_new: bool,
+    /// The names of some objects of one checkpoint.
+    pub objects: Vec<String>,
+    /// The numbers of some segments that the node has stored.
+    pub segments: Range<u64>,
+}
+
+/// What a [`StoreSurvey`] has found.
+#[derive(Debug)]
+pub struct SurveyFindings {
+    /// Each node's latest mark.
+    pub marks: BTreeMap<NodeId, Mark>,
+    /// Whether one of the objects does not exist.
+    pub lacks_object: bool,
+    /// The last of the segments that does not exist.
+    pub missing_segment: Option<u64>,
+    /// The cluster's checkpoints.
+    pub catalog: CatalogSummary,
+}
+
 /// What came of a [`StoreTask`].
 #[derive(Debug)]
 pub enum StoreOutcome {
@@ -59,13 +89,8 @@ pub enum StoreOutcome {
     Done,
     /// An object that was checked does not exist.
     Missing,
-    /// The checkpoints have been listed.
-    Surveyed {
-        /// Whether one of the objects does not exist.
-        is_missing: bool,
-        /// What the listing showed.
-        catalog: CatalogSummary,
-    },
+    /// The store has been surveyed.
+    Surveyed(SurveyFindings),
     /// The lane has been built.
     Loaded(LoadedLane),
     /// The task failed for this reason. It may have been done all the same, or in part.
@@ -85,11 +110,7 @@ impl StoreTask {
             Self::Put(object) => store.put(object.name(), object.encode())?,
             Self::Check(names) if lacks_any(store, names)? => return Ok(StoreOutcome::Missing),
             Self::Check(_) => {}
-            Self::Survey(names, cluster) => {
-                let is_missing = lacks_any(store, names)?;
-                let catalog = CatalogSummary::read(store, *cluster)?;
-                return Ok(StoreOutcome::Surveyed { is_missing, catalog });
-            }
+            Self::Survey(survey) => return Ok(StoreOutcome::Surveyed(survey.run(store)?)),
             Self::Prune { cluster, log, whole_cluster } => {
                 let prune_cluster = |it| retention::prune_cluster(store, *cluster, it);
                 let pruned: Result<(), BackupError> =
@@ -102,6 +123,29 @@ impl StoreTask {
             }
         }
         Ok(StoreOutcome::Done)
+    }
+}
+
+impl StoreSurvey {
+    /// The marks come first. If the right store is put back meanwhile, they must not vouch for objects
+    /// that were found in the wrong one.
+    fn run(&self, store: &dyn ObjectStore) -> Result<SurveyFindings, StoreError> {
+        let Self { cluster, mark, .. } = *self;
+        if self.is_mark_new {
+            store.put(&mark.name(cluster), Vec::new())?;
+        }
+        let is_obsolete = |it: &Mark| {
+            it.log.node == mark.log.node && (it.log != mark.log || it.number < mark.number)
+        };
+        let marks = Mark::sweep(store, cluster, is_obsolete)?;
+        let lacks_object = lacks_any(store, &self.objects)?;
+        let first = mark.log.segment_prefix(cluster, self.segments.start);
+        let listed = store.list(&[(mark.log.folder(cluster), first)])?.concat();
+        let found =
+            BTreeSet::from_iter(mark.log.segments_among(&listed).iter().map(|it| it.0.number));
+        let missing_segment = self.segments.clone().rfind(|it| !found.contains(it));
+        let catalog = CatalogSummary::read(store, cluster)?;
+        Ok(SurveyFindings { marks, lacks_object, missing_segment, catalog })
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, LaneId, MapVersion, SlotRange};
+use crate::{ClusterId, LaneId, MapVersion, NodeId, SlotRange};
 
 /// Where a cluster is backed up to. Credentials are never in the map: each node has its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +189,8 @@ pub struct BackupStats {
     pub lanes: Vec<LaneBackupStats>,
     /// The lanes of which earlier reports are no longer true, because objects have vanished or been outranked.
     pub void_lanes: Vec<LaneId>,
+    /// The owners of which this node sees no new object, though it sees those of most.
+    pub unseen_owners: Vec<NodeId>,
     /// The size of the lanes that have yet to get their first checkpoint from this node.
     pub pending_bytes: u64,
     /// The size of the objects that the node has stored.

@@ -53,6 +53,8 @@ pub(crate) struct BackupLedger {
     lanes: BTreeMap<LaneId, LaneRecord>,
     /// When some lanes that have no record were found not to be in the backup after all.
     voided_at: BTreeMap<LaneId, MonoTime>,
+    /// Each node's [`BackupStats::unseen_owners`], if it has any.
+    unseen_by: BTreeMap<NodeId, Vec<NodeId>>,
     /// Since when some stripes are known to have saved no write.
     stopped_at: BTreeMap<StripeId, MonoTime>,
 }
@@ -70,6 +72,8 @@ impl BackupLedger {
         if began != self.backup.map(|(began, _)| began) {
             *self = Self { backup: began.map(|began| (began, now)), ..Self::default() };
         }
+        self.unseen_by
+            .retain(|node, _| map.members.get(node).is_some_and(|it| it.state == MemberState::Up));
         // Holders that are only out of reach may not have heard of a halt, and go on among themselves.
         // A closed port may be a firewall's doing, so only another process on it shows that one has ended.
         let up = map.members.values().filter(|it| it.state == MemberState::Up);
@@ -89,12 +93,21 @@ impl BackupLedger {
             return;
         }
         let is_owned = |lane: LaneId| map.holder(lane).is_some_and(|it| it.node == node);
-        for &lane in stats.void_lanes.iter().filter(|&&lane| is_owned(lane)) {
+        match stats.unseen_owners.is_empty() {
+            true => self.unseen_by.remove(&node),
+            false => self.unseen_by.insert(node, stats.unseen_owners.clone()),
+        };
+        // What a node stores is of no use if the others cannot see it.
+        let is_unseen = self.unseen_by.values().any(|it| it.contains(&node));
+        let (false_reports, reports) =
+            stats.lanes.split_at(if is_unseen { stats.lanes.len() } else { 0 });
+        let void = stats.void_lanes.iter().copied().chain(false_reports.iter().map(|it| it.lane));
+        for lane in void.filter(|&lane| is_owned(lane)) {
             if self.lanes.remove(&lane).is_some() {
                 self.voided_at.insert(lane, now);
             }
         }
-        for report in stats.lanes.iter().filter(|it| is_owned(it.lane)) {
+        for report in reports.iter().filter(|it| is_owned(it.lane)) {
             let former = self.lanes.get(&report.lane);
             let record = LaneRecord {
                 lag: Duration::from_millis(report.lag_ms),

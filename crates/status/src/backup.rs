@@ -1,5 +1,6 @@
 //! How far the backup is behind, and how far a restore has got.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{
@@ -12,6 +13,8 @@ use crate::{ClusterStatus, NodeStatus, format};
 /// A backup that is further behind than this gets a warning. It is under 2 s in calm, and a new owner
 /// takes some seconds to copy its lanes.
 const WARNING_LAG: Duration = Duration::from_secs(10);
+const UNSEEN_ERROR: &str = "other nodes see none of its new objects: check that it is mounted, and \
+    is the same on every node";
 
 /// What a controller knows of one lane's backup.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +95,15 @@ impl BackupStatus {
         let sum = |figure: fn(&BackupStats) -> u64| {
             reports.iter().map(|(_, it)| figure(it)).fold(0, u64::saturating_add)
         };
-        let errors = || reports.iter().filter_map(|(node, it)| Some((node, it.error.as_ref()?)));
+        let unseen = reports.iter().flat_map(|(_, it)| &it.unseen_owners);
+        let unseen =
+            BTreeSet::from_iter(BTreeSet::from_iter(unseen).iter().map(ToString::to_string));
+        let errors = || {
+            reports.iter().filter_map(|(node, it)| {
+                let unseen_error = unseen.contains(&node.id).then_some(UNSEEN_ERROR);
+                Some((node, it.error.as_deref().or(unseen_error)?))
+            })
+        };
         let lanes = || map.slots.iter().map(|range| progress(range.lane));
         let lost = status.lost_slots.iter().map(|range| progress(range.lane)?.unstored_writes);
         let millis = |span: Duration| span.as_millis() as u64;

@@ -19,10 +19,15 @@ use crate::world::World;
 
 /// A cluster with true clocks and two data lanes, all of which is in its backup.
 fn backed_up_cluster(nodes: usize) -> World {
+    backed_up_cluster_of(nodes, 2)
+}
+
+fn backed_up_cluster_of(nodes: usize, k: u8) -> World {
     let profile =
         BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
     let mut world = cluster(nodes, |it| {
         (it.backup, it.skew, it.drift, it.controllers) = (Some(profile), millis(0), false, 1);
+        it.layout.code.k = k;
     });
     world.finish_backup_round().unwrap();
     world
@@ -214,19 +219,78 @@ fn known_bug_clocks_that_are_mostly_wrong_for_over_a_minute_misdate_the_backup()
     world.assert_backup_has("last", until_us);
 }
 
-#[test]
-#[should_panic(expected = "the backup has another value")]
-fn known_bug_a_store_that_is_swapped_for_a_copy_under_one_node_is_not_noticed() {
-    let mut world = backed_up_cluster(6);
+/// A cluster of so many data lanes, in which the key's owner has just been given a copy of the store.
+fn cluster_with_a_swapped_store(k: u8) -> World {
+    let mut world = backed_up_cluster_of(6, k);
     world.backup_checked_at = TrueTime::MAX;
     world.set("old");
     world.finish_backup_round().unwrap();
     let ActorId::Node(owner) = world.key_owner() else { unreachable!() };
     world.backup_store.unmounted = Some((owner, world.backup_store.objects.clone()));
     world.set("new");
-    world.wait(6000);
-    let until_us = world.quiet_moment_us();
-    world.assert_backup_has("new", until_us);
+    world
+}
+
+impl World {
+    fn assert_backup_is_in_doubt(&mut self) {
+        let status = self.backup_status();
+        assert!(status.uncopied_lanes > 0, "{status:?}");
+        assert!(status.error.unwrap().contains("check that it is mounted"));
+        assert!(self.finish_backup_round().is_err());
+    }
+
+    fn assert_backup_recovers(&mut self) {
+        self.backup_store.unmounted = None;
+        self.finish_backup_round().unwrap();
+        let until_us = self.quiet_moment_us();
+        self.assert_backup_has("new", until_us);
+        let status = self.backup_status();
+        assert_eq!((status.uncopied_lanes, status.error), (0, None));
+    }
+}
+
+#[test]
+fn a_store_that_is_swapped_for_a_copy_under_one_node_is_noticed() {
+    for k in [2, 4] {
+        let mut world = cluster_with_a_swapped_store(k);
+        world.wait(6000);
+        world.assert_backup_is_in_doubt();
+        world.assert_backup_recovers();
+    }
+}
+
+#[test]
+fn no_round_ends_in_a_store_that_has_just_been_swapped_for_a_copy() {
+    assert!(cluster_with_a_swapped_store(4).finish_backup_round().is_err());
+}
+
+#[test]
+fn a_copy_that_is_kept_up_to_date_from_the_store_is_noticed_by_the_other_nodes() {
+    let mut world = cluster_with_a_swapped_store(4);
+    for _ in 0..60 {
+        world.wait(100);
+        let (_, copy) = world.backup_store.unmounted.as_ref().unwrap();
+        copy.objects.borrow_mut().extend(world.backup_store.objects.objects.borrow().clone());
+    }
+    world.assert_backup_is_in_doubt();
+}
+
+#[test]
+fn segments_that_went_to_a_copy_for_a_moment_are_missed() {
+    let mut world = cluster_with_a_swapped_store(4);
+    world.wait(500);
+    world.assert_backup_recovers();
+}
+
+#[test]
+fn a_store_that_is_set_back_under_every_node_is_filled_again() {
+    let mut world = backed_up_cluster(4);
+    world.backup_checked_at = TrueTime::MAX;
+    let copy = world.backup_store.objects.clone();
+    world.set("new");
+    world.wait(3000);
+    world.backup_store.objects = copy;
+    world.assert_backup_recovers();
 }
 
 #[test]

@@ -533,10 +533,10 @@ fn no_flaw_in_any_one_object_goes_unnoticed_and_changes_a_key() {
     let mut noticed = BTreeSet::new();
     for ((name, bytes), other) in objects.iter().zip(objects.values().cycle().skip(1)) {
         let flip = |at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat().into();
-        let size = bytes.len();
-        let flawed =
-            [bytes.slice(..0), bytes.slice(..size - 1), flip(33), flip(size - 1), other.clone()];
-        for flawed in flawed.into_iter().map(Some).chain([None]) {
+        // Some objects are only a name.
+        let last = bytes.len().checked_sub(1);
+        let spoilt = last.map(|last| [bytes.slice(..0), bytes.slice(..last), flip(33), flip(last)]);
+        for flawed in spoilt.into_iter().flatten().chain([other.clone()]).map(Some).chain([None]) {
             let store = sound.clone();
             store.objects.borrow_mut().remove(name);
             store.objects.borrow_mut().extend(flawed.map(|it| (name.clone(), it)));

@@ -1,22 +1,24 @@
 //! Checks that a restore would take what this node has stored. A store confirms an object as readily if
 //! it is of no use, so no lane counts as backed up before a listing has shown three things:
 //!
-//! - **The store has not been emptied.** The node's checkpoints are looked for in turn.
+//! - **The store has not been emptied.** The node's checkpoints are looked for in turn, and all its new segments.
 //! - **No other checkpoint of the lane's slots ranks higher.** One may, if it is from a timeline that the
 //!   cluster has forgotten, or from a recovery that was tried on a copy of the map.
 //! - **It is the store that most owners write to**, and not the empty place where that should be mounted.
-//!   Two stores cannot both have a majority.
+//!   Two stores cannot both have a majority. A copy has all the old objects, so `marks` looks for new ones.
 //!
-//! The listing is repeated every few seconds, and before each of the operator's rounds.
+//! The listing is repeated every few seconds, and before each of the operator's rounds, until it shows
+//! that every owner has written there since the round began.
 
 use std::collections::BTreeSet;
 
-use backup::{CatalogSummary, CheckpointName, StoreTask};
+use backup::{CatalogSummary, CheckpointName, StoreSurvey, StoreTask, SurveyFindings};
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use probes::{RarePath, reach};
 
 use super::BackupContext;
 use super::checkpoints::CheckpointWriter;
+use super::marks::MarkWatcher;
 use super::requests::RequestPurpose;
 use crate::lanes::chain::RankStanding;
 use crate::lanes::data::DataLane;
@@ -29,10 +31,12 @@ const INTERVALS_PER_SURVEY: u32 = 5;
 const URGENT_SURVEYS_PER_INTERVAL: u32 = 10;
 /// A bucket lists this many objects in one request. A longer listing is made less often.
 const OBJECTS_PER_REQUEST: usize = 1000;
+/// Surveys are urgent for at most this many intervals, since what they wait for may never come.
+const URGENT_INTERVALS: u32 = 2 * INTERVALS_PER_SURVEY;
 /// A rival is reported for this many intervals after it was last seen.
 const RIVAL_INTERVALS: u32 = 3 * INTERVALS_PER_SURVEY;
 
-const UNSHARED_ERROR: &str = "it lacks the objects of most other nodes: check that it is mounted, \
+const UNSHARED_ERROR: &str = "it lacks the new objects of most other nodes: check that it is mounted, \
     and is the same on every node";
 const RIVAL_ERROR: &str = "another cluster with the same id has written there, so lanes are being \
     copied again: stop any that runs on a copy of this one's map";
@@ -43,6 +47,13 @@ pub struct StoreSurveyor {
     /// The nodes that own data lanes.
     owners: BTreeSet<NodeId>,
     sharing: Sharing,
+    marks: MarkWatcher,
+    /// The latest round, and when this node learnt of it.
+    latest_round: (u64, MonoTime),
+    /// The segments below this number have been looked for.
+    sought_segments: u64,
+    /// The last segment that was not found. It may have been pruned.
+    missing_segment: Option<u64>,
     surveys: usize,
     surveyed_at: MonoTime,
     /// How many requests the last listing took.
@@ -64,9 +75,13 @@ enum Sharing {
 }
 
 impl StoreSurveyor {
-    pub fn new(round: u64, now: MonoTime) -> Self {
+    pub fn new(now: MonoTime) -> Self {
         Self {
-            round,
+            round: 0,
+            marks: MarkWatcher::default(),
+            latest_round: (0, now),
+            sought_segments: 0,
+            missing_segment: None,
             owners: BTreeSet::new(),
             sharing: Sharing::Unknown,
             surveys: 0,
@@ -79,25 +94,37 @@ impl StoreSurveyor {
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         self.owners = map.slots.iter().map(|range| map.owner(range.lane).node).collect();
+        self.marks.follow_map(map);
     }
 
     pub fn is_shared(&self) -> bool {
-        self.sharing == Sharing::Shared
+        self.sharing == Sharing::Shared && !self.is_cut_off()
+    }
+
+    /// Whether most owners have stopped writing to this node's store, which makes its earlier reports void.
+    pub fn is_cut_off(&self) -> bool {
+        self.marks.are_most_unseen()
+    }
+
+    /// The owners that no longer write to the store that most do.
+    pub fn unseen_owners(&self) -> Vec<NodeId> {
+        let is_shared = self.is_shared();
+        self.marks.unseen_owners().filter(|_| is_shared).collect()
     }
 
     pub fn error(&self, table: &LaneTable, now: MonoTime) -> Option<&'static str> {
         let is_recent = |at| now - at < table.limits.backup_interval * RIVAL_INTERVALS;
         let rival = self.rival_seen_at.is_some_and(is_recent).then_some(RIVAL_ERROR);
-        self.is_long_unshared(table, now).then_some(UNSHARED_ERROR).or(rival)
+        (self.is_long_unshared(table, now) || self.is_cut_off()).then_some(UNSHARED_ERROR).or(rival)
     }
 
     fn is_long_unshared(&self, table: &LaneTable, now: MonoTime) -> bool {
-        let patience = table.limits.backup_interval * 2 * INTERVALS_PER_SURVEY;
+        let patience = table.limits.backup_interval * URGENT_INTERVALS;
         matches!(self.sharing, Sharing::Awaited(since) if now - since > patience)
     }
 
     /// Begins a survey if one is due. Before a round, it looks for the checkpoint that was confirmed first.
-    pub fn run(&mut self, context: &mut BackupContext<'_>) {
+    pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_>) {
         let (table, now) = (&mut *context.table, context.now.instant);
         self.confirm_displacements(table, now);
         let lanes = || table.data_lanes().map(|(_, data)| &data.backup);
@@ -105,17 +132,18 @@ impl StoreSurveyor {
             self.sharing = Sharing::Awaited(now);
         }
         let is_awaited = matches!(self.sharing, Sharing::Awaited(_));
+        let (round, interval) = (context.target.settings.round, table.limits.backup_interval);
+        if round != self.latest_round.0 {
+            self.latest_round = (round, now);
+        }
         let is_urgent = is_awaited && !self.is_long_unshared(table, now)
+            || round > self.round && now - self.latest_round.1 < interval * URGENT_INTERVALS
             || lanes().any(|it| it.leased.is_some() && it.standing == RankStanding::Unknown);
-        let interval = table.limits.backup_interval;
-        let gap = match is_urgent {
-            true => interval * self.requests / URGENT_SURVEYS_PER_INTERVAL,
-            false => interval * self.requests.max(INTERVALS_PER_SURVEY),
-        };
-        let round = context.target.settings.round;
-        if now - self.surveyed_at < gap && round <= self.round
-            || context.requests.count(|it| matches!(it, RequestPurpose::Survey(..))) > 0
-        {
+        let period = interval * self.requests.max(INTERVALS_PER_SURVEY);
+        let is_due = self.marks.is_due(round, period, now)
+            || is_urgent
+                && now - self.surveyed_at >= interval * self.requests / URGENT_SURVEYS_PER_INTERVAL;
+        if !is_due || context.requests.count(|it| matches!(it, RequestPurpose::Survey(..))) > 0 {
             return;
         }
         if lanes().all(|it| it.leased.is_none()) {
@@ -135,35 +163,48 @@ impl StoreSurveyor {
         let objects =
             sought.map(|it| it.name.objects(cluster, it.taken_at_us, it.first_closed_at_us, 1));
         let purpose = RequestPurpose::Survey(sought.map(|it| it.name), round);
-        context.send(purpose, StoreTask::Survey(objects.unwrap_or_default(), cluster));
+        let (mark, is_mark_new) = self.marks.renew(context.target.log, round, period, now);
+        // The last that was found is sought again, since a store that is set back loses its latest first.
+        let first = std::mem::replace(&mut self.sought_segments, stored_segments).saturating_sub(1);
+        let (objects, segments) = (objects.unwrap_or_default(), first..stored_segments);
+        let survey = StoreSurvey { cluster, mark, is_mark_new, objects, segments };
+        context.send(purpose, StoreTask::Survey(survey));
     }
 
-    /// Acts on a survey that began in `round`, and did not find the `missing` checkpoint. Returns whether
+    /// Acts on a survey that began in `round`, and looked for the `sought` checkpoint. Returns whether
     /// the lanes need a new moment: every lease that is asked for from now on is later than the listing.
     pub fn handle_survey(
         &mut self,
-        catalog: &CatalogSummary,
-        missing: Option<CheckpointName>,
+        SurveyFindings { marks, lacks_object, missing_segment, catalog }: &SurveyFindings,
+        sought: Option<CheckpointName>,
         round: u64,
         checkpoints: &CheckpointWriter,
         context: &mut BackupContext<'_>,
     ) -> bool {
-        self.requests = (catalog.checkpoints / OBJECTS_PER_REQUEST) as u32 + 1;
+        self.requests = (catalog.checkpoints.max(marks.len()) / OBJECTS_PER_REQUEST) as u32 + 1;
+        self.marks.record(marks);
+        self.missing_segment = self.missing_segment.max(*missing_segment);
         if 2 * self.owners.intersection(&catalog.writers).count() > self.owners.len() {
             self.sharing = Sharing::Shared;
         }
         let is_any_outranked = self.compare_ranks(catalog, context);
-        if let Some(name) = missing {
-            let counts_on_it = |(lane, data): (LaneId, &DataLane)| {
-                data.backup.checkpoint().is_some_and(|it| it.name == name)
-                    && !checkpoints.has_sent_manifest(lane)
-            };
+        let missing = sought.filter(|_| *lacks_object);
+        let lacks_something = |(_, data): &(LaneId, &DataLane)| {
+            let Some(name) = data.backup.checkpoint().map(|it| it.name) else { return false };
+            let has_gap = self.missing_segment >= Some(name.first_segment);
+            missing == Some(name) || has_gap && data.owner.is_serving()
+        };
+        let lacking =
+            Vec::from_iter(context.table.data_lanes().filter(lacks_something).map(|it| it.0));
+        if lacking.iter().any(|&lane| !checkpoints.has_sent_manifest(lane)) {
+            self.start_afresh(context.table);
+        } else if missing.is_some() || !lacking.is_empty() {
             // One that has been superseded may have been pruned, even before its successor is
             // confirmed. That says nothing of the others, so the round waits for another survey.
-            if !context.table.data_lanes().any(counts_on_it) {
-                return is_any_outranked;
-            }
-            self.start_afresh(context.table);
+            return is_any_outranked;
+        }
+        if !self.marks.have_all_reached(round) {
+            return is_any_outranked;
         }
         let is_new_round = round > self.round;
         self.round = self.round.max(round);
