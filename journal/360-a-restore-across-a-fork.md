@@ -10,6 +10,9 @@ its owner opens it as it is, unless it is half written. So it treats the lanes t
 
 **Cost.** One more field in the map's job.
 
+**Afterwards.** That opened, empty, the lanes that `restore --lost` had given up on the other side. They are now loaded if both jobs have one source, and otherwise wait for the operator:
+`a_lost_lane_that_one_side_of_a_fork_is_restoring_is_not_opened_empty_by_the_others_job`.
+
 **Left.** A new `--replace` still overwrites what the other side has written, as it was asked to. So does a second run, if the store has lost the start of the first and the first has ended on the other side: no map knows of it.
 
 **Tests.** `a_restore_that_is_run_again_on_one_side_of_a_fork_loads_no_lane_that_the_other_has_opened`, `a_restore_that_each_side_of_a_fork_has_begun_loads_no_lane_twice`,

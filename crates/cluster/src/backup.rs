@@ -69,6 +69,7 @@ pub struct RestoreJob {
     /// The closed lanes that have lost an owner.
     pub orphaned: LaneSet,
     /// The closed lanes that have lost two. Their source may be what kills them, so no third loads it.
+    /// Lanes that the other side of a fork meant to fill from another source wait here too.
     pub suspended: LaneSet,
 }
 

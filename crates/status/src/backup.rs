@@ -187,7 +187,9 @@ impl RestoreStatus {
         };
         let suspension = |range| {
             let slots = format::slots(&[range], 1);
-            format!("slots {slots}: two nodes in turn have failed while restoring them")
+            format!(
+                "slots {slots}: two nodes in turn have failed while restoring them, or two restores have met"
+            )
         };
         let suspended = slots_of(&job.suspended.intersection(&job.closed));
         let suspensions: Vec<_> = suspended.into_iter().map(suspension).collect();

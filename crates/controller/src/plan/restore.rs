@@ -149,13 +149,11 @@ fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob
     if !job.is_loading() {
         return job;
     }
+    let mut sources = job.source.iter().zip(rival.and_then(|it| it.source.as_ref()));
+    let has_same_keys = sources.any(|(a, b)| a.has_same_keys(b));
     // If a store has lost the very start of a restore, a second run cannot tell that it is one.
-    let twin = rival.filter(|it| {
-        let mut sources = job.source.iter().zip(&it.source);
-        job.is_of_all_lanes
-            && !own.history.includes(it.began)
-            && sources.any(|(a, b)| a.has_same_keys(b))
-    });
+    let twin =
+        rival.filter(|it| job.is_of_all_lanes && has_same_keys && !own.history.includes(it.began));
     let is_opened = |&lane: &LaneId| {
         let is_closed = rival.is_some_and(|it| it.closed.contains(lane));
         other.history.includes(job.closed_at(lane)) && !is_closed
@@ -166,12 +164,27 @@ fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob
     let begun = rival.filter(|it| it.is_loading()).into_iter().flat_map(|rival| {
         rival.closed.iter().filter(|&lane| !own.history.includes(rival.closed_at(lane)))
     });
-    let begun = LaneSet::from_iter(begun).difference(&job.closed);
+    let begun = LaneSet::from_iter(begun);
+    // A lane that `--lost` has begun again has no keys to keep, and must not be served empty.
+    let is_emptied = |&lane: &LaneId| {
+        let origin = other.owner(lane).origin;
+        rival.is_some_and(|it| {
+            it.source.is_some()
+                && !it.cancelled.contains(lane)
+                && !own.history.includes(origin)
+                && (!it.is_of_all_lanes || origin == it.closed_at(lane))
+        })
+    };
+    let emptied: LaneSet = begun.iter().filter(is_emptied).collect();
+    let begun = begun.difference(&job.closed);
     let skipped = rival.iter().flat_map(|it| &it.skipped);
     job.skipped.extend(skipped.filter(|it| opened.contains(it.lane)));
     job.skipped.sort_unstable_by_key(|it| it.first);
-    job.cancelled = job.cancelled.union(&opened).union(&begun);
+    job.cancelled = job.cancelled.union(&opened).union(&begun).difference(&emptied);
     job.suspended = job.suspended.difference(&opened);
+    if !has_same_keys {
+        job.suspended = job.suspended.union(&emptied);
+    }
     (job.closed, job.restored) = (job.closed.union(&begun), job.restored.difference(&begun));
     job
 }

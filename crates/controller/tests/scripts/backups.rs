@@ -293,3 +293,28 @@ fn a_lane_that_one_side_of_a_fork_may_have_half_written_is_not_opened_by_the_oth
         assert!(merged_job(&mut cluster, &lost).closed.contains(lane));
     }
 }
+
+#[test]
+fn a_lost_lane_that_one_side_of_a_fork_is_restoring_is_not_opened_empty_by_the_others_job() {
+    for until_us in [None, Some(1)] {
+        let mut cluster = TestCluster::of(8);
+        begin_restore(&mut cluster, 7, RestoreScope::Everything);
+        let lanes = owned(&cluster, 1);
+        report_loaded(&mut cluster, 1, 7, &lanes);
+        cluster.run(ms(2000));
+        let (root, lane) = (ClusterMap::clone(&cluster.map()), lanes[0].0);
+        let (mut next, to) = (root.clone(), MapVersion(root.version().0 + (1 << 40)));
+        let source = job(&cluster).source.map(|it| RestoreSource { until_us, ..it });
+        next.settings.restore = Some(RestoreJob::new(9, to, source, LaneSet::from_iter([lane])));
+        let stripe = &mut next.stripes[usize::from(lane.stripe.0)];
+        stripe.epoch = to;
+        stripe.places[usize::from(lane.place)] =
+            Some(Holder { incarnation: to, origin: to, ..root.owner(lane) });
+        let mut lost = root.clone();
+        lost.apply(&MapChange { to, ..MapChange::diff(&root, &next) }).unwrap();
+        begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+        let merged = merged_job(&mut cluster, &lost);
+        assert!(to_be_loaded(&merged).contains(&lane), "the lane is opened empty");
+        assert_eq!(merged.suspended.contains(lane), until_us.is_some());
+    }
+}
