@@ -12,7 +12,7 @@ Checkpoints are pruned only by a time that the median has confirmed, and that ha
 To end a node's chains at every step of its clock was tried first. It mends only the first case, and copies all the node's lanes each time.
 
 **Cost.** Three small messages a second between each node and each controller, in a cluster with a backup. A new node's backup begins about 0.1 s later, or after 3 s and by its own clock if no controller gives a median.
-If most hosts are wrong for over a minute, so are the dates: `known_bug_clocks_that_are_mostly_wrong_for_over_a_minute_misdate_the_backup`.
+If most hosts are wrong for over a minute, so are the dates, and a restore to a moment is [refused](421-a-restore-went-by-dates-that-were-in-doubt.md).
 
 **Tests.** `a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment`, `an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_made`,
 `a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention`, `a_step_of_every_clock_is_followed_only_if_it_lasts`.

@@ -11,7 +11,7 @@ To do so for any error was tried first. With clocks that were 5 s apart it held 
 
 **Cost.** One more number in each direction. Such a node's backup is up to 6 s behind, and `status` says so.
 
-**Still open.** If every node starts while most clocks are wrong, nothing knows better, and the dates stay wrong for a minute after the clocks are right: `known_bug_nodes_that_all_start_while_most_clocks_are_wrong_misdate_the_backup_for_a_minute`.
-Writes that a node saves in the first seconds after a hidden pause are still dated too early, and for a minute if the pause was under 30 s: `known_bug_a_hidden_pause_of_under_thirty_seconds_misdates_the_backup_for_a_minute`.
+**What no date can mend.** If every node starts while most clocks are wrong, nothing knows better, and the dates stay wrong for a minute after the clocks are right.
+Writes that a node saves in the first seconds after a hidden pause are still dated too early, and for a minute if the pause was under 30 s. In both cases a restore to such a moment is now [refused](421-a-restore-went-by-dates-that-were-in-doubt.md).
 
 **Tests.** `a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was_made`, `a_node_whose_pause_was_hidden_from_it_copies_nothing_until_it_has_the_others_time`.

@@ -14,11 +14,12 @@
 //! 1. `task`: what a node asks of the store.
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
-//! 4. `marks`, `moments`, `segment_index`, `object`, `names` and `error`: the format.
+//! 4. `doubts`, `marks`, `moments`, `segment_index`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
 mod builder;
 mod catalog;
+mod doubts;
 mod error;
 #[cfg(test)]
 mod forgeries;
@@ -38,6 +39,7 @@ mod task;
 mod verify;
 
 pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, clusters};
+pub use doubts::{DateDoubt, DoubtChange};
 pub use error::{BackupError, ObjectFlaw, SlotsError};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};

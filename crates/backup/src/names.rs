@@ -6,6 +6,7 @@
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
 //! CLUSTER/moments/FROM-POINT-POINT     nothing, but its name says which moments are kept
 //! CLUSTER/marks/NUMBER-ROUND-LOG       nothing, but it shows that its node still writes here
+//! CLUSTER/doubts/DOUBT                 nothing, but its name says when the clocks were set
 //!
 //! CHECKPOINT = FIRST_SLOT-LAST_SLOT-RANK-LOG-FIRST_SEGMENT, and in a manifest's name -TIME
 //! RANK       = GENERATION-INCARNATION-NUMBER
@@ -226,6 +227,10 @@ pub(crate) fn pages_folder(cluster: ClusterId) -> String {
 
 pub(crate) fn logs_folder(cluster: ClusterId) -> String {
     format!("{cluster}/logs")
+}
+
+pub(crate) fn doubts_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/doubts")
 }
 
 pub(crate) fn marks_folder(cluster: ClusterId) -> String {

@@ -8,7 +8,7 @@ use cluster::ClusterId;
 use crate::catalog::{self, Catalog, ChosenCheckpoint};
 use crate::reader::{BackupReader, flawed};
 use crate::{
-    BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectStore,
+    BackupError, ChainEntry, CheckpointName, DateDoubt, LogName, Manifest, ObjectFlaw, ObjectStore,
     SegmentName, SlotSpan, SlotsError,
 };
 
@@ -53,6 +53,14 @@ impl<'a> BackupSurvey<'a> {
             logs.extend(names.iter().copied().zip(lists));
         }
         Ok(Self { reader, catalog, logs, last_entries })
+    }
+
+    /// The gravest reason to doubt that a restore to `until_us` would go to that moment, if there is any.
+    pub fn doubt(&self, until_us: u64) -> Result<Option<DateDoubt>, BackupError> {
+        let doubts = DateDoubt::read(self.reader.store, self.reader.cluster)?.into_iter();
+        Ok(doubts
+            .filter(|it| it.affects(until_us))
+            .max_by_key(|it| (it.is_final, it.step_us.unsigned_abs())))
     }
 
     /// Whether the cluster was ever written to, as far as its backup can be read.

@@ -15,8 +15,8 @@ use probes::{RarePath, Rule, follows_rule, reach};
 use crate::catalog::{self, Catalog};
 use crate::reader::BackupReader;
 use crate::{
-    BackupError, CheckpointName, KeptMoments, LogName, Mark, ObjectFlaw, ObjectStore, Retention,
-    SegmentName, names,
+    BackupError, CheckpointName, DateDoubt, KeptMoments, LogName, Mark, ObjectFlaw, ObjectStore,
+    Retention, SegmentName, names,
 };
 
 /// What one node does for the whole cluster, besides pruning its own log.
@@ -69,6 +69,7 @@ pub(crate) fn prune_cluster(
         store.delete(parts.into_iter().map(|part| part.name).collect())?;
         store.delete_unfinished(&name.parts_folder(cluster))?;
     }
+    DateDoubt::prune(store, cluster, catalog.earliest_us().unwrap_or(0))?;
     Mark::sweep(store, cluster, |it| !members.contains(&it.log.node))?;
     let mut departed = catalog::logs(store, cluster)?;
     departed.retain(|log| !members.contains(&log.node));

@@ -8,8 +8,8 @@ use cluster::{ClusterId, NodeId};
 use keyspace::Superblock;
 
 use crate::{
-    BackupError, CatalogSummary, ClusterPruning, LaneLoader, LoadedLane, LogName, Mark, NewObject,
-    ObjectStore, StoreError, retention,
+    BackupError, CatalogSummary, ClusterPruning, DoubtChange, LaneLoader, LoadedLane, LogName,
+    Mark, NewObject, ObjectStore, StoreError, retention,
 };
 
 /// A task, and where to run it.
@@ -32,6 +32,8 @@ pub enum StoreTask {
     Check(Vec<String>),
     /// Finds out whether the store still has the node's objects, and what the others have put there.
     Survey(StoreSurvey),
+    /// Records a doubt about the dates of a cluster's backup, or its end.
+    Doubt(ClusterId, DoubtChange),
     /// Removes what has passed the retention.
     Prune {
         /// The cluster.
@@ -111,6 +113,7 @@ impl StoreTask {
             Self::Check(names) if lacks_any(store, names)? => return Ok(StoreOutcome::Missing),
             Self::Check(_) => {}
             Self::Survey(survey) => return Ok(StoreOutcome::Surveyed(survey.run(store)?)),
+            Self::Doubt(cluster, change) => change.apply(store, *cluster)?,
             Self::Prune { cluster, log, whole_cluster } => {
                 let prune_cluster = |it| retention::prune_cluster(store, *cluster, it);
                 let pruned: Result<(), BackupError> =

@@ -1,15 +1,18 @@
 //! What the commands that read a backup share: finding it, and describing it.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use backup::{BackupError, BackupSurvey, RestorePlan, SlotSpan};
+use backup::{BackupError, BackupSurvey, DateDoubt, RestorePlan, SlotSpan};
 use backup_store::{BackupStore, StoreUrl};
 use cluster::ClusterId;
 use status::{ClusterStatus, format};
 
+use crate::print_line;
+
 /// The most errors that are spelled out.
 const MAX_ERRORS: usize = 40;
+const DOUBT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An open store, which may hold the backups of several clusters.
 pub struct BackupSource {
@@ -84,7 +87,24 @@ pub fn plan(
     survey: &BackupSurvey<'_>,
     slots: &[SlotSpan],
     until_us: Option<u64>,
+    trusts_dates: bool,
 ) -> anyhow::Result<RestorePlan> {
+    if let Some(doubt) = until_us.map(|it| lasting_doubt(survey, it)).transpose()?.flatten() {
+        let step = format::millis(doubt.step_us.unsigned_abs() / 1000);
+        let direction = if doubt.step_us > 0 { "ahead of" } else { "behind" };
+        let cause = format!(
+            "After {} by the backup's dates, the clocks of most hosts were {step} {direction} them, so \
+             --until may be out by that much",
+            format_time(doubt.since_us)
+        );
+        ensure!(
+            trusts_dates,
+            "nothing was changed, because the backup's dates are in doubt. {cause}. If the clocks were \
+             only wrong for some seconds, put them right and try again. Otherwise allow for it, and add \
+             --trust-dates"
+        );
+        print_line(format!("{cause}."));
+    }
     survey.plan(slots, until_us).map_err(|error| match error {
         BackupError::NotKept { before_us, after_us } => anyhow!(
             "nothing was changed, because {error}. The nearest moments for --until are {} and {}",
@@ -93,6 +113,18 @@ pub fn plan(
         ),
         error => error.into(),
     })
+}
+
+fn lasting_doubt(survey: &BackupSurvey<'_>, until_us: u64) -> anyhow::Result<Option<DateDoubt>> {
+    let start = Instant::now();
+    loop {
+        match survey.doubt(until_us)? {
+            Some(it) if !it.is_final && start.elapsed() < DateDoubt::DISMISSAL_WAIT => {
+                std::thread::sleep(DOUBT_POLL_INTERVAL)
+            }
+            doubt => return Ok(doubt),
+        }
+    }
 }
 
 /// Where a running cluster is backed up to.
@@ -157,6 +189,23 @@ pub fn describe_errors(errors: &[impl ToString]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_moment_is_refused_if_the_dates_are_in_doubt_unless_they_are_trusted() {
+        let (store, cluster) = (backup::MemoryStore::default(), ClusterId(1));
+        let doubt = DateDoubt {
+            since_us: 5,
+            until_us: 6,
+            step_us: -30_000_000,
+            is_outvoted: false,
+            is_final: true,
+        };
+        backup::StoreTask::Doubt(cluster, backup::DoubtChange::Raise(doubt)).run(&store);
+        let survey = BackupSurvey::read(&store, cluster).unwrap();
+        let plan = |until_us, trusts_dates| plan(&survey, &[SlotSpan::ALL], until_us, trusts_dates);
+        assert!(plan(Some(1), false).unwrap_err().to_string().contains("--trust-dates"));
+        assert!(plan(Some(1), true).is_ok() && plan(None, false).is_ok());
+    }
 
     #[test]
     fn a_time_needs_its_zone_and_reads_back_as_it_is_shown() {

@@ -41,6 +41,9 @@ pub struct ExportArgs {
     /// Leave out the writes after this time, such as 2027-03-01T14:30:00Z or "10m ago"
     #[arg(long, value_name = "TIME", value_parser = backup_source::parse_time)]
     until: Option<u64>,
+    /// Go by the backup's dates even if clocks have been set, so that they may be wrong
+    #[arg(long, requires = "until")]
+    trust_dates: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -61,7 +64,7 @@ pub async fn run(args: ExportArgs) -> anyhow::Result<ExitCode> {
 fn export(source: &BackupSource, args: &ExportArgs) -> anyhow::Result<()> {
     let survey = source.survey(args.cluster)?;
     let cluster = survey.catalog.cluster;
-    let plan = backup_source::plan(&survey, &[SlotSpan::ALL], args.until)?;
+    let plan = backup_source::plan(&survey, &[SlotSpan::ALL], args.until, args.trust_dates)?;
     let moments =
         describe_moments(&plan).filter(|_| plan.errors.is_empty()).with_context(|| {
             format!("some slots cannot be exported:{}", describe_errors(&plan.errors))

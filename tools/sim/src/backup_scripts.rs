@@ -1,7 +1,7 @@
 //! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
 //! unreadable sources.
 
-use backup::{BackupKeys, KeyPiece, KeySource, SlotSpan};
+use backup::{BackupKeys, BackupSurvey, DateDoubt, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
 use cluster::{ClusterId, MapVersion, NodeId, RestoreJob, RestoreSource};
 use controller::{AdminReply, AdminRequest, LossList, RestoreScope};
@@ -136,8 +136,17 @@ impl World {
         moment_us
     }
 
+    fn is_doubted(&self, until_us: u64) -> bool {
+        let survey = BackupSurvey::read(&self.backup_store.objects, self.map().cluster).unwrap();
+        survey.doubt(until_us).unwrap().is_some()
+    }
+
     fn assert_backup_has(&mut self, value: &str, until_us: u64) {
         self.finish_backup_round().unwrap();
+        let wait = self.run_to(DateDoubt::DISMISSAL_WAIT, |world| {
+            (!world.is_doubted(until_us)).then_some(()).ok_or_else(String::new)
+        });
+        assert!(wait.is_ok(), "the restore is refused");
         let mut found = None;
         let visit = &mut |piece: KeyPiece<'_>| {
             found =
@@ -207,8 +216,7 @@ fn a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was
 }
 
 #[test]
-#[should_panic(expected = "the backup has another value")]
-fn known_bug_clocks_that_are_mostly_wrong_for_over_a_minute_misdate_the_backup() {
+fn clocks_that_are_mostly_wrong_for_over_a_minute_put_the_backups_dates_in_doubt() {
     let mut world = backed_up_cluster(4);
     world.backup_checked_at = TrueTime::MAX;
     world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 30_000_000);
@@ -216,7 +224,23 @@ fn known_bug_clocks_that_are_mostly_wrong_for_over_a_minute_misdate_the_backup()
     world.wait(70_000);
     world.set("last");
     let until_us = world.quiet_moment_us();
-    world.assert_backup_has("last", until_us);
+    assert!(world.is_doubted(until_us), "the restore would miss a write");
+}
+
+#[test]
+fn clocks_that_come_back_leave_no_doubt_even_by_a_node_that_died_meanwhile() {
+    let mut world = backed_up_cluster(6);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("good");
+    let until_us = world.quiet_moment_us();
+    world.set("mistake");
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = HOUR_US);
+    world.wait(5000);
+    assert!(world.is_doubted(until_us));
+    world.kill_key_owner();
+    world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 0);
+    world.await_recovery().unwrap();
+    world.assert_backup_has("good", until_us);
 }
 
 /// A cluster of so many data lanes, in which the key's owner has just been given a copy of the store.

@@ -4,9 +4,13 @@
 //! The node's own clock gives the rate, and its steps are left out. Controllers report the median of all
 //! hosts' clocks. That sets the time if the two have been apart for a minute. They also report the median of
 //! the other nodes' dates. That sets it at first, and if both medians agree that it is wrong.
+//!
+//! Whenever the time and the median part, one of them is wrong. That is recorded in the backup, as a [`DateDoubt`].
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use backup::{DateDoubt, DoubtChange};
 use cluster::{ClockReading, FromNode, MonoTime, TimeReport};
 
 /// A clock within this of the median is left alone.
@@ -27,6 +31,8 @@ const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A slower answer says too little of the present time.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// The nodes that see one step of the clocks last agreed with them within this time of each other.
+const SAME_STEP_US: u64 = 5_000_000;
 
 pub struct BackupClock {
     last_reading: ClockReading,
@@ -38,6 +44,12 @@ pub struct BackupClock {
     requested_at: MonoTime,
     /// When the time last jumped to follow the median, other than at first.
     jumped_at: Option<MonoTime>,
+    /// The date at which the median last agreed, or else at which the node began.
+    agreed_at_us: u64,
+    /// Whether the other nodes' dates were on the median's side when the dispute began.
+    was_outvoted: bool,
+    /// What has yet to be recorded in the backup, in order.
+    doubts: VecDeque<DoubtChange>,
 }
 
 /// How the time stands with the median, and since when.
@@ -57,6 +69,9 @@ impl BackupClock {
             outvoted_since: None,
             requested_at: now.instant,
             jumped_at: None,
+            agreed_at_us: now.unix_us,
+            was_outvoted: false,
+            doubts: VecDeque::new(),
         }
     }
 
@@ -92,6 +107,10 @@ impl BackupClock {
             self.requested_at = now;
             FromNode::RequestTime(now)
         })
+    }
+
+    pub fn poll_doubt(&mut self) -> Option<DoubtChange> {
+        self.doubts.pop_front()
     }
 
     /// Returns the answer for the controller, and whether the time has jumped back.
@@ -136,32 +155,69 @@ impl BackupClock {
     ) -> bool {
         // Most clocks may be wrong just as this node starts.
         let first = dates.filter(|_| matches!(self.agreement, Agreement::Awaited(_)));
-        let has_jumped_back = first.is_some_and(|it| self.follow_median(it.0, it.1, now));
+        let has_jumped_back = first.is_some_and(|it| self.follow_median(it, false, now));
         let own = (self.correction_us, self.correction_us);
         let gap_us = |a: (i64, i64), b: (i64, i64)| a.0.max(b.0).saturating_sub(a.1.min(b.1));
-        let is_outvoted = dates.is_some_and(|dates| {
-            gap_us(own, dates) > OUTVOTED_GAP_US && gap_us(dates, clocks) <= MAX_DRIFT_US as i64
-        });
+        let is_outvoted_by = |least_us| {
+            dates.is_some_and(|dates| {
+                gap_us(own, dates) > least_us && gap_us(dates, clocks) <= MAX_DRIFT_US as i64
+            })
+        };
+        let is_outvoted = is_outvoted_by(OUTVOTED_GAP_US);
         self.outvoted_since = is_outvoted.then(|| self.outvoted_since.unwrap_or(now));
-        self.follow_median(clocks.0, clocks.1, now) || has_jumped_back
+        self.follow_median(clocks, is_outvoted_by(TOLERANCE_US), now) || has_jumped_back
+    }
+
+    fn date_us(&self) -> u64 {
+        self.last_reading.unix_us.saturating_add_signed(self.correction_us)
+    }
+
+    /// Records that the median is `step_us` ahead. It is followed now if that `is_final`.
+    fn raise_doubt(&mut self, step_us: i64, is_final: bool) {
+        let wait_us = if is_final { 0 } else { DISPUTE_TIMEOUT.as_micros() as u64 };
+        let (since_us, until_us) = (self.agreed_at_us, self.date_us().saturating_add(wait_us));
+        let doubt =
+            DateDoubt { since_us, until_us, step_us, is_outvoted: self.was_outvoted, is_final };
+        self.doubts.push_back(DoubtChange::Raise(doubt));
+    }
+
+    /// Removes the record of the dispute, if there is one.
+    fn end_dispute(&mut self) {
+        if matches!(self.agreement, Agreement::Disputed(_)) {
+            let span_us = self.agreed_at_us.saturating_sub(SAME_STEP_US)..=self.date_us();
+            self.doubts.push_back(DoubtChange::Dismiss(span_us));
+        }
     }
 
     /// The median is from `least_us` to `most_us` ahead of the node's own clock.
-    fn follow_median(&mut self, least_us: i64, most_us: i64, now: MonoTime) -> bool {
+    fn follow_median(
+        &mut self,
+        (least_us, most_us): (i64, i64),
+        is_outvoted: bool,
+        now: MonoTime,
+    ) -> bool {
         let error_us = |it: i64| it.abs_diff(it.clamp(least_us, most_us));
         let before_us = self.correction_us;
         if error_us(before_us) <= TOLERANCE_US as u64 {
-            self.agreement = Agreement::Agreed;
+            self.end_dispute();
+            (self.agreement, self.agreed_at_us) = (Agreement::Agreed, self.date_us());
             self.correction_us = if error_us(0) <= error_us(before_us) { 0 } else { before_us };
             return false;
         }
+        let step_us = before_us.clamp(least_us, most_us).saturating_sub(before_us);
         match self.agreement {
-            Agreement::Awaited(_) => {}
+            Agreement::Awaited(since) if now - since < FIRST_MEDIAN_TIMEOUT => {}
+            // The node has been dating by its own clock.
+            Agreement::Awaited(_) => {
+                self.was_outvoted = true;
+                self.raise_doubt(step_us, true);
+            }
             // A clock that is being slewed would be seconds off by the end of a dispute.
             Agreement::Agreed if error_us(before_us) <= MAX_DRIFT_US => {
                 let margin_us = TOLERANCE_US / 2;
                 self.correction_us = before_us
                     .clamp(least_us.saturating_sub(margin_us), most_us.saturating_add(margin_us));
+                self.agreed_at_us = self.date_us();
                 return false;
             }
             Agreement::Disputed(since)
@@ -169,14 +225,17 @@ impl BackupClock {
                     || self.outvoted_since.is_some_and(|it| now - it > OUTVOTED_TIMEOUT) =>
             {
                 (self.jumped_at, self.outvoted_since) = (Some(now), None);
+                self.raise_doubt(step_us, true);
             }
             Agreement::Disputed(_) => return false,
             Agreement::Agreed => {
-                self.agreement = Agreement::Disputed(now);
+                (self.agreement, self.was_outvoted) = (Agreement::Disputed(now), is_outvoted);
+                self.raise_doubt(step_us, false);
                 return false;
             }
         }
         (self.agreement, self.correction_us) = (Agreement::Agreed, 0.clamp(least_us, most_us));
+        self.agreed_at_us = self.date_us();
         tracing::warn!(
             "the backup is now dated by the clocks of most hosts, which are {:+.1} s from this one's",
             self.correction_us as f64 / 1e6
@@ -187,6 +246,9 @@ impl BackupClock {
 
 #[cfg(test)]
 mod tests {
+    use backup::{MemoryStore, StoreTask};
+    use cluster::ClusterId;
+
     use super::*;
 
     const HOUR_US: i64 = 3_600_000_000;
@@ -260,30 +322,36 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "is misdated")]
-    fn known_bug_a_hidden_pause_of_under_thirty_seconds_misdates_the_backup_for_a_minute() {
-        const PAUSE_US: i64 = 20_000_000;
-        let clock =
-            &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(0) });
-        report(clock, 1, 0, 0);
-        let reports = (2..30).map(|it| report_with_dates(clock, it, [PAUSE_US; 2], Some(PAUSE_US)));
-        assert_eq!(Vec::from_iter(reports).pop(), Some((20, false)), "the backup is misdated");
+    /// Whether a restore to this second would be refused, once the clock's doubts are in `store`.
+    fn is_doubted(clock: &mut BackupClock, store: &MemoryStore, second: u64) -> bool {
+        while let Some(change) = clock.poll_doubt() {
+            StoreTask::Doubt(ClusterId(1), change).run(store);
+        }
+        DateDoubt::read(store, ClusterId(1)).unwrap().iter().any(|it| it.affects(true_us(second)))
     }
 
     /// No node has an earlier time to go on from.
     #[test]
-    #[should_panic(expected = "is misdated")]
-    fn known_bug_nodes_that_all_start_while_most_clocks_are_wrong_misdate_the_backup_for_a_minute()
-    {
-        let unix_us = true_us(0).strict_add_signed(-HOUR_US);
+    fn nodes_that_all_start_while_most_clocks_are_wrong_put_their_dates_in_doubt() {
+        let (unix_us, store) = (true_us(0).strict_add_signed(-HOUR_US), &MemoryStore::default());
         let clock = &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us });
         report(clock, 1, -HOUR_US, -HOUR_US);
-        let ahead_s = Vec::from_iter(
-            (2..30).map(|it| report_with_dates(clock, it, [0; 2], Some(-HOUR_US)).0),
-        )
-        .pop();
-        assert_eq!(ahead_s, Some(0), "the backup is misdated");
+        for second in 2..100 {
+            report_with_dates(clock, second, [0; 2], Some(-HOUR_US));
+            assert!(is_doubted(clock, store, 0), "the backup is misdated, and does not say so");
+        }
+    }
+
+    #[test]
+    fn a_hidden_pause_puts_only_its_own_time_in_doubt() {
+        let (unix_us, store) = (true_us(0), &MemoryStore::default());
+        let clock = &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us });
+        report(clock, 100, 0, 0);
+        for second in 101..200 {
+            report_with_dates(clock, second, [20_000_000; 2], Some(20_000_000));
+        }
+        let doubted = [99, 101, 180, 190].map(|second| is_doubted(clock, store, second));
+        assert_eq!(doubted, [false, true, true, false]);
     }
 
     #[test]
