@@ -14,3 +14,12 @@ so it takes at least the same generation, and wins the tie however late the othe
 Two clusters with one id that both run take turns in the backup, and both say so in `status`.
 
 **Tests.** `a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners`, `the_checkpoints_of_another_timeline_are_outranked_unasked`.
+
+## Why `status` cannot be exact
+
+Take two runs that are alike until a moment after an owner's last listing. In one, a rival then stores a manifest. No process of the cluster hears from the store before the next listing, so `status` gives one answer in both runs,
+and to be right in the second it could never call a backup current. It does not help to list the store as `status` is asked: the manifest may land before the answer does. Nor can the rival be kept out, since it has the
+cluster's credentials, and a directory has no lease that would tell a living owner from one that lost its power. A true recovery must be able to write there.
+
+So only the delay can change. To list each second would cost five times the requests, and would still not do for a backup of over 2,000 manifests, which takes longer to list.
+A late answer loses nothing: the owner copies its lanes again unasked, and `stripewell backup` makes its own listing.

@@ -9,7 +9,7 @@ In another case the controller and the store were out of reach during 12 s of wr
 An owner withdraws its reports when its objects vanish or are outranked. Writes are taken to go on until a stripe is halted and none of its holders is merely silent.
 
 **Cost.** A list of lanes in the nodes' statistics. While lost nodes are only silent, the bound on lost writes grows with the outage; `restore --lost --dry-run` gives the true moment.
-A store that is swapped under a running node for a copy of itself is not noticed: `known_bug_a_store_that_is_swapped_for_a_copy_under_one_node_is_not_noticed`.
+A store that is swapped under a running node for a copy of itself is the subject of [420](420-a-store-that-was-swapped-for-a-copy.md).
 
 **Tests.** `a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up`, `writes_that_the_controller_cannot_have_heard_of_count_among_those_that_a_restore_loses`.
 

@@ -292,6 +292,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
 - [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
+- [420 A store that was swapped for a copy](420-a-store-that-was-swapped-for-a-copy.md). Owners must see each other's new marks, and their own new segments.
 - [421 A restore went by dates that were in doubt](421-a-restore-went-by-dates-that-were-in-doubt.md). Nodes record each step of the clocks, and `--until` is then refused.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound.
 - [465 A review of the changed tests and promises](465-a-review-of-the-changed-tests.md). One check had been loosened without need, and is back.
