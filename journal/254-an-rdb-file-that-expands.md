@@ -7,6 +7,8 @@
 **Fix.** The limits are applied to each piece as it is read, and the rest of a value that has passed one is skipped.
 A string is expanded only as far as shows it to be too long, and the check of a file keeps only the sizes of values.
 
-**What is left.** The bound is a constant, but not a small one: a packed collection is one string of up to 512 MiB, and staging holds one collection of up to 1 GiB.
+**Afterwards.** A packed collection is one string, which was expanded whole, to as much as 512 MiB. It is now read and expanded 4 KiB at a time, as its members are taken: `a_packed_collection_is_expanded_only_as_far_as_it_is_read`.
+
+**What is left.** Staging holds one collection that a lane can take, of up to 1 GiB.
 
 **Tests.** `no_more_of_a_value_is_kept_once_it_has_passed_a_limit`, `a_string_in_a_file_is_kept_only_as_far_as_shows_it_to_be_too_long`.

@@ -35,7 +35,7 @@ impl ValueDecoder {
             }
             Encoding::Packed(container, layout) => {
                 read_earliest_expiry(layout)?;
-                Self::Packed { layout, items: PackedItems::new(container, input.container()?)? }
+                Self::Packed { layout, items: PackedItems::new(container, input)? }
             }
             Encoding::Unsupported(it) => return Err(RdbError::UnsupportedType(it.type_name())),
         })
@@ -52,7 +52,7 @@ impl ValueDecoder {
             Self::Counted { layout, .. } | Self::Packed { layout, .. } => empty_value(*layout),
         };
         let mut bytes = 0;
-        while !Value::is_full_piece(piece.member_count(), bytes) && self.begin_member()? {
+        while !Value::is_full_piece(piece.member_count(), bytes) && self.begin_member(input)? {
             bytes += match &mut piece {
                 Value::Hash(fields) => {
                     let field = fields.push_mut(self.field(input)?);
@@ -69,24 +69,24 @@ impl ValueDecoder {
     }
 
     /// Returns whether there is another member.
-    fn begin_member(&mut self) -> RdbResult<bool> {
+    fn begin_member(&mut self, input: &mut Input<impl Read>) -> RdbResult<bool> {
         match self {
             Self::Counted { remaining: remaining @ 1.., .. } => {
                 *remaining -= 1;
                 Ok(true)
             }
-            Self::Packed { items, .. } => Ok(!items.has_ended()?),
+            Self::Packed { items, .. } => Ok(!items.has_ended(input)?),
             _ => Ok(false),
         }
     }
 
     fn string(&mut self, input: &mut Input<impl Read>) -> RdbResult<Vec<u8>> {
-        if let Self::Packed { items, .. } = self { items.item() } else { input.string() }
+        if let Self::Packed { items, .. } = self { items.item(input) } else { input.string() }
     }
 
     fn score(&mut self, input: &mut Input<impl Read>) -> RdbResult<f64> {
         let score = match self {
-            Self::Packed { items, .. } => parse(&items.item()?),
+            Self::Packed { items, .. } => parse(&items.item(input)?),
             Self::Counted { layout: MemberLayout::NameAndBinaryScore, .. } => {
                 Some(f64::from_le_bytes(input.array()?))
             }
@@ -116,7 +116,7 @@ impl ValueDecoder {
             }
             Self::Packed { layout: RedisExpiringField, items } => {
                 expires_at_ms =
-                    Some(parse(&items.item()?).ok_or(BAD_EXPIRY)?).filter(|at_ms| *at_ms != 0);
+                    Some(parse(&items.item(input)?).ok_or(BAD_EXPIRY)?).filter(|at_ms| *at_ms != 0);
             }
             _ => {}
         }

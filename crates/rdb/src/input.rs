@@ -14,6 +14,22 @@ use crate::lzf;
 
 /// The most memory that is reserved on the word of a length, before its bytes have been seen.
 const MAX_RESERVED_BYTES: usize = 64 << 10;
+/// An [`OpenString`] reads this much at a time. That may expand to 88 times as much.
+const READ_BYTES: usize = 4 << 10;
+const UNEXPANDABLE: RdbError = RdbError::Malformed("a compressed string does not expand");
+
+/// A string that is read, and expanded, only as far as its bytes are taken.
+#[derive(Default)]
+pub struct OpenString {
+    /// How much of the string the input still has, and what that stands for.
+    unread_bytes: usize,
+    missing_bytes: usize,
+    /// What has been read and not yet expanded, if the string is compressed.
+    compressed: Option<Vec<u8>>,
+    /// The bytes at hand, of which those before `offset` have been taken.
+    bytes: Vec<u8>,
+    offset: usize,
+}
 
 pub struct Input<R> {
     pub source: R,
@@ -60,38 +76,55 @@ impl<R: Read> Input<R> {
     }
 
     pub fn string(&mut self) -> RdbResult<Vec<u8>> {
-        self.start_of_string(self.kept_bytes)
+        let mut string = self.begin_string()?;
+        let kept_bytes = string.remaining_bytes().min(self.kept_bytes);
+        let bytes = match string.compressed.is_none() && string.bytes.is_empty() {
+            true => {
+                string.unread_bytes -= kept_bytes;
+                self.bytes(kept_bytes as u64)?
+            }
+            false => string.take(kept_bytes, self)?.to_vec(),
+        };
+        if string.unread_bytes > 0 {
+            self.skip_bytes(string.unread_bytes as u64)?;
+        }
+        Ok(bytes)
     }
 
-    /// A string that holds a whole collection.
-    pub fn container(&mut self) -> RdbResult<Vec<u8>> {
-        self.start_of_string(usize::MAX)
-    }
-
-    fn start_of_string(&mut self, kept_bytes: usize) -> RdbResult<Vec<u8>> {
+    /// Reads a string's header. All its bytes must be taken before anything else is read.
+    pub fn begin_string(&mut self) -> RdbResult<OpenString> {
         let integer: i32 = match self.byte()? {
             0xc0 => i8::from_le_bytes(self.array()?).into(),
             0xc1 => i16::from_le_bytes(self.array()?).into(),
             0xc2 => i32::from_le_bytes(self.array()?),
             0xc3 => {
                 let (compressed_length, length) = (self.length()?, self.length()?);
-                let length = self.checked_length(length)?;
-                let left = self.expandable_bytes.checked_sub(length);
+                let missing_bytes = self.checked_length(length)?;
+                let left = self.expandable_bytes.checked_sub(missing_bytes);
                 self.expandable_bytes =
                     left.ok_or(RdbError::StringTooLong(self.max_string_bytes))?;
-                return lzf::expand(&self.bytes(compressed_length)?, length, kept_bytes)
-                    .ok_or(RdbError::Malformed("a compressed string does not expand"));
+                let (unread_bytes, compressed) =
+                    (self.checked_length(compressed_length)?, Some(Vec::new()));
+                if missing_bytes == 0 && unread_bytes > 0 {
+                    return Err(UNEXPANDABLE);
+                }
+                return Ok(OpenString {
+                    unread_bytes,
+                    missing_bytes,
+                    compressed,
+                    ..OpenString::default()
+                });
             }
             first => {
                 let length = self.finish_length(first).and_then(|it| self.checked_length(it))?;
-                let start = self.bytes(length.min(kept_bytes) as u64)?;
-                if length > kept_bytes {
-                    self.skip_bytes((length - kept_bytes) as u64)?;
-                }
-                return Ok(start);
+                return Ok(OpenString {
+                    unread_bytes: length,
+                    missing_bytes: length,
+                    ..OpenString::default()
+                });
             }
         };
-        Ok(integer.to_string().into_bytes())
+        Ok(OpenString { bytes: integer.to_string().into_bytes(), ..OpenString::default() })
     }
 
     pub fn bytes(&mut self, length: u64) -> RdbResult<Vec<u8>> {
@@ -135,5 +168,61 @@ impl<R: Read> Input<R> {
     fn checked_length(&self, length: u64) -> RdbResult<usize> {
         let length = usize::try_from(length).ok().filter(|it| *it <= self.max_string_bytes);
         length.ok_or(RdbError::StringTooLong(self.max_string_bytes))
+    }
+}
+
+impl OpenString {
+    pub fn remaining_bytes(&self) -> usize {
+        self.bytes.len() - self.offset + self.missing_bytes
+    }
+
+    /// The next `count` bytes, which are no more than remain. They are left to be taken.
+    pub fn peek(&mut self, count: usize, input: &mut Input<impl Read>) -> RdbResult<&[u8]> {
+        while self.bytes.len() - self.offset < count {
+            self.read_more(input)?;
+        }
+        Ok(&self.bytes[self.offset..][..count])
+    }
+
+    pub fn take(&mut self, count: usize, input: &mut Input<impl Read>) -> RdbResult<&[u8]> {
+        self.peek(count, input)?;
+        self.offset += count;
+        Ok(&self.bytes[self.offset - count..self.offset])
+    }
+
+    /// Takes a string that lies within this one, and cuts it short as [`Input::string`] would.
+    pub fn take_string(
+        &mut self,
+        length: usize,
+        input: &mut Input<impl Read>,
+    ) -> RdbResult<Vec<u8>> {
+        let start = self.take(length.min(input.kept_bytes), input)?.to_vec();
+        for skipped in (start.len()..length).step_by(READ_BYTES) {
+            self.take(READ_BYTES.min(length - skipped), input)?;
+        }
+        Ok(start)
+    }
+
+    fn read_more(&mut self, input: &mut Input<impl Read>) -> RdbResult<()> {
+        let forgotten = self.offset.saturating_sub(lzf::WINDOW_BYTES);
+        self.bytes.drain(..forgotten);
+        self.offset -= forgotten;
+        let (read, before) =
+            (input.bytes(self.unread_bytes.min(READ_BYTES) as u64)?, self.bytes.len());
+        self.unread_bytes -= read.len();
+        match &mut self.compressed {
+            Some(compressed) => {
+                compressed.extend(read);
+                let expanded = lzf::expand(compressed, &mut self.bytes).ok_or(UNEXPANDABLE)?;
+                compressed.drain(..expanded);
+            }
+            None => self.bytes.extend(read),
+        }
+        self.missing_bytes =
+            self.missing_bytes.checked_sub(self.bytes.len() - before).ok_or(UNEXPANDABLE)?;
+        let is_all_used =
+            self.unread_bytes == 0 && self.compressed.as_ref().is_none_or(Vec::is_empty);
+        let is_sound = if self.missing_bytes == 0 { is_all_used } else { self.unread_bytes > 0 };
+        if is_sound { Ok(()) } else { Err(UNEXPANDABLE) }
     }
 }

@@ -6,17 +6,21 @@
 //! 111DDDDD LLLLLLLL DDDDDDDD    repeat L + 9 bytes from D + 1 back
 //! ```
 
-/// Returns `None` unless `compressed` expands to exactly `length` bytes. If that is over `kept_bytes`, it
-/// gives only so many, and does not look at the rest.
-pub fn expand(mut compressed: &[u8], length: usize, kept_bytes: usize) -> Option<Vec<u8>> {
-    let mut out = Vec::new();
-    let next_byte = |bytes: &mut &[u8]| bytes.split_off_first().map(|byte| usize::from(*byte));
-    while let Some(control) = next_byte(&mut compressed) {
+/// A match reaches back at most this far.
+pub const WINDOW_BYTES: usize = 8 << 10;
+
+/// Expands the whole items at the start of `compressed`, and returns their size. `out` ends with the window
+/// of what came before. Returns `None` if a match reaches back beyond it.
+pub fn expand(compressed: &[u8], out: &mut Vec<u8>) -> Option<usize> {
+    let mut done = 0;
+    while let Some(control) = compressed.get(done).copied().map(usize::from) {
+        let size = if control < 32 { control + 2 } else { 2 + usize::from(control >> 5 == 7) };
+        let Some(item) = compressed.get(done + 1..done + size) else { break };
         if control < 32 {
-            out.extend_from_slice(compressed.split_off(..=control)?);
+            out.extend_from_slice(item);
         } else {
-            let extra = if control >> 5 == 7 { next_byte(&mut compressed)? } else { 0 };
-            let distance = ((control & 31) << 8 | next_byte(&mut compressed)?) + 1;
+            let extra = if size == 3 { usize::from(item[0]) } else { 0 };
+            let distance = ((control & 31) << 8 | usize::from(item[size - 2])) + 1;
             let start = out.len().checked_sub(distance)?;
             let end = out.len() + (control >> 5) + extra + 2;
             // A match may overlap its own output, which then repeats with the period `distance`.
@@ -24,13 +28,7 @@ pub fn expand(mut compressed: &[u8], length: usize, kept_bytes: usize) -> Option
                 out.extend_from_within(start..out.len().min(start + end - out.len()));
             }
         }
-        if out.len() > length {
-            return None;
-        }
-        if out.len() > kept_bytes {
-            out.truncate(kept_bytes);
-            return Some(out);
-        }
+        done += size;
     }
-    (out.len() == length).then_some(out)
+    Some(done)
 }

@@ -142,6 +142,23 @@ fn a_string_in_a_file_is_kept_only_as_far_as_shows_it_to_be_too_long() {
     }
 }
 
+/// A listpack of 26 million zeros, in a file of 600 kB.
+#[test]
+fn a_packed_collection_is_expanded_only_as_far_as_it_is_read() {
+    let length = |bytes: usize| [&[0x80][..], &(bytes as u32).to_be_bytes()].concat();
+    let (runs, size) = (200_000, 9 + 264 * 200_000);
+    let start = [&[7][..], &(size as u32).to_le_bytes(), &[0xff, 0xff, 0, 1]].concat();
+    let packed = [start, b"\xe0\xff\x01".repeat(runs), vec![0, 0xff]].concat();
+    let head = [&b"REDIS0011\x14\x01k\xc3"[..], &length(packed.len()), &length(size)].concat();
+    let file = [head, packed].concat();
+    let mut unread = &file[..];
+    let mut reader = FileReader::new(&mut unread).unwrap();
+    reader.next_key().unwrap();
+    assert!(matches!(reader.next_piece(), Ok(Some(Value::Set(it))) if it[0] == b"0"));
+    drop(reader);
+    assert!(unread.len() > file.len() / 10 * 9, "the collection is expanded whole");
+}
+
 #[test]
 fn the_limit_is_on_all_the_compressed_strings_of_a_payload() {
     let string = [&[0xc3, 5, 0x41, 0x09, 0, b'x'][..], &[0xe0, 0xff, 0]].concat();
