@@ -184,9 +184,18 @@ fn a_huge_manifest_part_or_header_is_damage_and_is_not_read() {
 }
 
 #[test]
-#[should_panic(expected = "a huge Log is read whole")]
-fn known_bug_a_huge_forged_log_is_read_whole() {
+fn a_huge_forged_log_is_not_read_whole() {
     assert_not_read_whole(Swollen::Log);
+}
+
+#[test]
+fn a_large_run_of_an_import_is_not_read_whole() {
+    let (store, staged) = (MeteredStore::default(), StagedKeys { id: CLUSTER });
+    let mut writer = staged.writer(&store, usize::MAX);
+    writer.push(b"key", &Value::String(vec![7; 1 << 20]), None).unwrap();
+    writer.finish().unwrap();
+    staged.read(&store, SlotSpan::ALL, &mut |_| Ok(())).unwrap();
+    assert!(store.longest_bytes.get() < 1 << 20);
 }
 
 /// A lane with every kind of value, large and small, some of them compressed.

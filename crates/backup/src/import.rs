@@ -9,9 +9,8 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::io::BufReader;
 
-use bytes::Bytes;
 use cluster::ClusterId;
 use keyspace::Value;
 use rdb::{Dialect, FileReader, FileWriter, RdbError};
@@ -19,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::load::{KeyPiece, KeySource, KeyVisitor};
 use crate::object::{self, ObjectHeader};
-use crate::reader::{BackupReader, MAX_WHOLE_READ_BYTES, flawed};
+use crate::pieces::PieceReader;
+use crate::reader::{BackupReader, MAX_HEADER_BYTES, flawed};
 use crate::{
     BackupError, NewObject, ObjectFlaw, ObjectRead, ObjectStore, SlotSpan, SlotsError, StoreError,
 };
@@ -117,32 +117,40 @@ fn read_run(
     slots: SlotSpan,
     visit: KeyVisitor<'_>,
 ) -> Result<(), BackupError> {
-    let read = |range: Range<u64>, max_bytes| -> Result<Bytes, BackupError> {
-        let read = ObjectRead { name: name.to_owned(), range: Some(range), max_bytes };
-        let bytes = store.get(&[read])?.remove(0);
-        bytes.ok_or_else(|| flawed(name, ObjectFlaw::Missing))
-    };
-    let start = read(0..header_bytes.max(1), MAX_WHOLE_READ_BYTES)?;
+    let (range, max_bytes) = (Some(0..header_bytes.max(1)), MAX_HEADER_BYTES);
+    let start = store.get(&[ObjectRead { name: name.to_owned(), range, max_bytes }])?.remove(0);
+    let start = start.ok_or_else(|| flawed(name, ObjectFlaw::Missing))?;
     let header = ObjectHeader::<Vec<u16>>::decode(name, &start);
     let header = header.map_err(|flaw| flawed(name, flaw))?;
     let index_of = |slot| header.description.partition_point(|other| *other < slot);
     let sections = index_of(slots.first)..index_of(slots.last + 1);
     let Some(last) = sections.clone().next_back() else { return Ok(()) };
-    let mut rest =
-        read(header.section_range(sections.start).start..header.section_range(last).end, u64::MAX)?;
-    for index in sections {
-        let Range { start, end } = header.section_range(index);
-        let section = rest.split_to(rest.len().min((end - start) as usize));
-        header.check_section(index, &section).map_err(|flaw| flawed(name, flaw))?;
-        let invalid = |_: RdbError| flawed(name, ObjectFlaw::UnknownFormat);
-        let mut file = FileReader::new(&section[..]).map_err(invalid)?;
-        while let Some(key) = file.next_key().map_err(invalid)? {
-            let mut is_first = true;
-            while let Some(value) = &file.next_piece().map_err(invalid)? {
-                let (key, expires_at_ms) = (&key.name[..], key.expires_at_ms);
-                visit(KeyPiece { key, is_first, value, expires_at_ms, dictionary: None })?;
-                is_first = false;
-            }
+    let range = header.section_range(sections.start).start..header.section_range(last).end;
+    let (mut reader, mut locations) =
+        (PieceReader::new(store, name, range), header.locations().skip(sections.start));
+    for _ in sections {
+        let location = locations.next().ok_or_else(|| flawed(name, ObjectFlaw::Damaged))?;
+        reader.with_section(location, |section| read_file(section, name, visit))?;
+    }
+    Ok(())
+}
+
+fn read_file(
+    section: &mut PieceReader<'_>,
+    name: &str,
+    visit: KeyVisitor<'_>,
+) -> Result<(), BackupError> {
+    let invalid = |error| match error {
+        RdbError::Io(error) => error.downcast().expect("only the section can fail to be read"),
+        _ => flawed(name, ObjectFlaw::UnknownFormat),
+    };
+    let mut file = FileReader::new(BufReader::new(section)).map_err(invalid)?;
+    while let Some(key) = file.next_key().map_err(invalid)? {
+        let mut is_first = true;
+        while let Some(value) = &file.next_piece().map_err(invalid)? {
+            let (key, expires_at_ms) = (&key.name[..], key.expires_at_ms);
+            visit(KeyPiece { key, is_first, value, expires_at_ms, dictionary: None })?;
+            is_first = false;
         }
     }
     Ok(())

@@ -207,7 +207,15 @@ impl SectionLocation {
         if bytes.len() < self.section.size_bytes as usize {
             return Err(ObjectFlaw::Truncated);
         }
-        (hash(bytes) == self.section.hash).then_some(()).ok_or(ObjectFlaw::Damaged)
+        self.check_hash(hash(bytes))
+    }
+
+    pub fn check_hash(self, hash: u64) -> Result<(), ObjectFlaw> {
+        (hash == self.section.hash).then_some(()).ok_or(ObjectFlaw::Damaged)
+    }
+
+    pub fn size_bytes(self) -> u32 {
+        self.section.size_bytes
     }
 }
 

@@ -1,11 +1,12 @@
 //! Reads one lane back: a checkpoint's pages, and then its chain's deltas.
 
 use bytes::Bytes;
-use cluster::ClusterId;
+use cluster::{ClusterId, HashSlot};
 use serde::de::DeserializeOwned;
-use stripe::LaneImage;
+use stripe::{LaneImage, MalformedImage};
 
 use crate::object::{self, ObjectHeader, SectionLocation};
+use crate::pieces::PieceReader;
 use crate::segment_index::{SegmentIndex, SegmentIndexCache};
 use crate::{
     BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectRead,
@@ -19,8 +20,10 @@ const SEGMENTS_AT_ONCE: usize = 64;
 const HEADER_READ_BYTES: u64 = 16 << 10;
 /// No true manifest is longer.
 const MAX_MANIFEST_BYTES: u64 = 4 << 10;
-/// No true part or header is half as long.
-pub(crate) const MAX_WHOLE_READ_BYTES: u64 = 32 << 20;
+/// No true header is longer, even with an entry for each slot.
+pub(crate) const MAX_HEADER_BYTES: u64 = 4 << 20;
+/// No true part is half as long. As much of a log is read at once, and the rest in pieces.
+const MAX_WHOLE_READ_BYTES: u64 = 32 << 20;
 
 /// Reads the objects of one cluster's backup.
 #[derive(Clone, Copy)]
@@ -46,6 +49,13 @@ struct ChainSection {
     /// As many of the segment's first bytes as are at hand.
     start: Bytes,
     location: SectionLocation,
+}
+
+/// One chain's deltas in a segment.
+enum ChainLog {
+    Checked(Bytes),
+    /// There was no room to read them with the others.
+    Unread(ChainSection),
 }
 
 /// The segments that a restore from one checkpoint may need.
@@ -86,7 +96,7 @@ impl BackupReader<'_> {
             for batch in run.segments.chunks(SEGMENTS_AT_ONCE) {
                 let (logs, error) = self.chain_logs(batch, manifest.chain, cache)?;
                 for log in &logs {
-                    if image.replay(log, until_us.unwrap_or(u64::MAX)).map_err(invalid)? {
+                    if self.replay(log, &mut image, until_us.unwrap_or(u64::MAX), invalid)? {
                         break 'chain;
                     }
                 }
@@ -98,6 +108,34 @@ impl BackupReader<'_> {
             run.gap.map_or(Ok(()), Err)?;
         }
         visit(image.verified_bytes(manifest.place).map_err(invalid)?)
+    }
+
+    /// Returns whether the log has gone beyond `until_us`.
+    fn replay(
+        self,
+        log: &ChainLog,
+        image: &mut LaneImage,
+        until_us: u64,
+        invalid: impl Fn(MalformedImage) -> BackupError,
+    ) -> Result<bool, BackupError> {
+        let ChainSection { name, location, .. } = match log {
+            ChainLog::Checked(log) => return image.replay(log, until_us).map_err(invalid),
+            ChainLog::Unread(section) => section,
+        };
+        image.begin_log(location.size_bytes());
+        PieceReader::new(self.store, name, location.range()).with_section(*location, |section| {
+            let mut unreplayed = Vec::new();
+            loop {
+                let piece = section.next_piece(usize::MAX)?;
+                unreplayed.extend_from_slice(&piece);
+                let mut rest = &unreplayed[..];
+                let has_stopped = image.replay_piece(&mut rest, until_us).map_err(&invalid)?;
+                if has_stopped || piece.is_empty() {
+                    return Ok(has_stopped);
+                }
+                unreplayed.drain(..unreplayed.len() - rest.len());
+            }
+        })
     }
 
     pub fn invalid_lane(self, (name, taken_at_us): (CheckpointName, u64)) -> BackupError {
@@ -178,7 +216,7 @@ impl BackupReader<'_> {
         let read_start = |&(name, size_bytes): &(SegmentName, u64), wanted: u64| ObjectRead {
             name: name.object(self.cluster),
             range: (wanted < size_bytes).then_some(0..wanted),
-            max_bytes: wanted.min(MAX_WHOLE_READ_BYTES),
+            max_bytes: wanted.min(MAX_HEADER_BYTES),
         };
         let reads: Vec<_> = segments.iter().map(|it| read_start(it, HEADER_READ_BYTES)).collect();
         let mut opened = Vec::new();
@@ -187,8 +225,15 @@ impl BackupReader<'_> {
             if needed > HEADER_READ_BYTES {
                 start = self.store.get(&[read_start(segment, needed)])?.remove(0);
             }
-            let decoded = decode(&segment.0.object(self.cluster), start);
-            opened.push(decoded.map(|(header, start)| OpenSegment { start, header }));
+            let name = segment.0.object(self.cluster);
+            opened.push(decode(&name, start).and_then(|(header, start)| {
+                let segment = OpenSegment { start, header };
+                let lanes =
+                    segment.header.description.len().max(segment.header.locations().count());
+                (lanes <= HashSlot::COUNT.into())
+                    .then_some(segment)
+                    .ok_or_else(|| flawed(&name, ObjectFlaw::Damaged))
+            }));
         }
         Ok(opened)
     }
@@ -200,7 +245,7 @@ impl BackupReader<'_> {
         segments: &[(SegmentName, u64)],
         chain: u64,
         cache: &SegmentIndexCache,
-    ) -> Result<(Vec<Bytes>, Option<BackupError>), BackupError> {
+    ) -> Result<(Vec<ChainLog>, Option<BackupError>), BackupError> {
         let (mut sections, mut error) = (Vec::new(), None);
         for (&(name, size_bytes), indexed) in segments.iter().zip(self.indexes(segments, cache)?) {
             let Ok((index, start)) = indexed.map_err(|flaw| error = Some(flaw)) else { break };
@@ -212,16 +257,24 @@ impl BackupReader<'_> {
                 location,
             });
         }
-        let reads: Vec<_> = sections.iter().filter_map(ChainSection::read).collect();
+        let reads = sections.iter().filter_map(ChainSection::read).scan(0, |total_bytes, read| {
+            *total_bytes += read.max_bytes;
+            (*total_bytes <= MAX_WHOLE_READ_BYTES).then_some(read)
+        });
+        let reads: Vec<_> = reads.collect();
         let mut fetched = self.store.get(&reads)?.into_iter();
         let mut logs = Vec::new();
         for section in sections {
-            let bytes = match section.needs_read() {
-                true => fetched.next().flatten().ok_or(ObjectFlaw::Missing),
-                false => Ok(section.bytes_in_start()),
+            let bytes = match section.needs_read().then(|| fetched.next()) {
+                Some(Some(bytes)) => bytes.ok_or(ObjectFlaw::Missing),
+                Some(None) => {
+                    logs.push(ChainLog::Unread(section));
+                    continue;
+                }
+                None => Ok(section.bytes_in_start()),
             };
             match bytes.and_then(|it| section.location.check(&it).map(|()| it)) {
-                Ok(log) => logs.push(log),
+                Ok(log) => logs.push(ChainLog::Checked(log)),
                 Err(flaw) => return Ok((logs, Some(flawed(&section.name, flaw)))),
             }
         }
@@ -271,7 +324,7 @@ impl ChainSection {
         self.needs_read().then(|| ObjectRead {
             name: self.name.clone(),
             range,
-            max_bytes: u64::MAX,
+            max_bytes: self.location.size_bytes().into(),
         })
     }
 
@@ -306,6 +359,31 @@ mod tests {
     use super::*;
     use crate::{MemoryStore, NewObject, SlotSpan};
 
+    /// Each batch has one delta, of no extents, which sets the lane's length to its label.
+    #[test]
+    fn a_log_that_is_read_in_pieces_is_replayed_as_far_as_was_asked_and_checked_to_its_end() {
+        let batch = |label: u32| [label, 0, label, 0, 8, label, 0].map(u32::to_le_bytes).concat();
+        let object =
+            NewObject::new("log".into(), &(), vec![Vec::from_iter((1..=900).flat_map(batch))]);
+        let (store, mut bytes) = (MemoryStore::default(), object.encode().concat());
+        let location =
+            ObjectHeader::<()>::decode("log", &bytes).unwrap().locations().next().unwrap();
+        let (name, size_bytes, start) = ("log".to_owned(), bytes.len() as u64, Bytes::new());
+        let log = ChainLog::Unread(ChainSection { name, size_bytes, start, location });
+        let replay = |bytes: &[u8], until_us| {
+            store.put("log", vec![bytes.to_vec().into()]).unwrap();
+            let mut image = LaneImage::new(stripe::Geometry::REAL, 0);
+            image.add_spans(&[0; 20]).unwrap();
+            let reader = BackupReader { store: &store, cluster: ClusterId(1) };
+            let has_stopped =
+                reader.replay(&log, &mut image, until_us, |_| BackupError::NoCheckpoint)?;
+            Ok((has_stopped, image.verified_bytes(0).unwrap().len()))
+        };
+        assert_eq!([replay(&bytes, 500), replay(&bytes, 900)], [Ok((true, 500)), Ok((false, 900))]);
+        *bytes.last_mut().unwrap() ^= 1;
+        assert_eq!(replay(&bytes, 500), Err(flawed("log", ObjectFlaw::Damaged)));
+    }
+
     #[test]
     fn a_segments_header_is_read_once_and_each_section_is_still_checked() {
         let (store, cluster) = (MemoryStore::default(), ClusterId(1));
@@ -327,7 +405,8 @@ mod tests {
             store.put(&name.object(cluster), vec![bytes.to_vec().into()]).unwrap();
             let reader = BackupReader { store: &store, cluster };
             let (logs, error) = reader.chain_logs(&[(name, size as u64)], chain, &cache).unwrap();
-            error.is_none().then(|| logs.concat())
+            let [ChainLog::Checked(log)] = &logs[..] else { return None };
+            error.is_none().then(|| log.to_vec())
         };
         assert_eq!(read(&bytes, 0).unwrap(), b"first");
 

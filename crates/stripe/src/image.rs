@@ -22,6 +22,7 @@ use crate::pages::{self, LanePages, PageSlice};
 use crate::{Geometry, Position};
 
 const BATCH_HEADER_BYTES: usize = 20;
+const DELTA_HEADER_BYTES: usize = 8;
 /// An image may grow by this much for each byte that it is given, which leaves room for a lane's holes.
 const GROWTH_PER_BYTE: u64 = 2;
 
@@ -91,6 +92,17 @@ pub struct LaneImage {
     length: u32,
     /// How far into the lane the spans and the log may reach, by now.
     max_bytes: u64,
+    /// How much of the present part of the log is yet to be replayed.
+    log_bytes: usize,
+    batch: OpenBatch,
+}
+
+/// What is yet to be replayed of a batch.
+#[derive(Clone, Copy, Default)]
+struct OpenBatch {
+    label: u64,
+    position: Position,
+    size_bytes: usize,
 }
 
 impl LaneImage {
@@ -98,7 +110,8 @@ impl LaneImage {
     /// a log need not hold a value of zeros.
     pub fn new(geometry: Geometry, spare_bytes: u32) -> Self {
         let (pages, max_bytes) = (LanePages::new(geometry), spare_bytes.into());
-        Self { pages, span_positions: Vec::new(), replayed: None, length: 0, max_bytes }
+        let (span_positions, replayed, length, log_bytes, batch) = Default::default();
+        Self { pages, span_positions, replayed, length, max_bytes, log_bytes, batch }
     }
 
     /// Adds the next spans from [`Owner::copy_saved_pages`](crate::Owner).
@@ -129,19 +142,48 @@ impl LaneImage {
     /// Applies the next part of the log. Once the image is of one position, it stops at the first
     /// label above `last_label`. Returns whether it has stopped there.
     pub fn replay(&mut self, mut log: &[u8], last_label: u64) -> Result<bool, MalformedImage> {
+        self.begin_log(log.len() as u32);
+        self.replay_piece(&mut log, last_label)
+    }
+
+    /// Begins a part of the log that comes in pieces.
+    pub fn begin_log(&mut self, size_bytes: u32) {
+        self.max_bytes += GROWTH_PER_BYTE * u64::from(size_bytes);
+        (self.log_bytes, self.batch) = (size_bytes as usize, OpenBatch::default());
+    }
+
+    /// Does as [`Self::replay`] for the whole deltas at the start of `piece`. What it leaves must begin the
+    /// next piece, and is less than one delta.
+    pub fn replay_piece(
+        &mut self,
+        piece: &mut &[u8],
+        last_label: u64,
+    ) -> Result<bool, MalformedImage> {
         let (first_span, last_span) = self.span_position_range()?;
         let geometry = *self.pages.geometry();
-        self.max_bytes += GROWTH_PER_BYTE * log.len() as u64;
         let max_bytes = self.max_bytes.min(geometry.capacity_bytes.into()) as u32;
-        while !log.is_empty() {
-            let (label, mut position) = (take_u64(&mut log)?, take_position(&mut log)?);
-            let mut batch = take_sized(&mut log)?;
-            require(
-                self.replayed.map_or(position.0 <= first_span.0 + 1, |it| it.0 + 1 == position.0),
-            )?;
-            while !batch.is_empty() {
-                let (length, delta) =
-                    (take_length(&mut batch, &geometry)?, take_sized(&mut batch)?);
+        while self.log_bytes > 0 {
+            let (mut log, OpenBatch { label, position, size_bytes }) = (*piece, self.batch);
+            let header_bytes =
+                if size_bytes == 0 { BATCH_HEADER_BYTES } else { DELTA_HEADER_BYTES };
+            require(header_bytes <= self.log_bytes)?;
+            if log.len() < header_bytes {
+                break;
+            } else if size_bytes == 0 {
+                let (label, position) = (take_u64(&mut log)?, take_position(&mut log)?);
+                self.batch =
+                    OpenBatch { label, position, size_bytes: take_u32(&mut log)? as usize };
+                require((1..=self.log_bytes - header_bytes).contains(&self.batch.size_bytes))?;
+                require(
+                    self.replayed
+                        .map_or(position.0 <= first_span.0 + 1, |it| it.0 + 1 == position.0),
+                )?;
+            } else {
+                let (length, size) =
+                    (take_length(&mut log, &geometry)?, take_u32(&mut log)? as usize);
+                // A transaction's limit leaves out its checksums and the headers of its last extents.
+                require(size <= 2 * geometry.delta_bytes && header_bytes + size <= size_bytes)?;
+                let Some(delta) = log.split_off(..size) else { break };
                 let is_applied = position <= last_span || label <= last_label;
                 require(!is_applied || lies_within(delta, max_bytes, &geometry))?;
                 if position <= last_span && follows_rule(Rule::BackupReplayOnce) {
@@ -153,8 +195,11 @@ impl LaneImage {
                     return Ok(true);
                 }
                 self.replayed = Some(position);
-                position.0 += 1;
+                self.batch.position.0 += 1;
+                self.batch.size_bytes -= header_bytes + size;
             }
+            self.log_bytes -= piece.len() - log.len();
+            *piece = log;
         }
         Ok(false)
     }
@@ -214,11 +259,6 @@ fn take_position(input: &mut &[u8]) -> Result<Position, MalformedImage> {
 
 fn take<'a>(input: &mut &'a [u8], size: usize) -> Result<&'a [u8], MalformedImage> {
     input.split_off(..size).ok_or(MalformedImage)
-}
-
-fn take_sized<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], MalformedImage> {
-    let size = take_u32(input)?;
-    take(input, size as usize)
 }
 
 fn take_u32(input: &mut &[u8]) -> Result<u32, MalformedImage> {
