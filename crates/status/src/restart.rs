@@ -11,6 +11,29 @@ impl ClusterStatus {
         self.awaited_nodes().filter(|node| node.away && node.needed_lanes() > 0).collect()
     }
 
+    /// Takes back `Protected` while a running node has lost its lanes' files. That is a failure, which only
+    /// shows at its next start, so it must count until the lanes have moved.
+    pub fn add_lost_files(&mut self) {
+        let has_lost_files = |node: &&NodeStatus| {
+            node.living && node.stats.as_ref().is_some_and(|stats| stats.has_lost_files)
+        };
+        let nodes = Vec::from_iter(self.nodes.iter().filter(has_lost_files));
+        if self.health == Health::Protected && !nodes.is_empty() {
+            self.summary = format!(
+                "The state directory of {} has been removed or spoiled, so a restart there would be \
+                 a failure. Drain and restart each such node, and cancel the drain.",
+                addresses(&nodes)
+            );
+            self.health = Health::Degraded;
+        }
+    }
+
+    /// Whether every stripe is protected, even if a node has lost its files.
+    pub fn has_all_parity(&self) -> bool {
+        self.health <= Health::Degraded
+            && self.stripes.iter().all(|stripe| stripe.health == Health::Protected)
+    }
+
     pub(crate) fn catching_up_nodes(&self) -> Vec<&NodeStatus> {
         self.nodes.iter().filter(|node| node.catching_up_lanes > 0).collect()
     }
@@ -27,7 +50,7 @@ impl ClusterStatus {
     ///
     /// A status does not show a failure at once, so a single one is no proof.
     pub fn check_safe_to_stop(&self, targets: &[String]) -> Result<Vec<&NodeStatus>, String> {
-        if self.health != Health::Protected {
+        if !self.has_all_parity() {
             return Err(format!("the cluster is {}. {}", self.health, self.summary));
         }
         if let Some(reason) = &self.suspended_reason {

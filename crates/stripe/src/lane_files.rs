@@ -19,6 +19,17 @@ impl LaneFiles {
     }
 }
 
+/// Whether a restart would find a lane, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Keeping {
+    /// All of it is in its files.
+    Kept,
+    /// Some of it is in the process's own memory, since its files had no room.
+    Spilled,
+    /// Its files, or their directory, have been removed or replaced.
+    FilesLost,
+}
+
 /// The files that a state directory has at one moment, by name, with their inodes. The default is of a
 /// directory from which a restart would recover nothing.
 #[derive(Default)]
@@ -28,6 +39,10 @@ impl DirListing {
     pub(crate) fn of(path: &Path) -> io::Result<Self> {
         let entries = fs::read_dir(path)?.map(|entry| entry.map(|it| (it.file_name(), it.ino())));
         entries.collect::<Result<_, _>>().map(Self)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(crate) fn inode(&self, name: &str) -> Option<u64> {

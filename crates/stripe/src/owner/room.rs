@@ -16,7 +16,7 @@ use crate::geometry::PageSpan;
 use crate::message::{ToFollower, ToOwner};
 use crate::pages::{PageChecksum, PageSlice};
 use crate::region::Need;
-use crate::{DirListing, HolderId, LaneIo, LaneMessage, Position, UndoLog};
+use crate::{DirListing, HolderId, Keeping, LaneIo, LaneMessage, Position, UndoLog};
 
 /// The absent pages that can be read, with their checksums.
 pub type CachedPages = BTreeMap<u32, PageChecksum>;
@@ -46,11 +46,11 @@ impl Owner {
     }
 
     /// Whether a restart would find the lane among the files that are `listed`.
-    pub fn is_kept_in(&self, listed: &DirListing) -> bool {
+    pub fn keeping_in(&self, listed: &DirListing) -> Keeping {
         match &self.phase {
-            OwnerPhase::AwaitingHandover(copy) => copy.is_kept_in(listed),
-            OwnerPhase::Frozen => true,
-            _ => self.log.is_kept_in(listed, &self.pages),
+            OwnerPhase::AwaitingHandover(copy) => copy.keeping_in(listed),
+            OwnerPhase::Frozen => Keeping::Kept,
+            _ => self.log.keeping_in(listed, &self.pages),
         }
     }
 

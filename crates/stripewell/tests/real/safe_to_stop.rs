@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use status::Health;
 use tempfile::TempDir;
 use testkit::program::{CapturedRun, expect_failure};
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
@@ -110,6 +111,20 @@ fn it_is_not_safe_to_stop_a_node_once_one_of_its_files_has_been_removed() {
         wait_for("a refusal", TEST_TIMEOUT, || {
             expect_failure(safe_to_stop(cluster, 0), "would not survive a restart").map(drop)
         })
+    });
+}
+
+#[test]
+fn a_lost_state_directory_counts_as_a_failure_until_its_node_is_drained() {
+    with_cluster(keeping_plan(), |cluster, _| {
+        let (dir, address) = (cluster.state_dir(0).context("it has none")?, cluster.address(0));
+        fs::remove_dir_all(dir)?;
+        await_status(cluster, "the loss of the directory", |status| {
+            status.health == Health::Degraded && status.summary.contains(&address)
+        })?;
+        cluster.run(&["drain", &address])?;
+        await_status(cluster, "protection", |status| status.health == Health::Protected)?;
+        await_safe_to_stop(cluster, 0).map(drop)
     });
 }
 

@@ -89,10 +89,12 @@ fn a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced() 
         for spoil in [replace, |path: &Path| fs::remove_file(path).unwrap()] {
             let (path, mut dir) = new_dir();
             let lane = written_lane(&mut dir);
-            let kept = || [lane.owner.is_kept_in(&dir.list()), lane.parity.is_kept_in(&dir.list())];
-            assert_eq!(kept(), [true; 2]);
+            let kept = || [lane.owner.keeping_in(&dir.list()), lane.parity.keeping_in(&dir.list())];
+            assert_eq!(kept(), [crate::Keeping::Kept; 2]);
             spoil(&path.path().join(name));
-            assert_eq!(kept(), [false, name.starts_with('0')], "{name}");
+            let lost = crate::Keeping::FilesLost;
+            let parity = if name.starts_with('0') { crate::Keeping::Kept } else { lost };
+            assert_eq!(kept(), [lost, parity], "{name}");
         }
     }
 }
