@@ -15,12 +15,20 @@ A node's map fills an empty store only when half of the nodes that hold its lane
 Any trace of a cluster stops a new one, whether it is asked for or not. A node that had lost its map and kept its lanes used to count as fresh, and `init` forgot a node that had shown a map and stopped.
 The store also keeps the cluster's id apart from the map. So one whose damaged map was removed, as the runbook says, acts as if it had `--cluster`.
 
-**Left.** If the whole store is gone and no member is heard, a controller with `--nodes` forms a new cluster, and one with no `--cluster` takes another cluster of which half calls.
-What it then sees is exactly what it sees at a first start, or when that other cluster has lost its own store, so no rule can tell them apart. A record outside the store would only be a second store, and `--cluster` is that record.
+**A record outside the store.** A controller that runs on writes its map back. One that was restarted with a wholly empty store saw just what it sees at a first start, so with `--nodes` it still formed a cluster beside paused members, and with no `--cluster` it took another of which half called.
+
+It now keeps its cluster's id and its members' peer addresses in `--members-file`, by default beside `--dir`. While it has no map it tries those ports every second. A paused or cut-off node cannot call, but its port is not closed.
+While k of them are neither closed nor taken by some other node that calls, it acts as if it had `--cluster`, and `status` says why. Fewer cannot hold a stripe, and a stray must not hold up a new cluster.
+The id alone would not do: whoever stops a trial cluster, removes its store and starts another would be refused.
+
+**Left.** The same two things happen if the file is lost with the store, or was never set beside etcd, since nothing then differs from a first start. They also happen if the members' ports are closed, because they are stopped or behind a firewall that rejects.
+That is just how an operator starts afresh, and no process is there to say that a state directory has lanes. `up` is spared, since it starts a node on each state directory that it finds.
 The members keep their keys, and `status` says how to go back to them. `known_bug_a_controller_that_may_form_unasked_does_so_beside_members_that_it_cannot_hear` and `known_bug_a_controller_that_names_no_cluster_takes_another_that_calls_first` show it.
 
-**Cost.** A file or a key in the store. One more step in the guide. With an empty store, no `--cluster` and most nodes gone for good, the operator must name the cluster.
+**Cost.** A file or a key in the store, and a file outside it, which must be removed if a new cluster is wanted while the old one's machines are off. One more step in the guide. With an empty store, no `--cluster` and most nodes gone for good, the operator must name the cluster.
 
 **Tests.** `an_empty_store_waits_for_the_members_however_many_fresh_nodes_call`, `a_stray_node_of_an_earlier_cluster_does_not_fill_an_empty_store`, `a_cluster_that_has_formed_beside_another_says_so_and_can_give_way`,
 `no_cluster_forms_beside_a_node_that_has_lanes_and_has_lost_its_map`, `no_cluster_forms_on_request_after_a_node_has_shown_a_map`, `a_store_that_has_lost_only_its_map_waits_for_its_own_cluster`,
+`a_controller_that_runs_on_keeps_its_cluster_whoever_calls`, `a_controller_that_has_lost_its_whole_store_waits_for_the_members_that_it_recorded`, `recorded_members_that_have_ended_hold_up_no_new_cluster_on_their_ports_or_on_others`,
+`no_cluster_forms_beside_paused_members_though_the_whole_directory_is_lost`, `a_cluster_forms_afresh_once_the_recorded_members_have_ended`,
 `a_cluster_forms_on_request_once_and_only_if_none_is_named`, and the guide's own test, which sees that nothing forms before `init`.

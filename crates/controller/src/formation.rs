@@ -3,11 +3,13 @@
 //! An empty store may be new, or may have lost the map of a cluster whose nodes are away. Nothing in it
 //! tells which. So a new cluster needs an operator's word, and a node's map needs the support of that
 //! cluster's members: one stray node of an earlier cluster must not fill the store.
+//!
+//! A controller also records its members outside the store. While they may be running, it waits for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cluster::{ClusterId, ClusterMap, NodeProfile, Stripe};
+use cluster::{ClusterId, ClusterMap, MemberState, NodeProfile, Stripe};
 use status::{ClusterStatus, Health, pluralize};
 
 use crate::Controller;
@@ -30,6 +32,26 @@ impl Formation {
     }
 }
 
+/// Members of the cluster that a controller had when it last ran.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FormerMembers {
+    /// Their cluster.
+    pub cluster: ClusterId,
+    /// So many of them could hold a whole stripe.
+    pub k: u8,
+    /// Their peer addresses.
+    pub addresses: BTreeSet<String>,
+}
+
+impl FormerMembers {
+    /// What to record of `map`.
+    pub fn of(map: &ClusterMap) -> Self {
+        let members = map.members.values().filter(|it| it.state != MemberState::Dead);
+        let addresses = members.map(|it| it.profile.peer_address.clone()).collect();
+        Self { cluster: map.cluster, k: map.code.k, addresses }
+    }
+}
+
 /// The latest map of each cluster that nodes have shown to a controller which has none.
 pub(crate) type OfferedMaps = BTreeMap<ClusterId, Arc<ClusterMap>>;
 
@@ -38,9 +60,28 @@ fn port(profile: &NodeProfile) -> (&str, &str) {
 }
 
 impl Controller {
-    /// A store that has lost only its map is as good as `--cluster`.
+    /// Says which of the recorded members may be running, since their ports are not closed. That matters
+    /// only while the controller has no map.
+    pub fn set_former_members(&mut self, members: FormerMembers) {
+        self.former_members = Some(members);
+    }
+
+    /// The recorded members, if enough of them may be running to hold a stripe. A port that is open because
+    /// some other node has taken it does not count.
+    fn awaited_members(&self) -> Option<(ClusterId, Vec<&str>)> {
+        let FormerMembers { cluster, k, addresses } = self.former_members.as_ref()?;
+        let heard = self.nodes.heard(self.now).map(|(_, record)| record);
+        let others = heard.filter(|it| it.reported_map.is_none_or(|(its, _)| its != *cluster));
+        let taken = BTreeSet::from_iter(others.map(|it| &it.profile.peer_address));
+        let running = addresses.iter().filter(|it| !taken.contains(it));
+        let running = Vec::from_iter(running.map(String::as_str));
+        (running.len() >= usize::from(*k).max(1)).then_some((*cluster, running))
+    }
+
+    /// A store that has lost only its map is as good as `--cluster`, and so are members that may be running.
     pub(crate) fn formation(&self) -> Formation {
-        match (self.formation, self.former_cluster) {
+        let former = self.former_cluster.or_else(|| Some(self.awaited_members()?.0));
+        match (self.formation, former) {
             (Formation::Unasked | Formation::OnRequest, Some(it)) => Formation::Formed(it),
             (formation, _) => formation,
         }
@@ -103,7 +144,15 @@ impl Controller {
         let (callers, heard) = (self.callers_by_cluster(), self.non_members().count());
         let most = callers.iter().max_by_key(|(_, nodes)| nodes.len());
         let keeper = self.non_members().find(|(_, it)| it.has_trace_of_cluster());
+        let is_named = self.former_cluster.is_some() || self.formation() == self.formation;
         match (self.formation(), most, self.bootstrap_error) {
+            _ if !is_named && let Some((cluster, running)) = self.awaited_members() => format!(
+                "The store has lost the map of cluster {cluster}, and {} of it may still be running, such \
+                 as the one with the peer address {}. Waiting for one to show its own. For a new and empty \
+                 cluster, stop them, or stop this controller and remove its --members-file.",
+                pluralize(running.len(), "node"),
+                running[0]
+            ),
             (formation @ Formation::Formed(cluster), ..) if formation != self.formation => format!(
                 "The store has lost the map of cluster {cluster}. Waiting for one of its nodes to show \
                  its own. For a new and empty cluster, stop the controllers and remove all of the store."

@@ -34,7 +34,8 @@ pub fn check_shared(path: &Path) -> anyhow::Result<()> {
     })
 }
 
-fn has_trusted_owner(found: &Metadata) -> bool {
+/// Whether the owner is this user or root.
+pub fn has_trusted_owner(found: &Metadata) -> bool {
     [0, geteuid().as_raw()].contains(&found.uid())
 }
 

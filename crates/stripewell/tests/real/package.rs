@@ -122,7 +122,8 @@ fn the_guide_takes_the_debian_package_to_a_protected_cluster() -> Result<()> {
     edit("server", "total-memory", "256MiB".into());
     edit("controller", "listen", controller.to_string());
     edit("controller", "http", page.to_string());
-    edit("controller", "dir", machine.path("var/lib/stripewell"));
+    edit("controller", "dir", machine.path("var/lib/stripewell/map"));
+    edit("controller", "members-file", machine.path("var/lib/stripewell/members"));
     edit("controller", "stripes", "16".into());
     settings["controller"].as_table_mut().unwrap().retain(|name, _| !name.starts_with("etcd"));
     fs::write(machine.path(SETTINGS), settings.to_string())?;
