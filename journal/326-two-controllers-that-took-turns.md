@@ -7,8 +7,11 @@ Its `status` said all along that their keys were refused, and mentioned `accept-
 
 **Fix.** Once another controller has found a dead node alive, a closed port no longer counts against it here, until this controller has heard it or a successor. It is then merely silent, so the controller knows itself to be in a minority.
 
-**Cost.** If such a node does die, and no other controller notices, it is replaced after the wait for silence. As with a firewall that drops, the controller that is cut off still halts stripes for a moment every 30 s.
-That is still open. It cannot tell whether the controller that it defers to is running, and deferring for longer would keep `accept-loss` waiting after a real disaster.
+**Cost.** If such a node does die, and no other controller notices, it is replaced after the wait for silence.
+
+**A halt twice a minute.** Behind any firewall, the controller that was cut off still halted every stripe for 0.15 s every 30 s. It could not tell whether the one that it deferred to was running, and tried again in case it was not.
+Deferring for ever would leave a real disaster with no controller. So it now asks: after 25 s it sets `roll_call` in the map, and changes nothing else. A controller that hears half of the nodes clears that, and the wait begins again.
+It takes over only if the call stays unanswered for 5 s, which is no later than before. That costs a field in the map, and two versions every 25 s of such a partition.
 
 **Tests.** `a_controller_behind_a_firewall_that_rejects_soon_stops_calling_the_others_dead`, `controllers_on_both_sides_of_a_firewall_that_refuses_do_not_take_turns`,
-`known_bug_a_controller_on_the_lesser_side_halts_every_stripe_for_a_moment_twice_a_minute`.
+`a_controller_on_the_lesser_side_halts_no_stripe_while_another_runs`, `it_stops_deferring_within_half_a_minute_once_the_other_side_is_gone`.

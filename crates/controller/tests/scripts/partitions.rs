@@ -146,12 +146,29 @@ fn controllers_on_both_sides_of_a_firewall_that_refuses_do_not_take_turns() {
     assert!(cluster.until("it is replaced", |it| it.lanes(5) == 0) < ms(300));
 }
 
-/// It cannot tell whether the controller that it defers to is still running, so it tries again every 30 s.
 #[test]
-#[should_panic(expected = "the stripes were halted again")]
-fn known_bug_a_controller_on_the_lesser_side_halts_every_stripe_for_a_moment_twice_a_minute() {
-    let mut cluster = with_a_controller_on_the_lesser_side(false);
-    assert_eq!(halts_within(&mut cluster, 70), 0, "the stripes were halted again");
+fn a_controller_on_the_lesser_side_halts_no_stripe_while_another_runs() {
+    for cuts_refuse in [false, true] {
+        let mut cluster = with_a_controller_on_the_lesser_side(cuts_refuse);
+        assert_eq!(halts_within(&mut cluster, 130), 0, "the stripes were halted again");
+
+        cluster.heal();
+        cluster.controllers.iter_mut().for_each(|it| it.deaf_to.clear());
+        cluster.settle();
+        cluster.assert_at_rest();
+    }
+}
+
+#[test]
+fn it_stops_deferring_within_half_a_minute_once_the_other_side_is_gone() {
+    for seconds in [0, 20, 24, 26, 65] {
+        let mut cluster = with_a_controller_on_the_lesser_side(false);
+        cluster.run(ms(seconds * 1000));
+        cluster.controllers.drain(..2);
+        cluster.set(2..8, Paused);
+        let took = cluster.until("the stripes halt", TestCluster::has_halted);
+        assert!(took < ms(31_000), "{took:?}");
+    }
 }
 
 #[test]
@@ -258,9 +275,8 @@ fn a_controller_behind_a_firewall_that_rejects_soon_stops_calling_the_others_dea
         cluster.run(ms(100));
         assert_eq!(cluster.status().lost_slots, []);
     }
-    // As when packets are dropped, it tries once every 30 s, in case the other controller has gone.
     let has_halt = |map: &ClusterMap| map.stripes.iter().any(|stripe| stripe.halted);
-    assert!(cluster.stored[versions..].iter().filter(|(_, map)| has_halt(map)).count() <= 2);
+    assert!(!cluster.stored[versions..].iter().any(|(_, map)| has_halt(map)));
 
     cluster.heal();
     cluster.controllers.iter_mut().for_each(|it| it.deaf_to.clear());
