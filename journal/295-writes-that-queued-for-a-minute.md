@@ -23,7 +23,11 @@ One run each, on a machine that was busy with other work. No answer was wrong in
 
 **What remains.** A silent node is still waited for for 10 s in a congestion, and a living one is replaced if a link of its carries nothing for as long.
 From outside the two cannot be told from a power loss and a cut, so any shorter or longer wait only trades one for the other. Neither costs protection.
-Under six hosts, or where only one group is saturated, congestion goes unrecognised, and a living node is replaced after 3 s at most. Two hosts then explain nearly every stall, as they would had they failed.
-No better sign has been tried (`known_bug_congestion_under_six_hosts_is_taken_for_a_failure`).
 
-**Tests.** `an_overloaded_path_stays_full_and_its_queue_short`, `a_lane_is_at_full_speed_soon_after_a_stall_and_then_has_no_limit`, and in the simulator `a_lane_that_has_been_slow_to_save_keeps_fewer_writes_in_flight_for_a_while`.
+**Small pods.** Congestion was known by three stalls with no host in common, which takes six hosts. The reason for that sign was that two bad hosts must not explain the stalls, and the estimate now asks just that: it tries
+each end of the longest hiccup, twice. In a pod of four hosts, where two explain nearly everything, it is enough that one does not. So such a pod waits 10 s for a silent node if two separate links have just stalled and recovered.
+
+If only the links of two hosts stall, as when one group is saturated from the start, they are still blamed. Two faulty hosts look the same, and a cluster that waited for them would keep their stripes stalled for 10 s in the very case that it is sized for.
+That costs a rebuild and no protection (`known_bug_congestion_at_two_hosts_alone_is_taken_for_their_failure`).
+
+**Tests.** `congestion_is_known_in_a_pod_of_few_hosts`, `an_overloaded_path_stays_full_and_its_queue_short`, `a_lane_is_at_full_speed_soon_after_a_stall_and_then_has_no_limit`, and in the simulator `a_lane_that_has_been_slow_to_save_keeps_fewer_writes_in_flight_for_a_while`.

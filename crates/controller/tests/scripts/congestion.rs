@@ -130,12 +130,28 @@ fn nodes_replaced_in_a_congestion_of(hosts: usize) -> usize {
     cluster.ever_away().len()
 }
 
-/// Congestion is known by three links with no host in common, and five hosts have only two.
+#[test]
+fn congestion_is_known_in_a_pod_of_few_hosts() {
+    for hosts in [8, 6, 5, 4] {
+        assert_eq!(nodes_replaced_in_a_congestion_of(hosts), 0, "among {hosts} hosts");
+    }
+}
+
+/// The links of two hosts stall in turn, and no others. That is also how it looks if those two are faulty.
 #[test]
 #[should_panic(expected = "a living node was replaced")]
-fn known_bug_congestion_under_six_hosts_is_taken_for_a_failure() {
-    assert_eq!(nodes_replaced_in_a_congestion_of(8), 0);
-    assert_eq!(nodes_replaced_in_a_congestion_of(5), 0, "a living node was replaced");
+fn known_bug_congestion_at_two_hosts_alone_is_taken_for_their_failure() {
+    let mut cluster = TestCluster::of(8);
+    for peer in (2..8).cycle().take(20) {
+        (0..2).for_each(|parity| cluster.cut(parity, peer));
+        cluster.run(ms(300));
+        cluster.heal();
+        cluster.run(ms(200));
+    }
+    assert_eq!(cluster.ever_away(), []);
+    cluster.cut(0, 2);
+    cluster.run(ms(5000));
+    assert_eq!(cluster.ever_away(), [], "a living node was replaced");
 }
 
 #[test]
