@@ -327,6 +327,26 @@ fn known_bug_with_no_store_a_witness_behind_a_firewall_that_rejects_gets_served_
     assert!(cluster.status().lost_slots.is_empty(), "served keys are called refused");
 }
 
+#[test]
+fn a_controller_that_starts_behind_the_firewall_halts_no_stripe_on_a_dead_nodes_word() {
+    let mut cluster = with_a_node_behind_a_firewall(FOUR_TWO);
+    cluster.add_controller();
+    cluster.controllers[1].deaf_to.extend(1..6);
+    assert_eq!(halts_within(&mut cluster, 40), 0);
+}
+
+#[test]
+fn a_disaster_that_only_a_node_which_was_away_survives_is_still_told() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set([0], Paused);
+    cluster.run(ms(1000));
+    cluster.set(1..6, Killed);
+    cluster.set([0], Running);
+    let are_dead = |it: &TestCluster| (1..6).all(|n| it.member_state(n) == Some(MemberState::Dead));
+    assert!(cluster.until("the others are dead", are_dead) < ms(5000));
+    assert_eq!(cluster.status().health, Health::Unavailable);
+}
+
 /// The history of seed 315098.
 #[test]
 fn a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_word() {
