@@ -303,3 +303,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [469 Suspicions that were never reproduced](469-suspicions-that-were-never-reproduced.md). What is left of them, and three failures that were seen once.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [470 `protected`, with a lost state directory](470-protected-with-a-lost-state-directory.md). It is `degraded` until the node is drained.
+- [440 No warning for a whole rack](440-no-warning-for-a-whole-rack.md). `status` tries the loss of the fullest rack too.

@@ -23,11 +23,11 @@ struct HostLoad<'a> {
 }
 
 impl Placement {
-    /// The loss of one host that could not be repaired, or else of two. A pod that has too few hosts
-    /// for that is left out, since its operator knows.
+    /// The loss of one host that could not be repaired, or else of two, or else of a rack. A pod that has too
+    /// few hosts for two is left out, since its operator knows.
     pub(crate) fn repair_shortage(&self, map: &ClusterMap) -> Option<RepairShortage> {
         let pods = Vec::from_iter(self.pods.keys().map(|&pod| (pod, self.host_loads(map, pod))));
-        (1..=2).find_map(|count| {
+        let of_hosts = (1..=2).find_map(|count| {
             let wide = pods.iter().filter(|(_, hosts)| hosts.len() >= map.code.width() + count);
             let mut trials = wide.flat_map(|(pod, hosts)| {
                 worst_losses(hosts, count).into_iter().map(move |lost| (*pod, hosts, lost))
@@ -42,7 +42,29 @@ impl Placement {
                     cause,
                 })
             })
-        })
+        });
+        of_hosts
+            .or_else(|| pods.iter().find_map(|(pod, hosts)| self.rack_shortage(map, *pod, hosts)))
+    }
+
+    /// Tries the loss of the rack that holds most of a pod, with its hosts in other pods.
+    fn rack_shortage(
+        &self,
+        map: &ClusterMap,
+        pod: PodId,
+        hosts: &BTreeMap<usize, HostLoad>,
+    ) -> Option<RepairShortage> {
+        let mut racks = BTreeMap::<_, (u64, usize)>::new();
+        for (rack, host) in hosts.values().filter_map(|it| Some((it.rack?, it))) {
+            let held = racks.entry(rack).or_default();
+            *held = (held.0 + host.held.0, held.1 + host.held.1);
+        }
+        let (rack, _) = racks.into_iter().max_by_key(|&(_, held)| held)?;
+        let members = map.members.iter().filter(|(_, it)| it.profile.rack.as_deref() == Some(rack));
+        let lost = BTreeSet::from_iter(members.map(|(&node, _)| self.member_load(node).host));
+        let (cause, lanes) = self.rehearse(map, pod, &Vec::from_iter(lost))?;
+        let racks = vec![rack.to_owned()];
+        Some(RepairShortage { hosts: Vec::new(), racks, lanes, cause })
     }
 
     fn host_loads<'a>(&self, map: &'a ClusterMap, pod: PodId) -> BTreeMap<usize, HostLoad<'a>> {

@@ -363,7 +363,19 @@ fn a_loss_that_could_not_be_repaired_is_warned_of_beforehand() {
     warns(12, Some(4), 0.3, ["one", "has room"]);
     warns(12, Some(4), 10.0, ["two", "the racks allow no other host"]);
     warns(24, Some(4), 0.3, ["two", "Add a host in rack r"]);
-    for (hosts, racks, spare_part) in [(12, None, 0.3), (10, Some(5), 0.3), (24, Some(4), 0.6)] {
+    warns(
+        24,
+        Some(4),
+        0.6,
+        ["rack", "rack r3, some lanes could not be rebuilt, since the racks allow"],
+    );
+    warns(
+        30,
+        Some(5),
+        0.2,
+        ["rack", "some lanes could not be rebuilt, since no host that may take them"],
+    );
+    for (hosts, racks, spare_part) in [(12, None, 0.3), (10, Some(5), 0.3), (30, Some(5), 0.6)] {
         assert_eq!(warnings_in_racks(hosts, racks, spare_part), [""; 0], "{hosts}, {racks:?}");
     }
 }
