@@ -227,7 +227,7 @@ fn a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves() 
 
 #[test]
 fn groups_follow_drains_and_joins() {
-    follow_drains_and_joins(0);
+    (0..8).for_each(follow_drains_and_joins);
 }
 
 fn follow_drains_and_joins(draw: u64) {
@@ -312,11 +312,4 @@ fn every_lane_gets_home_in_whatever_order_the_moves_end() {
         }
         assert_few_peers(&format!("seed {seed}"), &pod.cluster, 8.0 / 3.0);
     }
-}
-
-/// `journal/285` says what is left.
-#[test]
-#[should_panic(expected = "lanes, not")]
-fn known_bug_a_drain_leaves_uneven_counts_of_lanes_for_some_cluster_ids() {
-    (1..8).for_each(follow_drains_and_joins);
 }

@@ -96,6 +96,13 @@ pub fn assert_even(map: &ClusterMap) {
     let mut nodes = ClusterStatus::of_map(map).nodes;
     nodes.retain(|node| node.living && !node.draining);
     let slots_per_lane = map.slots.iter().map(|range| range.count()).max().unwrap();
+    if has_groups(map) {
+        // Lanes differ in size, so it is their memory that is even, and not their number.
+        let Imbalance { memory, .. } = Imbalance::of(map);
+        let lanes: usize = nodes.iter().map(|node| node.data_lanes + node.parity_lanes).sum();
+        let allowed = (nodes.len() as f64 / lanes as f64).max(0.1);
+        return assert!(memory <= allowed, "a node's memory is {memory} from the mean");
+    }
     let check = |what: &str, grain: usize, measure: fn(&NodeStatus) -> usize| {
         let mean = nodes.iter().map(measure).sum::<usize>() as f64 / nodes.len() as f64;
         for node in &nodes {
@@ -107,9 +114,6 @@ pub fn assert_even(map: &ClusterMap) {
             );
         }
     };
-    if has_groups(map) {
-        return check("lanes", 1, |node| node.data_lanes + node.parity_lanes);
-    }
     check("data lanes", 1, |node| node.data_lanes);
     check("parity lanes", 1, |node| node.parity_lanes);
     check("slots", slots_per_lane, |node| node.slots);
