@@ -11,7 +11,7 @@ The timeout of an open connection counts from when it opened. It doubles with ea
 A controller's 3 s of silence count from the end of the handshake, and the handshake's 5 s from when TCP has connected.
 
 **Cost.** A link's first frame leaves one round trip later. A link that keeps stalling waits up to 16 s for a new connection, while TCP goes on retrying the old one.
-A path with round trips of over 1.6 s still cannot be opened, since a stranger must not hold a port's place for over 5 s. No request could be served over it.
+A path with round trips of over 1.6 s still cannot be opened, since a stranger must not hold a port's place for over 5 s. No request could be served over it, since one is held for 1.5 s at most. Longer limits would only move the bound, and let strangers hold places for longer (`known_bug_a_controller_that_is_seconds_away_is_never_reached`).
 A link that is held one way now goes on carrying the other. So the search needs a second `hold` to miss the rule of witnesses, and has been given one.
 
 **Tests.** `a_link_settles_after_a_stop_however_long_its_round_trip`, `a_link_that_has_recovered_is_not_stalled_by_its_own_dials`, `a_distant_controller_is_reached_with_one_dial`,

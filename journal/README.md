@@ -304,3 +304,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [470 `protected`, with a lost state directory](470-protected-with-a-lost-state-directory.md). It is `degraded` until the node is drained.
 - [440 No warning for a whole rack](440-no-warning-for-a-whole-rack.md). `status` tries the loss of the fullest rack too.
+- [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
+- [442 A node that stalls most of the time](442-a-node-that-stalls-most-of-the-time.md). It is never blamed, but it is found slow.

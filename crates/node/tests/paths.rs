@@ -218,6 +218,19 @@ fn a_distant_controller_is_reached_with_one_dial() {
     }
 }
 
+/// No dial outlasts `DIAL_TIMEOUT`. With TLS, the other end's limit on a handshake is met sooner (`journal/240`).
+#[test]
+#[should_panic(expected = "it is never reached")]
+fn known_bug_a_controller_that_is_seconds_away_is_never_reached() {
+    let is_reached = |round_trip_ms| {
+        let mut pair = Pair::new(10, round_trip_ms);
+        pair.run(60_000);
+        pair.nodes.iter().all(|node| node.map().is_some())
+    };
+    assert!(is_reached(1500));
+    assert!(is_reached(3000), "it is never reached");
+}
+
 #[test]
 fn a_peer_relays_a_nodes_reports_for_a_while_and_the_two_share_the_later_map() {
     for ahead in 0..2 {

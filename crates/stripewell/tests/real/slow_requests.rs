@@ -224,6 +224,33 @@ fn a_get_overtakes_a_crowd_that_has_waited(crowd: usize, head_start: usize) -> R
     Ok(())
 }
 
+/// A turn in the fair queue comes later than room or a permit is kept for.
+#[test]
+fn a_large_write_that_needs_room_and_permits_is_saved_beside_a_crowd() -> Result<()> {
+    let node_flags = vec!["--memory".into(), "128MiB".into()];
+    let mut cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
+    let (mut writer, key) = connect(&cluster)?;
+    // The node must keep its lanes, even if it gets no core.
+    cluster.pause(ProcessId::Controller(0));
+    let hogs = (0..24).map(|_| RawClient::connect(cluster.address(0)));
+    let mut hogs = hogs.collect::<Result<Vec<_>, _>>()?;
+    for hog in &mut hogs {
+        hog.send(&["EVAL", "while true do end", "1", &key], 500)?;
+    }
+    hogs.iter_mut().try_for_each(|hog| hog.reply().map(drop))?;
+
+    let mut random = 1_u64;
+    let value = String::from_iter((0..1_000_000).map(|_| {
+        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        char::from(b'0' + (random >> 58) as u8)
+    }));
+    wait_for("the write to be saved", TEST_TIMEOUT, || {
+        let reply = writer.call(&["SET", &key, &value])?;
+        ensure!(reply == "OK", "{reply}");
+        Ok(())
+    })
+}
+
 #[test]
 fn sweeps_end_though_their_clients_hangups_are_stuck_behind_unread_input() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
