@@ -70,16 +70,17 @@ impl MembersFile {
 
 async fn probe(former: FormerMembers, running: watch::Sender<FormerMembers>) {
     while !running.is_closed() {
-        let tries = JoinSet::from_iter(former.addresses.iter().cloned().map(|address| async {
-            let outcome = timeout(PROBE_INTERVAL, TcpStream::connect(&address)).await;
-            let is_closed =
-                matches!(outcome, Ok(Err(it)) if it.kind() == ErrorKind::ConnectionRefused);
-            (!is_closed).then_some(address)
-        }));
+        let tries = JoinSet::from_iter(former.addresses.iter().cloned().map(unless_closed));
         let addresses = tries.join_all().await.into_iter().flatten().collect();
         running.send_replace(FormerMembers { addresses, ..former });
         sleep(PROBE_INTERVAL).await;
     }
+}
+
+async fn unless_closed(address: String) -> Option<String> {
+    let outcome = timeout(PROBE_INTERVAL, TcpStream::connect(&address)).await;
+    let is_closed = matches!(outcome, Ok(Err(it)) if it.kind() == ErrorKind::ConnectionRefused);
+    (!is_closed).then_some(address)
 }
 
 async fn keep_saved(path: PathBuf, mut wanted: watch::Receiver<Option<FormerMembers>>) {
