@@ -31,6 +31,9 @@ const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A slower answer says too little of the present time.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// A dispute is recorded once it has lasted this long. Every other node has then seen it too, and can remove
+/// the record if this one dies.
+const DOUBT_DELAY: Duration = Duration::from_secs(2);
 /// The nodes that see one step of the clocks last agreed with them within this time of each other.
 const SAME_STEP_US: u64 = 5_000_000;
 
@@ -48,6 +51,9 @@ pub struct BackupClock {
     agreed_at_us: u64,
     /// Whether the other nodes' dates were on the median's side when the dispute began.
     was_outvoted: bool,
+    is_dispute_recorded: bool,
+    /// Whether a lane's backup has gone by this clock.
+    pub has_dated: bool,
     /// What has yet to be recorded in the backup, in order.
     doubts: VecDeque<DoubtChange>,
 }
@@ -71,6 +77,8 @@ impl BackupClock {
             jumped_at: None,
             agreed_at_us: now.unix_us,
             was_outvoted: false,
+            is_dispute_recorded: false,
+            has_dated: false,
             doubts: VecDeque::new(),
         }
     }
@@ -206,8 +214,7 @@ impl BackupClock {
         }
         let step_us = before_us.clamp(least_us, most_us).saturating_sub(before_us);
         match self.agreement {
-            Agreement::Awaited(since) if now - since < FIRST_MEDIAN_TIMEOUT => {}
-            // The node has been dating by its own clock.
+            Agreement::Awaited(_) if !self.has_dated => {}
             Agreement::Awaited(_) => {
                 self.was_outvoted = true;
                 self.raise_doubt(step_us, true);
@@ -227,10 +234,17 @@ impl BackupClock {
                 (self.jumped_at, self.outvoted_since) = (Some(now), None);
                 self.raise_doubt(step_us, true);
             }
-            Agreement::Disputed(_) => return false,
+            Agreement::Disputed(since) => {
+                if now - since >= DOUBT_DELAY
+                    && !std::mem::replace(&mut self.is_dispute_recorded, true)
+                {
+                    self.raise_doubt(step_us, false);
+                }
+                return false;
+            }
             Agreement::Agreed => {
                 (self.agreement, self.was_outvoted) = (Agreement::Disputed(now), is_outvoted);
-                self.raise_doubt(step_us, false);
+                self.is_dispute_recorded = false;
                 return false;
             }
         }
@@ -338,7 +352,19 @@ mod tests {
         report(clock, 1, -HOUR_US, -HOUR_US);
         for second in 2..100 {
             report_with_dates(clock, second, [0; 2], Some(-HOUR_US));
-            assert!(is_doubted(clock, store, 0), "the backup is misdated, and does not say so");
+            assert_eq!(is_doubted(clock, store, 0), second >= 2 + DOUBT_DELAY.as_secs());
+        }
+    }
+
+    #[test]
+    fn a_late_first_median_raises_a_doubt_only_if_something_was_dated_before_it() {
+        for has_dated in [false, true] {
+            let (unix_us, store) =
+                (true_us(0).strict_add_signed(-HOUR_US), &MemoryStore::default());
+            let clock = &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us });
+            clock.has_dated = has_dated;
+            report(clock, 10, -HOUR_US, 0);
+            assert_eq!([0, 11].map(|it| is_doubted(clock, store, it)), [has_dated, false]);
         }
     }
 
