@@ -14,7 +14,7 @@ If the right directory was then put back, or the store was set back under every 
 **Cost.** Two listings, a write and a delete for each node every 5 s. A round takes one or two more surveys, 0.1 s apart. One more field in the nodes' statistics.
 If one node's store fails for 20 s, `status` calls its lanes missing from the backup, and not just behind.
 
-**What is left.** `status` takes up to 20 s to notice, for the reason that [228](228-a-backup-that-was-outranked.md) gives.
+**What is left.** `status` takes up to 20 s to notice, for the reason that [228](228-a-backup-that-was-outranked.md) gives. The moments in a gap stay lost, and `backup verify` names it until it is pruned.
 
 **Tests.** `a_store_that_is_swapped_for_a_copy_under_one_node_is_noticed`, `no_round_ends_in_a_store_that_has_just_been_swapped_for_a_copy`, `a_copy_that_is_kept_up_to_date_from_the_store_is_noticed_by_the_other_nodes`,
 `segments_that_went_to_a_copy_for_a_moment_are_missed`, `a_store_that_is_set_back_under_every_node_is_filled_again`.

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use cluster::{NodeId, SlotRange};
+use cluster::{MemberState, NodeId, SlotRange};
 use controller::{AdminReply, AdminRequest, LossList};
-use status::{ClusterStatus, format};
+use status::{ClusterStatus, NodeStatus, format};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
@@ -67,7 +67,8 @@ pub async fn run(args: AcceptLossArgs) -> anyhow::Result<ExitCode> {
         }
         bail!("nothing was changed: to accept the loss, run it again with --yes {flags}");
     }
-    accept(&mut client, loss.agree(&args.consent, &status).await?).await
+    let list = loss.agree_or_show(&args.consent, &client, &status).await?;
+    accept(&mut client, list).await
 }
 
 /// Gives up no more than `list`, and says which slots that has emptied.
@@ -149,12 +150,31 @@ impl Loss {
         flags
     }
 
-    /// The most that the operator lets a controller give up.
-    pub async fn agree(
+    /// As [`Self::agree`]. But if every holder is silent, and the operator's word lacks only a list, this
+    /// shows one and fails, so that the same command may follow. Beside living or dead ones it does not: a script
+    /// that tries again would give up whichever of them had paused.
+    pub async fn agree_or_show(
         &self,
         args: &ConsentArgs,
+        client: &ControllerClient,
         status: &ClusterStatus,
     ) -> anyhow::Result<LossList> {
+        let list = self.agree(args, status).await?;
+        let lacks_list = args.silent_nodes_are_stopped
+            && self.shown.is_none()
+            && list.silent_nodes != self.list.silent_nodes;
+        let is_silent = |node: &NodeStatus| !node.living && node.state != MemberState::Dead;
+        if lacks_list && status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent) {
+            self.show(client, status).await;
+            bail!(
+                "nothing was changed, because those nodes had not been listed. If each has stopped, run this again"
+            );
+        }
+        Ok(list)
+    }
+
+    /// The most that the operator lets a controller give up.
+    async fn agree(&self, args: &ConsentArgs, status: &ClusterStatus) -> anyhow::Result<LossList> {
         ensure!(
             args.list.as_ref().is_none_or(|id| *id == self.id()),
             "nothing was changed, because the loss is no longer as it was listed: list it again"
