@@ -40,6 +40,9 @@ const COMMIT_NS_PER_KEY_ACCESS: usize = 150;
 /// Each follower applies a delta in one turn, which no meter times, and a state directory's log copies
 /// it twice more. This is as little as will always rewrite the longest value.
 const MAX_CHANGED_BYTES: usize = 3 << 20;
+/// A lone `RESTORE` cannot be split by its client, and its work is done before its transaction. This
+/// is more than its time allows, so a follower's turn stays within bounds too (journal 262).
+const MAX_RESTORED_BYTES: usize = 8 << 20;
 /// Two kinds of request can run out of time through no fault of their own, and so are retried, each
 /// time in a new turn. The first has seen a gap this long between two readings: no step takes that
 /// long, but a hypervisor's pause may be counted as the thread's CPU time. The second is a large
@@ -62,6 +65,7 @@ const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const TOO_MANY_CHANGES: &str = "ERR a request may change at most 3 MiB; nothing was changed";
+const TOO_MUCH_RESTORED: &str = "ERR a RESTORE may change at most 8 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply or scratch space, \
                          and less on a node with under 4 GiB; nothing was changed";
 
@@ -87,6 +91,7 @@ pub struct RequestMeter {
     retries: Cell<u8>,
     deserves_retry: Cell<bool>,
     trial: Cell<Trial>,
+    is_lone_restore: Cell<bool>,
     /// Both clocks, at most [`CPU_READING_LIFETIME_US`] before the request first read the
     /// stopwatch.
     baseline: Cell<Option<MeterReading>>,
@@ -124,6 +129,7 @@ impl RequestMeter {
             retries: Cell::new(0),
             deserves_retry: Cell::new(false),
             trial: Cell::new(Trial::None),
+            is_lone_restore: Cell::new(false),
             baseline: Cell::new(None),
             latest: Cell::default(),
         }
@@ -150,6 +156,14 @@ impl RequestMeter {
     #[inline]
     pub fn has_failed_trial(&self) -> bool {
         self.trial.get() == Trial::Failed
+    }
+
+    /// Runs `work` with the limit on changes of a `RESTORE` that is a request by itself.
+    pub fn with_room_to_restore<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.is_lone_restore.set(true);
+        let outcome = work();
+        self.is_lone_restore.set(false);
+        outcome
     }
 
     /// How many attempts the request has lost for lack of time, this one included.
@@ -242,7 +256,11 @@ impl RequestMeter {
     pub fn reserve_for_commit(&self, size: TransactionSize) -> CommandResult {
         self.check_size(size.changed_bytes)?;
         if size.changed_bytes > MAX_CHANGED_BYTES {
-            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
+            if !self.is_lone_restore.get() {
+                return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
+            } else if size.changed_bytes > MAX_RESTORED_BYTES {
+                return Err(CommandFailure::LimitExceeded(TOO_MUCH_RESTORED.into()));
+            }
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);

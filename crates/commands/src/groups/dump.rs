@@ -24,8 +24,8 @@ pub const COMMANDS: &[CommandSpec] = &[
         .dangerous()
         .with_difference(
             "Takes the payloads of Redis up to 8.2 and Valkey up to 9, within the limits of `DUMP`, if \
-             the value takes at most 3 MiB as it is stored. In a script or a transaction, it has time for only a few \
-             thousand members. \
+             the value takes at most 8 MiB as it is stored, and can be copied in a request's time. In a script \
+             or a transaction, it may change 3 MiB and has time for only a few thousand members. \
              `IDLETIME` and `FREQ` have no effect.",
         ),
     data("restore-asking", -4, &[Write, Grows], restore, "What Redis's `MIGRATE` sends.").dangerous(),

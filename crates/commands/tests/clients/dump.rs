@@ -92,9 +92,34 @@ fn a_restore_in_steps_is_all_or_nothing_and_keeps_the_expiries_of_fields() {
 }
 
 #[test]
-#[should_panic(expected = "at most 3 MiB")]
+fn a_restore_by_itself_may_change_more_than_other_requests() {
+    let mut clients = TestClients::new();
+    assert_eq!(restore(&mut clients, &scores(100_000)), "OK");
+    assert_eq!(clients.ask("zcard k"), "100000");
+    assert_contains(clients.ask("copy k {k}copy"), "at most 3 MiB");
+
+    let field =
+        |it: u8| HashField { name: vec![it], value: vec![it; 1_000_000], expires_at_ms: None };
+    let hash = Value::Hash((1..5).map(field).collect());
+    assert_eq!(restore(&mut clients, &hash), "OK");
+    clients.ask("multi");
+    clients.send(&[b"restore", &b"{k}copy"[..], b"0", &rdb::dump(&hash)]);
+    assert_contains(clients.ask("exec"), "at most 3 MiB");
+    clients.check_lanes();
+}
+
+/// Most of the request's time is set aside for the commit, so a slower machine has too little for the copy.
+#[test]
+#[should_panic(expected = "needed over 25 ms")]
 fn known_bug_restore_takes_whatever_dump_gives() {
-    assert_eq!(restore(&mut TestClients::new(), &scores(100_000)), "OK");
+    let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
+    let member = |it: usize| (format!("{it:024}").into(), it as f64);
+    let value = Value::SortedSet((0..100_000).map(member).collect());
+    assert!(restore(&mut clients, &value) == "OK");
+    assert!(!clients.ask("dump k").starts_with("ERR"));
+    clocks::set_steps(200, 200);
+    assert!(restore(&mut clients, &scores(20_000)) == "OK");
+    assert_eq!(restore(&mut clients, &value), "OK");
 }
 
 #[test]
