@@ -81,7 +81,7 @@ impl CommandEngine {
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
         self.shared.observers.tracker.disable(client);
-        self.shared.sweeps.handle_close(&session);
+        self.shared.sweeps.handle_close(session.fingerprint(), session.sweep_warnings);
         self.shared.session_bytes -= session.held_bytes();
         self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
     }

@@ -11,14 +11,10 @@
 //! Some clients connect anew for each try. So a connection that was warned leaves its warning, when it
 //! closes, to one new connection of the same host and description (`journal/215`).
 
-use std::hash::BuildHasher;
-
 use cluster::timeouts::{SWEEP_BLACKOUT, SWEEP_WARNING_PERIOD};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::host::LaneMoves;
-use crate::request::ClientSession;
-use crate::topology::split_address;
 
 /// Further clients that connect anew are refused until the period is over.
 const MAX_LEFT_WARNINGS: usize = 1024;
@@ -44,8 +40,8 @@ impl SweepWarnings {
 
 #[derive(Default)]
 pub struct SweepGuard {
-    /// The warnings of move number `move_count` that closed connections have left, by [`fingerprint`].
-    left_warnings: FxHashSet<u64>,
+    /// The warnings of move number `move_count` that closed connections have left, with their fingerprints.
+    left_warnings: FxHashSet<(u64, SweepKind)>,
     move_count: u64,
 }
 
@@ -54,45 +50,45 @@ impl SweepGuard {
     pub fn admits(
         &mut self,
         kind: SweepKind,
-        session: &mut ClientSession,
+        fingerprint: u64,
+        warnings: &mut SweepWarnings,
         moves: LaneMoves,
     ) -> bool {
         if moves.calm >= SWEEP_WARNING_PERIOD {
-            return session.sweep_warnings.covers(kind, moves.count_at_last_loss);
+            return warnings.covers(kind, moves.count_at_last_loss);
         }
-        if !session.sweep_warnings.covers(kind, moves.count)
+        if !warnings.covers(kind, moves.count)
             && !moves.is_connection_older
             && self.move_count == moves.count
-            && self.left_warnings.remove(&fingerprint(kind, session))
+            && self.left_warnings.remove(&(fingerprint, kind))
         {
-            self.note_warning(kind, session, moves);
+            self.note_warning(kind, warnings, moves);
         }
-        moves.calm >= SWEEP_BLACKOUT && session.sweep_warnings.covers(kind, moves.count)
+        moves.calm >= SWEEP_BLACKOUT && warnings.covers(kind, moves.count)
     }
 
     /// Notes that a client is being told to start again.
-    pub fn note_warning(&mut self, kind: SweepKind, session: &mut ClientSession, moves: LaneMoves) {
+    pub fn note_warning(
+        &mut self,
+        kind: SweepKind,
+        warnings: &mut SweepWarnings,
+        moves: LaneMoves,
+    ) {
         if std::mem::replace(&mut self.move_count, moves.count) != moves.count {
             self.left_warnings = FxHashSet::default();
         }
-        session.sweep_warnings.0[kind as usize] = moves.count;
+        warnings.0[kind as usize] = moves.count;
     }
 
     /// Keeps the warnings of a connection that has closed, for its client's next.
-    pub fn handle_close(&mut self, session: &ClientSession) {
+    pub fn handle_close(&mut self, fingerprint: u64, warnings: SweepWarnings) {
         for kind in [SweepKind::Flush, SweepKind::Keys, SweepKind::Scan] {
             if self.move_count > 0
-                && session.sweep_warnings.covers(kind, self.move_count)
+                && warnings.covers(kind, self.move_count)
                 && self.left_warnings.len() < MAX_LEFT_WARNINGS
             {
-                self.left_warnings.insert(fingerprint(kind, session));
+                self.left_warnings.insert((fingerprint, kind));
             }
         }
     }
-}
-
-/// All that a client's next connection would have in common with this one.
-fn fingerprint(kind: SweepKind, session: &ClientSession) -> u64 {
-    let (host, _) = split_address(&session.address);
-    FxBuildHasher.hash_one((kind, host, session.user_name(), &session.name, &session.library))
 }

@@ -1,16 +1,18 @@
 //! What a node remembers of one connection.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
+use rustc_hash::FxBuildHasher;
 
 use super::CommandSpec;
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
 use crate::scan_progress::ScanProgress;
 use crate::sweep_guard::SweepWarnings;
-use crate::topology::MasterAddresses;
+use crate::topology::{MasterAddresses, split_address};
 use crate::watch::SessionWatches;
 
 #[derive(Default)]
@@ -119,6 +121,12 @@ impl ClientSession {
     /// As in Redis, a client that has yet to authenticate goes by `default`.
     pub fn user_name(&self) -> &str {
         self.user.as_ref().map_or(DEFAULT_USER, |user| &user.name)
+    }
+
+    /// A hash of all that the client's next connection would have in common with this one.
+    pub fn fingerprint(&self) -> u64 {
+        let (host, _) = split_address(&self.address);
+        FxBuildHasher.hash_one((host, self.user_name(), &self.name, &self.library))
     }
 
     /// The bytes that the session holds between requests.
