@@ -13,9 +13,7 @@ is stored in one byte, and a single digit beside a short name in none (`packed.r
 - A field's expiry is 6 B that no client's byte pays for, and its lengths 1 or 2 B. So at 6+2, fields that expire need about 30 B each.
 - At 4+2, a key of 110 B has 14 B to spare, and the record and index take them. That goes for strings too, and the guide asks for 200 B there.
 
-**What is left, though arithmetic allows it.** A set or sorted set of over 128 members, and a hash that has ever had over 1,024 fields or 8 KiB, are trees.
-With members of under about 25 B they pass 1.7x. `status` warns of all these, since it now sees the true ratio.
-Packing them further would make every change of a sorted set sort it again, and was not tried: `known_bug_a_set_of_many_short_ids_passes_the_promise`.
+**What is left.** [450](450-collections-that-stayed-trees.md) packs more shapes, and tells which still pass 1.7x.
 
 **Cost.** The lane format changes. A packed collection's trailer has 2 B more. A look-up in a hash of 129 to 1,024 fields scans it, at a few nanoseconds a field,
 and a change of a field's size rewrites what follows it. `HSCAN` returns such a hash whole.

@@ -13,10 +13,7 @@ And an heir is not compacted until it is whole, while its parities are as long a
 - A node whose unfinished lanes have more dead data than the ledger can afford rebuilds them two at a time, past `repair-rate` (`hurry.rs`). It counts their holes,
   and [samples their keys](335-a-sample-of-the-oldest-keys.md) for those that have expired. Compacting an heir as it stands would decode most of it anyway, one round trip at a time.
 
-**What is left.** Each dead key costs its owner a few microseconds, and its parities a delta. So no schedule
-makes 20 s hold for every size: when half of 6 GB of 100 B values expire at one moment, 25 million keys take a minute or more. And the scan samples, so a dozen large keys among very many small ones can still wait for a whole pass of 102 s:
-`known_bug_a_lone_huge_key_that_expires_waits_for_a_whole_pass`. A pass of 10 s would find them, but would have every node read all its keys that often.
-Both break the promise, which keeps its 20 s. The first has no test, since it takes gigabytes.
+**What is left.** [451](451-bulky-keys.md) finds a few huge keys in time. [452](452-millions-of-keys-that-expire-at-once.md) is about millions that expire at once.
 
 **Cost.** While a node catches up, a request can wait 0.4 ms for a slice, and a saturated node serves half as many. `repair-rate` is no longer a strict limit.
 

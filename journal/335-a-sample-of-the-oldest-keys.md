@@ -8,7 +8,7 @@ In another lane a few old values had expired, and the rebuild passed `repair-rat
 **Fix.** The lane knows how many of its keys have an expiry, so only those are sampled. If they are over one in 25, the sample decodes its records,
 and a draw is repeated until its pages have come. Fewer are still judged by those at hand, but no longer speak for the other keys.
 
-**What is left.** A few large keys that expire in a slow rebuild are seen only once it has reached some of them.
+[451](451-bulky-keys.md) deals with a few large keys that expire in a slow rebuild.
 
 **Cost.** A node with over 10 MB of such lanes unfinished decodes about 140 pages a second past `repair-rate`.
 

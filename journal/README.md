@@ -306,3 +306,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [440 No warning for a whole rack](440-no-warning-for-a-whole-rack.md). `status` tries the loss of the fullest rack too.
 - [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
 - [442 A node that stalls most of the time](442-a-node-that-stalls-most-of-the-time.md). It is never blamed, but it is found slow.
+- [450 Collections that stayed trees](450-collections-that-stayed-trees.md). What has shrunk is packed again, and one field's expiry costs the others nothing.
+- [451 Bulky keys](451-bulky-keys.md). A few huge keys that expire or are deleted go in time, also in a rebuild.
+- [452 Millions of keys that expire at once](452-millions-of-keys-that-expire-at-once.md). Open: what each costs, and why no schedule makes 20 s hold.
+- [453 Two sizes that were misjudged](453-two-sizes-that-were-misjudged.md). `estimate` missed the expiries of fields, and a short score counted as 8 B.

@@ -202,7 +202,7 @@ fn a_large_run_of_an_import_is_not_read_whole() {
 fn varied_lane(format: &LaneFormat, superblock: Superblock) -> Vec<u8> {
     let mut builder = LaneBuilder::new(format, superblock, 0, u32::MAX);
     for number in 0..60 {
-        let names = (0..[1, 4, 200][number % 3]).map(|it| format!("member {it}").into_bytes());
+        let names = (0..[1, 4, 200][number % 3]).map(|it| format!("member {it:040}").into_bytes());
         let field = |name| HashField {
             name,
             value: vec![7; number],

@@ -14,7 +14,8 @@ const DATA_PER_DICTIONARY: f64 = 64.0;
 const SAMPLES_PER_DICTIONARY: usize = 24;
 /// How many data lanes the data is spread over in a small cluster, which bounds their dictionaries.
 const SMALL_CLUSTER_LANES: f64 = 640.0;
-const SOME_EXPIRY_MS: u64 = 1 << 41;
+/// An expiry that takes as many bytes as those of today.
+pub const SOME_EXPIRY_MS: u64 = 1 << 41;
 
 /// The bytes that the data lanes would have, with their indexes and dictionaries.
 #[derive(Clone, Copy, serde::Serialize)]

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::EstimateArgs;
 use crate::connection::ServerConnection;
+use crate::footprint::SOME_EXPIRY_MS;
 
 /// How many keys are asked about in one round trip.
 const BATCH_KEYS: usize = 16;
@@ -223,7 +224,31 @@ async fn read_keys(
         }
     }
     samples.retain(|sample| !gone.contains(&sample.name));
+    read_field_expiries(server, &mut samples).await?;
     Ok(samples)
+}
+
+/// Notes which fields expire, since that can double what a hash takes. An older server refuses the
+/// command, and has no such fields.
+async fn read_field_expiries(
+    server: &mut ServerConnection,
+    samples: &mut [SampledKey],
+) -> anyhow::Result<()> {
+    let (mut commands, mut hashes) = (Vec::new(), Vec::new());
+    for sample in samples {
+        if let Ok(Value::Hash(fields)) = &mut sample.value {
+            let mut command = on_key("HPTTL", &sample.name, &format!("FIELDS {}", fields.len()));
+            command.extend(fields.iter().map(|field| field.name.clone()));
+            commands.push(command);
+            hashes.push(fields);
+        }
+    }
+    for (fields, reply) in hashes.into_iter().zip(server.exchange(&commands).await?) {
+        for (field, life) in fields.iter_mut().zip(reply.as_array().unwrap_or_default()) {
+            field.expires_at_ms = life.as_integer().filter(|&ms| ms >= 0).map(|_| SOME_EXPIRY_MS);
+        }
+    }
+    Ok(())
 }
 
 /// The commands that give a value's length and some of the value, if Stripewell has its type.

@@ -22,6 +22,8 @@ impl HashTable<'_> {
             soonest_expiry_ms,
             last_collection,
             deleted_collection,
+            bulky_bytes: header.bulky_bytes,
+            bulky_due_s: header.bulky_due_s,
             compression,
             ..KeyspaceHeader::EMPTY
         };
@@ -48,6 +50,27 @@ impl HashTable<'_> {
             );
         }
         self.check_free_map(blocks);
+        self.check_bulky_keys(&records)
+    }
+
+    fn check_bulky_keys(&mut self, records: &[HeapRecord]) -> Result<(), TxnAbort> {
+        let (mut all_bytes, mut listed_bytes) = (0, 0);
+        for &record in records {
+            let Some(key) = self.as_bulky(record)? else { continue };
+            let hash = self.hash_of(record)?;
+            let free_map = self.heap.free_map();
+            let listed = free_map.bulky_keys().get(hash.0);
+            let is_unknown = |run: ByteRange| (run.start..run.end).contains(&record.span.start);
+            match listed {
+                Some(listed) => assert_eq!(listed, key, "a bulky key is listed as it is"),
+                None => assert!(free_map.unknown_ranges().any(is_unknown), "{key:?} is listed"),
+            }
+            all_bytes += key.bytes;
+            listed_bytes += listed.map_or(0, |it| u64::from(it.bytes));
+            assert!(u64::from(self.heap.header.bulky_due_s) <= key.due_ms / 1000);
+        }
+        assert_eq!(self.heap.free_map().bulky_keys().bytes(), listed_bytes, "no other is listed");
+        assert!(all_bytes <= self.heap.header.bulky_bytes, "the header counts every bulky key");
         Ok(())
     }
 
@@ -76,6 +99,7 @@ impl HashTable<'_> {
                     counted.keys += 1;
                     counted.compression.count(Some(meta), 1);
                     counted.expiring_keys += u32::from(meta.has_any_expiry());
+                    counted.expiring_bytes += meta.expiring_bytes();
                     counted.raw_bytes += meta.raw_bytes();
                     counted.record_bytes += span.size();
                     return Ok(());

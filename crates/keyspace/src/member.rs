@@ -5,7 +5,10 @@
 //! | a set | empty |
 //! | a sorted set | the score's weight, big-endian, without its trailing zeros |
 //! | a packed hash without expiries | the value |
-//! | any other hash | the expiry plus one in LEB128, or 0 for none, and then the value |
+//! | any other hash | the expiry plus one in LEB128 of at least two bytes, or 0 for none, and then the value |
+//!
+//! That 0 is left out unless the value begins with a byte that could be taken for it or for an expiry. So
+//! text costs no more because another field expires, or because the hash is large.
 
 use crate::block::{RecordKind, RecordMeta, ValueStorage};
 use crate::entry::ValueKind;
@@ -14,6 +17,17 @@ use crate::pairs::{Pair, read_number, write_number};
 
 const SIGN_BIT: u64 = 1 << 63;
 pub const WEIGHT_BYTES: usize = size_of::<u64>();
+/// The bit of a byte of LEB128 that says that another follows.
+const MORE_DIGITS: u8 = 0x80;
+
+/// A change may rewrite a whole packed collection, so this bounds its delta.
+pub const MAX_PACKED_BYTES: usize = 8 << 10;
+
+/// Redis packs 128, and a scan of that many takes about as long as a search of a tree. But a tree would
+/// nearly double an inventory of ids and counts, so 4 KB of short members are packed (`journal/256`).
+pub const fn max_packed_members(kind: ValueKind) -> usize {
+    if matches!(kind, ValueKind::SortedSet) { 512 } else { 1024 }
+}
 
 /// A field of a hash, or a member of a set or a sorted set. What a type lacks has its default value.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -39,6 +53,7 @@ impl<'a> Member<'a> {
         let member = Self { name, ..Self::default() };
         match kind.value_kind() {
             _ if kind == RecordKind::Hash => Self { value: payload, ..member },
+            ValueKind::Hash if is_bare_value(payload) => Self { value: payload, ..member },
             ValueKind::Hash => {
                 let (expiry, value) = read_number(payload);
                 Self { value, expires_at_ms: expiry.checked_sub(1), ..member }
@@ -56,9 +71,16 @@ impl<'a> Member<'a> {
         };
         match kind.value_kind() {
             _ if kind == RecordKind::Hash => write(self.value),
+            ValueKind::Hash if self.expires_at_ms.is_none() && is_bare_value(self.value) => {
+                write(self.value)
+            }
             ValueKind::Hash => {
                 let mut payload = Vec::with_capacity(self.value.len() + 10);
                 write_number(&mut payload, self.expires_at_ms.map_or(0, |at_ms| at_ms + 1));
+                if is_bare_value(&payload) {
+                    payload[0] |= MORE_DIGITS;
+                    payload.push(0);
+                }
                 payload.extend_from_slice(self.value);
                 write(&payload);
             }
@@ -74,9 +96,25 @@ impl<'a> Member<'a> {
 
     /// What the member adds to the lane's count of raw bytes.
     pub(crate) fn raw_bytes(self, kind: ValueKind) -> u32 {
-        let score_bytes = if kind == ValueKind::SortedSet { size_of::<f64>() } else { 0 };
+        let score_bytes = if kind == ValueKind::SortedSet { score_bytes(self.score) } else { 0 };
         (self.name.len() + self.value.len() + score_bytes) as u32
     }
+}
+
+/// What a score counts as: the text of a short whole number, and eight bytes for any other.
+pub fn score_bytes(score: f64) -> usize {
+    let whole = score as i32;
+    if f64::from(whole) != score {
+        return size_of::<f64>();
+    }
+    let digits = 1 + whole.unsigned_abs().checked_ilog10().unwrap_or(0) as usize;
+    (digits + usize::from(whole < 0)).min(size_of::<f64>())
+}
+
+/// Whether a field's payload is only its value.
+#[inline]
+fn is_bare_value(payload: &[u8]) -> bool {
+    payload.first().is_none_or(|byte| (1..MORE_DIGITS).contains(byte))
 }
 
 /// The order in which members are shown.
@@ -113,10 +151,7 @@ impl RecordMeta {
 }
 
 /// The kind of record that would pack `members`.
-pub fn packed_kind<'a>(
-    kind: ValueKind,
-    mut members: impl Iterator<Item = Member<'a>>,
-) -> RecordKind {
+fn packed_kind<'a>(kind: ValueKind, mut members: impl Iterator<Item = Member<'a>>) -> RecordKind {
     let has_expiries = members.any(|member| member.expires_at_ms.is_some());
     if has_expiries { RecordKind::ExpiringHash } else { RecordKind::packed(kind) }
 }
@@ -156,4 +191,22 @@ pub fn read_weight(bytes: &[u8]) -> u64 {
 
 pub fn trimmed(weight: &[u8; WEIGHT_BYTES]) -> &[u8] {
     &weight[..WEIGHT_BYTES - u64::from_be_bytes(*weight).trailing_zeros() as usize / 8]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_value_is_taken_for_an_expiry_nor_an_expiry_for_a_value() {
+        let values = (0..=u8::MAX).flat_map(|it| [vec![it], vec![it, 0], vec![it, b'7']]);
+        for value in values.chain([Vec::new()]) {
+            let expiries = (0..130).chain([1 << 14, 1 << 41, i64::MAX as u64]).map(Some);
+            let field =
+                |expires_at_ms| Member { name: b"id", value: &value, score: 0.0, expires_at_ms };
+            let fields = expiries.chain([None]).map(field);
+            let (kind, run) = pack(ValueKind::Hash, fields.clone());
+            assert!(packed_members(kind, &run).eq(fields));
+        }
+    }
 }

@@ -15,7 +15,7 @@ const MAGIC: [u8; 8] = *b"stripewl";
 
 /// The layout of lanes that this release reads and writes. Raise it with any change that an older
 /// release would misread, such as a new kind of record. `tests/golden.rs` pins the present one.
-pub const LANE_FORMAT: u32 = 1;
+pub const LANE_FORMAT: u32 = 2;
 
 /// What a lane is: its format, the hash slots whose keys it holds, and the key of its index's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]

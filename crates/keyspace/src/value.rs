@@ -7,7 +7,7 @@
 use crate::collection::{MAX_MEMBER_BYTES, MemberUpdate};
 use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
 use crate::key::LookupKey;
-use crate::member::Member;
+use crate::member::{Member, score_bytes};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 
@@ -105,7 +105,7 @@ impl Value {
             Self::Hash(fields) => fields.iter().map(|it| it.name.len() + it.value.len()).sum(),
             Self::Set(members) => members.iter().map(Vec::len).sum(),
             Self::SortedSet(members) => {
-                members.iter().map(|it| it.0.len() + size_of::<f64>()).sum()
+                members.iter().map(|it| it.0.len() + score_bytes(it.1)).sum()
             }
         }
     }

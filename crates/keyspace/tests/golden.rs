@@ -5,7 +5,7 @@ use stripewell_keyspace::{
     FormatError, KeyEntry, Keyspace, PlainMemory, Superblock, TxnAbort, TxnMemory, ValueKind,
 };
 
-const GOLDEN_LANE: &[u8] = include_bytes!("golden/format-1.lane");
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/format-2.lane");
 
 type KeyAndEntry = (Vec<u8>, ValueKind, Option<u64>, Vec<u8>);
 
@@ -75,7 +75,7 @@ const COMPRESSED_VALUE: &str = concat!(
 /// Only reading is pinned: a better encoder may write other bytes.
 #[test]
 fn values_that_either_codec_once_wrote_are_read() {
-    let lane = include_bytes!("golden/format-1-compressed.lane");
+    let lane = include_bytes!("golden/format-2-compressed.lane");
     let mut memory = memory_with(lane);
     let mut keys = Keyspace::new(&mut memory, superblock(), 0);
     for key in ["fast", "tight"] {
@@ -87,15 +87,18 @@ fn values_that_either_codec_once_wrote_are_read() {
 
 #[test]
 fn a_lane_of_another_format_is_refused() {
-    let mut newer = GOLDEN_LANE.to_vec();
-    newer[8] = 2;
-    assert_eq!(Superblock::read(&newer), Err(FormatError::UnknownFormat(2)));
     assert_eq!(Superblock::read(&GOLDEN_LANE[1..]), Err(FormatError::NotALane));
-    let mut memory = memory_with(&newer);
-    assert_eq!(
-        Keyspace::new(&mut memory, superblock(), 0).get(b"short"),
-        Err(TxnAbort::WrongSuperblock)
-    );
+    // No release wrote format 1.
+    for format in [1, 3] {
+        let mut other = GOLDEN_LANE.to_vec();
+        other[8] = format;
+        assert_eq!(Superblock::read(&other), Err(FormatError::UnknownFormat(format.into())));
+        let mut memory = memory_with(&other);
+        assert_eq!(
+            Keyspace::new(&mut memory, superblock(), 0).get(b"short"),
+            Err(TxnAbort::WrongSuperblock)
+        );
+    }
 }
 
 #[test]

@@ -4,17 +4,20 @@ use stripewell_keyspace::{
     HashField, Keyspace, PlainMemory, Superblock, TxnMemory, Unmetered, Value,
 };
 
-const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-1.lane");
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-2.lane");
 
 /// Every kind of collection, with short names and with long ones, in the order of their names.
 fn contents() -> Vec<(String, Value)> {
     let of_size = |count: u8| {
         // These lengths give every form of entry in both trees.
-        let length =
-            |number: u8| [1, 30, 70, 300][if number < 12 { number as usize % 4 } else { 0 }];
+        let length = |number: u8| match number {
+            ..12 => [1, 30, 70, 300][number as usize % 4],
+            12..120 => 1,
+            // These make a collection large.
+            120.. => 900,
+        };
         let names = (0..count).map(move |number| vec![number; length(number)]);
-        // A hash without expiries is large only by its bytes.
-        let value = || vec![b'v'; usize::from(count / 2)];
+        let value = || vec![b'v'; usize::from(count / 16)];
         let field =
             |name: Vec<u8>, expires_at_ms| HashField { name, value: value(), expires_at_ms };
         let expiry = |name: &[u8]| (name[0] < 9).then(|| 1_800_000_000_000 + u64::from(name[0]));

@@ -67,13 +67,13 @@ fn the_golden_bytes_are_read_as_their_fields() {
     assert_eq!(expected.next(), None);
 }
 
-/// Only a large hash can hold a value this long. A zero before the value says that it has no expiry.
+/// Only a large hash can hold a value this long. A zero before one that is not text says that it has no expiry.
 #[test]
 fn a_length_of_three_bytes_is_written_as_it_always_was() {
     let mut memory = PlainMemory::default();
     let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 1), 0);
-    set_fields(&mut keys, b"h", &[(b"long", &[3; 16_383])]);
-    let golden = [&b"\x04long\x80\x80\x01\x00"[..], &[3; 16_383]].concat();
+    set_fields(&mut keys, b"h", &[(b"long", &[200; 16_383])]);
+    let golden = [&b"\x04long\x80\x80\x01\x00"[..], &[200; 16_383]].concat();
     assert!(memory.bytes().windows(golden.len()).any(|bytes| bytes == golden));
 }
 

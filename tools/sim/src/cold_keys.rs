@@ -84,6 +84,20 @@ impl ColdLane {
         self.world.run_until(self.world.network.now + time).unwrap();
     }
 
+    /// The rebuild must crawl for some seconds more, and end soon after `change` and the expiries.
+    #[track_caller]
+    fn assert_is_hurried_after(&mut self, change: impl FnOnce(&mut Self)) {
+        let place = self.world.map().lane_of(commands::slot_of(key(0).as_bytes())).place;
+        let is_whole = |lane: &Self| {
+            lane.world.map().stripes[0].places[usize::from(place)].is_some_and(|it| it.whole)
+        };
+        self.wait(millis(3000));
+        assert!(!is_whole(self), "the rebuild has ended early");
+        change(self);
+        self.wait(millis(15_000));
+        assert!(is_whole(self), "the rebuild was not hurried");
+    }
+
     /// Sends a pipeline, and returns how many hops' time it took for `count` of `reply` to come.
     fn exchange(
         &mut self,
@@ -205,12 +219,48 @@ fn a_rebuild_is_hurried_once_its_newest_keys_have_expired_and_not_before() {
             client.exchange(world, (first..first + 20).map(set), "+OK", 20);
         }
     });
-    let place = lane.world.map().lane_of(commands::slot_of(key(0).as_bytes())).place;
-    let is_whole = |lane: &ColdLane| {
-        lane.world.map().stripes[0].places[usize::from(place)].is_some_and(|it| it.whole)
-    };
-    lane.wait(millis(3000));
-    assert!(!is_whole(&lane));
-    lane.wait(millis(15_000));
-    assert!(is_whole(&lane));
+    lane.assert_is_hurried_after(|_| {});
+}
+
+/// Runs a command on each of `count` new keys. `words` lacks the key.
+fn write_each(world: &mut World, client: DirectClient, count: usize, words: &[&str], reply: &str) {
+    for number in KEYS..KEYS + count {
+        let mut words = Vec::from_iter(words.iter().map(|&it| it.to_owned()));
+        words.insert(1, key(number));
+        client.exchange(world, [words].into_iter(), reply, 1);
+    }
+}
+
+#[test]
+fn a_rebuild_is_hurried_once_a_large_collection_is_deleted() {
+    let mut lane = ColdLane::after(|world, client| {
+        for field in 0..60 {
+            let words = ["HSET", &field.to_string(), &VALUE.repeat(40)];
+            write_each(world, client, 1, &words, ":1");
+        }
+    });
+    lane.assert_is_hurried_after(|lane| {
+        lane.exchange([vec!["DEL".into(), key(KEYS)]].into_iter(), ":1", 1);
+    });
+}
+
+#[test]
+fn a_rebuild_is_hurried_once_a_few_bulky_keys_have_expired() {
+    let words = ["SET", &VALUE.repeat(400), "EX", "10"];
+    let mut lane = ColdLane::after(|world, client| write_each(world, client, 6, &words, "+OK"));
+    lane.assert_is_hurried_after(|_| {});
+}
+
+#[test]
+fn a_rebuild_is_hurried_once_one_key_in_fifty_has_expired_if_those_hold_much() {
+    let words = ["SET", &VALUE.repeat(60), "EX", "10"];
+    let mut lane = ColdLane::after(|world, client| write_each(world, client, 40, &words, "+OK"));
+    lane.assert_is_hurried_after(|_| {});
+}
+
+#[test]
+fn a_rebuild_is_hurried_once_the_fields_of_its_hashes_have_expired() {
+    let words = ["HSETEX", "EX", "10", "FIELDS", "1", "field", &VALUE.repeat(8)];
+    let mut lane = ColdLane::after(|world, client| write_each(world, client, 300, &words, ":1"));
+    lane.assert_is_hurried_after(|_| {});
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::HostFault;
 
-/// Runs `test` with the hash `h` packed, packed until a field gets an expiry, and large. It has `a`, `b`, and perhaps others.
+/// Runs `test` with the hash `h` short, packed but longer than Redis would pack it, and large. It has `a`, `b`, and perhaps others.
 fn with_either_hash(test: impl Fn(&mut TestClients, usize)) {
     for (others, encoding) in [(0, "listpack"), (500, "hashtable"), (1100, "hashtable")] {
         let mut clients = TestClients::new();
@@ -75,7 +75,7 @@ fn a_watch_breaks_when_a_field_expires() {
 fn a_request_that_runs_again_draws_the_same_members() {
     let draws = |faults: &[HostFault]| {
         let mut clients = TestClients::new();
-        add_members(&mut clients, "sadd s", |number| number.to_string(), 1000);
+        add_members(&mut clients, "sadd s", |number| number.to_string(), 1100);
         clients.host.faults = faults.to_vec();
         [(); 20].map(|()| clients.ask("spop s"))
     };
@@ -88,7 +88,7 @@ fn a_request_that_runs_again_draws_the_same_members() {
 fn every_member_is_drawn_about_equally_often() {
     for count in [20, 200] {
         let mut clients = TestClients::new();
-        add_members(&mut clients, "zadd z", |number| format!("{number} {number}"), count);
+        add_members(&mut clients, "zadd z", |number| format!("{number} {number:050}"), count);
         let mut drawn = vec![0; count];
         for _ in 0..count * 100 {
             let members = clients.ask("zrandmember z 2");

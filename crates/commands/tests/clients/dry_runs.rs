@@ -26,7 +26,7 @@ fn a_write_is_run_and_a_read_or_a_script_only_looks_its_keys_up() {
 #[test]
 fn a_quick_read_is_run_so_that_it_asks_for_the_nodes_of_its_collection() {
     let mut clients = TestClients::new();
-    let members: String = (0..1000).map(|number| format!(" {number}")).collect();
+    let members: String = (0..1100).map(|number| format!(" {number}")).collect();
     clients.ask(&format!("sadd s{members}"));
     let mut bytes_read = |input: &[u8]| {
         let (engine, host) = (&mut clients.clients, &mut clients.host);

@@ -167,9 +167,11 @@ impl RequestGenerator {
             "$k" if self.0.u8(..50) == 0 => "{b}0".to_owned(),
             "$k" => format!("{{a}}{}", self.0.u8(..6)),
             "$h" => format!("f{}", self.0.u16(..self.1)),
-            // Every third name is long enough to be abbreviated among the scores.
+            // Every third name is long enough to be abbreviated among the scores. Others are
+            // so long that some 200 names make a collection large.
             "$m" => match self.0.u16(..self.1) {
                 number if number % 3 == 0 => format!("f{number:040}"),
+                number if number % 6 == 1 => format!("f{number:0200}"),
                 number => format!("f{number}"),
             },
             "$l" => {

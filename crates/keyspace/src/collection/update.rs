@@ -6,13 +6,13 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::view::Content;
-use super::{MAX_MEMBER_BYTES, MAX_PACKED_BYTES, SEARCH_NS, max_packed_members};
+use super::{MAX_MEMBER_BYTES, SEARCH_NS};
 use crate::block::{ByteRange, RecordKind};
 use crate::entry::{MAX_VALUE_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::key::LookupKey;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
-use crate::member::{Member, pack, packed_kind, packed_members};
+use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
 use crate::memory::{TransactionSize, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
@@ -164,7 +164,7 @@ impl Keyspace<'_> {
         match update(old)? {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
-                if (old.is_some() || view.len() < max_packed_members(RecordKind::Hash))
+                if (old.is_some() || view.len() < max_packed_members(ValueKind::Hash))
                     && let pair = packed_field(name, value)
                     && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
@@ -282,7 +282,8 @@ impl Keyspace<'_> {
             table.delete(hash, found)?;
         } else {
             let kind = RecordKind::large(kind, large.anchor.has_weights());
-            table.change_kind(hash, found.record, kind)?;
+            let record = table.change_kind(hash, found.record, kind)?;
+            table.pack_if_small(hash, record)?;
         }
         Ok(table.heap.store_header()?)
     }
@@ -344,7 +345,7 @@ fn patched_run(
     run: &[u8],
     changes: &BTreeMap<&[u8], PendingChange<'_, '_>>,
 ) -> Option<Vec<u8>> {
-    let most_members = max_packed_members(kind);
+    let most_members = max_packed_members(kind.value_kind());
     if changes.len() > most_members {
         return None;
     }
@@ -392,8 +393,7 @@ fn plan_whole<M: WorkMeter>(
     meter: &M,
 ) -> Result<CollectionWrite, M::Error> {
     let changed_bytes = members.iter().map(|member| member.raw_bytes(kind) as usize).sum();
-    let packed_kind = packed_kind(kind, members.iter().copied());
-    if members.len() <= max_packed_members(packed_kind) && changed_bytes <= MAX_PACKED_BYTES {
+    if members.len() <= max_packed_members(kind) && changed_bytes <= MAX_PACKED_BYTES {
         if kind == ValueKind::SortedSet {
             members.sort_by_key(Member::sort_key);
         }

@@ -60,6 +60,10 @@ impl Anchor {
         }
     }
 
+    pub fn block_bytes(&self) -> u32 {
+        self.by_name.block_bytes + self.by_weight.block_bytes
+    }
+
     pub fn weight_keys(&self, names: NameKeys) -> WeightKeys {
         WeightKeys { by_name: self.by_name, names }
     }
@@ -83,8 +87,7 @@ impl Heap<'_> {
 
     /// The bytes of the blocks of the large collection that a key's record names.
     pub fn collection_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
-        let Anchor { by_name, by_weight, .. } = self.large_collection(record)?.anchor;
-        Ok(by_name.block_bytes + by_weight.block_bytes)
+        Ok(self.large_collection(record)?.anchor.block_bytes())
     }
 
     /// Adds the anchor of a new collection. The lane must have a key, or its heap would count as
@@ -117,6 +120,7 @@ impl Heap<'_> {
         let header = &mut self.header;
         anchor.next_deleted = std::mem::replace(&mut header.deleted_collection, anchor.number);
         header.raw_bytes -= std::mem::take(&mut anchor.raw_bytes);
+        header.deleted_bytes += anchor.block_bytes();
         self.store_anchor(&anchor)
     }
 
@@ -130,7 +134,9 @@ impl Heap<'_> {
         let tree =
             if anchor.by_weight.is_empty() { &mut anchor.by_name } else { &mut anchor.by_weight };
         if !tree.is_empty() {
+            let bytes_before = tree.block_bytes;
             let freed = tree.free_first_branch(self)?;
+            self.header.deleted_bytes = self.header.deleted_bytes - bytes_before + tree.block_bytes;
             return self.store_anchor(&anchor).map(|()| freed);
         }
         self.header.deleted_collection = anchor.next_deleted;

@@ -18,6 +18,7 @@ impl Heap<'_> {
         let (first_node, mut owned) = (blocks.len(), self.deleted_collections()?);
         for &number in &owned {
             let anchor = self.anchor(number)?;
+            counted.deleted_bytes += anchor.block_bytes();
             anchor.by_name.check(self, &self.name_keys(), blocks)?;
             anchor.by_weight.check(self, &anchor.weight_keys(self.name_keys()), blocks)?;
         }

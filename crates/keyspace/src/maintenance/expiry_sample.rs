@@ -2,15 +2,18 @@
 //!
 //! The keys at hand are the oldest and the hottest, and say little of the others (`journal/335`).
 
+use std::ops::RangeInclusive;
+
 use crate::block::HeapRecord;
 use crate::index::RECORDS_PER_STEP;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
-/// A sample decodes its records if more than one key in this many has an expiry. Fewer could not leave
-/// much dead data unless they were large, and most decodes would find none of them.
+/// A sample decodes its records if more than one key in this many has an expiry, or such keys
+/// hold more than one byte in this many. Otherwise most decodes would find none, and little could be dead.
 const KEYS_PER_EXPIRING_KEY: u32 = 25;
-const DECODED_BUCKETS: u32 = 2;
+/// The rarer those keys are, the more buckets it takes to find one.
+const DECODED_BUCKETS: RangeInclusive<u32> = 2..=16;
 const BUCKETS_AT_HAND: u32 = 16;
 
 /// Some keys with an expiry that were drawn at random.
@@ -26,8 +29,11 @@ impl HashTable<'_> {
     /// Adds the expiring keys of some buckets to `sample`, or none if it must wait for a page.
     pub fn sample_expiry(&self, random: u32, sample: &mut ExpirySample) -> Result<(), TxnAbort> {
         let (header, mut drawn) = (&self.heap.header, *sample);
-        let decodes = header.expiring_keys > header.keys / KEYS_PER_EXPIRING_KEY;
-        let count = if decodes { DECODED_BUCKETS } else { BUCKETS_AT_HAND };
+        let decodes = header.expiring_keys > header.keys / KEYS_PER_EXPIRING_KEY
+            || header.expiring_bytes > header.record_bytes / KEYS_PER_EXPIRING_KEY;
+        let (least, most) = DECODED_BUCKETS.into_inner();
+        let decoded_buckets = (header.buckets / header.expiring_keys.max(1)).clamp(least, most);
+        let count = if decodes { decoded_buckets } else { BUCKETS_AT_HAND };
         for offset in 0..count.min(header.buckets) {
             let bucket = random.wrapping_add(offset) % header.buckets;
             let records = if decodes {
@@ -45,14 +51,12 @@ impl HashTable<'_> {
         Ok(())
     }
 
-    /// All that a key takes if it has expired, or else zero.
+    /// All that a key takes if it has expired, or else what its expired fields do.
     pub(super) fn expired_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
-        Ok(match record.meta.has_expired(self.now_ms) {
-            false => 0,
-            true if record.meta.kind.is_large() => {
-                record.span.size() + self.heap.collection_bytes(record)?
-            }
-            true => record.span.size(),
-        })
+        match record.meta {
+            meta if meta.has_expired(self.now_ms) => self.key_bytes(record),
+            meta if meta.kind.has_expiring_fields() => self.expired_field_bytes(record),
+            _ => Ok(0),
+        }
     }
 }

@@ -21,6 +21,8 @@ pub struct MaintenanceState {
     /// Up to this many free bytes are not worth reclaiming, however small the lane is.
     pub tolerated_bytes: u32,
     expiry: expire::ExpiryScan,
+    /// How far the sweep of the bulky hash that is due first has got.
+    bulky_sweep_rank: usize,
     survey: rebuild_free_map::FreeMapSurvey,
     compaction: compact::CompactionState,
     /// The task under way. It tells, after an abort, which one failed.
@@ -60,6 +62,7 @@ impl MaintenanceState {
 /// The parts of a step, in their order.
 #[derive(Clone, Copy, Debug)]
 enum MaintenanceTask {
+    ExpireBulky,
     Expire,
     FreeDeleted,
     Survey,
@@ -68,8 +71,14 @@ enum MaintenanceTask {
 }
 
 impl MaintenanceTask {
-    const ALL: [Self; 5] =
-        [Self::Expire, Self::FreeDeleted, Self::Survey, Self::ResizeIndex, Self::Compact];
+    const ALL: [Self; 6] = [
+        Self::ExpireBulky,
+        Self::Expire,
+        Self::FreeDeleted,
+        Self::Survey,
+        Self::ResizeIndex,
+        Self::Compact,
+    ];
 }
 
 /// How soon [`Keyspace::maintain`](crate::Keyspace::maintain) should be called again.
@@ -118,6 +127,7 @@ impl HashTable<'_> {
                 self.run_task(task, maintenance, &mut budget)?;
             }
         }
+        self.summarize_bulky();
         self.heap.store_header()?;
         maintenance.running = Some(MaintenanceTask::Compact);
         let may_shrink = !maintenance.left_out[MaintenanceTask::Compact as usize];
@@ -137,6 +147,9 @@ impl HashTable<'_> {
         budget: &mut StepBudget,
     ) -> Result<(), TxnAbort> {
         match task {
+            MaintenanceTask::ExpireBulky => {
+                self.expire_bulky(&mut maintenance.bulky_sweep_rank, budget)?
+            }
             MaintenanceTask::Expire => self.expire(&mut maintenance.expiry, budget)?,
             MaintenanceTask::FreeDeleted => {
                 while !budget.is_spent()

@@ -40,7 +40,7 @@ impl HashTable<'_> {
         Ok(())
     }
 
-    fn next_blocks(&self, survey: &mut FreeMapSurvey) -> Result<Vec<ByteRange>, TxnAbort> {
+    fn next_blocks(&mut self, survey: &mut FreeMapSurvey) -> Result<Vec<ByteRange>, TxnAbort> {
         if let Some(id) = survey.trees.pop() {
             let key = std::mem::take(&mut survey.next_key);
             let Some(tree) = self.heap.tree(id)? else { return Ok(Vec::new()) };
@@ -55,6 +55,11 @@ impl HashTable<'_> {
         (bucket, survey.bucket_cursor) = self.heap.bucket_at(survey.bucket_cursor);
         let (records, blocks) = self.blocks_of(bucket)?;
         for record in records {
+            // The header has counted it already.
+            if let Some(key) = self.as_bulky(record)? {
+                let hash = self.hash_of(record)?;
+                self.heap.free_map().set_bulky(hash.0, Some(key));
+            }
             let number = self.heap.anchored_by(record)?;
             survey.trees.extend(
                 number.iter().flat_map(|&it| TreeRole::ALL.map(|role| TreeId::new(it, role))),

@@ -12,6 +12,7 @@ use super::{MaintenanceBacklog, StepBudget};
 use crate::block::{DictionarySlot, HeapRecord, RecordMeta, ValueStorage};
 use crate::compressor::ValueCompressor;
 use crate::header::CompressionHeader;
+use crate::index::KeyLocation;
 use crate::key::SeededHash;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
@@ -185,11 +186,11 @@ impl HashTable<'_> {
         }
         reach(RarePath::RecordRepacked);
         let key = self.heap.bytes(old.key())?.to_vec();
-        let entry_offset = self.heap.entry_offset_of(self.hash_of(old)?, old.span.end)?;
+        let (hash, KeyLocation { entry_offset, .. }) = self.locate(old)?;
         let span = self.heap.reallocate(old.span, meta.size())?;
         self.write_record(HeapRecord { span, meta }, &key, stored)?;
         self.heap.repoint(entry_offset, span.end)?;
-        self.recount(Some(old.meta), Some(meta));
+        self.recount(hash, Some(old.meta), Some(HeapRecord { span, meta }))?;
         Ok(true)
     }
 

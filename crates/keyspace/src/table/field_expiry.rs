@@ -41,6 +41,24 @@ impl HashTable<'_> {
         self.soonest_field_expiry(record)
     }
 
+    /// About what the fields of a hash take that have expired.
+    pub fn expired_field_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
+        let (expired, all): (u64, u64) = if record.meta.kind.is_large() {
+            let large = self.heap.large_collection(record)?;
+            let mut after = large;
+            if self.now_ms > large.anchor.soonest_expiry_ms {
+                after.expire_before(self.heap.memory, self.now_ms)?;
+            }
+            (after.anchor.expired.into(), large.anchor.by_name.len() as u64)
+        } else {
+            let bytes_of = |field: Member| u64::from(field.raw_bytes(ValueKind::Hash)) + 1;
+            let has_expired = |it: &Member| it.expires_at_ms.is_some_and(|at| self.now_ms > at);
+            let fields = self.packed_fields(record)?;
+            (fields.clone().filter(has_expired).map(bytes_of).sum(), fields.map(bytes_of).sum())
+        };
+        Ok((u64::from(self.key_bytes(record)?) * expired / all) as u32)
+    }
+
     /// The soonest expiry among the fields that are not gone yet, or `u64::MAX`.
     pub fn soonest_field_expiry(&self, record: HeapRecord) -> Result<u64, TxnAbort> {
         if record.meta.kind.is_large() {
@@ -55,7 +73,7 @@ impl HashTable<'_> {
     pub fn reclaim_fields(
         &mut self,
         hash: KeyHash,
-        record: HeapRecord,
+        mut record: HeapRecord,
         sweep_rank: &mut usize,
     ) -> Result<u32, TxnAbort> {
         let mut large = self.heap.large_collection(record)?;
@@ -65,8 +83,10 @@ impl HashTable<'_> {
             self.is_expiring_fields = true;
             let changed = self.change_kind(hash, record, RecordKind::LargeHash);
             self.is_expiring_fields = false;
-            changed?;
+            record = changed?;
         }
+        self.list_bulky(hash, Some(record))?;
+        self.pack_if_small(hash, record)?;
         Ok(large.anchor.expired)
     }
 
@@ -104,6 +124,7 @@ impl HashTable<'_> {
             return self.delete(hash, found).map(|()| None);
         }
         self.heap.memory.record_access(KeyAccess::Expired(hash.0));
-        self.heap.store_anchor(&large.anchor).map(|()| Some(found))
+        self.heap.store_anchor(&large.anchor)?;
+        self.list_bulky(hash, Some(found.record)).map(|()| Some(found))
     }
 }

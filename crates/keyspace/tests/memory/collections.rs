@@ -112,7 +112,7 @@ fn fields_that_expire_together_are_reclaimed_by_the_leaf_whatever_else_is_writte
     assert!(steps < FIELDS / 80, "{steps} steps");
     lane.tick();
     lane.request(|keyspace| keyspace.check());
-    assert_eq!(lane.usage().raw_bytes as usize, KEY.len() + 4 + 39 * live);
+    assert_eq!(lane.usage().raw_bytes as usize, KEY.len() + 39 * live);
     assert!(lane.maintenance.largest_delta < 32 * 1024, "{:?}", lane.maintenance);
 }
 

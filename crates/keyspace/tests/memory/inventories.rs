@@ -1,6 +1,8 @@
 //! What small collections take, over the bytes that clients wrote.
 
-use stripewell_keyspace::{HashField, MemberUpdate, Unmetered, Value, ValueKind};
+use stripewell_keyspace::{
+    HashField, Keyspace, MemberUpdate, TxnMemory, Unmetered, Value, ValueKind,
+};
 
 use crate::workload::{MIX, TestLane};
 
@@ -69,6 +71,11 @@ fn a_packed_collection_counts_as_what_clients_wrote() {
         assert_eq!(lane.usage().raw_bytes, written_bytes);
     }
 
+    for (score, bytes) in [(-0.0, 1), (7.0, 1), (-4500.0, 5), (1.8e12, 8), (1.0 / 3.0, 8)] {
+        let mut lane = lane_of(&Value::SortedSet(vec![(b"ada".into(), score)])).0;
+        assert_eq!(lane.usage().raw_bytes, lane.usage().keys * (12 + 3 + bytes), "{score}");
+    }
+
     let (mut lane, others_bytes) = lane_of(&values[0]);
     for count in ["1", "9", "10", "99", "100", "265", "266", "007", "a longer text", ""] {
         lane.request(|keys| {
@@ -82,11 +89,107 @@ fn a_packed_collection_counts_as_what_clients_wrote() {
     }
 }
 
+fn ids(count: u32) -> impl Iterator<Item = String> + Clone {
+    (1_000_000..1_000_000 + count).map(|id| id.to_string())
+}
+
+fn inventory(items: u32) -> Value {
+    hash(ids(items).zip((0..).map(|rank: u32| (10 + rank % 90).to_string())), None)
+}
+
+fn set(members: u32) -> Value {
+    Value::Set(ids(members).map(Vec::from).collect())
+}
+
+fn sorted_set(members: u32) -> Value {
+    Value::SortedSet(ids(members).map(Vec::from).zip((100..).map(f64::from)).collect())
+}
+
+/// The same hash, with its fields from the rank `first` on expiring.
+fn expiring_from(mut value: Value, first: usize, at_ms: u64) -> Value {
+    let Value::Hash(fields) = &mut value else { panic!("only fields expire") };
+    fields[first..].iter_mut().for_each(|field| field.expires_at_ms = Some(at_ms));
+    value
+}
+
+#[track_caller]
+fn assert_keeps_the_promise(lane: &mut TestLane, what: &str) {
+    lane.request(|keys| keys.check());
+    let ratio = lane.ratio();
+    assert!(ratio < MOST_RATIO, "{what} takes {ratio:.2}");
+}
+
 #[test]
-#[should_panic(expected = "a set of 200 ids takes")]
-fn known_bug_a_set_of_many_short_ids_passes_the_promise() {
-    let ids = (1_000_000..1_000_200).map(|id: u32| id.to_string().into_bytes());
-    let (lane, written_bytes) = lane_of(&Value::Set(ids.collect()));
-    let ratio = lane.memory.bytes().len() as f64 / written_bytes as f64;
-    assert!(ratio < MOST_RATIO, "a set of 200 ids takes {ratio:.2}");
+fn sets_and_sorted_sets_of_up_to_4_kb_of_short_ids_stay_under_the_promise() {
+    for members in [20, 200, 580] {
+        assert_keeps_the_promise(&mut lane_of(&set(members)).0, &format!("a set of {members}"));
+    }
+    for members in [20, 200, 400] {
+        let what = format!("a sorted set of {members}");
+        assert_keeps_the_promise(&mut lane_of(&sorted_set(members)).0, &what);
+    }
+}
+
+#[test]
+fn an_inventory_in_which_one_item_expires_stays_under_the_promise() {
+    for items in [20, 100, 450] {
+        let value = expiring_from(inventory(items), items as usize - 1, 1 << 41);
+        assert_keeps_the_promise(&mut lane_of(&value).0, &format!("an inventory of {items}"));
+    }
+}
+
+/// Removes all but the first 100 members of the first `keys` collections, a few at a time.
+fn shrink(lane: &mut TestLane, kind: ValueKind, keys: u64, members: u32) {
+    let names = Vec::from_iter(ids(members).skip(100));
+    for key in (0..keys).map(|number| format!("inv:{number:08}")) {
+        for names in names.chunks(50) {
+            let items = names.iter().map(|name| (name.as_bytes(), MemberUpdate::Remove));
+            let remove = |keys: &mut Keyspace<'_>| {
+                Ok(keys.update_members(&key, kind, items, &Unmetered, |_, it| Ok(it)))
+            };
+            assert_eq!(lane.request(remove), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn a_collection_that_was_once_large_stays_under_the_promise_when_it_has_shrunk() {
+    for (kind, value) in [
+        (ValueKind::Hash, inventory as fn(u32) -> Value),
+        (ValueKind::Set, set),
+        (ValueKind::SortedSet, sorted_set),
+    ] {
+        let mut lane = lane_of(&value(1100)).0;
+        let keys = lane.usage().keys;
+        shrink(&mut lane, kind, keys, 1100);
+        assert_eq!(lane.usage().raw_bytes, keys * (12 + value(100).raw_bytes() as u64));
+        // A lane this small has an index that is much too large for it.
+        let ratio = lane.usage().record_bytes as f64 / lane.usage().raw_bytes as f64;
+        assert!(ratio < 1.17, "{kind:?}: {ratio:.2}");
+        lane.request(|keys| keys.check());
+    }
+}
+
+#[test]
+fn an_inventory_that_has_shrunk_by_expiry_stays_under_the_promise() {
+    let mut lane = lane_of(&expiring_from(inventory(1100), 400, 1_800_000_010_000)).0;
+    (0..150).for_each(|_| lane.tick());
+    assert_eq!(lane.usage().raw_bytes, lane.usage().keys * (12 + 400 * 9));
+    assert_keeps_the_promise(&mut lane, "what is left");
+}
+
+#[test]
+fn a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it() {
+    let mut lane = lane_of(&inventory(1100)).0;
+    lane.memory.limit = Some(lane.memory.length());
+    shrink(&mut lane, ValueKind::Hash, 1, 1100);
+    let read = |keys: &mut Keyspace<'_>| Ok(keys.read_value("inv:00000000", &Unmetered));
+    assert_eq!(lane.request(read).unwrap().unwrap().0.member_count(), 100);
+    lane.request(|keys| keys.check());
+}
+
+#[test]
+#[should_panic(expected = "a set of 2,000 ids takes")]
+fn known_bug_a_set_of_thousands_of_short_ids_passes_the_promise() {
+    assert_keeps_the_promise(&mut lane_of(&set(2000)).0, "a set of 2,000 ids");
 }

@@ -1,8 +1,8 @@
 //! Background work in the awkward cases.
 
 use stripewell_keyspace::{
-    FreeMap, KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, Superblock, TxnMemory,
-    ValueKind,
+    FreeMap, HashField, KeyEntry, Keyspace, MaintenanceBacklog, MaintenanceState, Superblock,
+    TxnMemory, Unmetered, Value, ValueKind,
 };
 
 use crate::workload::{HOUR_MS, MIX, TestLane, key};
@@ -103,21 +103,51 @@ fn a_few_large_keys_that_expire_among_many_small_ones_go_within_twenty_seconds()
     assert!(lane.memory.length() < length + length / 5, "{:?}", lane.usage());
 }
 
-/// The scan samples, so it learns of these only by meeting one.
+/// A pass of the scan takes 102 s here.
 #[test]
-#[should_panic(expected = "a huge key is still there")]
-fn known_bug_a_lone_huge_key_that_expires_waits_for_a_whole_pass() {
+fn a_lone_huge_key_that_expires_goes_within_seconds_even_under_a_new_owner() {
     const KEYS: u32 = 100_000;
     let loaded = TestLane::loaded(KEYS, 30..=30, None);
-    let value = vec![7; 1 << 20];
-    for name in ["a", "b", "c", "d"] {
-        let mut lane = loaded.fork();
-        let (kind, expires_at_ms) = (ValueKind::String, Some(lane.now_ms));
-        let entry = KeyEntry { kind, expires_at_ms, value: &value };
-        lane.request(|keyspace| keyspace.put(name, entry));
-        (0..200).for_each(|_| lane.tick());
-        assert!(lane.usage().keys == KEYS.into(), "a huge key is still there");
+    let (loaded_bytes, at_ms) = (loaded.fork().usage().raw_bytes, Some(loaded.now_ms + 1000));
+    let hash = |expires_at_ms| {
+        let field =
+            |name: u32| HashField { name: key(name).into(), value: vec![7; 999], expires_at_ms };
+        Value::Hash((0..1000).map(field).collect())
+    };
+    let values =
+        [(Value::String(vec![7; 1 << 20]), at_ms), (hash(None), at_ms), (hash(at_ms), None)];
+    for (case, (value, expires_at_ms)) in values.iter().enumerate() {
+        for (name, has_new_owner) in [("a", false), ("b", false), ("c", true), ("d", true)] {
+            let mut lane = loaded.fork();
+            lane.request(|keys| Ok(keys.write_piece(name, value, *expires_at_ms, &Unmetered)))
+                .unwrap();
+            if has_new_owner {
+                *lane.memory.free_map() = FreeMap::default();
+            }
+            (0..5).for_each(|_| lane.tick());
+            assert_eq!(lane.usage().keys, u64::from(KEYS) + 1);
+            (0..15).for_each(|_| lane.tick());
+            assert_eq!(lane.usage().raw_bytes, loaded_bytes, "{case}, {name}");
+        }
     }
+}
+
+/// Each dead key is work on pages all over the lane, and a node has one thread (`journal/452`).
+#[test]
+#[should_panic(expected = "a node would take")]
+fn known_bug_millions_of_keys_that_expire_at_once_outlast_twenty_seconds() {
+    const KEYS: u32 = 100_000;
+    /// Half of a node's 6 GB.
+    const DEAD_KEYS_OF_A_NODE: f64 = 25e6;
+    /// As measured on real nodes, with the parities' part.
+    const SECONDS_PER_STEP: f64 = 45e-6;
+    let mut lane = TestLane::loaded(KEYS, 100..=100, None);
+    lane.expire_half();
+    lane.tick();
+    assert!(lane.usage().keys == u64::from(KEYS / 2) && lane.ratio() < 1.2, "{:?}", lane.usage());
+    let steps_per_key = lane.maintenance.transactions as f64 / f64::from(KEYS / 2);
+    let seconds = DEAD_KEYS_OF_A_NODE * steps_per_key * SECONDS_PER_STEP;
+    assert!(seconds < 20.0, "a node would take {seconds:.0} s, at {steps_per_key:.2} steps a key");
 }
 
 #[test]

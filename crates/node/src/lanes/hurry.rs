@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use cluster::LaneId;
-use keyspace::ExpirySample;
+use keyspace::{ExpirySample, KeyspaceUsage};
 use stripe::VerifyPages;
 
 use super::data::DataLane;
@@ -25,7 +25,7 @@ const MAX_TRIES_PER_DRAW: u32 = 10;
 
 #[derive(Default)]
 pub struct RebuildHurrier {
-    /// The lanes to hurry, those with the most holes first.
+    /// The lanes to hurry, those with the most dead data first.
     lanes: Vec<LaneId>,
     is_review_due: bool,
     draws: u32,
@@ -71,10 +71,11 @@ impl RebuildHurrier {
 
         let ExpirySample { keys, expired_bytes } = self.sample;
         let bytes_per_key = if keys < MIN_SAMPLED_KEYS { 0.0 } else { expired_bytes / keys };
-        let dead_bytes = hole_bytes + (expiring_keys as f64 * bytes_per_key) as u64;
+        let counted_bytes: u64 = lanes.iter().map(|(_, usage)| counted_dead_bytes(usage)).sum();
+        let dead_bytes = counted_bytes + (expiring_keys as f64 * bytes_per_key) as u64;
         self.lanes.clear();
         if dead_bytes > allowed_bytes {
-            lanes.sort_unstable_by_key(|&(id, usage)| (Reverse(usage.hole_bytes), id));
+            lanes.sort_unstable_by_key(|&(id, usage)| (Reverse(counted_dead_bytes(&usage)), id));
             self.lanes.extend(lanes.iter().map(|&(id, _)| id));
         }
     }
@@ -92,4 +93,9 @@ impl RebuildHurrier {
             (self.draws, self.tries) = (self.draws.wrapping_add(1), 0);
         }
     }
+}
+
+/// The dead data that a lane's header tells of. Bulky keys are too few to be sampled, so all count once one is due.
+fn counted_dead_bytes(usage: &KeyspaceUsage) -> u64 {
+    usage.hole_bytes + usage.deleted_bytes + usage.most_expired_bulky_bytes
 }

@@ -213,6 +213,20 @@ fn a_damaged_file_or_a_replicas_is_refused_before_anything_is_written() -> Resul
 }
 
 #[test]
+fn an_estimate_counts_the_expiries_of_fields() -> Result<()> {
+    let mut valkey = Server::start(redis_server::valkey_program(), None)?;
+    let fields = String::from_iter((10_000..10_100).map(|id| format!(" {id} 25")));
+    for player in 0..20 {
+        valkey.ask::<u64>(&format!("HSETEX inventory:{player} EX 9999 FIELDS 100{fields}"))?;
+    }
+    let words = format!("estimate --at {} --json", valkey.address);
+    let estimate: serde_json::Value = serde_json::from_str(&succeed(stripewell(&words))?)?;
+    // A field's name and value take 7 B, and its expiry 6 B.
+    ensure!(estimate["stored_bytes"]["none"].as_u64() > Some(20 * 100 * 13), "{estimate}");
+    Ok(())
+}
+
+#[test]
 fn an_estimate_is_near_what_the_same_keys_really_take() -> Result<()> {
     let cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
     let mut redis = Server::start("redis-server", None)?;

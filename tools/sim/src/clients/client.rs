@@ -305,8 +305,10 @@ impl NodeConn {
         workload: &mut Workload,
         now: TrueTime,
     ) -> usize {
-        let key = &mut workload.keys[id.0];
-        let mut commands = CommandWriter { output: &mut self.stream.output, count: 0 };
+        let (has_large_collections, key) =
+            (workload.has_large_collections, &mut workload.keys[id.0]);
+        let mut commands =
+            CommandWriter { output: &mut self.stream.output, count: 0, has_large_collections };
         if watch == WatchState::Reading {
             commands.watch(key);
         }

@@ -7,8 +7,9 @@ use crate::time::{TrueTime, unix_ms};
 
 /// The value of a set's member, while it is present.
 pub const PRESENT: &[u8] = b"1";
-/// This many are enough to make a collection large, and a hash if they have an expiry.
+/// This many with names this long make a collection large. A quarter of them are packed again.
 const FILLERS: usize = 130;
+const FILLER_BYTES: usize = 64;
 
 /// Finds a score by way of its member's rank, which takes both trees of a large sorted set.
 const SCORE_BY_RANK: &[u8] = b"\
@@ -81,8 +82,13 @@ impl CommandWriter<'_> {
         };
         let collection = key.collection();
         let words_each = if key.kind == KeyKind::Membership { 1 } else { 2 };
+        let name_bytes = if self.has_large_collections { FILLER_BYTES } else { 0 };
         let numbers = |words_each: usize| {
-            (0..FILLERS * words_each).map(move |it| (it / words_each).to_string())
+            let name_rank = usize::from(key.kind == KeyKind::Score) % words_each;
+            (0..FILLERS * words_each).map(move |it| {
+                let width = if it % words_each == name_rank { name_bytes } else { 0 };
+                format!("{:0width$}", it / words_each)
+            })
         };
         let (name, rest): (_, Vec<_>) = match key.calls.len() % 24 {
             1 if add == "HSET" => {

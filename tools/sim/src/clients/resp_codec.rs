@@ -22,6 +22,7 @@ const TRADE: &str = "\
 pub struct CommandWriter<'a> {
     pub output: &'a mut Vec<u8>,
     pub count: usize,
+    pub has_large_collections: bool,
 }
 
 impl CommandWriter<'_> {

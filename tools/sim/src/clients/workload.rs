@@ -64,6 +64,7 @@ pub struct Workload {
     focused: Vec<usize>,
     latency: Duration,
     largest_value: usize,
+    pub has_large_collections: bool,
     /// While this is set, values are small and deletions common, so that lanes shrink.
     is_shrinking: bool,
     /// What values have in common. It drifts.
@@ -91,6 +92,7 @@ impl Workload {
             self_redirects: 0,
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
+            has_large_collections: scenario.has_large_collections,
             is_shrinking: false,
             phrases: std::array::from_fn(|_| rng.letters(PHRASE_LETTERS)),
             rng,

@@ -18,7 +18,7 @@ const FILL: &str = "\
         if redis.call('EXISTS', key) == 0 then
             local add = ({H = 'HSET', Z = 'ZADD'})[ARGV[1]:sub(1, 1)] or 'SADD'
             local words = {}
-            for number = 1, 600 do words[number] = -number end
+            for number = 1, add == 'HSET' and 2100 or 1100 do words[number] = -number end
             redis.call(add, key, unpack(words))
         end
     end

@@ -65,7 +65,7 @@ fn replies_match_redis_for_large_collections() {
 
 #[test]
 fn the_expiry_of_fields_matches_valkey() {
-    for (protocol, names) in [(2, 6), (3, 6), (2, 200)] {
+    for (protocol, names) in [(2, 6), (3, 6), (2, 200), (2, 400)] {
         let valkey = RedisServer::of(Command::new(redis_server::valkey_program()));
         let mut pair = DifferentialPair::with(valkey, protocol);
         pair.requests.1 = names;
