@@ -84,6 +84,10 @@ fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
     let mut world = backed_up_cluster(4);
     world.add_rival_checkpoints();
     world.wait(1500);
+    // A restore to an earlier moment would choose the planted manifests, which are empty.
+    let chosen = world.catalog().choose(None);
+    let outranked_us = chosen.iter().map(|it| it.checkpoint.unwrap().1).max().unwrap();
+    world.backup_oracle.pass_over_moments_before(outranked_us);
     world.assert_owners_rank_highest();
 }
 
