@@ -225,6 +225,8 @@ fn put_old_files_under_a_living_owner(tampering: Tampering, is_paused: bool) {
         world.inject(Fault::Pause(vec![ActorId::Node(address)], millis(220)));
     }
     world.rolled_back = true;
+    // The owner does not notice these, so a scrub may find them before a read does.
+    world.flipped |= matches!(tampering, Tampering::OverwritePagesWithCopy);
     world.processes.state_dirs.tamper(address, tampering, &mut world.rng);
     world.processes.failures.note_spoilt_memory(address);
     world.wait(if is_paused { 150 } else { 110 });
