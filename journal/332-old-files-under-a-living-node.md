@@ -6,10 +6,21 @@
 
 **Fix.** At each tick, and before anything else after a pause, the node compares each header with what it has committed. One with a lower count and another commit word is old, since a flip changes only one of the two. The node then gives up its lanes, which is one failure.
 
-**Cost.** Two loads for each lane and tick.
+That left two holes. A running node served the old values until its next tick, and a write in that time covered the old header up. And old pages and checksums that came without their log were never found,
+under an owner or under a parity, from which an heir then decoded them.
 
-**Still open.** A node that is running serves the old values until its next tick, and a write in that time covers the old header up. Old pages and checksums that come without their log are not found at all.
-The lane's digest does change, but so it does if checksums are damaged, which must cost only their pages. To tell the two apart for each read would take a second copy of every checksum.
-`known_bug_old_pages_and_checksums_are_served_if_they_are_put_under_a_living_node_without_their_log` shows it.
+**Second fix.** A process keeps each lane's checksums in its own memory, believes only those, and writes them through to the file (`stripe/src/pages/checksum_plane.rs`). An old page then fails like a damaged one, whatever came with it, and is decoded again.
 
-**Tests.** `old_files_that_are_put_back_under_a_paused_node_give_no_old_value`, `old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick`.
+- A checksum that differs in the file is stored again, and counts as damage. So the next process does not believe the old page either. A parity that finds one is scrubbed at full speed.
+- Each store of the commit word first looks for an old header, and remembers it for the tick.
+- With `--no-verify-reads`, a read compares only the checksum that changed last. If that differs, reads are verified until the lane has been checked.
+
+A count of commits in the file of checksums was rejected. It takes no memory, but misses a copy that is partial, or still under way.
+
+**Cost.** With a state directory, 4 bytes more for each page of 1,024, which is 0.4% of the lanes, or 0.006x at 6+2. The ledger counts it. `--memory` has the room: it sets 1/256 aside for checksums, and also counts their files.
+Each change stores its checksums twice, and there are a few more loads for each commit and each unverified read. A start copies the checksums.
+
+**What is left.** With `--no-verify-reads`, the checksum that changed last may be the same in the copy, if that write undid another. The old pages are then served as flipped bits are, until the file is next compared.
+
+**Tests.** `old_files_that_are_put_back_under_a_paused_node_give_no_old_value`, `old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick`, `old_files_under_a_running_owner_give_no_old_value_before_its_next_tick`,
+`old_pages_and_checksums_that_are_put_under_a_living_node_without_their_log_give_no_old_value`, `old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value`, `a_commit_does_not_cover_up_an_old_header`.

@@ -277,7 +277,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
 - [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
 - [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
-- [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick, and after a pause.
+- [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick and commit, and a process believes only its own copy of the checksums.
 - [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
 - [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::actor::ActorId;
+use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -215,6 +215,12 @@ fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
     world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }
 
+fn put_back(world: &mut World, address: NodeAddress, tampering: Tampering) {
+    (world.rolled_back, world.flipped) = (true, true);
+    world.processes.state_dirs.tamper(address, tampering, &mut world.rng);
+    world.processes.failures.note_spoilt_memory(address);
+}
+
 /// Puts the first lane's old files back under its owner, once that `is_paused`.
 fn put_old_files_under_a_living_owner(tampering: Tampering, is_paused: bool) {
     let (mut world, key) = cluster_with_a_key(|it| it.keeps_lanes = true);
@@ -224,11 +230,7 @@ fn put_old_files_under_a_living_owner(tampering: Tampering, is_paused: bool) {
     if is_paused {
         world.inject(Fault::Pause(vec![ActorId::Node(address)], millis(220)));
     }
-    world.rolled_back = true;
-    // The owner does not notice these, so a scrub may find them before a read does.
-    world.flipped |= matches!(tampering, Tampering::OverwritePagesWithCopy);
-    world.processes.state_dirs.tamper(address, tampering, &mut world.rng);
-    world.processes.failures.note_spoilt_memory(address);
+    put_back(&mut world, address, tampering);
     world.wait(if is_paused { 150 } else { 110 });
     assert_never_old(&mut world, &key, "new");
 }
@@ -243,10 +245,72 @@ fn old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick()
     put_old_files_under_a_living_owner(Tampering::OverwriteLanesWithCopy, false);
 }
 
-/// They match each other, and the process has no other copy of the checksums (journal/332).
 #[test]
-#[should_panic(expected = "a read gave the old value")]
-fn known_bug_old_pages_and_checksums_are_served_if_they_are_put_under_a_living_node_without_their_log()
- {
-    put_old_files_under_a_living_owner(Tampering::OverwritePagesWithCopy, true);
+fn old_pages_and_checksums_that_are_put_under_a_living_node_without_their_log_give_no_old_value() {
+    for is_paused in [true, false] {
+        put_old_files_under_a_living_owner(Tampering::OverwritePagesWithCopy, is_paused);
+    }
+}
+
+/// Puts old files back under the running holder of `place`, once `new` is saved.
+fn cluster_with_old_files(place: u8, tampering: Tampering) -> (World, String) {
+    let (mut world, key) = cluster_with_a_key(|it| it.keeps_lanes = true);
+    let ActorId::Node(address) = world.holder(place) else { unreachable!() };
+    world.inject(Fault::CopyStateDir(address));
+    set(&mut world, &key, "new");
+    put_back(&mut world, address, tampering);
+    (world, key)
+}
+
+/// The last checksum that has changed is then the same in the copy.
+#[test]
+fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
+    let (mut world, key) =
+        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let (ActorId::Node(address), other) = (world.holder(0), format!("{{{key}}}other")) else {
+        unreachable!()
+    };
+    let bytes = |letter: &str| letter.repeat(200);
+    set(&mut world, &other, &bytes("a"));
+    world.inject(Fault::CopyStateDir(address));
+    set(&mut world, &key, "new");
+    ["b", "a"].into_iter().for_each(|it| set(&mut world, &other, &bytes(it)));
+    put_back(&mut world, address, Tampering::OverwritePagesWithCopy);
+    assert_never_old(&mut world, &key, "new");
+}
+
+#[test]
+fn old_files_under_a_running_owner_give_no_old_value_before_its_next_tick() {
+    let (mut world, key) = cluster_with_old_files(0, Tampering::OverwriteLanesWithCopy);
+    assert_never_old(&mut world, &key, "new");
+}
+
+/// The old page and its old checksum would be decoded together.
+#[test]
+fn old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value() {
+    for place in PARITIES {
+        let (mut world, key) = cluster_with_old_files(place, Tampering::OverwritePagesWithCopy);
+        world.kill(&[0]);
+        assert_never_old(&mut world, &key, "new");
+    }
+}
+
+#[test]
+fn a_parity_that_finds_old_checksums_in_its_file_is_scrubbed_before_it_is_needed() {
+    let (mut world, key) = cluster_with_old_files(4, Tampering::OverwritePagesWithCopy);
+    world.wait(4000);
+    world.kill(&[0, 5]);
+    assert_never_old(&mut world, &key, "new");
+}
+
+#[test]
+fn old_pages_and_checksums_that_an_owner_has_noticed_are_not_believed_after_its_restart() {
+    let (mut world, key) = cluster_with_old_files(0, Tampering::OverwritePagesWithCopy);
+    let owner = world.holder(0);
+    world.inject(Fault::Pause(PARITIES.map(|it| world.holder(it)).to_vec(), millis(3000)));
+    world.wait(2900);
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    world.inject(Fault::Start(owner));
+    world.wait(1000);
+    assert_never_old(&mut world, &key, "new");
 }

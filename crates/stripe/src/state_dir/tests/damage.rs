@@ -119,3 +119,31 @@ fn a_bit_that_flips_during_a_transaction_is_not_sealed_in() {
         assert_survives_a_restart(lane, dir, path.path());
     }
 }
+
+#[test]
+fn a_commit_does_not_cover_up_an_old_header() {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    let logs = ["0.log", "1.log"].map(|name| path.path().join(name));
+    let old = logs.each_ref().map(|it| fs::read(it).unwrap());
+    lane.change(800, 0, b"saved", || true);
+    lane.deliver();
+    for (log, old) in logs.iter().zip(old) {
+        open_private(log, false).unwrap().write_all_at(&old, 0).unwrap();
+    }
+    lane.change(800, 0, b"later", || true);
+    lane.deliver();
+    assert!(lane.owner.has_old_files() && lane.parity.has_old_files());
+}
+
+#[test]
+fn a_commit_takes_no_flip_in_the_header_for_an_old_one() {
+    for offset in 0..40 {
+        let (path, mut dir) = new_dir();
+        let mut lane = written_lane(&mut dir);
+        ["0.log", "1.log"].iter().for_each(|name| flip(&path.path().join(name), offset));
+        lane.change(800, 0, b"later", || true);
+        lane.deliver();
+        assert!(!lane.owner.has_old_files() && !lane.parity.has_old_files());
+    }
+}
