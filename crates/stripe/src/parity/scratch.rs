@@ -66,13 +66,20 @@ impl Parity {
             ScratchPurpose::Scrub => (None, PagePriority::Scrub),
             ScratchPurpose::Fill => (None, PagePriority::Rebuild),
         };
+        let fill_end = self.fill_end().unwrap_or(0);
+        let fill_end = if purpose == ScratchPurpose::Fill { fill_end } else { 0 };
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
         for owner in self.sources().filter(|owner| Some(owner.id.place) != requester) {
             awaited |= 1 << owner.id.place;
             io.send(
                 owner.id,
-                &LaneMessage::ToOwner(ToOwner::PageRequest { scratch: id, span, priority }),
+                &LaneMessage::ToOwner(ToOwner::PageRequest {
+                    scratch: id,
+                    span,
+                    priority,
+                    fill_end,
+                }),
             );
         }
         // To read pages that no delta has reached would fault them in, only to find zeros.
