@@ -19,9 +19,25 @@ A first attempt only let a halted side yield. It lost more: the target of a move
 **Cost.** A moved lane's old pages, and a place's layers, stay for a heartbeat or two longer, and for as long as their stripe is halted or no controller hears k of its holders.
 Heartbeats, the messages to nodes and the map have changed.
 
-**Still open.** Both sides may seem to have run. At 6+2 that takes more than two unknown places, so the merge waits for the nodes that are away. At 4+2 two failures can do it, if each side has changed
-the stripe's holders, has two of the others, and has no living parity in common with the other. After 10 s the places that differ are then rebuilt, and count as failed. So it is at once with k under m+2, where both sides can really save writes.
-Only the failed nodes knew which side they were on. Choosing by the lanes' positions was rejected: the sides give one position to different deltas, so a wrong choice need not show.
+**When the holders that knew have died.** Both sides may seem to have run. At 6+2 that takes more than two unknown places. At 4+2 two failures can do it, if each side has changed
+the stripe's holders, has two of the others, and has no living parity in common with the other. After 10 s the places that differed were rebuilt, which lost saved writes with only two failures.
+If over two differed, the sides stayed apart, and `accept-loss` could go on from the one that had not run.
 
-**Tests.** `a_move_that_only_one_timeline_has_finished_costs_no_place`, `a_timeline_that_has_only_halted_costs_no_place_and_strands_no_node`, and for what is open
-`known_bug_a_fork_costs_a_place_if_nobody_can_tell_which_side_ran`. The simulator excuses no place after a merge of intact nodes, and restarts strays only under a narrow code.
+But no write is saved in secret. Its owner has heard from k holders in that epoch, and m parities have heard from the owner. So the timer is gone, and:
+
+- Each node remembers the latest epoch that each peer has announced in each stripe (`node/src/seen_epochs.rs`). A controller asks for that while a merge is undecided. A dead holder that was seen on one side was never on the other.
+- If none was seen, the controller halts the stripe on its own side, so that nothing can be saved there from then on. Once its holders have entered the halt and still have seen only each other, that side is idle, and yields.
+- Otherwise the merge waits, and `status` says so. Only an operator who gives the absent nodes up ends that. The places that differ are then rebuilt or, if they are too many, are on the next list of the loss.
+
+Choosing by the lanes' positions was rejected: the sides give one position to different deltas, so a wrong choice need not show.
+With k under m+2 both sides can really save writes, and the places that differ are rebuilt at once, as before.
+
+**Cost.** A node keeps an entry for each peer of each of its stripes, and the notice of an epoch names its stripe. While one stripe is undecided, no other is merged either.
+
+**Still open.** The record is in a process's memory. If the holders that saw the dead have been restarted as well, the stripe waits for good, and its operator can only give lanes up.
+The request that does so may be refused, to be listed again, though it has ended the wait. A record in the state directory would have to be written before each first message of an epoch is answered, even in a full tmpfs. That has not been tried.
+
+**Tests.** `a_move_that_only_one_timeline_has_finished_costs_no_place`, `a_timeline_that_has_only_halted_costs_no_place_and_strands_no_node`, `a_fork_costs_no_place_though_the_holders_that_knew_which_side_ran_have_died`,
+`living_holders_tell_which_side_of_a_fork_the_dead_have_run_on`, `a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields`, `a_fork_that_nobody_can_decide_waits_for_the_absent_however_long`,
+`a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up`, and for what is open `known_bug_a_fork_stays_undecided_if_two_holders_die_and_the_others_restart`.
+The simulator excuses no place after a merge of intact nodes, and restarts strays only under a narrow code.

@@ -200,7 +200,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
 - [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
 - [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
-- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing.
+- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing. The living speak for the dead.
 - [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
 - [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
 - [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.

@@ -29,6 +29,7 @@ pub struct FakeNode {
     pub profile: NodeProfile,
     pub state: ProcessState,
     pub log: MapLog,
+    pub joined_in: Option<MapVersion>,
     pub stats: NodeStats,
     /// Whether the node finishes its rebuilds.
     pub rebuilds: bool,
@@ -58,6 +59,7 @@ impl FakeNode {
             profile,
             state: ProcessState::Running,
             log: MapLog::default(),
+            joined_in: None,
             stats: NodeStats::default(),
             rebuilds: true,
             pages: BTreeSet::new(),
@@ -97,6 +99,7 @@ impl FakeNode {
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
             ToNode::RequestMap
+            | ToNode::RequestSeenEpochs
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
             | ToNode::Confirmed(_) => {}
@@ -156,6 +159,7 @@ impl FakeNode {
 
     fn follow_map(&mut self) {
         let Some(map) = self.log.map() else { return };
+        self.joined_in.get_or_insert(map.version());
         self.pages.retain(|&(lane, origin)| {
             map.stripe(lane.stripe).stack(lane.place).iter().any(|it| it.origin == origin)
         });

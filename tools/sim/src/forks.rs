@@ -1,0 +1,169 @@
+//! Forks of the map in which both sides have changed a 4+2 stripe, and the two holders that could tell
+//! which side has run have died (`journal/207`).
+
+use std::time::Duration;
+
+use controller::AdminRequest;
+
+use crate::actor::ActorId;
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::regressions::cluster;
+use crate::time::millis;
+use crate::world::World;
+
+/// The places whose holders follow the first timeline, those that follow the second, and those that die.
+type Sides = [[u8; 2]; 3];
+
+const LAYOUTS: [Sides; 3] =
+    [[[0, 1], [2, 3], [4, 5]], [[2, 4], [3, 5], [0, 1]], [[0, 4], [2, 3], [1, 5]]];
+const CONTROLLER: ActorId = ActorId::Controller(0);
+const PARTITION_MS: u64 = 7000;
+
+/// Each layout, with each timeline as the one that the store is left with.
+fn variants() -> impl Iterator<Item = (Sides, bool)> {
+    LAYOUTS.into_iter().flat_map(|sides| [(sides, false), (sides, true)])
+}
+
+fn cut(world: &mut World, ones: &[ActorId], others: &[ActorId], ms: u64) {
+    world.inject(Fault::Stall(ones.to_vec(), others.to_vec(), millis(ms)));
+    world.inject(Fault::Stall(others.to_vec(), ones.to_vec(), millis(ms)));
+}
+
+/// Waits until the store has a map that replaces one of some holders. No node has that map yet.
+fn await_replacement(world: &mut World, holders: [ActorId; 2]) {
+    let deadline = world.network.now + millis(5000);
+    while holders.iter().all(|&it| (0..6).any(|place| world.holder(place) == it)) {
+        assert!(world.network.now < deadline, "nobody is replaced");
+        world.run_until(world.network.now + Duration::from_micros(100)).unwrap();
+    }
+}
+
+/// Each timeline replaces the other's holders. The doomed follow the second if it `has_run`, and else neither.
+/// They end, and the store is left with the first if it `keeps_first`. Then the partition heals. Returns the
+/// doomed too, which have only stopped if nodes keep their lanes.
+fn fork(
+    sides: Sides,
+    has_run: bool,
+    keeps_first: bool,
+    keeps_lanes: bool,
+) -> (World, [ActorId; 2]) {
+    let mut world = cluster(12, |it| {
+        (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 1, keeps_lanes);
+        (it.network.latency, it.store_latency) = (millis(1), millis(1));
+    });
+    world.set_load_level(LoadLevel::Idle);
+    DirectClient::fill_every_lane(&mut world, 600, &"v".repeat(50));
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
+    world.wait(1500);
+    let [first, second, doomed] = sides.map(|it| it.map(|place| world.holder(place)));
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let rest = Vec::from_iter(nodes.filter(|it| !first.contains(it)));
+    let (root, heals_at) = (world.map().version(), world.network.now + millis(PARTITION_MS));
+
+    cut(&mut world, &first, &rest, PARTITION_MS);
+    for holder in second {
+        let ActorId::Node(address) = holder else { unreachable!() };
+        world.inject(Fault::Suspect(address, millis(100)));
+    }
+    await_replacement(&mut world, second);
+    world.inject(Fault::Stall(vec![CONTROLLER], rest.clone(), millis(50)));
+    world.wait(20);
+    let first_version = world.map().version();
+    rest.iter().for_each(|&node| world.inject(Fault::Reset(CONTROLLER, node)));
+    world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(root)));
+    world.wait(200);
+
+    let left_ms = (heals_at - world.network.now).as_millis() as u64;
+    cut(&mut world, &first, &[CONTROLLER], left_ms);
+    world.inject(Fault::Start(CONTROLLER));
+    await_replacement(&mut world, first);
+    if !has_run {
+        let senders = rest.iter().copied().chain([CONTROLLER]).collect();
+        world.inject(Fault::Stall(senders, doomed.to_vec(), millis(1000)));
+    }
+    assert!(!world.map().history.includes(first_version));
+    world.set_load_level(LoadLevel::Steady);
+    world.wait(if has_run { 1000 } else { 20 });
+
+    world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
+    let state = if keeps_lanes { MachineState::Stopped } else { MachineState::PoweredOff };
+    doomed.into_iter().for_each(|it| world.inject(Fault::End(it, state)));
+    if keeps_first {
+        world.inject(Fault::SetStoreBack(Some(first_version)));
+    }
+    world.run_until(heals_at).unwrap();
+    world.inject(Fault::Start(CONTROLLER));
+    (world, doomed)
+}
+
+fn assert_nothing_is_lost(mut world: World) {
+    world.wait(8000);
+    world.await_recovery().unwrap();
+    assert!(!world.map().stripes[0].halted, "the stripe stays halted");
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
+#[test]
+fn living_holders_tell_which_side_of_a_fork_the_dead_have_run_on() {
+    for (sides, keeps_first) in variants() {
+        assert_nothing_is_lost(fork(sides, true, keeps_first, false).0);
+    }
+}
+
+#[test]
+fn a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields() {
+    for (sides, keeps_first) in variants() {
+        assert_nothing_is_lost(fork(sides, false, keeps_first, false).0);
+    }
+}
+
+/// A fork that the second timeline has run in, after which every other node is restarted, and so forgets
+/// whom it has seen.
+fn fork_with_no_reporter(sides: Sides, keeps_first: bool) -> (World, [ActorId; 2]) {
+    let (mut world, doomed) = fork(sides, true, keeps_first, true);
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    for node in nodes.filter(|it| !doomed.contains(it)) {
+        world.inject(Fault::End(node, MachineState::Stopped));
+        world.inject(Fault::Start(node));
+    }
+    world.wait(30_000);
+    (world, doomed)
+}
+
+#[test]
+fn a_fork_that_nobody_can_decide_waits_for_the_absent_however_long() {
+    for (sides, keeps_first) in variants() {
+        let (mut world, doomed) = fork_with_no_reporter(sides, keeps_first);
+        let warnings = world.processes.controllers[&0].controller.status().warnings;
+        assert!(warnings.iter().any(|it| it.starts_with("The map has forked")), "{warnings:?}");
+        doomed.into_iter().for_each(|it| world.inject(Fault::Start(it)));
+        assert_nothing_is_lost(world);
+    }
+}
+
+#[test]
+fn a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up() {
+    for (sides, keeps_first) in variants() {
+        let (mut world, doomed) = fork_with_no_reporter(sides, keeps_first);
+        for actor in doomed {
+            let ActorId::Node(address) = actor else { unreachable!() };
+            world.processes.failures.note_lost_memory(address);
+        }
+        world.accept_loss().unwrap();
+        world.await_recovery().unwrap();
+        world.audit().unwrap();
+        world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+    }
+}
+
+#[test]
+#[should_panic(expected = "two failures keep keys out")]
+fn known_bug_a_fork_stays_undecided_if_two_holders_die_and_the_others_restart() {
+    let (world, _) = fork_with_no_reporter(LAYOUTS[0], false);
+    assert!(!world.map().stripes[0].halted, "two failures keep keys out");
+}
