@@ -8,7 +8,7 @@ use stripewell_node::{ConnId, ConnKind, IoAction};
 use crate::fuzz_node::{FuzzNode, InputFraming, frame};
 
 /// A message that needs version 2 of the map.
-const NOTICE: [u8; 2] = [1, 2];
+const NOTICE: [u8; 3] = [1, 0, 2];
 /// A request for the map, from a node that has version 1.
 const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
