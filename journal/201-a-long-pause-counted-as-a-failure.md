@@ -31,6 +31,21 @@ A position or a floor in the map would not do: the map has no room for the delta
   The absent holders are k places, so they must be able to go on by themselves if the others fail. The others cannot tell that from being cut off,
   and if they served as well, their reads could be stale. One of the two halves must wait, and only waiting here loses nothing. The timer chose the other, and lost data.
 
+**What was tried for those narrow codes.** Let A and B be the holders that are left at 2+2, and C and D the absent ones. Two histories look the same to each pair:
+
+1. C and D have died. Promise 3 has A and B answer reads.
+2. The pairs are cut apart. A and B cannot tell that from the first, and answer reads. C and D cannot tell it from the death of A and B, after which they must go on once hosts are added, and they save a write. The next read at A is stale.
+
+So no rule among the holders alone serves both, and a third party must choose.
+
+|attempt|outcome|
+|---|---|
+|Count the lease's quorum without the provisional places.|Built. An owner then holds a lease with no place in common with the k that can revoke it, which is the second history. `vacancies_lower_the_quorum_only_once_their_layers_are_given_up` catches it, though the random adversary did not.|
+|Drop the layers of nodes whose ports are closed.|A firewall closes ports too, and that [lost data](203-a-refusal-was-taken-for-a-death.md).|
+|Take a successor on the port for proof.|Nothing is gained: it is a spare host, and the stripe is then rebuilt.|
+|Let C and D come back only beside A or B.|No read is stale, but two pauses and two deaths then keep every key out until an operator vouches. That trades an outage which a new host ends for one which it does not.|
+|A lease from a controller, through the store.|Not built, and not shown to be impossible. It is not enough by itself. A stand-in must show its cut's last deltas, and an owner its floors, and C and D must later find both. So the store would have to be a witness too, and a store that is set back would undo what was shown.|
+
 **Tests.** `with_no_spare_host_a_paused_node_is_waited_for_however_long`, `a_key_that_expired_with_no_write_stays_gone_under_slower_clocks`,
 and `stripe/tests/races/witnesses.rs`, which plants a breach of each rule. The simulator no longer excuses a node that was given up, or an expired key in a halt.
 `known_bug_a_narrow_code_with_no_spare_host_serves_nothing_after_k_deaths` shows the last of the costs.
