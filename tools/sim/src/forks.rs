@@ -74,8 +74,9 @@ fn fork(
     let first_version = world.map().version();
     rest.iter().for_each(|&node| world.inject(Fault::Reset(CONTROLLER, node)));
     world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
-    world.inject(Fault::SetStoreBack(Some(root)));
+    // A swap may still be on its way.
     world.wait(200);
+    world.inject(Fault::SetStoreBack(Some(root)));
 
     let left_ms = (heals_at - world.network.now).as_millis() as u64;
     cut(&mut world, &first, &[CONTROLLER], left_ms);
@@ -92,10 +93,10 @@ fn fork(
     world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
     let state = if keeps_lanes { MachineState::Stopped } else { MachineState::PoweredOff };
     doomed.into_iter().for_each(|it| world.inject(Fault::End(it, state)));
+    world.run_until(heals_at).unwrap();
     if keeps_first {
         world.inject(Fault::SetStoreBack(Some(first_version)));
     }
-    world.run_until(heals_at).unwrap();
     world.inject(Fault::Start(CONTROLLER));
     (world, doomed)
 }
