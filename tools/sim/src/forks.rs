@@ -20,6 +20,8 @@ type Sides = [[u8; 2]; 3];
 const LAYOUTS: [Sides; 3] =
     [[[0, 1], [2, 3], [4, 5]], [[2, 4], [3, 5], [0, 1]], [[0, 4], [2, 3], [1, 5]]];
 const CONTROLLER: ActorId = ActorId::Controller(0);
+/// It makes the first timeline, and is lost.
+const FIRST_CONTROLLER: ActorId = ActorId::Controller(1);
 const PARTITION_MS: u64 = 7000;
 
 /// Each layout, with each timeline as the one that the store is left with.
@@ -51,13 +53,14 @@ fn fork(
     keeps_lanes: bool,
 ) -> (World, [ActorId; 2]) {
     let mut world = cluster(12, |it| {
-        (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 1, keeps_lanes);
+        (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 2, keeps_lanes);
         (it.network.latency, it.store_latency) = (millis(1), millis(1));
     });
     world.set_load_level(LoadLevel::Idle);
     DirectClient::fill_every_lane(&mut world, 600, &"v".repeat(50));
     world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
     world.wait(1500);
+    world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
     let [first, second, doomed] = sides.map(|it| it.map(|place| world.holder(place)));
     let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
     let rest = Vec::from_iter(nodes.filter(|it| !first.contains(it)));
@@ -66,16 +69,19 @@ fn fork(
     cut(&mut world, &first, &rest, PARTITION_MS);
     for holder in second {
         let ActorId::Node(address) = holder else { unreachable!() };
-        world.inject(Fault::Suspect(address, millis(100)));
+        world.inject(Fault::Suspect(address, millis(200)));
     }
+    world.inject(Fault::Stall(vec![FIRST_CONTROLLER], rest.clone(), millis(1_000_000)));
     await_replacement(&mut world, second);
-    world.inject(Fault::Stall(vec![CONTROLLER], rest.clone(), millis(50)));
     world.wait(20);
     let first_version = world.map().version();
-    rest.iter().for_each(|&node| world.inject(Fault::Reset(CONTROLLER, node)));
-    world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
+    world.inject(Fault::End(FIRST_CONTROLLER, MachineState::Stopped));
     // A swap may still be on its way.
     world.wait(200);
+    for (address, node) in world.processes.living() {
+        let has_map = node.map().unwrap().version() == first_version;
+        assert_eq!(has_map, first.contains(&ActorId::Node(address)), "{address:?}");
+    }
     world.inject(Fault::SetStoreBack(Some(root)));
 
     let left_ms = (heals_at - world.network.now).as_millis() as u64;
@@ -91,6 +97,13 @@ fn fork(
     world.wait(if has_run { 1000 } else { 20 });
 
     world.inject(Fault::End(CONTROLLER, MachineState::Stopped));
+    let is_ahead = |it: &ActorId| match it {
+        ActorId::Node(address) => {
+            world.processes.nodes[address].node.map().unwrap().stripes[0].epoch > root
+        }
+        _ => unreachable!(),
+    };
+    assert_eq!(doomed.each_ref().map(is_ahead), [has_run; 2]);
     let state = if keeps_lanes { MachineState::Stopped } else { MachineState::PoweredOff };
     doomed.into_iter().for_each(|it| world.inject(Fault::End(it, state)));
     world.run_until(heals_at).unwrap();
