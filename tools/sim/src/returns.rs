@@ -140,3 +140,82 @@ fn a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_
     };
     world.run_to(ABSENCE, is_back).unwrap();
 }
+
+/// The spare inherits a parity, is made a stand-in too, and is restarted before it hears of that. The
+/// parity's return then leaves the stand-in a host of its own.
+#[test]
+fn an_owner_comes_back_past_a_stand_in_that_was_restarted_before_it_knew_of_its_lane() {
+    let end = |world: &mut World, it| world.inject(Fault::End(it, MachineState::Stopped));
+    let strike = |place: u8| {
+        let mut world = filled_cluster(0, 7, true);
+        let (owner, parity) = (world.holder(place), world.holder(CODE.k));
+        end(&mut world, parity);
+        world.wait(1000);
+        let spare = world.holder(CODE.k);
+        end(&mut world, owner);
+        while world.holder(place) == owner {
+            world.run_until(world.network.now + Duration::from_micros(10)).unwrap();
+        }
+        (world.holder(place) == spare).then_some((world, place, [owner, parity, spare]))
+    };
+    let (mut world, place, [owner, parity, spare]) = (0..CODE.k).find_map(strike).unwrap();
+    end(&mut world, spare);
+    world.inject(Fault::Start(spare));
+    world.wait(50);
+    world.inject(Fault::Start(parity));
+    world.wait(2000);
+    let layers = world.map().stripes[0].layers_of(place).count();
+    world.inject(Fault::Start(owner));
+    world.wait(2000);
+    let holder = whole_holders(&world)[usize::from(place)];
+    assert_eq!(holder.map(ActorId::Node), Some(owner), "the owner's pages were given up");
+    assert_eq!(layers, 1, "a stand-in was promoted after its end");
+}
+
+/// Returns a cluster with one spare, the first lane's owner, which has stopped, and its heir.
+fn cluster_with_one_heir() -> (World, ActorId, ActorId) {
+    let mut world = filled_cluster(0, 7, true);
+    let owner = world.holder(0);
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    world.wait(1000);
+    let heir = world.holder(0);
+    (world, owner, heir)
+}
+
+fn restart(world: &mut World, node: ActorId) {
+    world.inject(Fault::End(node, MachineState::Stopped));
+    world.inject(Fault::Start(node));
+    world.wait(1000);
+}
+
+#[test]
+fn an_owner_comes_back_through_the_layers_of_an_heir_that_has_crashed_forty_times() {
+    let (mut world, owner, heir) = cluster_with_one_heir();
+    world.set_load_level(LoadLevel::Trickle);
+    (0..40).for_each(|_| restart(&mut world, heir));
+    world.inject(Fault::Start(owner));
+    world.wait(3000);
+    assert_eq!(whole_holders(&world)[0].map(ActorId::Node), Some(owner));
+    assert!(world.map().stripes[0].layers.is_empty());
+    world.audit().unwrap();
+}
+
+/// Each restart begins the rebuild again, beside all that the earlier ones have decoded (journal/411).
+#[test]
+#[should_panic(expected = "its own layers leave the heir no room")]
+fn known_bug_the_only_spare_fills_up_with_its_own_layers_if_it_keeps_crashing() {
+    let is_rebuilt_after = |crashes| {
+        let (mut world, _, heir) = cluster_with_one_heir();
+        let ActorId::Node(address) = heir else { unreachable!("a holder is a node") };
+        world.inject(Fault::FillTmpfs(address, Some(Filler::Leaving(256 << 10))));
+        for _ in 0..crashes {
+            world.wait(10_000);
+            restart(&mut world, heir);
+        }
+        world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 }).unwrap();
+        world.wait(10_000);
+        world.map().stripes[0].places[0].is_some_and(|it| it.whole && !it.stand_in)
+    };
+    assert!(is_rebuilt_after(1), "the tmpfs is too small for one crash");
+    assert!(is_rebuilt_after(12), "its own layers leave the heir no room");
+}
