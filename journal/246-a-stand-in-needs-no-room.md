@@ -11,8 +11,13 @@ as after the takeover (`on_demand.rs`). A cache is never reported whole, and nev
 `status` now [warns beforehand](206-the-reserve-follows-the-racks.md) that room is short.
 
 **Cost.** Such keys are decoded again and again, at k times their size on the wire. Their stripes refuse writes, as with any stand-in, and their backup stands still.
-One read that needs more pages than the caches may keep does not finish: `known_bug_a_read_that_is_larger_than_a_stand_ins_cache_never_finishes`.
-Keeping them while a read waits would let a full node pass its memory, which could be one more failure. Any stand-in's rebuild begins up to 0.1 s later.
+Any stand-in's rebuild begins up to 0.1 s later.
+
+**Large reads.** A read needs all its pages at once, so one that was larger than the caches never finished. While they grow, the caches may now also take the room that their node has for lanes, or half of what is free in its tmpfs.
+They are emptied as soon as an heir claims that room, or after 2 s with no new page. That costs a system call in each turn meanwhile.
+
+**Still open.** A read that needs more than the cache and that room together does not finish: `known_bug_a_read_that_is_larger_than_a_stand_ins_cache_and_room_never_finishes`.
+Keeping its pages would let a full node pass its memory, which could be one more failure. A script or a transaction cannot be run in parts.
 
 **Tests.** `a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room`, `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes`,
-`a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back`.
+`a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back`, `a_read_that_is_larger_than_a_stand_ins_cache_borrows_its_nodes_room`.

@@ -90,12 +90,39 @@ fn a_cut_that_a_full_parity_lacks_stays_once_it_is_read_though_all_who_followed_
     assert_eq!(ask(&mut world, &["GETRANGE", &key, "0", "0"]), "$1\r\nb\r\n");
 }
 
-/// A cut may be shown only once m other holders keep it (journal/204).
+#[test]
+fn a_takeover_retracts_a_cut_that_no_other_holder_has_room_for() {
+    for spared in [None, Some(FIRST_PARITY)] {
+        let (mut world, holders) = cluster();
+        let full = (1..holders.len()).filter(|&it| Some(it) != spared).map(|it| holders[it]);
+        let key = hold_a_write_back(&mut world, &Vec::from_iter(full));
+        for _ in 0..2 {
+            assert_read_after_a_restart(&mut world, holders[0], &key);
+            assert_eq!(ask(&mut world, &["GETRANGE", &key, "0", "0"]), "$1\r\na\r\n");
+        }
+        assert_recovers(&mut world, &key);
+    }
+}
+
+#[test]
+fn a_cut_that_has_been_read_is_not_retracted_while_its_witnesses_are_away() {
+    let (mut world, holders) = cluster();
+    let key = hold_a_write_back(&mut world, &holders[3..]);
+    assert_read_after_a_restart(&mut world, holders[0], &key);
+    assert_eq!(ask(&mut world, &["GETRANGE", &key, "0", "0"]), "$1\r\nb\r\n");
+    let [owner, first, second] = [0, 1, 2].map(|place| ActorId::Node(holders[place]));
+    world.inject(Fault::Stall(vec![first, second], vec![owner], millis(400)));
+    assert_read_after_a_restart(&mut world, holders[0], &key);
+    assert_eq!(ask(&mut world, &["GETRANGE", &key, "0", "0"]), "$1\r\nb\r\n");
+}
+
+/// A cut may be shown only once m other holders keep it, and a retraction takes room too (journal/204).
 #[test]
 #[should_panic(expected = "the key is not served")]
-fn known_bug_a_takeover_waits_while_no_holder_has_room_for_its_cut() {
+fn known_bug_a_takeover_waits_while_no_holder_has_room_to_keep_or_retract_its_cut() {
     let (mut world, holders) = cluster();
     let key = hold_a_write_back(&mut world, &holders[1..]);
+    world.inject(Fault::FillTmpfs(holders[0], Some(Filler::Greedy)));
     assert_read_after_a_restart(&mut world, holders[0], &key);
 }
 

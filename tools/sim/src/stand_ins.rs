@@ -82,14 +82,29 @@ fn a_scrub_ends_and_mends_a_parity_beside_a_stand_in_that_is_only_a_cache() {
     assert!(decoded_bytes(&mut world) - before > 900 * KEYS as u64, "the pages were kept");
 }
 
+/// Whether one request for the first `count` keys is answered.
+fn reads_at_once(world: &mut World, count: usize) -> bool {
+    let keys = Vec::from_iter((0..count).map(key));
+    let mget = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
+    let client = DirectClient::connect(world, "{a}");
+    (0..3).any(|_| client.ask_briefly(world, &mget, millis(2000)).contains(&value(count - 1)))
+}
+
+#[test]
+fn a_read_that_is_larger_than_a_stand_ins_cache_borrows_its_nodes_room() {
+    let (mut world, _) = cluster_without_room();
+    assert!(reads_at_once(&mut world, 16), "the read has not finished");
+    world.wait(3000);
+    let before = decoded_bytes(&mut world);
+    assert!(reads_at_once(&mut world, 16), "the read has not finished");
+    assert!(decoded_bytes(&mut world) - before > 16_000, "the room was not given back");
+}
+
 /// Its first pages are dropped before its last have come (journal/246).
 #[test]
 #[should_panic(expected = "the read has not finished")]
-fn known_bug_a_read_that_is_larger_than_a_stand_ins_cache_never_finishes() {
+fn known_bug_a_read_that_is_larger_than_a_stand_ins_cache_and_room_never_finishes() {
     let (mut world, _) = cluster_without_room();
-    let keys = Vec::from_iter((0..16).map(key));
-    let mget = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
-    let client = DirectClient::connect(&mut world, "{a}");
-    let is_read = |_| client.ask_briefly(&mut world, &mget, millis(2000)).contains(&value(15));
-    assert!((0..3).any(is_read), "the read has not finished");
+    assert!(reads_at_once(&mut world, 1), "no key is served");
+    assert!(reads_at_once(&mut world, KEYS / 2), "the read has not finished");
 }

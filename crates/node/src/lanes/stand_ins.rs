@@ -3,6 +3,8 @@
 //! The controllers give a lane a stand-in even if no node has room for it, so that its keys can be read. So
 //! each begins as a cache of the pages that clients ask for, and is rebuilt only once the whole lane fits
 //! (`journal/246`).
+//!
+//! A read needs all its pages at once. So while the caches grow they may also take the room that the node has.
 
 use std::cmp::Reverse;
 
@@ -10,10 +12,16 @@ use cluster::LaneId;
 
 use super::table::LaneTable;
 
+/// The caches give the node's room back once they have not grown for this long. That is longer than a request is held.
+const IDLE_TICKS: u32 = 20;
+
 #[derive(Default)]
 pub struct StandInCaches {
     /// The lanes that were caches at the last tick.
     lanes: Vec<LaneId>,
+    /// What they took at the last trim, and for how many ticks that has not changed.
+    bytes: u64,
+    idle_ticks: u32,
 }
 
 impl StandInCaches {
@@ -24,6 +32,7 @@ impl StandInCaches {
         if self.lanes.is_empty() {
             return;
         }
+        self.idle_ticks = self.idle_ticks.saturating_add(1);
         self.lanes.sort_unstable();
         let mut room_bytes = table.room_bytes().unwrap_or(u64::MAX);
         self.lanes.retain(|&id| {
@@ -45,7 +54,14 @@ impl StandInCaches {
         let cached =
             |table: &LaneTable, id| table.data(id).map_or(0, |it| it.owner.on_demand_bytes());
         let mut bytes: u64 = self.lanes.iter().map(|&id| cached(table, id)).sum();
-        if bytes <= table.limits.stand_in_cache_bytes {
+        if std::mem::replace(&mut self.bytes, bytes) != bytes {
+            self.idle_ticks = 0;
+        }
+        let Some(excess_bytes @ 1..) = bytes.checked_sub(table.limits.stand_in_cache_bytes) else {
+            return;
+        };
+        // The room in a tmpfs falls as they grow, so they take at most half of it.
+        if self.idle_ticks < IDLE_TICKS && table.room_bytes().is_some_and(|it| excess_bytes <= it) {
             return;
         }
         self.lanes.sort_by_key(|&id| Reverse(cached(table, id)));
