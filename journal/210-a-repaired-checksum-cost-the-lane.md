@@ -6,6 +6,8 @@
 
 **Fix.** The digest is counted again at the end of a turn that has found damage. It is also counted every few seconds in every lane, dormant ones too, so a flip that nothing has noticed soon costs only its page.
 
+The simulator later found one more way: the digest had taken a flip in, and the parity then shrank past that page before a scrub came to it. So it is also counted again when checksums that are not zeros are cut off.
+
 **Cost.** Each node reads at most 40 KiB of checksums a second for each lane. A flip in the last moments before a start, or while no process runs, still costs its lane, as one failure.
 
-**Tests.** `a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start`, `a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page`. The simulator now flips bits of checksums too.
+**Tests.** `a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start`, `a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page`, `a_flipped_checksum_that_a_parity_has_cut_off_costs_no_lane_at_the_next_start`. The simulator now flips bits of checksums too.

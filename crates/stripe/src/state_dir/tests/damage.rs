@@ -42,6 +42,19 @@ fn a_checksum_that_has_been_repaired_costs_no_lane_at_the_next_start() {
 }
 
 #[test]
+fn a_flipped_checksum_that_a_parity_has_cut_off_costs_no_lane_at_the_next_start() {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    // A bit of the last page's checksum.
+    lane.parity.flip_bit(8 * (2 * u64::from(lane.parity.length()) - 1));
+    (0..21).for_each(|_| lane.parity.tick(&mut lane.io));
+    lane.change(300, 0, b"shorter", || true);
+    lane.deliver();
+    lane.parity.tick(&mut lane.io);
+    assert_survives_a_restart(lane, dir, path.path());
+}
+
+#[test]
 fn a_checksum_that_flips_in_a_dormant_lane_soon_costs_only_its_page() {
     let (path, mut dir) = new_dir();
     let mut dormant = written_lane(&mut dir).parity.freeze();
