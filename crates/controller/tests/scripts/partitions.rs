@@ -314,9 +314,7 @@ fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_w
 
 /// The store is down before the firewall is up, so the map goes on calling the witness up.
 #[test]
-#[should_panic(expected = "served keys are called refused")]
-fn known_bug_with_no_store_a_witness_behind_a_firewall_that_rejects_gets_served_keys_called_refused()
- {
+fn with_no_store_a_witness_behind_a_firewall_that_rejects_gets_no_served_key_called_refused() {
     let mut cluster = TestCluster::of(6);
     cluster.store_is_down = true;
     cluster.cuts_refuse = true;
@@ -357,4 +355,21 @@ fn a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_wor
     let status = cluster.status();
     assert_eq!(status.health, Health::Unknown, "{}", status.summary);
     assert!(status.summary.contains("Ask another controller"), "{}", status.summary);
+}
+
+/// The history of seed 404459. The map cannot call the witness away, since nobody can write it.
+#[test]
+fn with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_themselves() {
+    let cases = [(1, Health::Unknown), (4, Health::Unknown), (5, Health::Unavailable)];
+    for ((heard, health), is_down) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut cluster = TestCluster::of(8);
+        (cluster.store_is_down, cluster.store_is_full) = (is_down, !is_down);
+        cluster.cuts_refuse = true;
+        cluster.cut_between(0..heard, heard..8);
+        cluster.controllers[0].deaf_to = (heard..8).collect();
+        cluster.run(ms(3000));
+        let status = cluster.status();
+        assert_eq!(status.health, health, "{heard}, {is_down}: {}", status.summary);
+        assert!(status.lost_slots.is_empty() && !status.summary.contains("accept-loss"));
+    }
 }
