@@ -20,8 +20,8 @@ impl ClusterStatus {
         let nodes = Vec::from_iter(self.nodes.iter().filter(has_lost_files));
         if self.health == Health::Protected && !nodes.is_empty() {
             self.summary = format!(
-                "The state directory of {} has been removed or spoiled, so a restart there would be \
-                 a failure. Drain and restart each such node, and cancel the drain.",
+                "The state directory of {} has been removed or spoiled, or could take no new file, so a \
+                 restart there would be a failure. Drain and restart each such node, and cancel the drain.",
                 addresses(&nodes)
             );
             self.health = Health::Degraded;

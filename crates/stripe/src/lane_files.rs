@@ -26,7 +26,7 @@ pub enum Keeping {
     Kept,
     /// Some of it is in the process's own memory, since its files had no room.
     Spilled,
-    /// Its files, or their directory, have been removed or replaced.
+    /// Its files, or their directory, have been removed or replaced, or could never be made.
     FilesLost,
 }
 

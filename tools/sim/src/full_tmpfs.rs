@@ -1,6 +1,7 @@
 //! Reads go on while other programs fill a tmpfs, whatever they need that would take room.
 
 use controller::AdminRequest;
+use status::Health;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
@@ -170,4 +171,27 @@ fn a_key_expires_at_an_heir_that_has_no_room() {
         }
         world.inject(Fault::End(ActorId::Node(holders[0]), MachineState::Stopped));
     });
+}
+
+#[test]
+fn a_lane_whose_files_could_not_be_made_counts_as_a_failure() {
+    let (mut world, holders) = cluster();
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 }).unwrap();
+    let obstruct = |world: &mut World, is_obstructed| {
+        for spare in (0..8).map(NodeAddress).filter(|it| !holders.contains(it)) {
+            world.processes.state_dirs.obstruct_new_lanes(spare, is_obstructed);
+        }
+    };
+    obstruct(&mut world, true);
+    world.kill(&[0]);
+    world.wait(1000);
+    obstruct(&mut world, false);
+    world.wait(5000);
+    assert!(whole_holders(&world).iter().all(Option::is_some));
+    let status = world.processes.controllers[&0].controller.status();
+    assert_eq!(status.health, Health::Degraded, "{}", status.summary);
+    let map = world.map();
+    let heir = &map.members[&map.stripes[0].places[0].unwrap().node];
+    let refusal = status.check_safe_to_stop(std::slice::from_ref(&heir.profile.client_address));
+    assert!(refusal.is_err_and(|it| it.contains("would not survive a restart")));
 }
