@@ -11,6 +11,8 @@ use super::placement::MemberLoad;
 
 /// How many racks of a pod are tried, those with the least room first. That bounds the time.
 const RACKS_TRIED: usize = 2;
+/// Likewise, in how many pods the loss of a whole rack is tried.
+const PODS_TRIED: usize = 2;
 
 /// What a host of a pod holds, and has room for.
 #[derive(Default)]
@@ -43,8 +45,14 @@ impl Placement {
                 })
             })
         });
-        of_hosts
-            .or_else(|| pods.iter().find_map(|(pod, hosts)| self.rack_shortage(map, *pod, hosts)))
+        of_hosts.or_else(|| {
+            let mut tightest_first = Vec::from_iter(&pods);
+            tightest_first.sort_by_cached_key(|(_, hosts)| {
+                hosts.values().map(|it| it.room_bytes).sum::<u128>()
+            });
+            let mut tried = tightest_first.into_iter().take(PODS_TRIED);
+            tried.find_map(|(pod, hosts)| self.rack_shortage(map, *pod, hosts))
+        })
     }
 
     /// Tries the loss of the rack that holds most of a pod, with its hosts in other pods.
