@@ -63,12 +63,9 @@ impl<'a> Member<'a> {
         }
     }
 
-    /// Appends the member to `run`, which is packed or a leaf's as `kind` says, as a pair whose key is `key`.
+    /// Appends the member to `run`, in a collection of this `kind`, as a pair whose key is `key`.
     pub(crate) fn write_to(self, run: &mut Vec<u8>, kind: RecordKind, key: &[u8]) {
-        let mut write = |value: &[u8]| match kind.is_packed() {
-            true => write_pair(Pair { key, value }, run),
-            false => Pair { key, value }.write_to(run),
-        };
+        let mut write = |value: &[u8]| write_pair(Pair { key, value }, run);
         match kind.value_kind() {
             _ if kind == RecordKind::Hash => write(self.value),
             ValueKind::Hash if self.expires_at_ms.is_none() && is_bare_value(self.value) => {

@@ -1,4 +1,4 @@
-//! The pairs of a packed collection, each with one byte for both its lengths.
+//! The pairs of a packed collection or of a tree's leaf, each with one byte for both its lengths.
 //!
 //! ```text
 //! | form | name's length, if it is long | value's length, if it is long | name | value |
@@ -50,6 +50,15 @@ static DECIMALS: [[u8; 3]; LEAST_NUMBER + 256] = {
     }
     decimals
 };
+
+impl Pair<'_> {
+    #[inline]
+    pub fn encode(self) -> Vec<u8> {
+        let mut run = Vec::with_capacity(self.key.len() + self.value.len() + 7);
+        write_pair(self, &mut run);
+        run
+    }
+}
 
 /// Appends a pair to `run`.
 #[inline]
@@ -103,7 +112,7 @@ pub fn placed_pairs(mut run: &[u8]) -> impl Iterator<Item = (Range<usize>, Pair<
 }
 
 #[inline(always)]
-fn read_pair<'a>(run: &mut &'a [u8]) -> Option<Pair<'a>> {
+pub fn read_pair<'a>(run: &mut &'a [u8]) -> Option<Pair<'a>> {
     let (name_form, value_form) = FORMS[usize::from(*run.split_off_first()?)];
     let mut length = |form: u8, long_form| {
         let mut length = form.into();

@@ -73,7 +73,7 @@ fn a_length_of_three_bytes_is_written_as_it_always_was() {
     let mut memory = PlainMemory::default();
     let mut keys = Keyspace::new(&mut memory, Superblock::new(0..=0, 1), 0);
     set_fields(&mut keys, b"h", &[(b"long", &[200; 16_383])]);
-    let golden = [&b"\x04long\x80\x80\x01\x00"[..], &[200; 16_383]].concat();
+    let golden = [&b"\x45\x80\x80\x01long\x00"[..], &[200; 16_383]].concat();
     assert!(memory.bytes().windows(golden.len()).any(|bytes| bytes == golden));
 }
 

@@ -16,7 +16,7 @@ use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_m
 use crate::memory::{TransactionSize, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::packed::{pairs, write_pair};
+use crate::packed::pairs;
 use crate::pairs::Pair;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
@@ -165,7 +165,7 @@ impl Keyspace<'_> {
             MemberUpdate::Keep => Ok(false),
             MemberUpdate::Set { ref value, expires_at_ms: None, .. }
                 if (old.is_some() || view.len() < max_packed_members(ValueKind::Hash))
-                    && let pair = packed_field(name, value)
+                    && let pair = (Pair { key: name, value }).encode()
                     && run.len() - (end - start) + pair.len() <= MAX_PACKED_BYTES =>
             {
                 let range = ByteRange { start: start as u32, end: end as u32 };
@@ -321,13 +321,6 @@ fn free_garbage<M: WorkMeter>(
 fn charge_step<M: WorkMeter>(heap: &Heap<'_>, work_ns: usize, meter: &M) -> Result<(), M::Error> {
     meter.check_transaction(heap.memory.transaction_size())?;
     meter.charge(work_ns)
-}
-
-#[inline]
-fn packed_field(name: &[u8], value: &[u8]) -> Vec<u8> {
-    let mut run = Vec::with_capacity(name.len() + value.len() + 7);
-    write_pair(Pair { key: name, value }, &mut run);
-    run
 }
 
 fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {

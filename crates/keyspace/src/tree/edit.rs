@@ -17,7 +17,8 @@ use super::{
 };
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::pairs::{Pair, placed_pairs, read_pair};
+use crate::packed::{placed_pairs, read_pair};
+use crate::pairs::Pair;
 
 /// For each key, the encoded pair that the tree is to hold, or no bytes to remove the key.
 pub type TreeEdits = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -86,7 +87,8 @@ impl Tree {
             count += 1;
         }
         if run.len() < old.len() {
-            let (key, mut path) = (keys.key(memory, read_pair(&mut &*old))?, Vec::new());
+            let (key, mut path) =
+                (keys.key(memory, read_pair(&mut &*old).expect("no leaf is empty"))?, Vec::new());
             self.leaf_for(memory, &key, |_, step| path.push(step))?;
             self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)?;
         }

@@ -28,7 +28,8 @@ use self::branch::Branch;
 pub use self::edit::TreeEdits;
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::pairs::{Pair, pairs};
+use crate::packed::pairs;
+use crate::pairs::Pair;
 
 /// Three levels of branches this large reach a million members of 100 B.
 const MAX_BRANCH_BYTES: usize = 1536;

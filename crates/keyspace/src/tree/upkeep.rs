@@ -9,7 +9,8 @@ use super::{LeafKeys, NodeRef, Tree};
 use crate::block::{BlockContent, ByteRange, NodeMeta};
 use crate::heap::{Heap, HoleSide};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::pairs::{Pair, pairs, read_pair};
+use crate::packed::{pairs, read_pair};
+use crate::pairs::Pair;
 
 impl Tree {
     /// Moves the node at `span` into `hole`. Its parent is found by searching for one of its keys.
@@ -26,7 +27,8 @@ impl Tree {
         {
             leftmost = Branch::new(heap.bytes(leftmost)?).node(0).span();
         }
-        let key = keys.key(heap.memory, read_pair(&mut heap.bytes(leftmost)?))?;
+        let key = keys
+            .key(heap.memory, read_pair(&mut heap.bytes(leftmost)?).expect("no leaf is empty"))?;
         let mut path = Vec::new();
         let (mut node, _) = self.leaf_for(heap.memory, &key, |_, step| path.push(step))?;
         while node.span() != span {

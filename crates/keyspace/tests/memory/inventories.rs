@@ -189,7 +189,20 @@ fn a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it() {
 }
 
 #[test]
-#[should_panic(expected = "a set of 2,000 ids takes")]
+fn inventories_that_are_trees_stay_under_the_promise() {
+    for items in [1100, 3000, 20_000] {
+        assert_keeps_the_promise(&mut lane_of(&inventory(items)).0, &format!("{items} items"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a set of 3,000 ids takes")]
 fn known_bug_a_set_of_thousands_of_short_ids_passes_the_promise() {
-    assert_keeps_the_promise(&mut lane_of(&set(2000)).0, "a set of 2,000 ids");
+    assert_keeps_the_promise(&mut lane_of(&set(3000)).0, "a set of 3,000 ids");
+}
+
+#[test]
+#[should_panic(expected = "a sorted set of 2,000 ids takes")]
+fn known_bug_a_sorted_set_of_thousands_of_short_ids_passes_the_promise() {
+    assert_keeps_the_promise(&mut lane_of(&sorted_set(2000)).0, "a sorted set of 2,000 ids");
 }

@@ -71,17 +71,19 @@ fn inventories_take_under_the_promised_share_of_real_memory() -> Result<()> {
 
 #[test]
 fn status_warns_of_sets_of_short_ids_that_pass_the_promise() -> Result<()> {
-    const COPY: &str = "redis.call('SADD', KEYS[1], unpack(ARGV))
+    const COPY: &str = "redis.call('ZADD', KEYS[1], unpack(ARGV))
         for i = 2, #KEYS do redis.call('COPY', KEYS[1], KEYS[i], 'REPLACE') end";
     let measured = Measured::start()?;
-    let ids = Vec::from_iter((1_000_000..1_001_100).map(|id: u32| id.to_string()));
+    let ids = Vec::from_iter(
+        (1_000_000..1_000_600).flat_map(|id: u32| [id % 1000, id].map(|it| it.to_string())),
+    );
     let written_bytes = measured.for_each_batch(|slot| {
-        let keys = Vec::from_iter((0..2).map(|number| slot.key(&format!("guild{number}"))));
+        let keys = Vec::from_iter((0..3).map(|number| slot.key(&format!("guild{number}"))));
         let bytes = keys.iter().map(|key| key.len() + ids.concat().len()).sum();
         (cmd("EVAL").arg(COPY).arg(keys.len()).arg(keys).arg(&ids).clone(), bytes)
     })?;
     let status = await_status(&measured.cluster, "every set to be counted", |it| {
-        it.traffic.keys == 2 * BATCHES
+        it.traffic.keys == 3 * BATCHES
     })?;
     ensure!(status.memory.raw.abs_diff(written_bytes as u64) < status.memory.raw / 100);
     let warning = status.memory.warning.unwrap_or_default();
