@@ -13,7 +13,7 @@ as after the takeover (`on_demand.rs`). A cache is never reported whole, and nev
 **Cost.** Such keys are decoded again and again, at k times their size on the wire. Their stripes refuse writes, as with any stand-in, and their backup stands still.
 Any stand-in's rebuild begins up to 0.1 s later.
 
-**Large reads.** A read needs all its pages at once, so one that was larger than the caches never finished. While they grow, the caches may now also take the room that their node has for lanes, or half of what is free in its tmpfs.
+**Large reads.** A read needs all its pages at once, so one that was larger than the caches never finished. While they grow, the caches may now also take the room that their node has for lanes, or four fifths of what is free in its tmpfs.
 They are emptied as soon as an heir claims that room, or after 2 s with no new page. That costs a system call in each turn meanwhile.
 
 **Still open.** A read that needs more than the cache and that room together does not finish: `known_bug_a_read_that_is_larger_than_a_stand_ins_cache_and_room_never_finishes`.

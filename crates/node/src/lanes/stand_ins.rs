@@ -60,8 +60,11 @@ impl StandInCaches {
         let Some(excess_bytes @ 1..) = bytes.checked_sub(table.limits.stand_in_cache_bytes) else {
             return;
         };
-        // The room in a tmpfs falls as they grow, so they take at most half of it.
-        if self.idle_ticks < IDLE_TICKS && table.room_bytes().is_some_and(|it| excess_bytes <= it) {
+        // The room in a tmpfs already lacks what they have taken. They leave a fifth of it for other lanes.
+        let [in_memory, in_files] = table.rooms();
+        let has_room = in_memory.is_none_or(|room| excess_bytes <= room)
+            && in_files.is_none_or(|room| excess_bytes / 4 <= room);
+        if self.idle_ticks < IDLE_TICKS && has_room {
             return;
         }
         self.lanes.sort_by_key(|&id| Reverse(cached(table, id)));
