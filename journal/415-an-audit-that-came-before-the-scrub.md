@@ -1,0 +1,9 @@
+# 415 An audit that came before the scrub
+
+**How it showed.** A seed of the simulator reported a torn stripe, in a parity in which it had itself flipped bits.
+
+**Cause.** The checker was wrong. While a stripe is halted or has no quorum, a calm begins with an extra audit, before the stopped nodes are started and the scrub is run. Only a scrub mends a parity.
+
+**Fix.** That audit leaves out the parity lanes in which the simulator has flipped a bit. The one that ends every calm still compares them all.
+
+**Test.** `a_flipped_parity_is_left_out_only_of_the_audit_before_the_scrub`.
