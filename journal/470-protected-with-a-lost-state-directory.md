@@ -9,6 +9,8 @@ The stripes keep their own health, and `drain` and `safe-to-stop` go by that, so
 
 Giving the lanes up at once was rejected: a job that cleans `/dev/shm` on every host would then destroy data that is still in memory.
 
+A first version also said `degraded` for a node that had no descriptor left to list its directory with. Such a node now keeps its last finding, and `safe-to-stop` still refuses.
+
 **Cost.** One field in a node's statistics.
 
-**Test.** `a_lost_state_directory_counts_as_a_failure_until_its_node_is_drained`.
+**Tests.** `a_lost_state_directory_counts_as_a_failure_until_its_node_is_drained` and `a_node_with_no_descriptor_left_has_not_lost_its_state_directory`.

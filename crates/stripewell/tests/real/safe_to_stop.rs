@@ -5,7 +5,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use status::Health;
 use tempfile::TempDir;
 use testkit::program::{CapturedRun, expect_failure};
@@ -118,13 +118,27 @@ fn it_is_not_safe_to_stop_a_node_once_one_of_its_files_has_been_removed() {
 fn a_lost_state_directory_counts_as_a_failure_until_its_node_is_drained() {
     with_cluster(keeping_plan(), |cluster, _| {
         let (dir, address) = (cluster.state_dir(0).context("it has none")?, cluster.address(0));
-        fs::remove_dir_all(dir)?;
+        // The node renames its clock's file meanwhile, which can leave the directory with that one.
+        wait_for("the directory to go", TEST_TIMEOUT, || Ok(fs::remove_dir_all(&dir)?))?;
         await_status(cluster, "the loss of the directory", |status| {
             status.health == Health::Degraded && status.summary.contains(&address)
         })?;
         cluster.run(&["drain", &address])?;
         await_status(cluster, "protection", |status| status.health == Health::Protected)?;
         await_safe_to_stop(cluster, 0).map(drop)
+    });
+}
+
+#[test]
+fn a_node_with_no_descriptor_left_has_not_lost_its_state_directory() {
+    with_cluster(keeping_plan(), |cluster, _| {
+        let pid = Pid::from_raw(cluster.supervised(ProcessId::Node(1)).process().id() as i32);
+        prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), maximum: Some(3) })?;
+        await_status(cluster, "protection, with lanes that are not vouched for", |status| {
+            status.health == Health::Protected
+                && status.nodes.iter().any(|node| node.unkept_lanes() > 0)
+        })
+        .map(drop)
     });
 }
 

@@ -102,7 +102,8 @@ fn a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced() 
         for spoil in [replace, |path: &Path| fs::remove_file(path).unwrap()] {
             let (path, mut dir) = new_dir();
             let lane = written_lane(&mut dir);
-            let kept = || [lane.owner.keeping_in(&dir.list()), lane.parity.keeping_in(&dir.list())];
+            let list = || dir.list().unwrap();
+            let kept = || [lane.owner.keeping_in(&list()), lane.parity.keeping_in(&list())];
             assert_eq!(kept(), [crate::Keeping::Kept; 2]);
             spoil(&path.path().join(name));
             let lost = crate::Keeping::FilesLost;
