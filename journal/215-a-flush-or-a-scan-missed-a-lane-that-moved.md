@@ -10,7 +10,7 @@
 - For 1 s after a move, no sweep begins. For 15 s, every node fails the first of each kind on each connection. The next succeeds.
 - A client such as `redis-cli` connects anew for each try. So a warned connection that closes leaves its warning to one new connection with the same host, user, name and library.
 - After any time, a node fails the first on a connection that was open when it lost a lane, or to which it last gave a map that lacks a master.
-- redis-py keeps its map after `ERR` or `UNCERTAIN`, so it is told `CLUSTERDOWN`. It then refreshes, and starts again at every master.
+- redis-py keeps its map after `ERR` or `UNCERTAIN`, so it is also told `CLUSTERDOWN`, which makes it refresh. That alone missed keys ([475](475-redis-py-hid-the-warning-of-a-move.md)).
 
 **A client that keeps its connections is always told.** Let it connect to every master, and then read a map with no other master. If its round misses a lane, the lane's owner by that map has lost it
 before it answered, and so while the connection was open. That node fails the sweep, unless it has warned the connection since, which had the client start again.
@@ -19,7 +19,7 @@ before it answered, and so while the connection was open. That node fails the sw
 
 |client|then|now|
 |---|---|---|
-|redis-py, which tries again after each error|succeeds at the ninth try, and misses 432 of 4,000 keys|complete, with no error shown|
+|redis-py, which tries again after each error|succeeds at the ninth try, and misses 432 of 4,000 keys|complete, after a try for each node|
 |redis-py, 17 s later|no error, and misses 434|complete, with no error shown|
 |plain connections, with 17 s between two masters|no error|errors from seven nodes|
 
@@ -44,7 +44,7 @@ Every node sees the same in both, so nothing that the nodes remember or tell eac
 |Any node's flush empties the whole cluster|The only complete one. It destroys the other nodes' keys for a client that means one node, as in Redis.|
 |One node's warning counts at all, so that one more try is enough|It needs a message to every node before the error. And one client's first error would use up the warnings of all others on its host, at every node.|
 
-**Cost.** Sweeps fail for 1 s after a move, and once more on each connection within 15 s. So a client that stops at its first error may need a try for each node, or a wait of 15 s. A scan cannot end while lanes keep moving, as in a long drain.
+**Cost.** Sweeps fail for 1 s after a move, and once more on each connection within 15 s. So a client that stops at its first error may need a try for each node, or a wait of 15 s and new connections. A scan cannot end while lanes keep moving, as in a long drain.
 A connection that has outlived a lane of its node gets one error for each kind of sweep, however long the cluster has been calm by then, and so does each such connection of a pool. A new client in a calm cluster gets none.
 
 **Tests.** `after_a_move_each_hosts_next_sweep_fails_on_any_connection_and_the_one_after_succeeds` and the four after it, and `a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection`.

@@ -316,3 +316,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [451 Bulky keys](451-bulky-keys.md). A few huge keys that expire or are deleted go in time, also in a rebuild.
 - [452 Millions of keys that expire at once](452-millions-of-keys-that-expire-at-once.md). Open: what each costs, and why no schedule makes 20 s hold.
 - [453 Two sizes that were misjudged](453-two-sizes-that-were-misjudged.md). `estimate` missed the expiries of fields, and a short score counted as 8 B.
+- [475 redis-py hid the warning of a move](475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.

@@ -7,9 +7,28 @@ from redis.exceptions import RedisError
 
 host, port = sys.argv[1].rsplit(":", 1)
 cluster = RedisCluster(host=host, port=int(port), socket_timeout=2)
+
+
+def keys_with_a_stop(left):
+    """Stops when `left` masters have yet to be asked, prints the next one, and goes on after a line of input."""
+    last_asked, following = cluster.get_primaries()[-left - 1 :][:2]
+    stops = [following.name]
+
+    def stop(reply, **_):
+        if stops:
+            print(stops.pop(), flush=True)
+            sys.stdin.readline()
+        return reply
+
+    last_asked.redis_connection.set_response_callback("KEYS", stop)
+    return actions["keys"]()
+
+
 actions = {
     "fill": lambda: sum(cluster.set(f"key{key}", "v") for key in range(1000)),
     "keys": lambda: len(cluster.keys(target_nodes=RedisCluster.PRIMARIES)),
+    "keys up to the last": lambda: keys_with_a_stop(1),
+    "keys up to the last two": lambda: keys_with_a_stop(2),
     "scan": lambda: len(set(cluster.scan_iter(count=1000))),
     "flush": lambda: all(cluster.flushall().values()),
 }

@@ -31,6 +31,8 @@ pub struct ClientSession {
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
     pub sweep_warnings: SweepWarnings,
+    /// Whether the last warning was one after which this client's library does not refresh its map.
+    pub has_kept_old_map: bool,
     /// The nodes with slots in the last map that the connection was given.
     pub shown_masters: Option<MasterAddresses>,
     /// How often the request under way has run out of time, and been given another attempt.

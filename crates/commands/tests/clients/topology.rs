@@ -367,6 +367,26 @@ fn a_flush_that_has_begun_never_tells_redis_py_that_nothing_was_done() {
     assert_contains(clients.ask("flushall"), "CLUSTERDOWN slots have moved");
 }
 
+/// redis-py hides `CLUSTERDOWN`, and keeps the answers that it has (journal/475).
+#[test]
+fn redis_py_is_shown_a_recent_move_before_it_is_made_to_refresh_its_map() {
+    for (request, error) in SWEEPS {
+        let mut clients = filled(100);
+        clients.ask("client setinfo lib-name redis-py");
+        note_move(&mut clients, SWEEP_BLACKOUT, true);
+        assert!(clients.ask(request).starts_with(error));
+        // However late the application tries again.
+        clients.host.moves.calm = SWEEP_WARNING_PERIOD;
+        assert_contains(clients.ask(request), "CLUSTERDOWN slots have moved");
+        assert!(!clients.ask(request).contains("slots have moved"));
+
+        note_move(&mut clients, SWEEP_WARNING_PERIOD, true);
+        clients.host.moves.count_at_last_loss = clients.host.moves.count;
+        assert_contains(clients.ask(request), "CLUSTERDOWN slots have moved");
+        assert!(!clients.ask(request).contains("slots have moved"));
+    }
+}
+
 /// The second client's request is the same as the first one's next try, which must succeed (journal/215).
 #[test]
 #[should_panic(expected = "expected \"slots have moved\" in OK")]

@@ -96,9 +96,43 @@ fn redis_py_sweeps_a_new_master_too_though_the_application_only_tries_again() ->
     cluster.check_alive()
 }
 
+/// The count of keys that redis-py gives in the end, if the master dies before which `request` stops.
+fn keys_around_a_death(request: &str) -> Result<String> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let mut client =
+        StockClient::start(python("clients/python/sweep.py")?.arg(cluster.address(0)))?;
+    ensure!(client.ask_until_ok("fill")? == "1000");
+    client.ask_until_ok("keys")?;
+    let address = client.ask_until_ok(request)?;
+    cluster.kill(ProcessId::Node(cluster.node_at(&address).context("it names no node")?));
+    wait_for("every node to know the heirs", TEST_TIMEOUT, || {
+        cluster.running_nodes().into_iter().try_for_each(|node| {
+            let slots = redis_cli(&cluster.address(node), "cluster slots")?;
+            let port = address.rsplit(':').next();
+            ensure!(slots.lines().count() > 2 && !slots.lines().any(|it| Some(it) == port));
+            Ok(())
+        })
+    })?;
+    let count = client.ask("go on")?;
+    if count.starts_with("ERROR") { client.ask_until_ok("keys") } else { Ok(count) }
+}
+
+#[test]
+fn redis_py_misses_no_key_of_a_master_that_dies_during_its_round() -> Result<()> {
+    assert_eq!(keys_around_a_death("keys up to the last two")?, "1000");
+    Ok(())
+}
+
+/// It hides the broken connection, and asks no node for keys again (journal/475).
+#[test]
+#[should_panic(expected = "keys are missed")]
+fn known_bug_redis_py_misses_no_key_of_the_last_master_if_that_dies_during_its_round() {
+    assert_eq!(keys_around_a_death("keys up to the last").unwrap(), "1000", "keys are missed");
+}
+
 fn redis_cli(address: &str, command: &str) -> Result<String> {
-    let output =
-        Command::new("redis-cli").args(["-u", &format!("redis://{address}"), command]).output()?;
+    let url = format!("redis://{address}");
+    let output = Command::new("redis-cli").args(["-u", &url]).args(command.split(' ')).output()?;
     Ok(String::from_utf8(output.stdout)?)
 }
 
