@@ -27,7 +27,8 @@ type run struct {
 	dead       map[*machine]func() // Destroyed and not yet started again, with what then ends the fault.
 	silentFrom map[*machine]int64
 	isStuck    bool
-	needsScrub bool // Bits have flipped since protection was last seen.
+	needsScrub bool       // Bits have flipped since protection was last seen.
+	unlinked   []*machine // Their directories have been replaced under them since then.
 }
 
 func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
@@ -397,6 +398,11 @@ func (r *run) settle(keepsDead bool) bool {
 			r.isStuck = true
 			return false
 		}
+		// The operator acts only when told. These hosts already count as destroyed.
+		if strings.Contains(s.Summary, "removed or spoiled") {
+			each(r.unlinked, func(host *machine) { r.restart(host, syscall.SIGKILL, 0) })
+			r.unlinked = nil
+		}
 		if now() > start+4*second && !isHurried {
 			isHurried = true
 			r.setRepairRate("1GiB")
@@ -409,7 +415,7 @@ func (r *run) settle(keepsDead bool) bool {
 	}
 	r.mu.Lock()
 	ends := r.whenSafe
-	r.losses, r.whenSafe = 0, nil
+	r.losses, r.whenSafe, r.unlinked = 0, nil, nil
 	r.mu.Unlock()
 	together(ends...)
 	r.begin(harmless, "protected")()

@@ -13,7 +13,10 @@ import (
 	"time"
 )
 
-const backupDir = scratch + "/backup"
+const (
+	backupDir  = scratch + "/backup"
+	byRenaming = "the directory, by renaming"
+)
 
 // whilePaused lets the body see and change a host's directory at one moment of the host's time.
 func (r *run) whilePaused(host *machine, what string, body func()) {
@@ -38,7 +41,7 @@ func (r *run) putOldFilesBack(host *machine, how string, age, pause float64) {
 	r.rec.tested("P8")
 	r.whilePaused(host, "to put them back", func() {
 		defer sleep(pause)
-		if how == "the directory, by renaming" {
+		if how == byRenaming {
 			os.RemoveAll(host.dir)
 			os.Rename(old, host.dir)
 			return
@@ -60,6 +63,9 @@ func (r *run) putOldFilesBack(host *machine, how string, age, pause float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.losses, r.lastLoss, r.whenSafe, r.needsScrub = r.losses+1, now(), append(r.whenSafe, end), true
+	if how == byRenaming {
+		r.unlinked = append(r.unlinked, host)
+	}
 }
 
 // oldFiles spoils some hosts and destroys others, m in all. A restart then shows what the directories hold.
