@@ -22,3 +22,37 @@ Each run is of the release build, with fresh seeds and two or three episodes at 
 |780ca520|`until` 840016|P31: a restore kept 1,292 values from after its moment.|Every host's clock was an hour slow for 3 s while a node started, which [343](343-a-node-with-no-good-time-to-go-on-from.md) has fixed since.|
 
 **Torture's stalled rebuild.** `--cold-data 2000 --rate 30000 --state-dirs --seed 11` had once stalled at a load of 400. At 5b934c2 and a load of 100 to 130, three minutes of it passed, with 35 faults. The stall's cause is still unknown.
+
+## Later runs
+
+These had a load of 60 to 120. *First* is the check as it was for d1f111d, with its 24 episodes unchanged. *Present* is the one in `tools/promises`, to which `old-files`, `old-pages`, `old-directory`, `empty-backup`, `copied-backup`, `narrow` and `restore-fork` were added.
+Both played every kind of episode at cb5d34dd, where `old-directory` was still part of `old-files`. The first did so again at 47efbc25.
+
+|commit|check|first seed|episodes|requests|saved writes|episodes with a breach|
+|---|---|---|---|---|---|---|
+|cb5d34dd|first|910000|84|18.0 million|10.3 million|2|
+|cb5d34dd|present|920000|68|18.5 million|9.9 million|11|
+|47efbc25|first|940000|27|9.7 million|5.6 million|0|
+|47efbc25|present|950000|18|3.6 million|2.4 million|2|
+|482d68c6|first|960000|12|1.8 million|1.0 million|0|
+|432c05c5|present|970000|9|1.6 million|1.1 million|0|
+|cba43ab4|first|980000|4|0.5 million|0.3 million|0|
+|cba43ab4|present|981000|4|1.4 million|1.0 million|1|
+
+|commit|episode and seed|breach|cause|
+|---|---|---|---|
+|cb5d34dd|`old-files` 920012|P1, P2, P16: old values, a panic of an heir, and 9,124 of 22,152 keys refused for good.|One host got old files in a pause of 60 ms, and took writes until its next tick. Their deltas seem to have spoiled the parities ([332](332-old-files-under-a-living-node.md)).|
+|cb5d34dd|`old-pages` 920002|P1, P2, P16: the same, with 2,381 keys.|The same, with pages and checksums alone. Only the wrong answers were known.|
+|47efbc25|`old-files` 950010|P1: 18 keys stayed refused, with two hosts spoiled.|Not proved. The nodes gave up their lanes on waking, but may have been paused within a turn, and finished it on old pages.|
+|cb5d34dd|`old-files` 920014|P1, P20: `protected` was said with a directory replaced, and all keys were lost later.|[470](470-protected-with-a-lost-state-directory.md), new, and fixed later; three episodes then passed|
+|47efbc25, cba43ab4|`old-files` 950009, 981002|P15: `degraded` for 90 s.|The check's own: since 470 the operator must restart such a node. It now does, once `status` says so.|
+|cb5d34dd|`empty-backup` 920003 and 933010, `copied-backup` 920004|P30: `backup` succeeded, and the restore failed on a gap in a log.|Segments that went elsewhere between two surveys were never looked for. New, and fixed by [420](420-a-store-that-was-swapped-for-a-copy.md).|
+|cb5d34dd|`copied-backup` 933011 and 933013|P30: the restore gave old values.|Known, and fixed by 420. Seven episodes of the two kinds then passed.|
+|cb5d34dd|`two-deaths` 933000, `narrow` 933001 and 933003|P3: 2+2 on four hosts served nothing after two deaths.|known|
+|cb5d34dd|`moves` 910017|P3: keys were out for 6.0 s.|A host was cut from one peer, and replaced. Another's pauses then passed for congestion, in which a stalled link keeps no node out, so it got back lanes that it could not serve.|
+|cb5d34dd|`flush` 912007|P3: keys were out for 5.5 s.|Probably the machine: a drain passed for congestion, so a pause of 5 s was waited out.|
+
+At cba43ab4, after [332](332-old-files-under-a-living-node.md) had been mended further, three episodes of `old-files` and one of `old-pages` lost nothing and gave no wrong answer. Three of six had lost keys in that way before, so that is little evidence.
+
+**The cases of the known bugs**, but for the four with hundreds of nodes: 118 of 118 passed at cb5d34dd, and 117 at 47efbc25. There one could not set itself up, since `restore --lost` no longer gave up a wholly silent cluster unlisted ([225](225-a-loss-beyond-its-list.md)).
+That was mended, and at 432c05c5 all of 95 runs passed, that case among them.

@@ -28,7 +28,7 @@ type run struct {
 	silentFrom map[*machine]int64
 	isStuck    bool
 	needsScrub bool       // Bits have flipped since protection was last seen.
-	unlinked   []*machine // Their directories have been replaced under them since then.
+	spoiled    []*machine // They have been given old files since then.
 }
 
 func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
@@ -400,8 +400,8 @@ func (r *run) settle(keepsDead bool) bool {
 		}
 		// The operator acts only when told. These hosts already count as destroyed.
 		if strings.Contains(s.Summary, "removed or spoiled") {
-			each(r.unlinked, func(host *machine) { r.restart(host, syscall.SIGKILL, 0) })
-			r.unlinked = nil
+			each(r.spoiled, func(host *machine) { r.restart(host, syscall.SIGKILL, 0) })
+			r.spoiled = nil
 		}
 		if now() > start+4*second && !isHurried {
 			isHurried = true
@@ -415,7 +415,7 @@ func (r *run) settle(keepsDead bool) bool {
 	}
 	r.mu.Lock()
 	ends := r.whenSafe
-	r.losses, r.whenSafe, r.unlinked = 0, nil, nil
+	r.losses, r.whenSafe, r.spoiled = 0, nil, nil
 	r.mu.Unlock()
 	together(ends...)
 	r.begin(harmless, "protected")()

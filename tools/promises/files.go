@@ -63,9 +63,7 @@ func (r *run) putOldFilesBack(host *machine, how string, age, pause float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.losses, r.lastLoss, r.whenSafe, r.needsScrub = r.losses+1, now(), append(r.whenSafe, end), true
-	if how == byRenaming {
-		r.unlinked = append(r.unlinked, host)
-	}
+	r.spoiled = append(r.spoiled, host)
 }
 
 // oldFiles spoils some hosts and destroys others, m in all. A restart then shows what the directories hold.
