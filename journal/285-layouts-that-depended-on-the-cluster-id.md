@@ -15,7 +15,8 @@ A pod's size also followed the controller's `--code`, which is meant to be read 
 **Left.** The special case stays. Without it every id changes. At the first try the search then no longer missed the rule `await-return`, which rests on one layout. At the second, one of the controller's scripts failed, since one of its eight new ids left 6.1 peers a turn after a drain, where it allows 5.5.
 That costs some CPU time and no protection. The special case itself is harmless: a new cluster has no earlier timeline to pass.
 
-**Counts of lanes.** `groups_follow_drains_and_joins` failed for about half of all ids, and the script was wrong. It counted lanes, which have four slots or five, while the planner evens out memory: a node with 25 small lanes is within 5% of the mean.
-Where there are groups, the scripts now hold each node's memory to the same bound, a tenth or one lane. That one runs with eight ids. With sixteen, no node was ever over 7.4% from the mean.
+**Counts of lanes.** For about half of all ids, a drain leaves some node's count of lanes over a tenth from the mean. Lanes have four slots or five, and the planner evens out memory: a node with 25 small lanes is within 5% of the mean.
+Where there are groups, the scripts hold both the count and the memory to a tenth or one lane. `groups_follow_drains_and_joins` holds the memory with eight ids, and the count with the first. With sixteen, no node's memory was ever over 7.4% from the mean.
+`known_bug_a_drain_leaves_uneven_counts_of_lanes_for_some_cluster_ids` shows the counts of the others. They cost no protection, and the planner has not been changed to even them.
 
 **Tests.** `each_server_of_a_new_pod_has_one_parity_node_and_shares_few_groups_with_any_other`, `a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves`.

@@ -34,6 +34,16 @@ The programs in `clients/` are unchanged, and no test has been set to be ignored
 The simulator's excuses for a node that was given up, for the places of a fork after its merge, for "beyond repair" after any flip, and for expired keys in a halt are gone.
 It still excuses all lanes of a directory for one spoilt file, any `OOM` but a delete's under `--memory`, and how long keys are out in a storm.
 
+## Three later changes
+
+Another reader, who wrote none of them, compared these with d1f111d and with the commit before each.
+
+|what changed|verdict|
+|---|---|
+|With groups, `assert_even` bounded memory in place of the count of lanes, and the known issue of uneven counts was removed.|**Not as strict, and restored.** Neither bound implies the other: with lanes of four slots or five, even memory allows counts that the old bound refused, and some ids have them. Both are now checked, and the known issue and its test are back ([285](285-layouts-that-depended-on-the-cluster-id.md)).|
+|24 hosts in four racks, with room to spare, now expect a warning where they expected none.|As strict. It must be the only warning, and name a whole rack, which is tried only if one host and two could be repaired. The warning is true, and 30 hosts in five racks must have none.|
+|A controller behind a firewall that rejects may halt stripes in no version, where it might in two.|Stricter. Nothing else in the script changed.|
+
 ## The promises
 
 |weaker words|why they stay|

@@ -89,20 +89,24 @@ fn has_groups(map: &ClusterMap) -> bool {
     map.members.values().any(|member| member.role.is_some())
 }
 
+/// Checks that each node's memory is within 10% of even, or within one lane where that is more.
+#[track_caller]
+pub fn assert_even_in_memory(map: &ClusterMap) {
+    let mut nodes = ClusterStatus::of_map(map).nodes;
+    nodes.retain(|node| node.living && !node.draining);
+    let Imbalance { memory, .. } = Imbalance::of(map);
+    let lanes: usize = nodes.iter().map(|node| node.data_lanes + node.parity_lanes).sum();
+    let allowed = (nodes.len() as f64 / lanes as f64).max(0.1);
+    assert!(memory <= allowed, "a node's memory is {memory} from the mean");
+}
+
 /// Checks that each node is within 10% of even, or within one lane where that is more. Without groups,
-/// that goes for each kind of lane.
+/// that goes for each kind of lane, and with them for its memory too.
 #[track_caller]
 pub fn assert_even(map: &ClusterMap) {
     let mut nodes = ClusterStatus::of_map(map).nodes;
     nodes.retain(|node| node.living && !node.draining);
     let slots_per_lane = map.slots.iter().map(|range| range.count()).max().unwrap();
-    if has_groups(map) {
-        // Lanes differ in size, so it is their memory that is even, and not their number.
-        let Imbalance { memory, .. } = Imbalance::of(map);
-        let lanes: usize = nodes.iter().map(|node| node.data_lanes + node.parity_lanes).sum();
-        let allowed = (nodes.len() as f64 / lanes as f64).max(0.1);
-        return assert!(memory <= allowed, "a node's memory is {memory} from the mean");
-    }
     let check = |what: &str, grain: usize, measure: fn(&NodeStatus) -> usize| {
         let mean = nodes.iter().map(measure).sum::<usize>() as f64 / nodes.len() as f64;
         for node in &nodes {
@@ -114,6 +118,10 @@ pub fn assert_even(map: &ClusterMap) {
             );
         }
     };
+    if has_groups(map) {
+        assert_even_in_memory(map);
+        return check("lanes", 1, |node| node.data_lanes + node.parity_lanes);
+    }
     check("data lanes", 1, |node| node.data_lanes);
     check("parity lanes", 1, |node| node.parity_lanes);
     check("slots", slots_per_lane, |node| node.slots);
