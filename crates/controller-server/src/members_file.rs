@@ -39,7 +39,11 @@ impl MembersFile {
     pub fn open(path: PathBuf) -> Self {
         let former = load(&path).inspect_err(|it| warn!("ignoring {}: {it}", path.display()));
         let running = former.ok().flatten().map(|former| {
-            info!("{} names the members of cluster {}", path.display(), former.cluster);
+            info!(
+                "{} names the members of cluster {}: an empty store takes no other while they may be running",
+                path.display(),
+                former.cluster
+            );
             let (sender, mut running) = watch::channel(former.clone());
             running.mark_changed();
             tokio::spawn(probe(former, sender));

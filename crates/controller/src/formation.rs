@@ -149,7 +149,8 @@ impl Controller {
             _ if !is_named && let Some((cluster, running)) = self.awaited_members() => format!(
                 "The store has lost the map of cluster {cluster}, and {} of it may still be running, such \
                  as the one with the peer address {}. Waiting for one to show its own. For a new and empty \
-                 cluster, stop them, or stop this controller and remove its --members-file.",
+                 cluster, stop them, or stop this controller and remove its --members-file, which by default \
+                 is DIR.members, beside its --dir.",
                 pluralize(running.len(), "node"),
                 running[0]
             ),

@@ -36,6 +36,8 @@ impl WorkDir {
                 logs.display()
             );
             fs::remove_dir_all(&map)?;
+            // Those members have ended, and any program may have their ports by now.
+            _ = fs::remove_file(map.with_added_extension("members"));
         }
         Ok(Self { logs, map, temporary, _locks: locks })
     }

@@ -162,6 +162,22 @@ fn a_folder_serves_one_cluster_at_a_time_and_each_starts_empty() -> Result<()> {
     Ok(())
 }
 
+/// The system chose the peer ports of the first run, and may give them to any program afterwards.
+#[test]
+fn strangers_on_the_peer_ports_of_an_earlier_run_hold_up_no_new_one() -> Result<()> {
+    let (ports, dir) = (ReservedPort::reserve_run(3)?, TempDir::new()?);
+    let mut first = Up::start(&ports, dir.path(), SMALL)?;
+    let path = dir.path().join("map.members");
+    let members = wait_for("the members to be recorded", TEST_TIMEOUT, || {
+        Ok(std::fs::read_to_string(&path)?)
+    })?;
+    first.run.process.signal(Signal::TERM);
+    first.run.finish()?;
+
+    let _strangers = Vec::from_iter(members.lines().skip(2).map(TcpListener::bind));
+    Up::start(&ports, dir.path(), SMALL).map(drop)
+}
+
 #[test]
 fn with_a_state_directory_the_same_command_brings_the_data_back() -> Result<()> {
     let (ports, dir, state) = (ReservedPort::reserve_run(6)?, TempDir::new()?, tmpfs_dir()?);
