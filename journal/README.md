@@ -285,7 +285,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
 - [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
 - [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
-- [365 Keys called refused on a dead node's word](365-keys-called-refused-on-a-dead-nodes-word.md). For the status, only a member that is up can witness a closed port.
 - [367 A scrub beside a stand-in that is only a cache](367-a-scrub-beside-a-cache.md). The stand-in decodes what the scrub asks for.
 - [368 Stand-ins in each other's racks](368-stand-ins-in-each-others-racks.md). A provisional stand-in keeps no heir out of its rack.
 - [365 Keys called refused on a dead node's word](365-keys-called-refused-on-a-dead-nodes-word.md). Only a member that is up can witness a closed port.
@@ -317,3 +316,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [452 Millions of keys that expire at once](452-millions-of-keys-that-expire-at-once.md). Open: what each costs, and why no schedule makes 20 s hold.
 - [453 Two sizes that were misjudged](453-two-sizes-that-were-misjudged.md). `estimate` missed the expiries of fields, and a short score counted as 8 B.
 - [475 redis-py hid the warning of a move](475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.
+- [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s.
+- [486 A cut that congestion excused](486-a-cut-that-congestion-excused.md). A stall that is older than the congestion still keeps a node out.
+- [487 Strangers on the recorded ports](487-strangers-on-the-recorded-ports.md). `up` removes the members file with the map.

@@ -40,6 +40,12 @@ impl Deference {
         self.called_at = self.called_at.map(|at| at + stall);
     }
 
+    /// A controller that is unsure of its map cannot ask, so time alone ends its wait. All that it may then do
+    /// is accept a loss (`journal/485`).
+    pub fn review_unasked(&mut self, now: MonoTime) {
+        self.overruled_at.take_if(|at| now - *at > DEPARTURE_TIMEOUT);
+    }
+
     pub fn review(&mut self, hears_most: bool, now: MonoTime) {
         let is_unanswered = self.called_at.is_some_and(|at| now - at >= ROLL_CALL_TIMEOUT);
         self.overruled_at

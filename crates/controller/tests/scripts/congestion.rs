@@ -92,6 +92,34 @@ fn under_congestion_a_node_whose_links_stay_broken_stands_out_and_is_replaced() 
     assert!((1..NODES).all(|node| cluster.member_state(node) == Some(MemberState::Up)));
 }
 
+#[test]
+fn a_node_that_is_out_for_a_broken_link_stays_out_when_a_congestion_begins() {
+    let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
+    (1..3).for_each(|peer| cluster.cut(0, peer));
+    cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);
+    let is_back = |cluster: &TestCluster| cluster.member_state(0) == Some(MemberState::Up);
+    // With no rebuild finished, it keeps its pages and serves no probation.
+    cluster.hold_rebuilds(true);
+    assert_eq!(jam.last(&mut cluster, ms(15_000), is_back), ms(15_000));
+
+    (1..3).for_each(|peer| cluster.restore_link(0, peer));
+    assert!(jam.last(&mut cluster, ms(15_000), is_back) < ms(15_000));
+}
+
+#[test]
+fn two_hosts_that_come_back_to_a_pod_of_six_are_no_congestion() {
+    let mut cluster = TestCluster::of(6);
+    cluster.cut_between(0..2, 2..6);
+    cluster.run(ms(3000));
+    assert_eq!(cluster.ever_away(), [0, 1]);
+    cluster.heal();
+    cluster.run(ms(1000));
+    cluster.set([5], Paused);
+    let is_away = |cluster: &TestCluster| cluster.member_state(5) == Some(MemberState::Silent);
+    let took = cluster.until("it is called silent", is_away);
+    assert!(took < ms(1500), "{took:?}");
+}
+
 /// Clients in closed loop soon all wait for the slowest group, whose links all end at its two parity nodes.
 #[test]
 fn congestion_that_narrows_to_the_parities_of_one_group_costs_no_lane() {

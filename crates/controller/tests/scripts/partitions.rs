@@ -7,13 +7,14 @@ use cluster::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use status::*;
+use stripewell_controller::AdminReply;
 
 use crate::congestion::congested;
 use crate::rig::ProcessState::{Killed, Paused, Running};
 use crate::rig::*;
 
 impl TestCluster {
-    fn cut_between(
+    pub fn cut_between(
         &mut self,
         some: impl IntoIterator<Item = usize>,
         others: impl IntoIterator<Item = usize> + Clone,
@@ -168,6 +169,36 @@ fn it_stops_deferring_within_half_a_minute_once_the_other_side_is_gone() {
         cluster.set(2..8, Paused);
         let took = cluster.until("the stripes halt", TestCluster::has_halted);
         assert!(took < ms(31_000), "{took:?}");
+    }
+}
+
+/// It has lost sight of the store for a while, so it is unsure of its map, and may call no roll.
+#[test]
+fn a_controller_that_defers_and_cannot_ask_still_accepts_a_loss_once_the_other_side_is_gone() {
+    let mut cluster = with_a_controller_on_the_lesser_side(false);
+    cluster.store_is_down = true;
+    cluster.controllers.drain(..2);
+    cluster.set(2..8, Paused);
+    cluster.run(ms(10_000));
+    cluster.store_is_down = false;
+    cluster.run(ms(21_000));
+    let reply = cluster.accept_loss();
+    assert!(!matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+}
+
+#[test]
+fn nodes_that_were_away_take_over_soon_though_all_that_were_up_have_died() {
+    for restarts_controller in [false, true] {
+        let mut cluster = TestCluster::of(6);
+        cluster.set(0..4, Paused);
+        cluster.until("the stripes halt", TestCluster::has_halted);
+        cluster.set(4..6, Killed);
+        cluster.set(0..4, Running);
+        if restarts_controller {
+            cluster.restart_controllers();
+        }
+        let took = cluster.until("they resume", |it| !it.has_halted());
+        assert!(took < ms(1500), "{took:?}");
     }
 }
 
