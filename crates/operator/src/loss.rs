@@ -150,9 +150,9 @@ impl Loss {
         flags
     }
 
-    /// As [`Self::agree`]. But if every holder is silent, and the operator's word lacks only a list, this
-    /// shows one and fails, so that the same command may follow. Beside living or dead ones it does not: a script
-    /// that tries again would give up whichever of them had paused.
+    /// As [`Self::agree`]. But if the operator's word lacks only a list, this shows one and fails, so that
+    /// the same command may follow. It does not if an unlisted node seems to be paused beside living or dead
+    /// ones: a script that tries again would give that up.
     pub async fn agree_or_show(
         &self,
         args: &ConsentArgs,
@@ -160,17 +160,27 @@ impl Loss {
         status: &ClusterStatus,
     ) -> anyhow::Result<LossList> {
         let list = self.agree(args, status).await?;
-        let lacks_list = args.silent_nodes_are_stopped
-            && self.shown.is_none()
-            && list.silent_nodes != self.list.silent_nodes;
         let is_silent = |node: &NodeStatus| !node.living && node.state != MemberState::Dead;
-        if lacks_list && status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent) {
+        let are_all_silent = status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent);
+        if args.silent_nodes_are_stopped && self.lacks_only_a_list(&list, are_all_silent).await {
             self.show(client, status).await;
             bail!(
                 "nothing was changed, because those nodes had not been listed. If each has stopped, run this again"
             );
         }
         Ok(list)
+    }
+
+    /// Whether `agreed` leaves out silent nodes, and nothing suggests that any of them is only paused.
+    async fn lacks_only_a_list(&self, agreed: &LossList, are_all_silent: bool) -> bool {
+        let mut unlisted = self.list.silent_nodes.clone();
+        unlisted.retain(|it| !agreed.silent_nodes.contains(it));
+        if unlisted.is_empty() {
+            return false;
+        }
+        // A successor may be what answers at a closed node's address.
+        unlisted.retain(|(node, _)| !self.closed_nodes.contains(node));
+        are_all_silent || nodes_whose_port_is(PortState::Open, unlisted).await.is_empty()
     }
 
     /// The most that the operator lets a controller give up.
@@ -193,7 +203,8 @@ impl Loss {
             if self.shown.is_none() {
                 // If every member is gone, none is left to try the others' ports for the controller.
                 let untried = list.silent_nodes.iter().filter(|it| !closed_nodes.contains(&it.0));
-                closed_nodes.extend(refusing_nodes(untried.cloned().collect()).await);
+                let untried = untried.cloned().collect();
+                closed_nodes.extend(nodes_whose_port_is(PortState::Closed, untried).await);
             }
             list = list.by_default(self.shown.as_ref(), &closed_nodes);
         }
@@ -216,11 +227,24 @@ impl Loss {
     }
 }
 
-/// The nodes whose addresses refuse a connection. The system still accepts one for a paused process.
-async fn refusing_nodes(nodes: Vec<(NodeId, String)>) -> Vec<NodeId> {
+/// What came of dialling a node.
+#[derive(Clone, Copy, PartialEq)]
+enum PortState {
+    /// The system accepted the connection, which it also does for a paused process.
+    Open,
+    Closed,
+    /// The machine may be off, or cut off.
+    Unreachable,
+}
+
+async fn nodes_whose_port_is(wanted: PortState, nodes: Vec<(NodeId, String)>) -> Vec<NodeId> {
     let dial = |(node, address): (NodeId, String)| async move {
-        let dialed = tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await;
-        (dialed.ok()?.err()?.kind() == ErrorKind::ConnectionRefused).then_some(node)
+        let state = match tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(_)) => PortState::Open,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => PortState::Closed,
+            _ => PortState::Unreachable,
+        };
+        (state == wanted).then_some(node)
     };
     let dials: JoinSet<_> = nodes.into_iter().map(dial).collect();
     dials.join_all().await.into_iter().flatten().collect()
@@ -297,5 +321,21 @@ mod tests {
         let loss = Loss { closed_nodes: vec![NodeId(0)], ..loss(list.clone(), None) };
         let agreed = loss.agree(&args(None), &ClusterStatus::default()).await.unwrap();
         assert_eq!(agreed.silent_nodes, list.silent_nodes[..2]);
+    }
+
+    /// No connection is made to the nodes of [`list`], as to machines that have lost power.
+    #[tokio::test]
+    async fn nodes_that_have_lost_power_are_shown_for_a_second_run_but_not_beside_a_paused_one() {
+        let status = ClusterStatus::default();
+        let is_shown = async |loss: Loss| {
+            loss.lacks_only_a_list(&loss.agree(&args(None), &status).await.unwrap(), false).await
+        };
+        assert!(is_shown(loss(list(3), None)).await);
+        assert!(is_shown(loss(list(3), Some(list(2)))).await);
+        assert!(!is_shown(loss(list(3), Some(list(3)))).await);
+
+        let (paused, mut list) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), list(3));
+        list.silent_nodes[2].1 = paused.local_addr().unwrap().to_string();
+        assert!(!is_shown(loss(list, None)).await);
     }
 }
