@@ -29,7 +29,7 @@ So a pause that began with a power cut, or before a controller's restart, cost a
 If every member has ended, none is left to try the ports, so the command dials them. A paused process still accepts a connection.
 If every holder is silent, and none is living or dead, the command that refuses shows the list itself, so that a second run goes ahead: `a_cluster_that_is_all_silent_is_given_up_only_once_its_nodes_have_been_shown`.
 
-**Cost.** After a power cut of some hosts, a script must list the loss first, unless the nodes have been started again at their addresses.
+**Cost.** After a power cut of some hosts, a script must list the loss first or [run the command twice](481-a-script-that-never-got-past-a-power-cut.md), unless the nodes have been started again at their addresses.
 
 **Tests.** `a_node_that_paused_as_the_others_fell_silent_is_not_given_up_unlisted`, `a_paused_node_that_a_new_controller_has_never_heard_is_not_given_up_unlisted`, `a_node_that_paused_as_the_others_died_is_not_given_up_unlisted`,
 `with_no_list_the_operators_word_covers_only_nodes_whose_ports_are_closed`, `a_loss_is_not_accepted_unasked_while_its_nodes_could_wake_and_serve_again`.

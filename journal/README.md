@@ -319,3 +319,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s.
 - [486 A cut that congestion excused](486-a-cut-that-congestion-excused.md). A stall that is older than the congestion still keeps a node out.
 - [487 Strangers on the recorded ports](487-strangers-on-the-recorded-ports.md). `up` removes the members file with the map.
+- [480 The first clock to return set the time](480-the-first-clock-to-return-set-the-time.md). A median takes most of the hosts that have lanes, up or not.
+- [481 A script that never got past a power cut](481-a-script-that-never-got-past-a-power-cut.md). A refusal shows the nodes that accept no connection.
+- [482 An uncounted lane was called empty](482-an-uncounted-lane-was-called-empty.md). A restore no longer advises `--until` for it.

@@ -2,10 +2,10 @@
 //! it, and nor can this controller's own. The median of the dates that the nodes give is reported too, for a
 //! node that has no good time of its own to go on from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{ClockReading, ClusterMap, MemberState, MonoTime, NodeId, TimeReport};
+use cluster::{ClockReading, ClusterMap, MemberState, MonoTime, NodeId, Stripe, TimeReport};
 
 /// Nodes report about once a second.
 const OFFSET_LIFETIME: Duration = Duration::from_secs(3);
@@ -70,9 +70,21 @@ impl HostClocks {
         if 2 * clocks.len() <= hosts.len() {
             return [None; 2];
         }
-        let clock = median(clocks, (0, 0));
-        [Some(clock), (!dates.is_empty()).then(|| median(dates, clock))]
+        let (is_of_most, clock) = (are_most_holders(clocks.len(), map), median(clocks, (0, 0)));
+        [is_of_most.then_some(clock), (!dates.is_empty()).then(|| median(dates, clock))]
     }
+}
+
+/// Whether so many hosts are over half as many as the map gives lanes, up or not. After a power cut the first
+/// to return is all that is up, and its clock must not set the time.
+fn are_most_holders(count: usize, map: &ClusterMap) -> bool {
+    let are_most_of = |nodes: &mut dyn Iterator<Item = NodeId>| {
+        let members = nodes.filter_map(|node| map.members.get(&node));
+        2 * count > BTreeSet::from_iter(members.map(|it| &it.profile.host)).len()
+    };
+    // The first is quicker, and nearly always enough.
+    are_most_of(&mut map.members.keys().copied())
+        || are_most_of(&mut map.stripes.iter().flat_map(Stripe::nodes))
 }
 
 fn median(mut offsets: Vec<ClockOffset>, tie_breaker: ClockOffset) -> ClockOffset {

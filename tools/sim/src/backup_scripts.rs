@@ -14,6 +14,7 @@ use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::process::BackupProfile;
 use crate::regressions::cluster;
+use crate::scenario::Scenario;
 use crate::time::{TrueTime, millis, unix_ms};
 use crate::world::World;
 
@@ -23,11 +24,15 @@ fn backed_up_cluster(nodes: usize) -> World {
 }
 
 fn backed_up_cluster_of(nodes: usize, k: u8) -> World {
+    backed_up_cluster_with(nodes, |it| it.layout.code.k = k)
+}
+
+fn backed_up_cluster_with(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let profile =
         BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
     let mut world = cluster(nodes, |it| {
         (it.backup, it.skew, it.drift, it.controllers) = (Some(profile), millis(0), false, 1);
-        it.layout.code.k = k;
+        adjust(it);
     });
     world.finish_backup_round().unwrap();
     world
@@ -55,6 +60,13 @@ impl World {
         }
     }
 
+    /// A restore to a moment before the latest checkpoints would choose the planted manifests, which are empty.
+    fn pass_over_rival_moments(&mut self) {
+        let chosen = self.catalog().choose(None);
+        let outranked_us = chosen.iter().map(|it| it.checkpoint.unwrap().1).max().unwrap();
+        self.backup_oracle.pass_over_moments_before(outranked_us);
+    }
+
     fn assert_owners_rank_highest(&mut self) {
         let map = self.map();
         for (range, chosen) in map.slots.iter().zip(self.catalog().choose(None)) {
@@ -69,6 +81,7 @@ fn a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners()
     let mut world = backed_up_cluster(6);
     world.add_rival_checkpoints();
     world.finish_backup_round().unwrap();
+    world.pass_over_rival_moments();
     world.assert_owners_rank_highest();
     assert!(world.backup_status().error.unwrap().contains("another cluster"));
 
@@ -84,10 +97,7 @@ fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
     let mut world = backed_up_cluster(4);
     world.add_rival_checkpoints();
     world.wait(1500);
-    // A restore to an earlier moment would choose the planted manifests, which are empty.
-    let chosen = world.catalog().choose(None);
-    let outranked_us = chosen.iter().map(|it| it.checkpoint.unwrap().1).max().unwrap();
-    world.backup_oracle.pass_over_moments_before(outranked_us);
+    world.pass_over_rival_moments();
     world.assert_owners_rank_highest();
 }
 
@@ -217,6 +227,45 @@ fn a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was
         world.await_recovery().unwrap();
     }
     world.assert_backup_has("good", until_us);
+}
+
+#[test]
+fn a_wrong_clock_that_is_first_to_return_from_a_restart_of_every_node_dates_nothing() {
+    // A controller forgets the clocks that it has measured after 3 s.
+    let histories = [(4000, 500), (4000, 5100), (4000, 5600), (500, 70_000)];
+    for ((down_ms, lead_ms), skew_us) in histories.into_iter().zip([HOUR_US, -HOUR_US].repeat(2)) {
+        let mut world = backed_up_cluster_with(4, |it| {
+            it.keeps_lanes = true;
+            it.backup.as_mut().unwrap().retention = millis(600_000);
+        });
+        world.backup_checked_at = TrueTime::MAX;
+        world.set("good");
+        let until_us = world.quiet_moment_us();
+        world.set("mistake");
+        let nodes = [0, 1, 2, 3].map(|place| world.holder(place));
+        world.kill(&[0, 1, 2, 3]);
+        world.wait(down_ms);
+        world.inject(Fault::Start(nodes[0]));
+        world.set_clock(nodes[0], skew_us);
+        world.wait(lead_ms);
+        nodes[1..].iter().for_each(|&node| world.inject(Fault::Start(node)));
+        world.await_recovery().unwrap();
+        world.wait(5000);
+        world.assert_backup_has("good", until_us);
+    }
+}
+
+#[test]
+fn a_lane_whose_heir_has_yet_to_count_its_keys_is_not_called_empty() {
+    let mut world = backed_up_cluster(6);
+    world.set("value");
+    world.wait(2000);
+    world.kill_key_owner();
+    for _ in 0..200 {
+        world.wait(20);
+        let survey = BackupSurvey::read(&world.backup_store.objects, world.map().cluster).unwrap();
+        assert!(survey.plan(&[SlotSpan { first: 0, last: 0 }], None).unwrap().keys > 0);
+    }
 }
 
 #[test]

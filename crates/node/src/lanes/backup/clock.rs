@@ -26,7 +26,8 @@ const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
 const OUTVOTED_TIMEOUT: Duration = Duration::from_secs(4);
 /// That holds the backup up, so it is not done for the seconds by which a median of ill-kept clocks may wander.
 const OUTVOTED_GAP_US: i64 = 30_000_000;
-/// A backup needs no controller, so it goes by the node's own clock if no median comes in this time.
+/// A backup needs no controller, so it goes by the node's own clock if no median comes in this time
+/// after it first has a lane to serve.
 const FIRST_MEDIAN_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A slower answer says too little of the present time.
@@ -103,6 +104,13 @@ impl BackupClock {
                 .is_some_and(|since| now - since < OUTVOTED_TIMEOUT + MAX_ROUND_TRIP)
     }
 
+    /// Begins the wait for the first median again, because there is nothing to date yet.
+    pub fn prolong_wait(&mut self, now: MonoTime) {
+        if let (Agreement::Awaited(since), false) = (&mut self.agreement, self.has_dated) {
+            *since = now;
+        }
+    }
+
     /// Whether most hosts have this time, and it has not jumped in the last `span`.
     pub fn has_held_for(&self, span: Duration, now: MonoTime) -> bool {
         matches!(self.agreement, Agreement::Agreed)
@@ -139,13 +147,11 @@ impl BackupClock {
             let most_us = most_us.max(least_us).saturating_add(delay_us);
             (least_us.saturating_sub(ahead_us), most_us.saturating_sub(ahead_us))
         };
-        let has_jumped_back = report.median_ahead_us.is_some_and(|clocks| {
-            self.follow_medians(
-                beyond_own(clocks),
-                report.dating_ahead_us.map(beyond_own),
-                now.instant,
-            )
-        });
+        let has_jumped_back = self.follow_medians(
+            report.median_ahead_us.map(beyond_own),
+            report.dating_ahead_us.map(beyond_own),
+            now.instant,
+        );
         let ahead_us = (ahead_us.saturating_sub(delay_us), ahead_us);
         let correction_us =
             (!matches!(self.agreement, Agreement::Awaited(_))).then_some(self.correction_us);
@@ -157,13 +163,14 @@ impl BackupClock {
 
     fn follow_medians(
         &mut self,
-        clocks: (i64, i64),
+        clocks: Option<(i64, i64)>,
         dates: Option<(i64, i64)>,
         now: MonoTime,
     ) -> bool {
         // Most clocks may be wrong just as this node starts.
         let first = dates.filter(|_| matches!(self.agreement, Agreement::Awaited(_)));
         let has_jumped_back = first.is_some_and(|it| self.follow_median(it, false, now));
+        let Some(clocks) = clocks else { return has_jumped_back };
         let own = (self.correction_us, self.correction_us);
         let gap_us = |a: (i64, i64), b: (i64, i64)| a.0.max(b.0).saturating_sub(a.1.min(b.1));
         let is_outvoted_by = |least_us| {
