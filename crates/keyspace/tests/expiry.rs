@@ -73,15 +73,18 @@ fn a_key_that_a_scan_has_shown_gone_stays_gone_by_a_slower_clock() {
 
 #[test]
 fn a_new_field_is_kept_though_an_earlier_owners_clock_had_passed_its_expiry() {
-    let memory = &mut PlainMemory::default();
-    (0..200).for_each(|field| set_field(0, memory, &field.to_string(), None));
-    set_field(0, memory, "old", Some(1000));
-    assert_eq!(field_count(60_000, memory), 200);
+    // Packed, and in trees.
+    for fields in [200, 1100] {
+        let memory = &mut PlainMemory::default();
+        (0..fields).for_each(|field| set_field(0, memory, &field.to_string(), None));
+        set_field(0, memory, "old", Some(1000));
+        assert_eq!(field_count(60_000, memory), fields);
 
-    set_field(2000, memory, "new", Some(30_000));
-    assert_eq!(field_count(2000, memory), 201);
-    assert_eq!(field_count(60_001, memory), 200);
-    at(60_001, memory, |keys| keys.check()).unwrap();
+        set_field(2000, memory, "new", Some(30_000));
+        assert_eq!(field_count(2000, memory), fields + 1);
+        assert_eq!(field_count(60_001, memory), fields);
+        at(60_001, memory, |keys| keys.check()).unwrap();
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Reading a collection.
 
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -13,16 +14,22 @@ use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::{pairs, placed_pairs};
-use crate::pairs::is_same_name;
+use crate::pairs::{Pair, compare_keys, is_same_name};
 
 /// About what it takes to pass one member to the caller.
 const VISIT_NS: usize = 50;
+/// Sorting the names of a packed collection takes about as long as this many scans of it.
+const SCANS_BEFORE_SORTING: usize = 32;
 
 /// A collection that is open for reading. A missing key reads as an empty collection.
 pub struct CollectionView<'a, M> {
     pub(super) content: Content<'a>,
     pub(super) key_expires_at_ms: Option<u64>,
     meter: &'a M,
+    /// How many names have been searched for.
+    searches: Cell<usize>,
+    /// The places of a packed collection's members in the order of their names, once there were many searches.
+    sorted_places: OnceCell<Vec<Range<usize>>>,
 }
 
 pub(super) enum Content<'a> {
@@ -55,7 +62,8 @@ impl Keyspace<'_> {
             }
         };
         let key_expires_at_ms = record.and_then(|record| record.meta.expires_at_ms);
-        Ok(CollectionView { content, key_expires_at_ms, meter })
+        let (searches, sorted_places) = Default::default();
+        Ok(CollectionView { content, key_expires_at_ms, meter, searches, sorted_places })
     }
 }
 
@@ -237,7 +245,12 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     pub(super) fn find(&self, name: &[u8]) -> Result<FoundMember<'a>, TxnAbort> {
         match &self.content {
             Content::Packed(kind, run) => {
-                let found = placed_pairs(run).find(|(_, pair)| is_same_name(pair.key, name));
+                let found = match self.searches.replace(self.searches.get() + 1) {
+                    ..SCANS_BEFORE_SORTING => {
+                        placed_pairs(run).find(|(_, pair)| is_same_name(pair.key, name))
+                    }
+                    _ => self.find_sorted(run, name),
+                };
                 let place =
                     found.as_ref().map_or((run.len(), run.len()), |(it, _)| (it.start, it.end));
                 let member = found.map(|(_, pair)| Member::decode(*kind, pair.key, pair.value));
@@ -245,6 +258,18 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             }
             Content::Large(large, memory) => large.find(*memory, name),
         }
+    }
+
+    /// A scan for each of thousands of names would take more than a request's time (`journal/490`).
+    fn find_sorted(&self, run: &'a [u8], name: &[u8]) -> Option<(Range<usize>, Pair<'a>)> {
+        let places = self.sorted_places.get_or_init(|| {
+            let mut members = Vec::from_iter(placed_pairs(run));
+            members.sort_unstable_by(|(_, one), (_, other)| compare_keys(one.key, other.key));
+            members.into_iter().map(|(place, _)| place).collect()
+        });
+        let pair_at = |at: &Range<usize>| pairs(&run[at.clone()]).next().expect("a pair is there");
+        let rank = places.binary_search_by(|at| compare_keys(pair_at(at).key, name)).ok()?;
+        Some((places[rank].clone(), pair_at(&places[rank])))
     }
 
     /// Finds `name`. If a page is absent, it also touches the pages of the names that come `later`.

@@ -1,7 +1,9 @@
 //! What small collections take, over the bytes that clients wrote.
 
+use std::time::{Duration, Instant};
+
 use stripewell_keyspace::{
-    HashField, Keyspace, MemberUpdate, TxnMemory, Unmetered, Value, ValueKind,
+    HashField, Keyspace, Member, MemberUpdate, TxnMemory, Unmetered, Value, ValueKind,
 };
 
 use crate::workload::{MIX, TestLane};
@@ -186,6 +188,31 @@ fn a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it() {
     let read = |keys: &mut Keyspace<'_>| Ok(keys.read_value("inv:00000000", &Unmetered));
     assert_eq!(lane.request(read).unwrap().unwrap().0.member_count(), 100);
     lane.request(|keys| keys.check());
+}
+
+/// With a scan for each name, `SINTER` or `SMISMEMBER` would run out of time because a set is small.
+#[test]
+fn many_names_are_found_in_a_packed_set_about_as_quickly_as_in_a_tree() {
+    let names = Vec::from_iter(ids(3000));
+    let mut sets = [1000, 1100].map(|members| (members, lane_of(&set(members)).0, Duration::MAX));
+    for _ in 0..30 {
+        for (members, lane, least_time) in &mut sets {
+            lane.request(|keys| {
+                let view = keys.collection("inv:00000000", ValueKind::Set, &Unmetered).unwrap();
+                let (began, mut found) = (Instant::now(), Vec::new());
+                let visit = |member: Option<Member>| {
+                    found.extend(member.map(|it| it.name.to_vec()));
+                    Ok(())
+                };
+                view.get_many(names.iter().map(String::as_bytes), visit).unwrap();
+                *least_time = began.elapsed().min(*least_time);
+                assert_eq!(Value::Set(found), set(*members));
+                Ok(())
+            });
+        }
+    }
+    let [packed, tree] = sets.map(|it| it.2);
+    assert!(packed < 3 * tree, "{packed:?} when packed, and {tree:?} in a tree");
 }
 
 #[test]
