@@ -34,7 +34,7 @@ With real processes and no compression, the lanes and their parities now take th
   `known_bug_a_set_of_thousands_of_short_ids_passes_the_promise`. Leaves of 128 members made that 1.21 to 1.27, which is still too near, and took a sorted set's deltas over their budget.
 
 **Cost.** The lane format changes. A look-up in a set, or in a hash with expiring fields, scans up to 1,024 members. A change to a sorted set of up to 512, or to such a hash, rebuilds its run, and its delta can be as long.
-So fewer of those fit in one request's 25 ms. The write that packs a collection reads all of it.
+So fewer of those fit in one request's 25 ms ([490](490-many-names-in-a-packed-set.md)). The write that packs a collection reads all of it.
 
 **Tests.** `a_collection_that_was_once_large_stays_under_the_promise_when_it_has_shrunk`, `an_inventory_that_has_shrunk_by_expiry_stays_under_the_promise`, `an_inventory_in_which_one_item_expires_stays_under_the_promise`,
 `sets_and_sorted_sets_of_up_to_4_kb_of_short_ids_stay_under_the_promise`, `inventories_that_are_trees_stay_under_the_promise`, `a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it`, `no_value_is_taken_for_an_expiry_nor_an_expiry_for_a_value`.

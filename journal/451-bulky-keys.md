@@ -12,7 +12,7 @@ after 1,500 hashes of 200 KB were deleted, or as many strings had expired. Field
 - The lane's header has their bytes and the first such time, and the bytes of deleted collections. An heir counts the latter as dead, and all of the former once one is due.
 - The hurry's sample counts expired fields. It also decodes if the keys that expire are few but hold over a 25th of the bytes.
 
-**Cost.** The header has 16 B more, so lanes have format 2. The list takes under 1/200 of what its keys do. A rebuild passes `repair-rate` if bulky keys with expiries are over about 4% of it and any is due, though most may be alive.
+**Cost.** The header has 16 B more, so lanes have format 2. The list takes under 1/200 of what its keys do. A rebuild passes `repair-rate` if bulky keys with expiries are over about 4% of it and 1% is due ([491](491-one-dead-key-hurried-a-rebuild.md)), though most may be alive.
 A sample of rare keys decodes up to eight times as much.
 
 **Tests.** `a_lone_huge_key_that_expires_goes_within_seconds_even_under_a_new_owner`, and the four that follow `a_rebuild_is_hurried_once_its_newest_keys_have_expired_and_not_before`.

@@ -322,3 +322,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [480 The first clock to return set the time](480-the-first-clock-to-return-set-the-time.md). A median takes most of the hosts that have lanes, up or not.
 - [481 A script that never got past a power cut](481-a-script-that-never-got-past-a-power-cut.md). A refusal shows the nodes that accept no connection.
 - [482 An uncounted lane was called empty](482-an-uncounted-lane-was-called-empty.md). A restore no longer advises `--until` for it.
+- [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
+- [491 One dead key hurried a rebuild](491-one-dead-key-hurried-a-rebuild.md). Bulky keys count once a hundredth of the lane is due.

@@ -6,7 +6,7 @@ use crate::header::{HEAP_START, KeyspaceHeader};
 use crate::index::overflows_for;
 use crate::index_layout::{IndexBlockId, IndexLevel};
 use crate::memory::TxnAbort;
-use crate::table::HashTable;
+use crate::table::{HashTable, OVERLOOKED_RATIO};
 
 impl HashTable<'_> {
     pub fn check(&mut self) -> Result<(), TxnAbort> {
@@ -54,7 +54,7 @@ impl HashTable<'_> {
     }
 
     fn check_bulky_keys(&mut self, records: &[HeapRecord]) -> Result<(), TxnAbort> {
-        let (mut all_bytes, mut listed_bytes) = (0, 0);
+        let (mut all_bytes, mut listed_bytes, mut overlooked_bytes) = (0, 0, 0);
         for &record in records {
             let Some(key) = self.as_bulky(record)? else { continue };
             let hash = self.hash_of(record)?;
@@ -67,8 +67,12 @@ impl HashTable<'_> {
             }
             all_bytes += key.bytes;
             listed_bytes += listed.map_or(0, |it| u64::from(it.bytes));
-            assert!(u64::from(self.heap.header.bulky_due_s) <= key.due_ms / 1000);
+            if key.due_ms / 1000 < u64::from(self.heap.header.bulky_due_s) {
+                overlooked_bytes += key.bytes;
+            }
         }
+        // The lane may have shrunk since the summary was made.
+        assert!(overlooked_bytes <= 2 * (self.heap.memory.length() / OVERLOOKED_RATIO));
         assert_eq!(self.heap.free_map().bulky_keys().bytes(), listed_bytes, "no other is listed");
         assert!(all_bytes <= self.heap.header.bulky_bytes, "the header counts every bulky key");
         Ok(())

@@ -32,6 +32,16 @@ impl BulkyKeys {
         self.by_due_time.first().copied()
     }
 
+    /// The first time by which keys of over `bytes` in all are due, or `u64::MAX`.
+    pub fn due_ms_of_more_than(&self, bytes: u32) -> u64 {
+        let mut due_bytes = 0;
+        let passes = |(_, hash): &&(u64, u64)| {
+            due_bytes += u64::from(self.by_hash[hash].bytes);
+            due_bytes > bytes.into()
+        };
+        self.by_due_time.iter().find(passes).map_or(u64::MAX, |it| it.0)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

@@ -9,6 +9,10 @@ use crate::free_map::{BULKY_BYTES, BulkyKey};
 use crate::index::KeyHash;
 use crate::memory::TxnAbort;
 
+/// The summary overlooks the keys that are due first, up to one part in this many of the lane. Or else one
+/// dead key among thousands would hurry a rebuild (`journal/491`).
+pub const OVERLOOKED_RATIO: u32 = 100;
+
 impl RecordMeta {
     #[inline]
     pub fn may_be_bulky(self) -> bool {
@@ -53,14 +57,15 @@ impl HashTable<'_> {
     /// Makes the summary exact, if the list is whole.
     pub fn summarize_bulky(&mut self) {
         if self.heap.header.keys > 0 && self.heap.free_map().unknown_bytes() == 0 {
+            let overlooked_bytes = self.heap.memory.length() / OVERLOOKED_RATIO;
             let keys = self.heap.free_map().bulky_keys();
-            let (bytes, due_ms) = (keys.bytes(), keys.first().map_or(u64::MAX, |it| it.0));
+            let (bytes, due_ms) = (keys.bytes(), keys.due_ms_of_more_than(overlooked_bytes));
             self.heap.header.bulky_bytes = bytes.try_into().unwrap_or(u32::MAX);
             self.heap.header.bulky_due_s = seconds_of(due_ms);
         }
     }
 
-    /// The most that bulky keys which have expired can take.
+    /// The most that bulky keys which have expired can take, if that may be over [`OVERLOOKED_RATIO`]'s part.
     pub fn most_expired_bulky_bytes(&self) -> u32 {
         let header = &self.heap.header;
         if seconds_of(self.now_ms) > header.bulky_due_s { header.bulky_bytes } else { 0 }

@@ -132,6 +132,25 @@ fn a_lone_huge_key_that_expires_goes_within_seconds_even_under_a_new_owner() {
     }
 }
 
+/// An heir hurries its rebuild by this figure, so in a cache of large values it would never keep to its rate.
+#[test]
+fn bulky_keys_count_as_expired_only_once_a_hundredth_of_the_lane_may_be() {
+    let mut lane = TestLane::loaded(0, MIX, None);
+    let (began_ms, value) = (lane.now_ms, vec![7; 20_000]);
+    for number in 0..500 {
+        let expires_at_ms = Some(began_ms + u64::from(number + 1) * 10_000);
+        let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value: &value };
+        lane.request(|keys| keys.put(&key(number), entry));
+    }
+    lane.tick();
+    *lane.memory.free_map() = FreeMap::default();
+    for (expired_keys, counted_keys) in [(0, 0), (1, 0), (4, 0), (6, 500)] {
+        lane.now_ms = began_ms + expired_keys * 10_000 + 5000;
+        assert_eq!(lane.usage().most_expired_bulky_bytes / 20_000, counted_keys, "{expired_keys}");
+        lane.request(|keys| keys.check());
+    }
+}
+
 /// Each dead key is work on pages all over the lane, and a node has one thread (`journal/452`).
 #[test]
 #[should_panic(expected = "a node would take")]
