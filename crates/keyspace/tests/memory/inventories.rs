@@ -192,6 +192,7 @@ fn a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it() {
 
 /// With a scan for each name, `SINTER` or `SMISMEMBER` would run out of time because a set is small.
 #[test]
+#[expect(clippy::disallowed_methods, reason = "only a clock tells a scan from a search")]
 fn many_names_are_found_in_a_packed_set_about_as_quickly_as_in_a_tree() {
     let names = Vec::from_iter(ids(3000));
     let mut sets = [1000, 1100].map(|members| (members, lane_of(&set(members)).0, Duration::MAX));
