@@ -55,3 +55,16 @@ Another reader, who wrote none of them, compared these with d1f111d and with the
 
 Three things are still "not covered". [220](220-a-node-that-went-back-to-a-snapshot.md) has the snapshot.
 A power cut leaves nothing of a store that acknowledges from memory. And an owner holds the only plain copy of its keys and makes the deltas and checksums, so nobody can contradict one that lies.
+
+## After collections were packed further
+
+The tests of the keyspace, the commands and backups were run with a note of each kind of tree that each made, after 18826ec6 and cba43ab4.
+
+|what changed|verdict|
+|---|---|
+|More or longer members in the tests of commands, forgeries and golden lanes, in torture and in the seeds|As strict. They still make trees. Torture's 1,050 fields, 550 scores and 1,100 members pass the limits, as do the seeds' 130 names of 64 B.|
+|The test of a new field under a slower clock was left at 200 fields.|**Less strict, and restored.** It no longer met a tree, which its rule is for. It now tries both forms.|
+|The simulator's scripts keep their short fillers, which are now packed.|**Less strict:** only the seeds make trees. With long fillers, 138 of 139 scripts passed. The other waits for a slow rebuild, of a lane that is then much longer.|
+|The warning of `status` is shown with sorted sets, and a known bug with 3,000 ids.|Stands. The old shapes take less than they did, and the assertions are the same.|
+|A script of rival checkpoints draws no moment before they are outranked (7712423f).|Stands. The planted manifests are empty, so no restore of those moments can be right. The latest state and later moments are judged as before.|
+|A script of old pages allows signs of damage (73fdcc5f).|Stands. It has damaged those pages itself, and still allows no old value. All scripts that put files back now allow those signs.|
