@@ -10,8 +10,8 @@ use cluster::{ClusterMap, MapVersion, NodeId, VersionHistory};
 /// place that counted on one is then rebuilt.
 const MAX_TENANTS: usize = 31;
 
-/// Stands among the earlier ids for those whose record has been lost.
-const UNKNOWN_TENANTS: NodeId = NodeId(u64::MAX);
+/// After a thousand ids, one stranger in 450 passes for an earlier id.
+const FILTER_WORDS: usize = 256;
 
 /// Invariant: every lane that a map up to `begun` gave to one of `nodes` has been begun here, and no
 /// later one has taken a message.
@@ -22,11 +22,14 @@ pub struct Tenancy {
     begun: MapVersion,
     /// This node's id and its earlier ones, in this process or on its directory, the latest first.
     nodes: [NodeId; MAX_TENANTS],
+    /// A Bloom filter of the ids that have been pushed out of `nodes`. It is full if some are unknown.
+    earliest: [u64; FILTER_WORDS],
 }
 
 impl Tenancy {
     pub fn new(node: NodeId) -> Self {
-        Self { version: MapVersion(0), begun: MapVersion(0), nodes: [node; MAX_TENANTS] }
+        let (nodes, earliest) = ([node; MAX_TENANTS], [0; FILTER_WORDS]);
+        Self { version: MapVersion(0), begun: MapVersion(0), nodes, earliest }
     }
 
     /// The present node.
@@ -36,12 +39,13 @@ impl Tenancy {
 
     /// Whether `node` is known to be neither this one nor one of its earlier ids.
     pub fn is_stranger(&self, node: NodeId) -> bool {
-        !self.nodes.contains(&node) && !self.nodes.contains(&UNKNOWN_TENANTS)
+        !self.nodes.contains(&node)
+            && filter_bits(node).any(|(word, bit)| self.earliest[word] & bit == 0)
     }
 
     /// Notes that lanes have been found with no record of who held them.
     pub fn note_unknown_predecessors(&mut self) {
-        self.nodes[1] = UNKNOWN_TENANTS;
+        self.earliest.fill(u64::MAX);
     }
 
     /// The last version that has been followed.
@@ -52,12 +56,13 @@ impl Tenancy {
     /// Goes on as another node.
     pub fn pass_to(&mut self, node: NodeId) {
         self.nodes.rotate_right(1);
-        self.nodes[0] = node;
+        let oldest = std::mem::replace(&mut self.nodes[0], node);
+        filter_bits(oldest).for_each(|(word, bit)| self.earliest[word] |= bit);
     }
 
     /// Forgets the earlier ids, because this record may be older than what they did.
     pub fn forget_predecessors(&mut self) {
-        self.nodes = [self.node(); MAX_TENANTS];
+        (self.nodes, self.earliest) = ([self.node(); MAX_TENANTS], [0; FILTER_WORDS]);
     }
 
     pub fn advance_to(&mut self, version: MapVersion) {
@@ -98,29 +103,50 @@ impl Tenancy {
 
     pub fn encode(&self) -> Vec<u8> {
         let words = [self.version.0, self.begun.0].into_iter().chain(self.nodes.map(|node| node.0));
-        words.flat_map(u64::to_le_bytes).collect()
+        words.chain(self.earliest).flat_map(u64::to_le_bytes).collect()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (versions, nodes) = bytes.as_chunks().0.split_first_chunk()?;
+        let (versions, rest) = bytes.as_chunks().0.split_first_chunk()?;
         let [version, begun] = versions.map(u64::from_le_bytes).map(MapVersion);
-        let nodes = <[_; MAX_TENANTS]>::try_from(nodes).ok()?.map(u64::from_le_bytes).map(NodeId);
-        Some(Self { version, begun, nodes })
+        let (nodes, earliest) = rest.split_first_chunk()?;
+        let earliest = <[_; FILTER_WORDS]>::try_from(earliest).ok()?.map(u64::from_le_bytes);
+        Some(Self { version, begun, nodes: nodes.map(u64::from_le_bytes).map(NodeId), earliest })
     }
+}
+
+/// The four bits of the filter that stand for `node`, each with its word. Ids are random, and need no hashing.
+fn filter_bits(node: NodeId) -> impl Iterator<Item = (usize, u64)> {
+    let indices = (0..4).map(move |quarter| usize::from((node.0 >> (16 * quarter)) as u16));
+    indices.map(|index| (index / 64 % FILTER_WORDS, 1 << (index % 64)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::membership::node_id_from;
 
-    /// A merged map that gives its pages to that id then passes for proof of a snapshot.
+    fn restarted_a_thousand_times(first: Tenancy) -> Tenancy {
+        (1..=1000).fold(first, |earlier, seed| {
+            let mut tenancy = Tenancy::decode(&earlier.encode()).unwrap();
+            tenancy.pass_to(node_id_from(seed));
+            tenancy
+        })
+    }
+
+    /// A merged map that gave its pages to such an id would pass for proof of a snapshot.
     #[test]
-    #[should_panic(expected = "is forgotten")]
-    fn known_bug_a_node_that_is_restarted_over_thirty_times_takes_its_first_id_for_a_strangers() {
-        let mut tenancy = Tenancy::new(NodeId(0));
-        (1..=30).for_each(|id| tenancy.pass_to(NodeId(id)));
-        assert!(!tenancy.is_stranger(NodeId(0)));
-        tenancy.pass_to(NodeId(31));
-        assert!(!tenancy.is_stranger(NodeId(0)), "an earlier id is forgotten");
+    fn a_node_takes_no_earlier_id_for_a_strangers_however_often_it_is_restarted() {
+        let tenancy = restarted_a_thousand_times(Tenancy::new(node_id_from(0)));
+        let is_stranger = |seed: &u64| tenancy.is_stranger(node_id_from(*seed));
+        assert_eq!((0..=1000).find(is_stranger), None);
+        assert!((2000..3000).filter(is_stranger).count() >= 990);
+    }
+
+    #[test]
+    fn a_node_does_not_forget_that_it_has_unknown_predecessors() {
+        let mut first = Tenancy::new(node_id_from(0));
+        first.note_unknown_predecessors();
+        assert!(!restarted_a_thousand_times(first).is_stranger(node_id_from(2000)));
     }
 }
