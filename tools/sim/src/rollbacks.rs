@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use cluster::CompressionMode;
+
 use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -263,10 +265,8 @@ fn cluster_with_old_files(place: u8, tampering: Tampering) -> (World, String) {
 }
 
 /// The last checksum that has changed is then the same in the copy.
-#[test]
-fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
-    let (mut world, key) =
-        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+fn put_old_pages_back_after_a_write_that_undoes_another(adjust: fn(&mut Scenario)) {
+    let (mut world, key) = cluster_with_a_key(adjust);
     let (ActorId::Node(address), other) = (world.holder(0), format!("{{{key}}}other")) else {
         unreachable!()
     };
@@ -277,6 +277,21 @@ fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_an
     ["b", "a"].into_iter().for_each(|it| set(&mut world, &other, &bytes(it)));
     put_back(&mut world, address, Tampering::OverwritePagesWithCopy);
     assert_never_old(&mut world, &key, "new");
+}
+
+#[test]
+fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
+    put_old_pages_back_after_a_write_that_undoes_another(|it| {
+        (it.keeps_lanes, it.verify_reads) = (true, true);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a read gave the old value")]
+fn known_bug_reads_that_verify_nothing_can_show_old_pages_that_are_put_under_a_living_node() {
+    put_old_pages_back_after_a_write_that_undoes_another(|it| {
+        (it.keeps_lanes, it.verify_reads) = (true, false);
+    });
 }
 
 #[test]
@@ -301,6 +316,25 @@ fn a_parity_that_finds_old_checksums_in_its_file_is_scrubbed_before_it_is_needed
     world.wait(4000);
     world.kill(&[0, 5]);
     assert_never_old(&mut world, &key, "new");
+}
+
+/// The slow scrub would take far longer over so many pages.
+#[test]
+fn a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed() {
+    let (mut world, _) =
+        cluster_with_a_key(|it| (it.keeps_lanes, it.compression) = (true, CompressionMode::None));
+    let ActorId::Node(address) = world.holder(4) else { unreachable!() };
+    DirectClient::fill_every_lane(&mut world, 600, &"a".repeat(50));
+    world.wait(400);
+    world.inject(Fault::CopyStateDir(address));
+    DirectClient::fill_every_lane(&mut world, 600, &"b".repeat(50));
+    world.wait(400);
+    put_back(&mut world, address, Tampering::OverwritePagesWithCopy);
+    world.wait(8000);
+    world.kill(&[0, 5]);
+    world.wait(8000);
+    assert_eq!(world.processes.controllers[&0].controller.status().damaged_slots, []);
+    world.await_recovery().unwrap();
 }
 
 #[test]
