@@ -27,17 +27,20 @@ But no write is saved in secret. Its owner has heard from k holders in that epoc
 
 - Each node remembers the latest epoch that each peer has announced in each stripe (`node/src/seen_epochs.rs`). A controller asks for that while a merge is undecided. A dead holder that was seen on one side was never on the other.
 - If none was seen, the controller halts the stripe on its own side, so that nothing can be saved there from then on. Once its holders have entered the halt and still have seen only each other, that side is idle, and yields.
-- Otherwise the merge waits, and `status` says so. Only an operator who gives the absent nodes up ends that. The places that differ are then rebuilt or, if they are too many, are on the next list of the loss.
+- Otherwise the merge waits, and `status` says so. Only an operator who gives the absent nodes up ends that. The places that differ are then rebuilt or, if they are too many, [are lost with the rest](495-a-refused-request-that-ended-a-fork.md).
 
 Choosing by the lanes' positions was rejected: the sides give one position to different deltas, so a wrong choice need not show.
 With k under m+2 both sides can really save writes, and the places that differ are rebuilt at once, as before.
 
 **Cost.** A node keeps an entry for each peer of each of its stripes, and the notice of an epoch names its stripe. While one stripe is undecided, no other is merged either.
 
-**Still open.** The record is in a process's memory. If the holders that saw the dead have been restarted as well, the stripe waits for good, and its operator can only give lanes up.
-The request that does so may be refused, to be listed again, though it has ended the wait. A record in the state directory would have to be written before each first message of an epoch is answered, even in a full tmpfs. That has not been tried.
+**Across restarts.** That record was only in a process's memory, so the stripe waited for good if the holders that saw the dead were restarted too. Each node now keeps the latest epoch of up to 255 peers in the file `sightings`,
+and reports them even before it has joined. That costs a page in the directory, and one write in place for each peer that announces a later epoch.
+
+**Still open.** A sighting stays true whatever becomes of the directory. That there is none does not: the file may be old, or a write of it may have failed, and a side that is wrongly called idle loses saved writes.
+So only a process that has run since the fork vouches that it never saw the dead. If they died unseen and the others have been restarted, the stripe still waits, and its operator can only give lanes up.
 
 **Tests.** `a_move_that_only_one_timeline_has_finished_costs_no_place`, `a_timeline_that_has_only_halted_costs_no_place_and_strands_no_node`, `a_fork_costs_no_place_though_the_holders_that_knew_which_side_ran_have_died`,
 `living_holders_tell_which_side_of_a_fork_the_dead_have_run_on`, `a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields`, `a_fork_that_nobody_can_decide_waits_for_the_absent_however_long`,
-`a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up`, and for what is open `known_bug_a_fork_stays_undecided_if_two_holders_die_and_the_others_restart`.
+`a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up`, `restarted_holders_still_tell_which_side_of_a_fork_the_dead_have_run_on`, and for what is open `known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_the_others_restart`.
 The simulator excuses no place after a merge of intact nodes, and restarts strays only under a narrow code.

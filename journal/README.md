@@ -324,3 +324,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [482 An uncounted lane was called empty](482-an-uncounted-lane-was-called-empty.md). A restore no longer advises `--until` for it.
 - [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
 - [491 One dead key hurried a rebuild](491-one-dead-key-hurried-a-rebuild.md). Bulky keys count once a hundredth of the lane is due.
+- [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait.

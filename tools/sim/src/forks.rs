@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use controller::AdminRequest;
+use controller::{AdminReply, AdminRequest, LossList};
 
 use crate::actor::ActorId;
 use crate::clients::LoadLevel;
@@ -136,25 +136,45 @@ fn a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields() {
     }
 }
 
-/// A fork that the second timeline has run in, after which every other node is restarted, and so forgets
-/// whom it has seen.
-fn fork_with_no_reporter(sides: Sides, keeps_first: bool) -> (World, [ActorId; 2]) {
-    let (mut world, doomed) = fork(sides, true, keeps_first, true);
-    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
-    for node in nodes.filter(|it| !doomed.contains(it)) {
-        world.inject(Fault::End(node, MachineState::Stopped));
-        world.inject(Fault::Start(node));
+/// A fork after which every other node is restarted. Their records of whom they have seen are removed, unless
+/// they `keep_sightings`.
+fn fork_and_restart(
+    sides: Sides,
+    has_run: bool,
+    keeps_first: bool,
+    keep_sightings: bool,
+) -> (World, [ActorId; 2]) {
+    let (mut world, doomed) = fork(sides, has_run, keeps_first, true);
+    let addresses = world.scenario.layout.initial_nodes();
+    for address in addresses.filter(|&it| !doomed.contains(&ActorId::Node(it))) {
+        world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+        if !keep_sightings {
+            world.processes.state_dirs.remove_sightings(address);
+        }
+        world.inject(Fault::Start(ActorId::Node(address)));
     }
+    (world, doomed)
+}
+
+/// A fork that the second timeline has run in, of which no living node knows.
+fn fork_with_no_reporter(sides: Sides, keeps_first: bool) -> (World, [ActorId; 2]) {
+    let (mut world, doomed) = fork_and_restart(sides, true, keeps_first, false);
     world.wait(30_000);
     (world, doomed)
+}
+
+#[test]
+fn restarted_holders_still_tell_which_side_of_a_fork_the_dead_have_run_on() {
+    for (sides, keeps_first) in variants() {
+        assert_nothing_is_lost(fork_and_restart(sides, true, keeps_first, true).0);
+    }
 }
 
 #[test]
 fn a_fork_that_nobody_can_decide_waits_for_the_absent_however_long() {
     for (sides, keeps_first) in variants() {
         let (mut world, doomed) = fork_with_no_reporter(sides, keeps_first);
-        let warnings = world.processes.controllers[&0].controller.status().warnings;
-        assert!(warnings.iter().any(|it| it.starts_with("The map has forked")), "{warnings:?}");
+        assert!(is_undecided(&world));
         doomed.into_iter().for_each(|it| world.inject(Fault::Start(it)));
         assert_nothing_is_lost(world);
     }
@@ -175,9 +195,49 @@ fn a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up() {
     }
 }
 
+fn list_loss(world: &mut World) -> LossList {
+    match world.repeat_admin_request(&AdminRequest::ListLoss).unwrap() {
+        AdminReply::LossListed { list, .. } => list,
+        reply => panic!("{reply:?}"),
+    }
+}
+
+/// Sends the request only once.
+fn accept(world: &mut World, list: LossList) -> AdminReply {
+    let (index, id) = world.admin_request(AdminRequest::AcceptLoss(list)).unwrap();
+    world.wait(6000);
+    world.processes.controllers[&index].replies[&id].clone()
+}
+
+fn is_undecided(world: &World) -> bool {
+    let warnings = world.processes.controllers[&0].controller.status().warnings;
+    warnings.iter().any(|it| it.starts_with("The map has forked"))
+}
+
+#[test]
+fn a_request_ends_the_wait_of_a_fork_only_with_all_its_lanes_listed_and_is_then_not_refused() {
+    for (sides, keeps_first) in variants() {
+        let (mut world, doomed) = fork_with_no_reporter(sides, keeps_first);
+        let list = LossList { slots: Vec::new(), ..list_loss(&mut world) };
+        assert!(matches!(accept(&mut world, list), AdminReply::Refused(_)));
+        assert!(is_undecided(&world), "a refused request has ended the wait");
+
+        for actor in doomed {
+            let ActorId::Node(address) = actor else { unreachable!() };
+            world.processes.failures.note_lost_memory(address);
+        }
+        let list = list_loss(&mut world);
+        let reply = accept(&mut world, list.clone());
+        let AdminReply::LossAccepted(slots) = reply else { panic!("{sides:?}: {reply:?}") };
+        assert!(slots.iter().all(|it| list.slots.contains(it)) && !is_undecided(&world));
+    }
+}
+
+/// Neither side has run, but only a holder that was not restarted can vouch that it never saw the dead.
 #[test]
 #[should_panic(expected = "two failures keep keys out")]
-fn known_bug_a_fork_stays_undecided_if_two_holders_die_and_the_others_restart() {
-    let (world, _) = fork_with_no_reporter(LAYOUTS[0], false);
-    assert!(!world.map().stripes[0].halted, "two failures keep keys out");
+fn known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_the_others_restart() {
+    let (mut world, _) = fork_and_restart(LAYOUTS[0], false, false, true);
+    world.wait(30_000);
+    assert!(!is_undecided(&world), "two failures keep keys out");
 }
