@@ -6,4 +6,7 @@
 
 **Fix.** That audit leaves out the parity lanes in which the simulator has flipped a bit. The one that ends every calm still compares them all.
 
-**Test.** `a_flipped_parity_is_left_out_only_of_the_audit_before_the_scrub`.
+**Another mistake of the checker.** Two seeds called a status false that counted on a place whose files had been overwritten with a copy. The copy had the very same bytes, so nothing had failed.
+The simulator now compares the files itself, and such a node must keep its lanes.
+
+**Tests.** `a_flipped_parity_is_left_out_only_of_the_audit_before_the_scrub`, `files_that_are_overwritten_with_their_own_bytes_are_no_failure`.
