@@ -294,6 +294,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [413 A lane whose files could not be made](413-a-lane-whose-files-could-not-be-made.md). It counts as a failure.
 - [414 Layers that kept idle hosts from a narrow stripe](414-layers-that-kept-idle-hosts-from-a-narrow-stripe.md). Those of ended processes give way.
 - [415 An audit that came before the scrub](415-an-audit-that-came-before-the-scrub.md). The simulator took a bit that it had flipped for a torn stripe.
+- [416 An owner that was given up for its stand-in](416-an-owner-that-was-given-up-for-its-stand-in.md). `accept-loss` spares a place that has a way back.
 - [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.
 - [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.

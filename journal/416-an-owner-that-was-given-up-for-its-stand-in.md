@@ -1,0 +1,11 @@
+# 416 An owner that was given up for its stand-in
+
+**How it showed.** In the simulator, `accept-loss` dropped the intact lane of a running node. No key was lost, but the place stayed with a stand-in, which shares a host and takes no write.
+
+**Cause.** A halted stripe can go on from stand-ins that have finished, once the operator gives up the layers below them. The command did that for every such place, even one whose owner had come back in the halt.
+
+**Fix.** A place with a way back keeps its layers, and goes back to its owner when the stripe resumes.
+
+**Cost.** None.
+
+**Test.** `accepting_a_loss_gives_up_no_owner_that_is_back_for_its_stand_in`.
