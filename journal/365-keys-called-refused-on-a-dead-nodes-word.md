@@ -18,4 +18,4 @@ If that many really die meanwhile, `status` lists their slots as lost only once 
 
 **Tests.** `a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_word`, `a_controller_that_has_lost_the_store_calls_no_key_refused_on_a_dead_nodes_word`,
 `a_controller_that_starts_behind_the_firewall_halts_no_stripe_on_a_dead_nodes_word`, `a_disaster_that_only_a_node_which_was_away_survives_is_still_told`,
-`with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_themselves`.
+`with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_themselves`, `a_controller_that_is_unsure_of_its_map_takes_closed_ports_for_no_proof_against_a_quorum`.

@@ -10,7 +10,6 @@ It may also have the host of a provisional stand-in. In another seed one had gon
 
 **Cost.** If that process did live beside its successor, its host would have two places of the stripe until the rebuild ends. That takes a code with k at most m, which was serving nothing.
 
-**What is left.** If the only idle host has a living layer, the stripe has no spare, and [serves nothing](201-a-long-pause-counted-as-a-failure.md) until a node is back.
-An heir with an unsaved cut is not rebuilt meanwhile. The simulator does not excuse that, and reports "has layers" for one seed in some tens of thousands, such as 500297.
+[500](500-living-layers-above-an-ended-one.md) does the same for the living layers of such a place, and tells what is left.
 
 **Tests.** `a_stand_in_keeps_no_heir_from_a_stripe_that_serves_nothing`, `the_layers_of_ended_processes_keep_no_heir_from_a_stripe_that_serves_nothing`.

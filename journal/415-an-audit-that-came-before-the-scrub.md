@@ -9,6 +9,6 @@
 **Another mistake of the checker.** Two seeds called a status false that counted on a place whose lanes' files had been overwritten with a copy. The copy had the very same bytes, so nothing had failed.
 The simulator now compares the files itself, and such a node must keep its lanes.
 
-**And a third.** A paused controller carried out a request for 788 B/s only once the audit had begun, and a move then seemed stuck. The audit now raises the rate again, as the recovery and the scrub do.
+**And a third.** A paused controller carried out a request for 788 B/s only once the audit had begun, and a move then seemed stuck. The audit now raises the rate again, as the recovery and the scrub do, but only after a storm ([465](465-a-review-of-the-changed-tests.md)).
 
 **Tests.** `a_flipped_parity_is_left_out_only_of_the_audit_before_the_scrub`, `files_that_are_overwritten_with_their_own_bytes_are_no_failure`.

@@ -5,6 +5,7 @@
 **Cause.** A halted stripe can go on from stand-ins that have finished, once the operator gives up the layers below them. The command did that for every such place, even one whose owner had come back in the halt.
 
 **Fix.** A place with a way back keeps its layers, and goes back to its owner when the stripe resumes.
+If other lanes of the stripe are emptied, the stand-in is still preferred: its pages have been checked, and no parity is left to mend the owner's. It then moves to a free host.
 
 **Cost.** None.
 

@@ -68,3 +68,13 @@ The tests of the keyspace, the commands and backups were run with a note of each
 |The warning of `status` is shown with sorted sets, and a known bug with 3,000 ids.|Stands. The old shapes take less than they did, and the assertions are the same.|
 |A script of rival checkpoints draws no moment before they are outranked (7712423f).|Stands. The planted manifests are empty, so no restore of those moments can be right. The latest state and later moments are judged as before.|
 |A script of old pages allows signs of damage (73fdcc5f).|Stands. It has damaged those pages itself, and still allows no old value. All scripts that put files back now allow those signs.|
+
+## The checker's three mistakes
+
+Someone who did not write them checked the changes of [415](415-an-audit-that-came-before-the-scrub.md).
+
+|what changed|verdict|
+|---|---|
+|The audit before the scrub leaves out parities in which the simulator has flipped a bit.|Stands. Only a scrub mends those, and the simulator's own record names them. Every other parity is compared, and the last audit of each calm compares all. A real tear in a flipped lane would be mended unseen, as in any calm with a scrub.|
+|Lanes' files that are overwritten with the same bytes are no failure.|Stricter. The simulator compares every file itself, and the node now has no excuse for dropping a lane. Its test checked only that record, and now also restarts the node.|
+|An audit raises the repair rate again.|Right for the seeds, where a paused controller may carry a request out late. **Less strict for four scripts of returns, and restored there.** They audit at a low rate, and a rebuild could have finished in the audit. `the_audit_of_a_script_leaves_the_repair_rate_alone` keeps it so.|

@@ -326,3 +326,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
 - [491 One dead key hurried a rebuild](491-one-dead-key-hurried-a-rebuild.md). Bulky keys count once a hundredth of the lane is due.
 - [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait.
+- [500 Living layers above an ended one](500-living-layers-above-an-ended-one.md). They give way too, in a stripe with no quorum.
+- [501 Keys called refused on a blamed node](501-keys-called-refused-on-a-blamed-node.md). It serves until the map has a halt.
+- [502 A halt that waited for a silent node](502-a-halt-that-waited-for-a-silent-node.md). A link to it keeps no other node out.

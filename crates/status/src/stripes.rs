@@ -92,6 +92,7 @@ pub(crate) fn summarize_stripes(
     map: &ClusterMap,
     nodes: &BTreeMap<NodeId, NodeStatus>,
     undecodable: &[LaneId],
+    is_heard: impl Fn(NodeId) -> bool,
 ) -> StripeSummary {
     let mut stripes: Vec<_> = map.stripes.iter().map(|it| stripe_status(it, map, nodes)).collect();
     for &SlotRange { first, last, lane } in &map.slots {
@@ -107,6 +108,8 @@ pub(crate) fn summarize_stripes(
         match stripes[usize::from(range.lane.stripe.0)].health {
             _ if undecodable.contains(&range.lane) => damaged_slots.push(range),
             _ if owner.whole && nodes[&owner.node].living => {}
+            // An owner with some bad links may hold its lease, and is sent clients until the map has a halt.
+            Health::Unavailable if owner.whole && !stripe.halted && is_heard(owner.node) => {}
             Health::Unavailable if !is_at_hand(stripe, range.lane.place, |it| !nodes[&it].away) => {
                 lost_slots.push(range)
             }

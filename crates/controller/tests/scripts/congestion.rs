@@ -106,6 +106,25 @@ fn a_node_that_is_out_for_a_broken_link_stays_out_when_a_congestion_begins() {
     assert!(jam.last(&mut cluster, ms(15_000), is_back) < ms(15_000));
 }
 
+/// The link will never work again, and its other end is given up only after 10 s.
+#[test]
+fn in_a_halt_a_node_is_not_kept_out_for_its_link_to_one_that_has_fallen_silent() {
+    let (mut cluster, mut jam) = (TestCluster::of(NODES), CongestedNetwork::default());
+    cluster.hold_rebuilds(true);
+    (1..3).for_each(|peer| cluster.cut(0, peer));
+    cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0);
+    cluster.set(16..NODES, Killed);
+    let is_back = |cluster: &TestCluster| cluster.member_state(0) == Some(MemberState::Up);
+    assert_eq!(jam.last(&mut cluster, ms(8000), is_back), ms(8000));
+    assert!(cluster.map().stripes.iter().any(|stripe| stripe.halted));
+
+    cluster.set([1], Paused);
+    cluster.restore_link(0, 2);
+    let took = jam.last(&mut cluster, ms(15_000), is_back);
+    assert!(took < ms(2000), "{took:?}");
+    assert_eq!(cluster.member_state(1), Some(MemberState::Up), "the pod is not congested");
+}
+
 #[test]
 fn two_hosts_that_come_back_to_a_pod_of_six_are_no_congestion() {
     let mut cluster = TestCluster::of(6);

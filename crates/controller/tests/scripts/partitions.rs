@@ -343,6 +343,26 @@ fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_w
     assert!(status.lost_slots.is_empty() && !status.summary.contains("accept-loss"));
 }
 
+/// No controller has written since the firewall went up, so the map still calls the witness up.
+#[test]
+fn a_controller_that_is_unsure_of_its_map_takes_closed_ports_for_no_proof_against_a_quorum() {
+    let code = ErasureCode { k: 2, m: 2 };
+    let mut cluster = TestCluster::formed(code, (0..6).map(|n| profile(n, 1, None)));
+    cluster.controllers[0].paused = true;
+    cluster.cuts_refuse = true;
+    cluster.cut_between([0], 1..6);
+    cluster.add_controller();
+    cluster.controllers[1].deaf_to.extend(1..6);
+    for _ in 0..50 {
+        cluster.run(ms(100));
+        let status = cluster.controllers[1].controller.status();
+        assert!(status.lost_slots.is_empty(), "served keys are called refused: {}", status.summary);
+        assert!(!status.summary.contains("accept-loss"), "{}", status.summary);
+    }
+    assert!((0..6).all(|node| cluster.member_state(node) == Some(MemberState::Up)));
+    assert_eq!(cluster.controllers[1].controller.status().health, Health::Unknown);
+}
+
 /// The store is down before the firewall is up, so the map goes on calling the witness up.
 #[test]
 fn with_no_store_a_witness_behind_a_firewall_that_rejects_gets_no_served_key_called_refused() {
@@ -403,4 +423,25 @@ fn with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_t
         assert_eq!(status.health, health, "{heard}, {is_down}: {}", status.summary);
         assert!(status.lost_slots.is_empty() && !status.summary.contains("accept-loss"));
     }
+}
+
+/// An owner with a few bad links still has its lease. Only a halt refuses its keys, and none can be written.
+#[test]
+fn with_no_store_the_keys_of_a_blamed_node_that_is_heard_are_not_called_refused() {
+    let mut cluster = TestCluster::of(6);
+    let is_halted = |it: &TestCluster| it.map().stripes.iter().any(|stripe| stripe.halted);
+    cluster.set(0..3, Paused);
+    cluster.until("the stripes halt", is_halted);
+    cluster.cut(0, 3);
+    cluster.set(0..3, Running);
+    cluster.until("they resume", |it| !is_halted(it));
+    cluster.store_is_full = true;
+    cluster.set([4, 5], Killed);
+    cluster.run(ms(3000));
+    assert!(cluster.member_state(0) == Some(MemberState::Silent) && !is_halted(&cluster));
+    let (map, status) = (cluster.map(), cluster.status());
+    let is_blamed = |lane| map.members[&map.owner(lane).node].state == MemberState::Silent;
+    assert!(map.slots.iter().any(|it| is_blamed(it.lane)), "it has lost its lanes");
+    assert!(!status.lost_slots.iter().any(|it| is_blamed(it.lane)), "{}", status.summary);
+    assert!(status.health == Health::Unavailable && !status.lost_slots.is_empty());
 }
