@@ -17,4 +17,19 @@ Every answer was right. The outages are at 20,000 requests a second.
 In instructions, by `cargo xtask counts`, a write takes its owner 8% to 21% more, and each parity 3% to 9% more. A write now reserves room first, is counted in its directory's clock, and checks its pages again as it commits.
 Those counts are with `--no-verify-reads`, where a read takes up to 3% more. Reads now check their pages by default, which the table above includes.
 
+## With the later fixes
+
+The same, from d1f111d to d72ce5f9. Other tenants slowed the third run of each, and of d72ce5f9 far more, which is the low end of each range of requests.
+
+||d1f111d|d72ce5f9|change|
+|---|---|---|---|
+|requests per CPU second of the nodes, no pipelining|34.1k (29.7k–38.0k)|30.6k (19.2k–31.3k)|−11%|
+|the same, 16 deep|139k (129k–147k)|113k (81k–120k)|−19%|
+|resident memory of the nodes, once loaded|3,032 MiB (3,031–3,034)|3,052 MiB (3,051–3,053)|+0.7%|
+|longest outage of a key when two nodes are killed|96 ms (75–123)|128 ms (75–129)|+32 ms, and the ranges overlap|
+|the same when one freezes|520 ms (510–521)|524 ms (450–524)|+4 ms, and the ranges overlap|
+
+In instructions, a write now takes its owner 11% to 27% more than at d1f111d, and each parity 8% to 18% more. A read takes up to 10% more, before it checks its pages.
+With a state directory, [the private copy of the checksums](332-old-files-under-a-living-node.md) takes 0.4% more memory besides.
+
 **The README's table and [the benchmarks](../docs/benchmarks.md) were measured before these fixes**, and name their commits.
