@@ -78,3 +78,11 @@ Someone who did not write them checked the changes of [415](415-an-audit-that-ca
 |The audit before the scrub leaves out parities in which the simulator has flipped a bit.|Stands. Only a scrub mends those, and the simulator's own record names them. Every other parity is compared, and the last audit of each calm compares all. A real tear in a flipped lane would be mended unseen, as in any calm with a scrub.|
 |Lanes' files that are overwritten with the same bytes are no failure.|Stricter. The simulator compares every file itself, and the node now has no excuse for dropping a lane. Its test checked only that record, and now also restarts the node.|
 |An audit raises the repair rate again.|Right for the seeds, where a paused controller may carry a request out late. **Less strict for four scripts of returns, and restored there.** They audit at a low rate, and a rebuild could have finished in the audit. `the_audit_of_a_script_leaves_the_repair_rate_alone` keeps it so.|
+
+## The audit of bulky keys
+
+After [491](491-one-dead-key-hurried-a-rebuild.md), the audit let keys of 2% of the lane be due before the header's time, where it had let none. Someone who did not write that checked it.
+
+**It was twice as loose as the rule, and could still fail for no fault.** A new owner makes no summary until it has surveyed its lane, which may shrink to any part meanwhile: `a_lane_that_shrinks_to_a_third_during_its_survey_passes_the_audit`.
+A surveyed lane is now held to the rule's 1%, of its length before the last step of shrinking. So under 1.6 MB no key may be overlooked, as before 491.
+During a survey no bound holds, and **none is checked**. The only thing that sets the time then is a write, which `a_bulky_key_that_is_written_before_the_survey_counts_once_it_has_expired` covers.

@@ -4,7 +4,7 @@
 
 **Cause.** An heir counts all [bulky keys](451-bulky-keys.md) as dead from the time in the header, which was that of the first.
 
-**Fix.** The owner writes the time by which a hundredth of the lane is due. The audit allows for that, so it is unchanged for a lane of under 800 KB.
+**Fix.** The owner writes the time by which a hundredth of the lane is due. The audit allows for that ([465](465-a-review-of-the-changed-tests.md#the-audit-of-bulky-keys)).
 
 **Cost.** Up to 1% of a lane can be dead and not counted. Each step of maintenance goes over that many listed keys.
 

@@ -5,6 +5,7 @@ use crate::dictionaries::DictionaryEntry;
 use crate::header::{HEAP_START, KeyspaceHeader};
 use crate::index::overflows_for;
 use crate::index_layout::{IndexBlockId, IndexLevel};
+use crate::maintenance::SHRINK_BYTES;
 use crate::memory::TxnAbort;
 use crate::table::{HashTable, OVERLOOKED_RATIO};
 
@@ -71,8 +72,12 @@ impl HashTable<'_> {
                 overlooked_bytes += key.bytes;
             }
         }
-        // The lane may have shrunk since the summary was made.
-        assert!(overlooked_bytes <= 2 * (self.heap.memory.length() / OVERLOOKED_RATIO));
+        // A step makes the summary before it shrinks the lane. During a survey no step can, so the lane
+        // may have had any length then.
+        if self.heap.free_map().unknown_bytes() == 0 {
+            let length = self.heap.memory.length().saturating_add(SHRINK_BYTES);
+            assert!(overlooked_bytes <= length / OVERLOOKED_RATIO, "little is overlooked");
+        }
         assert_eq!(self.heap.free_map().bulky_keys().bytes(), listed_bytes, "no other is listed");
         assert!(all_bytes <= self.heap.header.bulky_bytes, "the header counts every bulky key");
         Ok(())

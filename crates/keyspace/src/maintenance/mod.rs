@@ -13,7 +13,7 @@ use crate::memory::TxnAbort;
 use crate::table::HashTable;
 
 /// The most that one step shrinks the lane by.
-const SHRINK_BYTES: u32 = 8 * 1024;
+pub const SHRINK_BYTES: u32 = 8 * 1024;
 
 /// The progress of background work. Losing it costs only time.
 #[derive(Clone, Debug, Default)]

@@ -151,6 +151,35 @@ fn bulky_keys_count_as_expired_only_once_a_hundredth_of_the_lane_may_be() {
     }
 }
 
+/// A new owner cannot make the summary of bulky keys anew until it has surveyed its lane.
+#[test]
+fn a_lane_that_shrinks_to_a_third_during_its_survey_passes_the_audit() {
+    let mut lane = TestLane::loaded(0, MIX, None);
+    (0..200_000).for_each(|number| lane.put(number, &(1..=1), None));
+    lane.put(200_000, &(330_000..=330_000), Some(HOUR_MS));
+    (1..=30).for_each(|number| lane.put(200_000 + number, &(1_000_000..=1_000_000), None));
+    lane.tick();
+    let length = lane.memory.length();
+    *lane.memory.free_map() = FreeMap::default();
+    (1..=30).for_each(|number| lane.remove(200_000 + number));
+    while lane.memory.length() > length / 3 {
+        lane.maintain();
+    }
+    lane.request(|keys| keys.check());
+    lane.tick();
+    lane.request(|keys| keys.check());
+}
+
+#[test]
+fn a_bulky_key_that_is_written_before_the_survey_counts_once_it_has_expired() {
+    let mut lane = TestLane::loaded(1000, MIX, None);
+    *lane.memory.free_map() = FreeMap::default();
+    lane.put(1000, &(200_000..=200_000), Some(5000));
+    assert_eq!(lane.usage().most_expired_bulky_bytes, 0);
+    lane.now_ms += 7000;
+    assert!(lane.usage().most_expired_bulky_bytes > 200_000);
+}
+
 /// Each dead key is work on pages all over the lane, and a node has one thread (`journal/452`).
 #[test]
 #[should_panic(expected = "a node would take")]
