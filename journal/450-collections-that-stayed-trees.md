@@ -37,5 +37,6 @@ With real processes and no compression, the lanes and their parities now take th
 So fewer of those fit in one request's 25 ms ([490](490-many-names-in-a-packed-set.md)). The write that packs a collection reads all of it.
 
 **Tests.** `a_collection_that_was_once_large_stays_under_the_promise_when_it_has_shrunk`, `an_inventory_that_has_shrunk_by_expiry_stays_under_the_promise`, `an_inventory_in_which_one_item_expires_stays_under_the_promise`,
-`sets_and_sorted_sets_of_up_to_4_kb_of_short_ids_stay_under_the_promise`, `inventories_that_are_trees_stay_under_the_promise`, `a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it`, `no_value_is_taken_for_an_expiry_nor_an_expiry_for_a_value`.
+`sets_and_sorted_sets_of_up_to_4_kb_of_short_ids_stay_under_the_promise`, `inventories_that_are_trees_stay_under_the_promise`, `a_collection_shrinks_in_a_lane_that_has_no_room_to_pack_it`, `no_value_is_taken_for_an_expiry_nor_an_expiry_for_a_value`,
+`a_transaction_that_is_rolled_back_across_a_repack_leaves_the_collection_as_it_was`.
 The simulator's and torture's fillers have grown, so that they still make trees.

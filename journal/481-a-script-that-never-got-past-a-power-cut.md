@@ -6,6 +6,7 @@
 
 **Fix.** A paused process still accepts a connection, and a machine that is off does not. So the refusal also shows the list if no unlisted node accepts one, and a second run goes ahead. The other refusals name the commands that list a loss.
 
-**Cost.** A script that gives the flag twice gives up a node that is only cut off, or whose whole machine is paused. That is the operator's word. `--list ID` binds a script to one list.
+**Cost.** A script that gives the flag twice gives up a node that is only cut off, or whose whole machine is paused. So it does a paused process whose queue of connections is full, or that the script's own host cannot reach.
+That is the operator's word. `--list ID` binds a script to one list.
 
 **Test.** `nodes_that_have_lost_power_are_shown_for_a_second_run_but_not_beside_a_paused_one`.

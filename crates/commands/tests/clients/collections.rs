@@ -149,3 +149,49 @@ fn an_intersection_reads_little_of_a_large_source() {
         assert!(clients.host.read_bytes < 20_000, "{request}: {}", clients.host.read_bytes);
     }
 }
+
+/// The transaction packs a tree, writes to the packed form, and may make a tree of it again.
+#[test]
+fn a_transaction_that_is_rolled_back_across_a_repack_leaves_the_collection_as_it_was() {
+    for (add, remove, count, value) in [
+        ("hset", "hdel", "hlen", " v"),
+        ("sadd", "srem", "scard", ""),
+        ("zadd", "zrem", "zcard", " 7"),
+    ] {
+        let words = |numbers: std::ops::Range<usize>, value: &str| -> String {
+            numbers.map(|number| format!(" {number}{value}")).collect::<String>()
+        };
+        // A score comes before its member.
+        let additions = |numbers: std::ops::Range<usize>| match add {
+            "zadd" => numbers.map(|number| format!(" {number} {number}")).collect(),
+            _ => words(numbers, value),
+        };
+        for last in [1, 1100] {
+            let mut clients = TestClients::new();
+            clients.ask(&format!("{add} c{}; set {{c}}other kept", additions(0..1100)));
+            let lane = |clients: &TestClients| {
+                Vec::from_iter(clients.host.lanes.values().map(|it| it.bytes().to_vec()))
+            };
+            let (before, dump) = (lane(&clients), clients.exchange(0, b"dump c\r\n"));
+            let transaction = format!(
+                "multi; {remove} c{}; object encoding c; {add} c{}; exec",
+                words(0..1000, ""),
+                additions(2000..2000 + last)
+            );
+            for _ in 0..2 {
+                clients.host.faults = vec![HostFault::Refuse("OOM no")];
+                assert_eq!(clients.ask(&transaction), "OOM no");
+                assert!(lane(&clients) == before && clients.exchange(0, b"dump c\r\n") == dump);
+                clients.check_lanes();
+            }
+
+            // Each of these tries ends at another step.
+            clients.host.faults = Vec::from_iter((0..400).map(|it| HostFault::AbsentAfter(7 * it)));
+            clients.host.faults.insert(0, HostFault::Nothing);
+            assert_eq!(clients.ask(&transaction), format!("[1000 listpack {last}]"));
+            assert_eq!(clients.ask(&format!("{count} c")), (100 + last).to_string());
+            assert_eq!(clients.ask("get {c}other"), "kept");
+            clients.check_lanes();
+        }
+    }
+}
