@@ -10,4 +10,4 @@ From then on it is never refused: it goes on to give the lanes up, or is answere
 
 **Cost.** The list may name a lane that the merge then rebuilds.
 
-**Test.** `a_request_ends_the_wait_of_a_fork_only_with_all_its_lanes_listed_and_is_then_not_refused`.
+**Tests.** `a_request_ends_the_wait_of_a_fork_only_with_all_its_lanes_listed_and_is_then_not_refused`, `only_a_successor_on_its_own_socket_proves_that_a_node_which_a_fork_waits_for_has_ended`.

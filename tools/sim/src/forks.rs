@@ -11,6 +11,7 @@ use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::regressions::cluster;
+use crate::state_dirs::Tampering;
 use crate::time::millis;
 use crate::world::World;
 
@@ -230,6 +231,26 @@ fn a_request_ends_the_wait_of_a_fork_only_with_all_its_lanes_listed_and_is_then_
         let reply = accept(&mut world, list.clone());
         let AdminReply::LossAccepted(slots) = reply else { panic!("{sides:?}: {reply:?}") };
         assert!(slots.iter().all(|it| list.slots.contains(it)) && !is_undecided(&world));
+    }
+}
+
+#[test]
+fn only_a_successor_on_its_own_socket_proves_that_a_node_which_a_fork_waits_for_has_ended() {
+    for (socket_id, is_proof) in [(0, true), (1, false)] {
+        let (mut world, doomed) = fork_with_no_reporter(LAYOUTS[0], false);
+        world.processes.socket_id = socket_id;
+        for actor in doomed {
+            let ActorId::Node(address) = actor else { unreachable!() };
+            world.processes.failures.note_lost_memory(address);
+            world.processes.state_dirs.tamper(address, Tampering::Remove, &mut world.rng);
+            world.inject(Fault::Start(actor));
+        }
+        world.wait(5000);
+        assert!(is_undecided(&world));
+        let list = LossList { silent_nodes: Vec::new(), ..list_loss(&mut world) };
+        let reply = accept(&mut world, list);
+        assert_eq!(matches!(reply, AdminReply::LossAccepted(_)), is_proof, "{reply:?}");
+        assert_eq!(is_undecided(&world), !is_proof);
     }
 }
 
