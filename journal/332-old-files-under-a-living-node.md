@@ -23,7 +23,8 @@ Each change stores its checksums twice, and there are a few more loads for each 
 **What is left.** With `--no-verify-reads`, the checksum that changed last may be the same in the copy, if that write undid another. The old pages are then served as flipped bits are, until the file is next compared.
 A count in that file would find such a copy, but not one of the pages alone, or of some of them. An old page differs from the right one only in its own bytes, so no read can be sure without hashing them, which is what the flag turns off.
 `known_bug_reads_that_verify_nothing_can_show_old_pages_that_are_put_under_a_living_node` shows it.
-A parity that is restarted during its hurried scrub does not resume it, unless a data lane of its node is damaged too. Its old pages are then left to the slow scrub, like flipped bits.
+
+Two more holes were closed later: a copy [in the middle of a read](505-a-page-that-changed-during-a-read.md), and a restart [during the hurried scrub](506-a-restart-ended-a-hurried-scrub.md).
 
 **Tests.** `old_files_that_are_put_back_under_a_paused_node_give_no_old_value`, `old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick`, `old_files_under_a_running_owner_give_no_old_value_before_its_next_tick`,
 `old_pages_and_checksums_that_are_put_under_a_living_node_without_their_log_give_no_old_value`, `old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value`, `a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed`, `a_commit_does_not_cover_up_an_old_header`.

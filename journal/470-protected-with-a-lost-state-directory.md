@@ -10,6 +10,7 @@ The stripes keep their own health, and `drain` and `safe-to-stop` go by that, so
 Giving the lanes up at once was rejected: a job that cleans `/dev/shm` on every host would then destroy data that is still in memory.
 
 A first version also said `degraded` for a node that had no descriptor left to list its directory with. Such a node now keeps its last finding, and `safe-to-stop` still refuses.
+It also took its records for missing, failed to write `tenancy` again, and so removed it. It now leaves them alone until it can look.
 
 **Cost.** One field in a node's statistics.
 

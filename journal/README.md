@@ -329,3 +329,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [500 Living layers above an ended one](500-living-layers-above-an-ended-one.md). They give way too, in a stripe with no quorum.
 - [501 Keys called refused on a blamed node](501-keys-called-refused-on-a-blamed-node.md). It serves until the map has a halt.
 - [502 A halt that waited for a silent node](502-a-halt-that-waited-for-a-silent-node.md). A link to it keeps no other node out.
+- [505 A page that changed during a read](505-a-page-that-changed-during-a-read.md). A read verifies its pages again before it is answered.
+- [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.

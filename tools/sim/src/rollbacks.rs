@@ -300,6 +300,29 @@ fn old_files_under_a_running_owner_give_no_old_value_before_its_next_tick() {
     assert_never_old(&mut world, &key, "new");
 }
 
+/// The pages are put back at each reading of the stopwatch in turn, so also after they have been verified.
+#[test]
+fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
+    const SCRIPT: &str = "for _ = 1, 50 do redis.call('GET', KEYS[1]) end \
+        return redis.call('GET', KEYS[1])";
+    for readings in 0..40 {
+        let (mut world, key) =
+            cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+        let ActorId::Node(address) = world.holder(0) else { unreachable!() };
+        let restorer = world.processes.state_dirs.page_restorer(address);
+        set(&mut world, &key, "new");
+        (world.rolled_back, world.flipped) = (true, true);
+        world.processes.failures.note_spoilt_memory(address);
+
+        let client = DirectClient::connect(&mut world, &key);
+        let stopwatch = world.processes.nodes.get_mut(&address).unwrap().stopwatch.as_mut();
+        let stopwatch = stopwatch.unwrap();
+        stopwatch.stop_stalling();
+        stopwatch.intrusion = Some((readings, restorer));
+        assert_eq!(client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]), "$3\r\nnew\r\n");
+    }
+}
+
 /// The old page and its old checksum would be decoded together.
 #[test]
 fn old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value() {
@@ -319,8 +342,7 @@ fn a_parity_that_finds_old_checksums_in_its_file_is_scrubbed_before_it_is_needed
 }
 
 /// The slow scrub would take far longer over so many pages.
-#[test]
-fn a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed() {
+fn put_old_pages_under_a_large_parity(meanwhile: impl FnOnce(&mut World, NodeAddress)) {
     let (mut world, _) =
         cluster_with_a_key(|it| (it.keeps_lanes, it.compression) = (true, CompressionMode::None));
     let ActorId::Node(address) = world.holder(4) else { unreachable!() };
@@ -330,11 +352,31 @@ fn a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed
     DirectClient::fill_every_lane(&mut world, 600, &"b".repeat(50));
     world.wait(400);
     put_back(&mut world, address, Tampering::OverwritePagesWithCopy);
+    meanwhile(&mut world, address);
     world.wait(8000);
     world.kill(&[0, 5]);
     world.wait(8000);
     assert_eq!(world.processes.controllers[&0].controller.status().damaged_slots, []);
     world.await_recovery().unwrap();
+}
+
+#[test]
+fn a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed() {
+    put_old_pages_under_a_large_parity(|_, _| ());
+}
+
+#[test]
+fn a_parity_that_is_restarted_during_its_hurried_scrub_begins_it_again() {
+    put_old_pages_under_a_large_parity(|world, address| {
+        let deadline = world.network.now + millis(8000);
+        while world.processes.nodes.get_mut(&address).unwrap().node.stats().scrub_pending_bytes == 0
+        {
+            assert!(world.network.now < deadline, "no scrub is hurried");
+            world.wait(5);
+        }
+        world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+        world.inject(Fault::Start(ActorId::Node(address)));
+    });
 }
 
 #[test]

@@ -133,10 +133,20 @@ fn a_lost_state_directory_counts_as_a_failure_until_its_node_is_drained() {
 fn a_node_with_no_descriptor_left_has_not_lost_its_state_directory() {
     with_cluster(keeping_plan(), |cluster, _| {
         let pid = Pid::from_raw(cluster.supervised(ProcessId::Node(1)).process().id() as i32);
+        let record = cluster.state_dir(1).context("it has none")?.join("tenancy");
+        // After its hash, the record has the last version that was followed, and the last whose lanes are begun.
+        let before = await_status(cluster, "a record that is up to date", |status| {
+            let version = status.version.unwrap_or_default().0.to_le_bytes();
+            fs::read(&record).is_ok_and(|it| it.get(8..24) == Some(&version.repeat(2)))
+        })?;
         prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), maximum: Some(3) })?;
         await_status(cluster, "protection, with lanes that are not vouched for", |status| {
             status.health == Health::Protected
                 && status.nodes.iter().any(|node| node.unkept_lanes() > 0)
+        })?;
+        // Only a record that cannot follow a new map must go.
+        await_status(cluster, "the record to be there", |status| {
+            record.exists() || status.version != before.version
         })
         .map(drop)
     });

@@ -20,13 +20,15 @@ pub struct Stopwatch {
     /// For how many more readings the node is slow at every step.
     slow_readings: usize,
     rng: SimRng,
+    /// What another program does in the middle of a turn, and after how many more readings.
+    pub intrusion: Option<(usize, Box<dyn FnOnce()>)>,
 }
 
 impl Stopwatch {
     pub fn new(seed: u64) -> Self {
         let mut rng = SimRng::new(seed);
         let gap_chance = rng.pick(&[0.0, 0.0, 0.001, 0.01]);
-        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng }
+        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng, intrusion: None }
     }
 
     pub fn stop_stalling(&mut self) {
@@ -41,6 +43,10 @@ impl Stopwatch {
     }
 
     fn advance(&mut self) -> u64 {
+        match self.intrusion.take() {
+            Some((0, intrude)) => intrude(),
+            other => self.intrusion = other.map(|(readings, intrude)| (readings - 1, intrude)),
+        }
         let is_gap = self.rng.chance(self.gap_chance);
         let step_us = match self.slow_readings {
             _ if is_gap => self.rng.magnitude(2_000, 60_000) as u64,

@@ -1,0 +1,14 @@
+# 505 A page that changed during a read
+
+**How it showed.** In a reading of [332](332-old-files-under-a-living-node.md), and then in the simulator. Old pages were copied under a node while a script was reading, and it answered with the old value.
+A bit that flipped then, or while the node was paused in the middle of any read, would have been served too.
+
+**Cause.** A read verified each page at its first touch, and copied from it later. Only a write [verified its pages again](222-a-flip-in-a-transaction-was-sealed-in.md).
+
+**Fix.** A read that verifies its pages does so once more when its reply is complete, also if it has looked back or runs at a floor. If one fails, the reply is dropped, and the read runs again once the page is decoded.
+
+**Cost.** Such a read hashes each of its pages twice. With `--no-verify-reads` there is only one more branch.
+
+**What is left.** A page that is changed and then changed back, both within one read, passes. Only a private copy of every page that is read would show that.
+
+**Test.** `old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value`.
