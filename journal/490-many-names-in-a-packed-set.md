@@ -20,6 +20,7 @@ and `SMISMEMBER`, `SREM` or `ZMSCORE` with 10,000 names.
 So one request has time for about 500 of the first, or 250 of the second. More are refused, and change nothing.
 
 **Test.** `many_names_are_found_in_a_packed_set_about_as_quickly_as_in_a_tree`. Before the fix, the packed set took over eight times as long as the tree, and now a third.
+It compares the quickest of 30 tries, so all must be held up for it to fail. It passed 36 runs of 36 on one core beside ten busy loops.
 
 **What else was tried.** 280 collections grew and shrank three times across their limits beside Valkey, with scans, expiries of fields, binary values, odd scores, copies, `DUMP` both ways and scripts that were rolled back.
 No answer differed. Collections also shrank to a twelfth on a full node, in a full tmpfs and at an heir, and no delete failed.
