@@ -35,14 +35,15 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
-    /// By how much the time of day has been set forward since `earlier`, beyond all that the rates of the
-    /// two clocks, and a delay between reading them, could explain.
+    /// By how much the time of day has been set forward since `earlier`, at least and at most. `None` if
+    /// the rates of the two clocks, and a delay between reading them, could explain it.
     #[inline]
-    pub fn step_since(self, earlier: Self) -> i64 {
+    pub fn step_since(self, earlier: Self) -> Option<(i64, i64)> {
         let elapsed_us = self.instant.0.wrapping_sub(earlier.instant.0).cast_signed();
         let step_us = self.unix_us.wrapping_sub(earlier.unix_us).cast_signed() - elapsed_us;
         let slack_us = 10_000 + elapsed_us.abs() / 8;
-        step_us - step_us.clamp(-slack_us, slack_us)
+        (!(-slack_us..=slack_us).contains(&step_us))
+            .then(|| (step_us - slack_us, step_us + slack_us))
     }
 }
 

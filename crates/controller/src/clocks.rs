@@ -28,7 +28,7 @@ pub(crate) struct HostClocks {
 
 impl HostClocks {
     pub fn advance(&mut self, now: ClockReading) {
-        if now.step_since(std::mem::replace(&mut self.last_reading, now)) != 0 {
+        if now.step_since(std::mem::replace(&mut self.last_reading, now)).is_some() {
             (self.stepped_at, self.medians) = (now.instant, None);
         }
     }

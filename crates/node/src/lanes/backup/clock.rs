@@ -87,7 +87,12 @@ impl BackupClock {
     /// `now`, with the backup's time of day for the node's.
     #[inline]
     pub fn correct(&mut self, now: ClockReading) -> ClockReading {
-        self.correction_us -= now.step_since(std::mem::replace(&mut self.last_reading, now));
+        let earlier = std::mem::replace(&mut self.last_reading, now);
+        if let Some((least_us, most_us)) = now.step_since(earlier) {
+            // The date errs towards the node's clock, so that it is never further out than every clock.
+            self.correction_us =
+                0.clamp(self.correction_us - most_us, self.correction_us - least_us);
+        }
         let correction_us =
             Some(self.correction_us).filter(|it| it.unsigned_abs() >= MIN_CORRECTION_US);
         ClockReading {
@@ -315,6 +320,18 @@ mod tests {
         let mut clock = BackupClock::new(at(0, 0));
         clock.correct(at(1, 400));
         assert_eq!(clock.correct(at(402, 0)).unix_us, at(402, 0).unix_us);
+    }
+
+    /// The node's clock is 10 s ahead of the median, and is set back by 6 s in a pause.
+    #[test]
+    fn a_step_leaves_the_date_between_the_median_and_the_nodes_clock() {
+        let clock =
+            &mut BackupClock::new(ClockReading { instant: MonoTime(0), unix_us: true_us(10) });
+        assert_eq!(report(clock, 1, 10_000_000, 0).0, 0);
+        let date_us = clock
+            .correct(ClockReading { instant: MonoTime(2_000_000), unix_us: true_us(6) })
+            .unix_us;
+        assert!((true_us(2)..true_us(2) + 200_000).contains(&date_us), "{date_us}");
     }
 
     /// A time daemon may change a clock's rate by a twelfth, for hours.
