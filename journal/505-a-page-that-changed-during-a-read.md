@@ -7,7 +7,8 @@ A bit that flipped then, or while the node was paused in the middle of any read,
 
 **Fix.** A read that verifies its pages does so once more when its reply is complete, also if it has looked back or runs at a floor. If one fails, the reply is dropped, and the read runs again once the page is decoded.
 
-**Cost.** Such a read hashes each of its pages twice. With `--no-verify-reads` there is only one more branch.
+**Cost.** Such a read hashes each of its pages twice. On a busy machine, `GET`s of 300 B that are pipelined 64 deep took their node 1.2 to 1.6 µs of CPU each, where they had taken 1.0 to 1.4, in four runs of each.
+That is about a fifth more, and is not in the figures of [370](370-what-the-fixes-cost.md). With `--no-verify-reads` there is only one more branch.
 
 **What is left.** A page that is changed and then changed back, both within one read, passes. Only a private copy of every page that is read would show that.
 
