@@ -1,5 +1,7 @@
 //! Training a dictionary, and judging one by samples that it was not trained on.
 
+use zstd_safe::zstd_sys;
+
 use crate::compressor::{Codec, Compressor, MIN_SAVING_RATIO};
 use crate::dictionary::{Dictionary, MAX_DICTIONARY_BYTES};
 
@@ -9,6 +11,9 @@ pub const MAX_SAMPLE_BYTES: usize = 4096;
 const HOLD_OUT_RATIO: u32 = 5;
 /// Where one of Zstandard's dictionaries keeps its number, which every frame repeats unless it is 0.
 const ZSTD_NUMBER: std::ops::Range<usize> = 4..8;
+/// The trainer counts pieces of the samples in 2 to this power of buckets, of 10 bytes each. Zstandard's
+/// default of 20 takes a quarter of what a node may take beside its lanes (journal/510).
+const BUCKET_BITS: u32 = 17;
 
 /// Values to train a dictionary on.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +26,32 @@ pub struct Samples {
 struct SampleList {
     bytes: Vec<u8>,
     lengths: Vec<usize>,
+}
+
+impl SampleList {
+    /// Does what `ZDICT_trainFromBuffer` does, with fewer buckets. Returns the dictionary's length.
+    #[allow(unsafe_code)]
+    fn train_into(&self, content: &mut [u8]) -> Option<usize> {
+        assert_eq!(self.lengths.iter().sum::<usize>(), self.bytes.len());
+        let count = self.lengths.len().try_into().ok()?;
+        // SAFETY: the parameters are all numbers, and zero asks for each one's default.
+        let defaults = unsafe { std::mem::zeroed() };
+        let mut parameters =
+            zstd_sys::ZDICT_fastCover_params_t { d: 8, f: BUCKET_BITS, steps: 4, ..defaults };
+        parameters.zParams.compressionLevel = zstd_safe::CLEVEL_DEFAULT;
+        // SAFETY: each pointer comes with its buffer's length, and the lengths add up to the samples.
+        unsafe {
+            let length = zstd_sys::ZDICT_optimizeTrainFromBuffer_fastCover(
+                content.as_mut_ptr().cast(),
+                content.len(),
+                self.bytes.as_ptr().cast(),
+                self.lengths.as_ptr(),
+                count,
+                &raw mut parameters,
+            );
+            (zstd_sys::ZDICT_isError(length) == 0).then_some(length)
+        }
+    }
 }
 
 /// What a dictionary makes of some values.
@@ -80,11 +111,11 @@ impl Samples {
 ///
 /// The result depends on the arguments alone. A megabyte takes some tens of milliseconds.
 pub fn train(samples: &Samples, max_bytes: usize) -> Option<Dictionary> {
-    let SampleList { bytes, lengths } = &samples.training;
+    let bytes = &samples.training.bytes;
     let mut too_small = vec![0; bytes.len() - bytes.len() / MIN_SAVING_RATIO];
     zstd_safe::compress(&mut too_small[..], bytes, 1).ok()?;
     let mut content = vec![0; max_bytes.min(MAX_DICTIONARY_BYTES)];
-    let length = zstd_safe::train_from_buffer(&mut content[..], bytes, lengths).ok()?;
+    let length = samples.training.train_into(&mut content)?;
     content[ZSTD_NUMBER].fill(0);
     Some(Dictionary::new(&content[..length]))
 }
