@@ -333,3 +333,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.
 - [503 A date beyond every clock](503-a-date-beyond-every-clock.md). The error in a step's size now points towards the node's own clock.
 - [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
+- [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.

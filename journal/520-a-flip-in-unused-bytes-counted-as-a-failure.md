@@ -1,0 +1,20 @@
+# 520 A flip in unused bytes counted as a failure
+
+**How it showed.** Seed 1082140 failed with `false status: Bears(StripeId(1), 2)`.
+
+**Cause.** The status was true, and the simulator's record of failures was not. It took any damage to one file for the loss of the whole directory.
+This bit had flipped at offset 727 of a log, in a pair of slots that a 2+2 lane never uses. The node came back with every lane, and that one stayed a layer under a slow rebuild.
+The same rule also excused too much: a node could have dropped the directory's other lanes, and no check would have objected.
+
+**Fix.** The simulator compares the bytes before and after, and reads the log's layout by itself.
+
+|what changed|what has failed|
+|---|---|
+|Bytes of a log outside its first 64, its slots in use and their records|nothing|
+|The pages or checksums of an empty lane, to other zeros|nothing|
+|Anything else of a lane with a readable log|that lane, of that origin|
+|A file of any other lane|the directory, as before|
+
+A lane that has not failed must be kept, and counts towards the k that must serve.
+
+**Test.** `recovery_drops_the_lane_that_is_called_damaged_and_no_other`.

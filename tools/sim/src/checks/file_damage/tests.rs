@@ -1,0 +1,41 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::actor::ActorId;
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::regressions::cluster;
+use crate::state_dirs::Tampering;
+
+/// The two were written apart, so each checks the other.
+#[test]
+fn recovery_drops_the_lane_that_is_called_damaged_and_no_other() {
+    let (mut harmless, mut harmful) = (0, 0);
+    for round in 0..200 {
+        let mut world = cluster(4, |it| (it.keeps_lanes, it.keys) = (true, 1 + round % 5));
+        let actor @ ActorId::Node(address) = world.holder(round as u8 % 4) else { unreachable!() };
+        world.set_load_level(LoadLevel::Steady);
+        world.wait(round as u64);
+        world.inject(Fault::End(actor, MachineState::Stopped));
+        let dirs = &mut world.processes.state_dirs;
+        let recover = |dirs: &mut crate::state_dirs::StateDirs| {
+            BTreeSet::from_iter(dirs.open(address).lanes.iter().map(|(it, _)| {
+                (LaneId { stripe: StripeId(it.stripe), place: it.place }, MapVersion(it.origin))
+            }))
+        };
+        let (mut lanes, before) = (recover(dirs), dirs.snapshot(address));
+        dirs.tamper(address, Tampering::DamageFile, &mut world.rng);
+        let after = dirs.snapshot(address);
+        match FileDamage::between(&before, &after) {
+            FileDamage::Harmless => harmless += usize::from(before != after),
+            FileDamage::OneLane(lane, origin) => {
+                harmful += 1;
+                assert!(lanes.remove(&(lane, origin)), "round {round}");
+            }
+            FileDamage::Unknown => panic!("the log's layout has changed"),
+        }
+        assert_eq!(recover(dirs), lanes, "round {round}");
+    }
+    assert!(harmless >= 10 && harmful >= 100, "{harmless} were harmless, and {harmful} not");
+}
