@@ -334,3 +334,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [503 A date beyond every clock](503-a-date-beyond-every-clock.md). The error in a step's size now points towards the node's own clock.
 - [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
 - [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.
+- [521 Half the nodes vouched for an old map](521-half-the-nodes-vouched-for-an-old-map.md). With no store, a status needs over half.

@@ -94,3 +94,20 @@ fn a_node_that_is_restarted_refuses_no_client_and_sends_none_to_itself() {
     }
     assert_eq!(world.workload.self_redirects, 0);
 }
+
+/// The other half has the store and a controller, which is no minority either, and so replaces this half.
+#[test]
+fn a_controller_with_half_the_nodes_and_no_store_does_not_judge_by_its_old_map() {
+    let mut world = cluster(6, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut near = vec![world.holder(0), world.holder(2), world.holder(4)];
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let mut far = Vec::from_iter(nodes.filter(|it| !near.contains(it)));
+    near.push(ActorId::Controller(0));
+    far.extend([ActorId::Controller(1), ActorId::Store]);
+    let version = world.map().version();
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(9000)));
+    world.inject(Fault::Stall(far, near, millis(9000)));
+    world.wait(3000);
+    assert!(world.map().version() > version);
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
