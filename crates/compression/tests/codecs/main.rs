@@ -93,3 +93,27 @@ fn a_few_samples_make_no_dictionary() {
     (0..3).for_each(|seed| samples.push(&RecordShape::Session.generate(0, seed)));
     assert!(train(&samples, 4096).is_none());
 }
+
+#[test]
+fn samples_and_limits_of_any_size_make_the_same_dictionary_each_time_or_none() {
+    let text = Vec::from_iter((0..400).flat_map(|seed| RecordShape::Session.generate(0, seed)));
+    let texts = [&text[..], &[0; 1 << 16]];
+    let lengths: [&[usize]; 7] =
+        [&[0], &[1], &[7], &[8], &[0, 0, 0, 0, 0, 0, 0, 0, 300], &[0, 1, 300], &[5000]];
+    for (text, lengths) in texts.into_iter().flat_map(|text| lengths.map(|it| (text, it))) {
+        for count in [1, 8, 9, 10, 100] {
+            let mut samples = Samples::default();
+            for (index, &length) in lengths.iter().cycle().take(count).enumerate() {
+                samples.push(&text[37 * index..][..length]);
+            }
+            for max_bytes in [0, 7, 255, 256, 300, usize::MAX] {
+                let (first, second) = (train(&samples, max_bytes), train(&samples, max_bytes));
+                assert_eq!(first.as_ref().map(Dictionary::id), second.map(|it| it.id()));
+                if let Some(dictionary) = first {
+                    assert!(dictionary.bytes().len() <= max_bytes);
+                    check_round_trip(&dictionary, &text[..1000]);
+                }
+            }
+        }
+    }
+}
