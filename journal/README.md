@@ -335,3 +335,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
 - [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.
 - [521 Half the nodes vouched for an old map](521-half-the-nodes-vouched-for-an-old-map.md). With no store, a status needs over half.
+- [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept.

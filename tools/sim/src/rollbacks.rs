@@ -10,6 +10,7 @@ use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::regressions::cluster;
+use crate::run::catch_panic;
 use crate::scenario::Scenario;
 use crate::state_dirs::Tampering;
 use crate::time::millis;
@@ -321,6 +322,80 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
         stopwatch.intrusion = Some((readings, restorer));
         assert_eq!(client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]), "$3\r\nnew\r\n");
     }
+}
+
+/// Has a bit flip in the first lane, `bits_before` the text `marker`, in the middle of the next long script.
+fn flip_during_next_script(world: &mut World, bits_before: usize) {
+    let ActorId::Node(address) = world.holder(0) else { unreachable!() };
+    world.flipped = true;
+    world.processes.failures.note_spoilt_memory(address);
+    let flipper = world.processes.state_dirs.page_flipper(address, b"marker", bits_before);
+    let stopwatch = world.processes.nodes.get_mut(&address).unwrap().stopwatch.as_mut().unwrap();
+    stopwatch.stop_stalling();
+    stopwatch.intrusion = Some((100, flipper));
+}
+
+#[test]
+fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value() {
+    const SCRIPT: &str = "for _ = 1, 200 do redis.call('GET', KEYS[1]) end \
+        return redis.call('GET', KEYS[1])";
+    let value = "marker".repeat(50);
+    for bits_before in 1..=16 {
+        let (mut world, key) = cluster_with_a_key(|it| {
+            (it.keeps_lanes, it.verify_reads, it.compression) = (true, true, CompressionMode::Fast);
+        });
+        set(&mut world, &key, &value);
+        let client = DirectClient::connect(&mut world, &key);
+        flip_during_next_script(&mut world, bits_before);
+        let reply = client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]);
+        let right = format!("$300\r\n{value}\r\n");
+        assert!(reply == right || reply.starts_with("-TRYAGAIN"), "{reply}");
+        assert_eq!(client.ask(&mut world, &["GET", &key]), right);
+    }
+}
+
+/// Flips a bit shortly before a hash's only field, once a script that copies the field has verified its
+/// page. Checks that no wrong value is shown or kept, and returns the owner's panic, if it had one.
+fn flip_a_bit_in_a_hash(bits_before: usize) -> Option<String> {
+    const SCRIPT: &str = "for _ = 1, 200 do redis.call('HGET', KEYS[1], 'marker') end \
+        local value = redis.call('HGET', KEYS[1], 'marker') \
+        redis.call('HSET', KEYS[1], 'copy', value) return value";
+    const VALUE: &str = "$5\r\nvalue\r\n";
+    let (mut world, key) =
+        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let key = format!("{{{key}}}hash");
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["HSET", &key, "marker", "value"]), ":1\r\n");
+    flip_during_next_script(&mut world, bits_before);
+
+    let outcome = catch_panic(|| client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]));
+    match &outcome {
+        Ok(reply) => assert_eq!(reply, VALUE),
+        Err(_) => {
+            world.inject(Fault::End(client.owner, MachineState::Stopped));
+            world.inject(Fault::Start(client.owner));
+            world.wait(2000);
+        }
+    }
+    let copy = if outcome.is_ok() { VALUE } else { "$-1\r\n" };
+    let client = DirectClient::connect(&mut world, &key);
+    let fields = client.ask(&mut world, &["HMGET", &key, "marker", "copy"]);
+    assert_eq!(fields, format!("*2\r\n{VALUE}{copy}"));
+    outcome.err()
+}
+
+#[test]
+fn a_bit_that_flips_in_a_page_that_is_being_parsed_is_neither_shown_nor_kept() {
+    for bits_before in 1..=32 {
+        flip_a_bit_in_a_hash(bits_before);
+    }
+}
+
+/// The bit is one of those that give the lengths of the field and its value.
+#[test]
+#[should_panic(expected = "a run is well formed")]
+fn known_bug_a_page_that_changes_after_a_request_has_verified_it_stops_no_node() {
+    assert_eq!(flip_a_bit_in_a_hash(3), None);
 }
 
 /// The old page and its old checksum would be decoded together.
