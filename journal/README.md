@@ -337,3 +337,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [521 Half the nodes vouched for an old map](521-half-the-nodes-vouched-for-an-old-map.md). With no store, a status needs over half.
 - [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept.
 - [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). The epoch of a switch is confirmed by enough holders to leave a fork under k.
+- [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.

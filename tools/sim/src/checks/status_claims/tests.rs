@@ -111,3 +111,16 @@ fn a_controller_with_half_the_nodes_and_no_store_does_not_judge_by_its_old_map()
     assert!(world.map().version() > version);
     assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
 }
+
+#[test]
+fn nodes_that_are_back_before_the_map_can_say_so_are_not_called_unheard() {
+    let mut world = cluster(7, |it| it.controllers = 1);
+    world.inject(Fault::Pause([1, 2, 3].map(|it| world.holder(it)).to_vec(), millis(2500)));
+    world.wait(2000);
+    world.inject(Fault::FreezeStore(millis(5000)));
+    world.wait(3000);
+    let status = world.status_at(0).unwrap();
+    let text = format!("{} {}", status.summary, status.warnings.join(" "));
+    assert_eq!(status.health, Health::Unknown);
+    assert!(!text.contains("does not hear") && text.contains("3 nodes"), "{text}");
+}
