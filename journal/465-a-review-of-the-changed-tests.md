@@ -85,4 +85,19 @@ After [491](491-one-dead-key-hurried-a-rebuild.md), the audit let keys of 2% of 
 
 **It was twice as loose as the rule, and could still fail for no fault.** A new owner makes no summary until it has surveyed its lane, which may shrink to any part meanwhile: `a_lane_that_shrinks_to_a_third_during_its_survey_passes_the_audit`.
 A surveyed lane is now held to the rule's 1%, of its length before the last step of shrinking. So under 1.6 MB no key may be overlooked, as before 491.
-During a survey no bound holds, and **none is checked**. The only thing that sets the time then is a write, which `a_bulky_key_that_is_written_before_the_survey_counts_once_it_has_expired` covers.
+The only thing that sets the time during a survey is a write, which `a_bulky_key_that_is_written_before_the_survey_counts_once_it_has_expired` covers.
+
+A third reader found that change (0df16724) stricter for a surveyed lane, but **less strict during a survey, where it checked nothing**. The bound there is now 1% of the greatest length that the lane has had, which is what the rule gives.
+Test memories that only wrap another, but for the model's, do not tell that length.
+
+## The recorded check's restarts
+
+Someone who did not write them checked 0b1144ce and b88a422b.
+
+|what changed|verdict|
+|---|---|
+|A host with old files is restarted once `status` calls a directory spoiled.|Right, since [470](470-protected-with-a-lost-state-directory.md) asks that of the operator. The host still counts as destroyed, the 90 s still run, and a kill with no drain is the harder case.|
+|Every such host was restarted, whichever one `status` had named.|**Less strict, and tightened.** One that `status` had missed was mended along with the other, which could hide a false `protected`. Only those that it names are now restarted.|
+|`old-files` no longer replaced a whole directory, and `old-directory` did nothing else.|**Less strict, and restored.** No episode had the two kinds at once, and old seeds drew other faults. `old-files` has its former draw again.|
+
+With both, three episodes of each passed at cfeef910, from seed 530000.

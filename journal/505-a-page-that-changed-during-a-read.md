@@ -11,5 +11,6 @@ A bit that flipped then, or while the node was paused in the middle of any read,
 That is about a fifth more, and is not in the figures of [370](370-what-the-fixes-cost.md). With `--no-verify-reads` there is only one more branch.
 
 **What is left.** A page that is changed and then changed back, both within one read, passes. Only a private copy of every page that is read would show that.
+And a change can [stop the node](531-a-flip-in-a-read-can-stop-its-node.md) before the read ends.
 
-**Test.** `old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value`.
+**Tests.** `old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value`, `old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value`.

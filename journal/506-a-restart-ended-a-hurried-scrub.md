@@ -9,6 +9,6 @@ Two other holders died 8 s later, and some pages could not be decoded.
 
 **Cost.** After such a restart the scrub begins at the first page, for all the node's parities.
 
-**What is left.** The file is made when the node next counts its statistics, so a restart within that second still leaves the pages to the slow scrub, like flipped bits.
+The file was at first made up to a second late, which [530](530-a-restart-just-after-a-parity-was-mended.md) has fixed.
 
 **Test.** `a_parity_that_is_restarted_during_its_hurried_scrub_begins_it_again`.

@@ -398,11 +398,16 @@ func (r *run) settle(keepsDead bool) bool {
 			r.isStuck = true
 			return false
 		}
-		// The operator acts only when told. These hosts already count as destroyed.
-		if strings.Contains(s.Summary, "removed or spoiled") {
-			each(r.spoiled, func(host *machine) { r.restart(host, syscall.SIGKILL, 0) })
-			r.spoiled = nil
+		// The operator restarts only the hosts that are named, and each once. They already count as destroyed.
+		isNamed := func(host *machine) bool {
+			return strings.Contains(s.Summary, "removed or spoiled") && strings.Contains(s.Summary, " "+host.ip+":")
 		}
+		each(r.spoiled, func(host *machine) {
+			if isNamed(host) {
+				r.restart(host, syscall.SIGKILL, 0)
+			}
+		})
+		r.spoiled = slices.DeleteFunc(r.spoiled, isNamed)
 		if now() > start+4*second && !isHurried {
 			isHurried = true
 			r.setRepairRate("1GiB")

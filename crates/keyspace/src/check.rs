@@ -73,11 +73,12 @@ impl HashTable<'_> {
             }
         }
         // A step makes the summary before it shrinks the lane. During a survey no step can, so the lane
-        // may have had any length then.
+        // may have had any of its lengths then.
+        let mut length = self.heap.memory.greatest_length();
         if self.heap.free_map().unknown_bytes() == 0 {
-            let length = self.heap.memory.length().saturating_add(SHRINK_BYTES);
-            assert!(overlooked_bytes <= length / OVERLOOKED_RATIO, "little is overlooked");
+            length = length.min(self.heap.memory.length().saturating_add(SHRINK_BYTES));
         }
+        assert!(overlooked_bytes <= length / OVERLOOKED_RATIO, "little is overlooked");
         assert_eq!(self.heap.free_map().bulky_keys().bytes(), listed_bytes, "no other is listed");
         assert!(all_bytes <= self.heap.header.bulky_bytes, "the header counts every bulky key");
         Ok(())

@@ -91,6 +91,11 @@ pub trait TxnMemory {
     /// The length of the memory in bytes.
     fn length(&self) -> u32;
 
+    /// A length that the memory has never exceeded. Only an audit asks.
+    fn greatest_length(&self) -> u32 {
+        u32::MAX
+    }
+
     /// The bytes at `offset`, which must lie within the length. After an absent page a caller may
     /// go on reading, to have more pages decoded at once, but it must then pass the abort up.
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort>;

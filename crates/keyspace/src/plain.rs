@@ -16,6 +16,7 @@ pub struct PlainMemory {
     /// Whether growth beyond the limit is left pending, as when a claim has yet to be answered.
     pub is_room_pending: bool,
     bytes: Vec<u8>,
+    greatest_length: u32,
     free_map: FreeMap,
     undo_log: Vec<MemoryUndo>,
     /// The old bytes of each write in `undo_log`, concatenated in the same order.
@@ -115,6 +116,10 @@ impl TxnMemory for PlainMemory {
         self.bytes.len() as u32
     }
 
+    fn greatest_length(&self) -> u32 {
+        self.greatest_length
+    }
+
     fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnAbort> {
         Ok(&self.bytes[offset as usize..][..length as usize])
     }
@@ -139,6 +144,7 @@ impl TxnMemory for PlainMemory {
         }
         self.undo_log.push(MemoryUndo::Resize { length: former });
         self.bytes.resize(length as usize, 0);
+        self.greatest_length = self.greatest_length.max(length);
         Ok(())
     }
 

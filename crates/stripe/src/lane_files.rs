@@ -17,6 +17,12 @@ impl LaneFiles {
     pub fn remove(self) {
         remove_files(&self.0);
     }
+
+    /// See [`StateDir::set_scrub_due`](crate::StateDir::set_scrub_due).
+    #[cold]
+    pub(crate) fn mark_scrub_due(&self) {
+        self.0.parent().into_iter().for_each(|dir| crate::state_dir::set_scrub_due(dir, true));
+    }
 }
 
 /// Whether a restart would find a lane, from best to worst.

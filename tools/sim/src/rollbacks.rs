@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use cluster::CompressionMode;
+use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
@@ -301,6 +302,13 @@ fn old_files_under_a_running_owner_give_no_old_value_before_its_next_tick() {
     assert_never_old(&mut world, &key, "new");
 }
 
+/// Has `deed` done in the middle of a node's turn, after so many `readings` of its stopwatch.
+fn intrude(world: &mut World, address: NodeAddress, readings: usize, deed: Box<dyn FnOnce()>) {
+    let stopwatch = world.processes.nodes.get_mut(&address).unwrap().stopwatch.as_mut().unwrap();
+    stopwatch.stop_stalling();
+    stopwatch.intrusion = Some((readings, deed));
+}
+
 /// The pages are put back at each reading of the stopwatch in turn, so also after they have been verified.
 #[test]
 fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
@@ -316,10 +324,7 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
         world.processes.failures.note_spoilt_memory(address);
 
         let client = DirectClient::connect(&mut world, &key);
-        let stopwatch = world.processes.nodes.get_mut(&address).unwrap().stopwatch.as_mut();
-        let stopwatch = stopwatch.unwrap();
-        stopwatch.stop_stalling();
-        stopwatch.intrusion = Some((readings, restorer));
+        intrude(&mut world, address, readings, restorer);
         assert_eq!(client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]), "$3\r\nnew\r\n");
     }
 }
@@ -398,6 +403,30 @@ fn known_bug_a_page_that_changes_after_a_request_has_verified_it_stops_no_node()
     assert_eq!(flip_a_bit_in_a_hash(3), None);
 }
 
+/// The read sees a write that cannot be saved, and so runs a second time, as of before that write.
+#[test]
+fn old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value() {
+    const SCRIPT: &str = "for _ = 1, 16 do redis.call('GET', KEYS[1]) end \
+        return redis.call('GET', KEYS[1])";
+    for readings in 0..160 {
+        let (mut world, key) =
+            cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+        let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
+        let restorer = world.processes.state_dirs.page_restorer(address);
+        set(&mut world, &key, "new");
+        (world.rolled_back, world.flipped) = (true, true);
+        world.processes.failures.note_spoilt_memory(address);
+
+        let [writer, reader] = [(); 2].map(|()| DirectClient::connect(&mut world, &key));
+        world.inject(Fault::Stall(vec![owner], vec![world.holder(4)], millis(100)));
+        writer.send_and_forget(&mut world, &["SET", &key, "now"]);
+        world.wait(10);
+        intrude(&mut world, address, readings, restorer);
+        let reply = reader.ask(&mut world, &["EVAL", SCRIPT, "1", &key]);
+        assert!(["$3\r\nnew\r\n", "$3\r\nnow\r\n"].contains(&&*reply), "{reply}");
+    }
+}
+
 /// The old page and its old checksum would be decoded together.
 #[test]
 fn old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value() {
@@ -451,6 +480,45 @@ fn a_parity_that_is_restarted_during_its_hurried_scrub_begins_it_again() {
         }
         world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
         world.inject(Fault::Start(ActorId::Node(address)));
+    });
+}
+
+/// The write makes the parity mend its file of checksums, after which a start would see no damage.
+#[test]
+fn a_parity_that_is_restarted_as_soon_as_it_has_mended_its_checksums_hurries_its_scrub() {
+    put_old_pages_under_a_large_parity(|world, address| {
+        DirectClient::fill_every_lane(world, 1, "c");
+        world.wait(5);
+        world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+        world.inject(Fault::Start(ActorId::Node(address)));
+    });
+}
+
+#[test]
+fn a_parity_hurries_its_scrub_with_no_controller() {
+    put_old_pages_under_a_large_parity(|world, _| {
+        world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
+        DirectClient::fill_every_lane(world, 1, "c");
+        world.wait(8000);
+        let ActorId::Node(address) = world.holder(4) else { unreachable!() };
+        let stats = world.processes.nodes.get_mut(&address).unwrap().node.stats();
+        assert!(stats.damaged_parity_pages > 0 && stats.scrub_pending_bytes == 0);
+        world.inject(Fault::Start(ActorId::Controller(0)));
+    });
+}
+
+#[test]
+fn a_parity_that_is_replaced_during_its_hurried_scrub_goes_on_when_it_is_back() {
+    put_old_pages_under_a_large_parity(|world, address| {
+        world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
+        DirectClient::fill_every_lane(world, 1, "c");
+        world.wait(2000);
+        world.inject(Fault::Pause(vec![ActorId::Node(address)], millis(3000)));
+        world.wait(2900);
+        assert_ne!(world.holder(4), ActorId::Node(address));
+        world.wait(3000);
+        assert_eq!(world.holder(4), ActorId::Node(address));
+        world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 }).unwrap();
     });
 }
 

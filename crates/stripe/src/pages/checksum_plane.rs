@@ -81,8 +81,9 @@ impl ChecksumPlane {
     }
 
     /// Stores again those checksums of some pages that the file has lost, and returns how many they are.
+    /// If there are any, it first calls `before`.
     #[inline]
-    pub fn mend(&mut self, pages: Range<u32>) -> u64 {
+    pub fn mend(&mut self, pages: Range<u32>, before: impl FnOnce()) -> u64 {
         let Some(file) = &mut self.file else { return 0 };
         let [start, end] = [pages.start, pages.end]
             .map(|page| (page as usize * CHECKSUM_BYTES).min(self.own.bytes().len()));
@@ -90,6 +91,7 @@ impl ChecksumPlane {
         if own == stored {
             return 0;
         }
+        before();
         let pairs = own.chunks(CHECKSUM_BYTES).zip(stored.chunks(CHECKSUM_BYTES));
         let count = pairs.filter(|(own, stored)| own != stored).count();
         stored.copy_from_slice(own);
