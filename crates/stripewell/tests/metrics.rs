@@ -33,6 +33,7 @@ fn full_node() -> String {
     let memory = MemoryUsage { room: Some(1), ..MemoryUsage::default() };
     of_node(
         &NodeStats { memory, backup: Some(BackupStats::default()), ..NodeStats::default() },
+        0,
         true,
     )
 }
@@ -117,7 +118,7 @@ fn latencies_become_a_cumulative_histogram_in_seconds() {
     let mut stats = NodeStats::default();
     stats.reads.record(100, 3);
     stats.reads.record(60_000_000, 1);
-    let scraped = of_node(&stats, true);
+    let scraped = of_node(&stats, 0, true);
     for (bound, count) in [("0.000064", 0), ("0.000128", 3), ("4.194304", 3), ("+Inf", 4)] {
         let line = format!("stripewell_node_read_seconds_bucket{{le=\"{bound}\"}} {count}\n");
         assert!(scraped.contains(&line), "no {line} in {scraped}");

@@ -135,9 +135,12 @@ fn promised_bytes(metrics: &str, coded_ratio: f64) -> f64 {
     let part = |name| series(&format!("memory_bytes{{part=\"{name}\"}}"));
     let data_bytes = part("records") + part("index") + part("holes");
     let lane_bytes = data_bytes + part("parity") + series("dormant_bytes");
-    let beside_bytes = 0.02 * lane_bytes + 40.0 * MIB + series("clients") * MIB / 32.0;
+    let fixed_bytes = 40.0 * MIB + series("clients") * MIB / 32.0;
+    let beside_bytes = 0.02 * lane_bytes + fixed_bytes;
     let surplus_bytes = 1.7 * series("raw_bytes") - coded_ratio * data_bytes - beside_bytes;
-    lane_bytes + beside_bytes + surplus_bytes.max(0.0) / 4.0
+    // Lanes that came and went since the report before count as lanes, but earn no surplus.
+    let at_peak_bytes = 1.02 * series("peak_lane_bytes") + fixed_bytes;
+    at_peak_bytes.max(lane_bytes + beside_bytes + surplus_bytes.max(0.0) / 4.0)
 }
 
 /// Lanes come and go between two reports, and a report is read late. So the peak between two reports is held
