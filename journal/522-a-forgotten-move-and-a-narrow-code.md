@@ -9,7 +9,9 @@ A majority does not guard against this: a switch can be written before the contr
 **Fix.** The epoch after a switch is confirmed only once fewer than k of the last one's whole holders are unseen, the old holder included. With k at least m+2 that was always so.
 
 **Cost.** With a narrower code the owners wait for m+1 of the other holders. If one fails at that very moment, the stripe may serve nothing until the map has replaced it.
+That takes k-1 failures, and breaks [a promise](../docs/promises.md#3-the-keys-of-a-failed-node-stay-readable) for as long as no controller can act: the owner reaches m other holders, and still answers no read.
+It cannot tell those failures from the partition above, and a stale read is worse. The word of the old holder would do in place of another's, but the protocol has no message for that, and it would not help once that node has gone.
 
 **What is left.** Once another holder has been replaced, any k must do again, or m failures would stop the stripe. So [the promise](../docs/promises.md#2-each-key-is-linearizable) keeps its condition on the code.
 
-**Test.** `a_move_that_the_store_forgets_gives_a_narrow_code_no_stale_read`.
+**Tests.** `a_move_that_the_store_forgets_gives_a_narrow_code_no_stale_read`. Of the cost: `known_bug_a_narrow_code_needs_a_controller_after_a_death_at_the_end_of_a_move`, `a_wide_code_is_read_with_no_controller_after_m_deaths_at_the_end_of_a_move`.
