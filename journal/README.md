@@ -341,3 +341,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
 - [511 Lanes between two reports](511-lanes-between-two-reports.md). Torture took them for overhead, so nodes now publish their peak.
+- [550 Spares made a majority](550-spares-made-a-majority.md). With no store, a status counts only the holders that it hears.

@@ -124,3 +124,23 @@ fn nodes_that_are_back_before_the_map_can_say_so_are_not_called_unheard() {
     assert_eq!(status.health, Health::Unknown);
     assert!(!text.contains("does not hear") && text.contains("3 nodes"), "{text}");
 }
+
+/// The other side calls this side's spares silent, and then no longer counts them.
+#[test]
+fn a_controller_with_no_store_does_not_take_nodes_without_lanes_for_a_majority() {
+    let mut world = cluster(12, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
+    let spares = nodes.iter().filter(|it| !holders.contains(it));
+    let mut far = Vec::from_iter(spares.take(3).chain(&holders[3..]).copied());
+    let mut near = Vec::from_iter(nodes.into_iter().filter(|it| !far.contains(it)));
+    near.push(ActorId::Controller(0));
+    far.extend([ActorId::Controller(1), ActorId::Store]);
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(15_000)));
+    world.inject(Fault::Stall(far, near, millis(15_000)));
+    world.wait(6000);
+    assert_ne!(world.holder(0), holders[0]);
+    world.kill(&[0, 1, 2, 3]);
+    world.wait(6000);
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
