@@ -32,4 +32,16 @@ The same, from d1f111d to d72ce5f9. Other tenants slowed the third run of each, 
 In instructions, a write now takes its owner 11% to 27% more than at d1f111d, and each parity 8% to 18% more. A read takes up to 10% more, before it checks its pages.
 With a state directory, [the private copy of the checksums](332-old-files-under-a-living-node.md) takes 0.4% more memory besides.
 
+## At bf5ad024
+
+Reads now [verify their pages twice](505-a-page-that-changed-during-a-read.md). The script was written anew, and takes a run's slowest request for its outage, so compare only within this table.
+
+||d1f111d|bf5ad024|change|
+|---|---|---|---|
+|requests per CPU second of the nodes, no pipelining|35.7k (34.4k–37.0k)|31.1k (29.8k–32.2k)|−13%|
+|the same, 16 deep|137k (135k–139k)|109k (104k–113k)|−20%|
+|resident memory of the nodes, once loaded|3,034 MiB (3,031–3,036)|3,047 MiB (3,047–3,050)|+0.4%|
+|slowest request when two nodes are killed|83 ms (82–117)|82 ms (82–85)|within the range|
+|the same when one freezes|528 ms (463–579)|526 ms (520–579)|within the range|
+
 **The README's table and [the benchmarks](../docs/benchmarks.md) were measured before these fixes**, and name their commits.

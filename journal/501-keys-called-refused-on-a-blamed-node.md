@@ -7,6 +7,8 @@ But no halt could be written, so clients were still sent to that owner, and it r
 
 **Fix.** The slots of a whole owner that the controller hears are listed as lost only once the map has the halt.
 
+At first that also hid the slots of dead owners from a status that is made from the map alone, as `STRIPEWELL STATUS` is, which took every member for heard. Two tests of large reports showed it.
+
 **Cost.** If such an owner reaches no peer, its slots are listed only when the map can be written. The cluster is `unavailable` meanwhile, as before.
 
 **Test.** `with_no_store_the_keys_of_a_blamed_node_that_is_heard_are_not_called_refused`.

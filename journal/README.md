@@ -342,3 +342,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
 - [511 Lanes between two reports](511-lanes-between-two-reports.md). Torture took them for overhead, so nodes now publish their peak.
 - [550 Spares made a majority](550-spares-made-a-majority.md). With no store, a status counts only the holders that it hears.
+- [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count only in the node's total.
