@@ -4,6 +4,7 @@ use super::*;
 use crate::actor::ActorId;
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
+use crate::network::MachineState;
 use crate::regressions::cluster;
 
 /// Runs `scene` on a 2+2 stripe twice, and returns the claim that fails it once the status lies.
@@ -143,4 +144,47 @@ fn a_controller_with_no_store_does_not_take_nodes_without_lanes_for_a_majority()
     world.kill(&[0, 1, 2, 3]);
     world.wait(6000);
     assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
+
+/// Splits a 2+3 stripe three to two. The two have the store, and three spares that left by `leave` just before.
+fn split_with_spares_that_return(
+    leave: fn(&mut World, &[ActorId]),
+    rejoin: fn(ActorId) -> Option<Fault>,
+) {
+    let mut world = cluster(12, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
+    let spares = Vec::from_iter(nodes.iter().filter(|it| !holders.contains(it)).take(3).copied());
+    leave(&mut world, &spares);
+    world.wait(2900);
+    let mut far = [&spares, &holders[3..]].concat();
+    let mut near = Vec::from_iter(nodes.into_iter().filter(|it| !far.contains(it)));
+    near.push(ActorId::Controller(0));
+    far.extend([ActorId::Controller(1), ActorId::Store]);
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+    world.inject(Fault::Stall(far, near, millis(30_000)));
+    spares.into_iter().filter_map(rejoin).for_each(|it| world.inject(it));
+    world.wait(15_000);
+    assert_ne!(world.holder(0), holders[0]);
+    world.kill(&[0, 1, 2, 3]);
+    world.wait(6000);
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
+
+#[test]
+fn a_controller_with_no_store_reckons_with_spares_that_its_map_calls_silent() {
+    split_with_spares_that_return(
+        |world, spares| world.inject(Fault::Pause(spares.to_vec(), millis(3000))),
+        |_| None,
+    );
+}
+
+#[test]
+fn a_controller_with_no_store_reckons_with_nodes_that_join_the_other_side() {
+    split_with_spares_that_return(
+        |world, spares| {
+            spares.iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)))
+        },
+        |it| Some(Fault::Start(it)),
+    );
 }
