@@ -17,4 +17,7 @@ The same rule also excused too much: a node could have dropped the directory's o
 
 A lane that has not failed must be kept, and counts towards the k that must serve.
 
+**The same for old files.** In seed 6045791 a copy was written over a node's lanes, and changed only one of them. The oracle failed them all, and so took a status that counted on an untouched layer for false.
+Now only the lanes whose files changed count as failed, and the node must keep the others. `old_files_fail_the_lanes_that_they_change_and_no_other` tests that.
+
 **Test.** `recovery_drops_the_lane_that_is_called_damaged_and_no_other`.

@@ -59,6 +59,17 @@ impl FileDamage {
         });
         if is_harmless { Self::Harmless } else { Self::OneLane(log.lane, log.origin) }
     }
+
+    /// The same for lanes' files that were written over by older ones. A lane fails if any byte of its
+    /// files has changed, and so does one of which another set of files has appeared.
+    pub fn of_old_lanes(before: &DirSnapshot, after: &DirSnapshot) -> Vec<Self> {
+        let changed = after.paths().filter(|path| before.file(path) != after.file(path));
+        let logs = changed.flat_map(|path| {
+            [before, after].into_iter().filter_map(|it| it.file(&path.with_extension("log")))
+        });
+        let failure = |log: LogLayout| Self::OneLane(log.lane, log.origin);
+        logs.map(|log| LogLayout::of(log).map_or(Self::Unknown, failure)).collect()
+    }
 }
 
 impl LogLayout {

@@ -39,3 +39,28 @@ fn recovery_drops_the_lane_that_is_called_damaged_and_no_other() {
     }
     assert!(harmless >= 10 && harmful >= 100, "{harmless} were harmless, and {harmful} not");
 }
+
+#[test]
+fn old_files_fail_the_lanes_that_they_change_and_no_other() {
+    let mut world = cluster(4, |it| (it.keeps_lanes, it.layout.stripes, it.keys) = (true, 8, 1));
+    let map = world.map();
+    let written = map.lane_of(world.workload.keys[0].slot);
+    let address = crate::actor::NodeAddress::of(map.owner(written).node, &map);
+    world.wait(3000);
+    world.inject(Fault::CopyStateDir(address));
+    world.set_load_level(LoadLevel::Steady);
+    world.wait(200);
+    world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+
+    let dirs = &mut world.processes.state_dirs;
+    let before = dirs.snapshot(address);
+    dirs.tamper(address, Tampering::OverwriteLanesWithCopy, &mut world.rng);
+    let damage = FileDamage::of_old_lanes(&before, &dirs.snapshot(address));
+    assert!(damage.contains(&FileDamage::OneLane(written, map.owner(written).origin)));
+    let kept = dirs.open(address).lanes;
+    assert!(!kept.is_empty());
+    for (label, _) in kept {
+        let lane = LaneId { stripe: StripeId(label.stripe), place: label.place };
+        assert!(!damage.contains(&FileDamage::OneLane(lane, MapVersion(label.origin))));
+    }
+}
