@@ -56,3 +56,37 @@ At cba43ab4, after [332](332-old-files-under-a-living-node.md) had been mended f
 
 **The cases of the known bugs**, but for the four with hundreds of nodes: 118 of 118 passed at cb5d34dd, and 117 at 47efbc25. There one could not set itself up, since `restore --lost` no longer gave up a wholly silent cluster unlisted ([225](225-a-loss-beyond-its-list.md)).
 That was mended, and at 432c05c5 all of 95 runs passed, that case among them.
+
+## The last runs
+
+These had a load of 120 to 330, with three to six episodes at once. **No saved write was lost in them, and no answer was wrong.**
+At bf5ad024 the first check played all of its 24 kinds for 30 minutes, and the present one all of the 19 that the first lacks. The other runs chose their kinds by what had lately been fixed. No later commit was checked.
+
+|commit|check|first seed|episodes|requests|saved writes|episodes with a breach|
+|---|---|---|---|---|---|---|
+|cfeef910|present|1100000|97|20.9 million|13.6 million|2|
+|cfeef910|present|1110000|148|26.8 million|16.5 million|3|
+|bf5ad024|first|1200000|161|41.7 million|23.9 million|0|
+|bf5ad024|present|1300000|76|17.6 million|11.1 million|1|
+|bf5ad024|present|1310000|57|13.2 million|7.9 million|5|
+
+|commit|episode and seed|breach|cause|
+|---|---|---|---|
+|cfeef910|`old-files` 1100045|P15, P25: 22 of 227 stripes refused writes for all of 90 s, beside two empty hosts.|Two stand-ins each kept the host that the other's heir needed. New, and fixed by cff6a619 ([368](368-stand-ins-in-each-others-racks.md)). Two deaths and a restart of the others showed it in 2 of 5 runs before that, and in none of 17 at bf5ad024.|
+|cfeef910|`old-pages` 1100073|P16: a node panicked on a packed hash, as it woke on old pages.|Probably it was paused within a request, after that had verified the page ([540](540-a-page-that-changed-was-parsed.md)). New, and open.|
+|bf5ad024|`old-files` 1300049|P16: the same.|The same.|
+|cfeef910|`narrow` 1110031 and 1110141|P3: 2+2 on four hosts refused keys for 10 to 12 s, until two hosts were back.|known, and open|
+|bf5ad024|`narrow` 1310016, 1310028 and 1310052|P3: the same.|The same.|
+|cfeef910|`tmpfs` 1110114|P16: a node exited five times.|It was started with no directory on a full tmpfs, and refused to run until there was room. The check allows that refusal of a lone node, but counts it in the log of a `stripewell server`. Neither was changed.|
+|bf5ad024|`tmpfs` 1310042 and 1310054|P16: the same, 21 and 37 times. In the first, two hosts' `server` ended too, since none of their nodes could run.|The same.|
+
+**The cases of the known bugs:** 122 of 122 passed at bf5ad024, each in its first run, and the four large ones are among them.
+One of those four passes whatever happens. The restart of two pods counts the lanes that are copied, by a reader of the stored map that fails on the fields that have been added since, so it finds "0 of 0". The other three do not judge by the map.
+A copy that reads the present format, and fails if it cannot, passed all four too:
+
+|case|result|
+|---|---|
+|One of four racks dies, among 960 nodes.|Every key was read within 5 s, and the ten pods stayed.|
+|A host of 32 nodes stops, among 960 in uneven racks.|Every key was read within 18 s, which includes the reader's timeouts of 8 s at that host.|
+|Two pods are restarted.|None of 2,304 lanes was copied.|
+|Keys are overwritten in a slow rebuild.|Memory was at most 1.66x.|
