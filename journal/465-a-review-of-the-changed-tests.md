@@ -111,3 +111,4 @@ Someone who did not write them checked 0104c24a ([520](520-a-flip-in-unused-byte
 |Damage to one file fails one lane or none, where it failed the directory.|Stands. The failures are a subset of the old ones, so fewer losses and refusals are excused, and more lanes must be kept. A status may claim more than before, but only by lanes that the node is now bound to keep. The offsets match the log's layout, and recovery has no say. So one spoilt file now excuses a directory only if its lane has no readable log.|
 |Torture's bound on memory also counts the greatest size that a node's lanes had before a change of the map.|**Looser than before for the few seconds around lanes that came and went, and no looser than the promise**, which is of the lanes that a node has. The old check could fail a node that kept it. The limits, the sampling and the window are the same, and the peak earns no surplus. As in every report, an unfinished lane counts at the length that is allocated for it.|
 |The failure of seed 146551 is put down to that.|**Likely, and not proved.** The logs have the stand-ins in the very second that was judged, and the excess of 1.7 MiB is less than such lanes took in later runs. But nothing ties the node's address to a stand-in, and its files were not sampled. Other runs reach 94% of the bound, so a real excess is not ruled out.|
+|Old files over a node's lanes fail only the lanes that they change (3b11cc3d).|Stands, by another reader. The failures are a subset of the old ones, and come from the bytes alone. Its test does not show that *every* other lane is kept, which only the search does.|
