@@ -60,7 +60,7 @@ That was mended, and at 432c05c5 all of 95 runs passed, that case among them.
 ## The last runs
 
 These had a load of 120 to 330, with three to six episodes at once. **No saved write was lost in them, and no answer was wrong.**
-At bf5ad024 the first check played all of its 24 kinds for 30 minutes, and the present one all of the 19 that the first lacks. The other runs chose their kinds by what had lately been fixed. No later commit was checked.
+At bf5ad024 the first check played all of its 24 kinds for 30 minutes, and the present one all of the 19 that the first lacks. The other runs chose their kinds by what had lately been fixed.
 
 |commit|check|first seed|episodes|requests|saved writes|episodes with a breach|
 |---|---|---|---|---|---|---|
@@ -90,3 +90,15 @@ A copy that reads the present format, and fails if it cannot, passed all four to
 |A host of 32 nodes stops, among 960 in uneven racks.|Every key was read within 18 s, which includes the reader's timeouts of 8 s at that host.|
 |Two pods are restarted.|None of 2,304 lanes was copied.|
 |Keys are overwritten in a slow rebuild.|Memory was at most 1.66x.|
+
+**At a10ebb84**, the last change to the system, the first check ran for 23 minutes from seed 1400000. It played all 24 kinds in 99 episodes, with 30.5 million requests and 17.5 million saved writes, and found no breach.
+
+**The simulator** has yet to pass 100,000 seeds in a row.
+
+|commit|first seed|seeds|failed|
+|---|---|---|---|
+|bf5ad024|5000000|25,000|none|
+|1cea7428|6000000|55,000|6045791, by an error of the oracle ([520](520-a-flip-in-unused-bytes-counted-as-a-failure.md))|
+|3b11cc3d|7000000|40,000|7033588, **not explained**|
+
+Seed 7033588 ends with `needless rebuild`, as a node restarts without a lane whose file the simulator has just damaged. The node had been that lane's target in a move, and then its heir. The oracle may be confusing those two copies, since it lists a node's lanes without their origins.

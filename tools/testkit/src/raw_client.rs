@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use resp::RespReply;
 
 use crate::TEST_TIMEOUT;
@@ -84,7 +84,11 @@ impl<Stream: Read + Write> RawClient<Stream> {
                 self.input.drain(..length);
                 return Ok(converted);
             }
-            let length = self.stream.read(&mut chunk)?;
+            // A read with a timeout is not restarted after a signal, such as that of a child's end.
+            let length = match self.stream.read(&mut chunk) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                outcome => outcome?,
+            };
             ensure!(length > 0, "the node hung up");
             self.input.extend(&chunk[..length]);
         }
@@ -92,8 +96,42 @@ impl<Stream: Read + Write> RawClient<Stream> {
 
     /// A key that this node serves, and that does not exist.
     pub fn own_key(&mut self) -> Result<String> {
-        let mut keys = (0..1000).map(|number| format!("own:{number}"));
-        let own = keys.find(|key| self.call(&["EXISTS", key]).is_ok_and(|reply| reply == "0"));
-        own.context("the node serves no key")
+        for key in (0..1000).map(|number| format!("own:{number}")) {
+            if self.call(&["EXISTS", &key])? == "0" {
+                return Ok(key);
+            }
+        }
+        bail!("the node serves no key")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives its bytes one at a time, with an interruption before each.
+    struct InterruptedStream(&'static [u8], bool);
+
+    impl Read for InterruptedStream {
+        fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+            self.1 = !self.1;
+            if self.1 { Err(ErrorKind::Interrupted.into()) } else { self.0.read(&mut buffer[..1]) }
+        }
+    }
+
+    impl Write for InterruptedStream {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn an_interrupted_read_pairs_no_reply_with_a_later_request() {
+        let mut client = RawClient::over(InterruptedStream(b"-MOVED\r\n:0\r\n", false));
+        assert_eq!(client.own_key().unwrap(), "own:1");
     }
 }
