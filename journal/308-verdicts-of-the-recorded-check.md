@@ -102,3 +102,5 @@ A copy that reads the present format, and fails if it cannot, passed all four to
 |3b11cc3d|7000000|40,000|7033588, **not explained**|
 
 Seed 7033588 ends with `needless rebuild`, as a node restarts without a lane whose file the simulator has just damaged. The node had been that lane's target in a move, and then its heir. The oracle may be confusing those two copies, since it lists a node's lanes without their origins.
+
+**An hour of torture** passed at 1cea7428 (`--state-dirs --seed 641101`), with 3,049 faults and 24.8 million answers. The fullest node took 94% of its bound on memory.
