@@ -99,8 +99,6 @@ A copy that reads the present format, and fails if it cannot, passed all four to
 |---|---|---|---|
 |bf5ad024|5000000|25,000|none|
 |1cea7428|6000000|55,000|6045791, by an error of the oracle ([520](520-a-flip-in-unused-bytes-counted-as-a-failure.md))|
-|3b11cc3d|7000000|40,000|7033588, **not explained**|
-
-Seed 7033588 ends with `needless rebuild`, as a node restarts without a lane whose file the simulator has just damaged. The node had been that lane's target in a move, and then its heir. The oracle may be confusing those two copies, since it lists a node's lanes without their origins.
+|3b11cc3d|7000000|40,000|7033588, by another error of the oracle ([561](561-two-copies-of-a-lane-taken-for-one.md))|
 
 **An hour of torture** passed at 1cea7428 (`--state-dirs --seed 641101`), with 3,049 faults and 24.8 million answers. The fullest node took 94% of its bound on memory.

@@ -1,0 +1,102 @@
+//! Two copies of one lane on one machine are told apart.
+
+use std::time::Duration;
+
+use controller::AdminRequest;
+
+use super::*;
+use crate::actor::{ActorId, PortKind};
+use crate::checks::FileDamage;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::regressions::cluster;
+use crate::time::millis;
+use crate::world::World;
+
+const LANE: LaneId = LaneId { stripe: StripeId(0), place: 0 };
+
+fn run_while(world: &mut World, condition: impl Fn(&World) -> bool) {
+    let deadline = world.network.now + millis(2000);
+    while condition(world) {
+        assert!(world.network.now < deadline);
+        world.run_until(world.network.now + Duration::from_micros(10)).unwrap();
+    }
+}
+
+/// The only spare is the target of a move, whose owner then stops. Returns just as the map has made the
+/// spare the heir, before it can know that, with the origins of its copy and of the heir's pages.
+fn make_a_target_the_heir() -> (World, NodeAddress, [MapVersion; 2]) {
+    let mut world = cluster(5, |it| (it.keeps_lanes, it.controllers) = (true, 1));
+    world.stop_clients().unwrap();
+    DirectClient::fill_every_lane(&mut world, 200, &"v".repeat(50));
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
+    let owner = world.holder(0);
+    let address = owner.address(PortKind::Client);
+    world.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
+    run_while(&mut world, |world| world.processes.living().flat_map(|it| it.1.lanes()).count() < 5);
+    let copy = world.map().stripes[0].incoming.unwrap().holder;
+    world.kill(&[0]);
+    run_while(&mut world, |world| world.holder(0) == owner);
+    let heir = world.map().owner(LANE);
+    assert!(heir.node == copy.node && heir.origin != copy.origin);
+    let address = NodeAddress::of(heir.node, &world.map());
+    (world, address, [copy.origin, heir.origin])
+}
+
+/// Restarts a node without the files of one origin. The oracle is told of that if it `is_damage`.
+fn restart_without(
+    world: &mut World,
+    address: NodeAddress,
+    origin: MapVersion,
+    is_damage: bool,
+) -> Result<(), Violation> {
+    world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+    let damage = FileDamage::OneLane(LANE, origin);
+    world.processes.state_dirs.remove_log(address, &damage);
+    if is_damage {
+        world.processes.failures.note_damage(address, damage);
+    }
+    world.inject(Fault::Start(ActorId::Node(address)));
+    world.run_until(world.network.now + millis(10))
+}
+
+/// The next process is shown the later map, but is not let in, and so has only the copy.
+fn world_with_an_heir_that_has_not_begun() -> (World, NodeAddress, [MapVersion; 2]) {
+    let (mut world, address, origins @ [copy, heir]) = make_a_target_the_heir();
+    world.inject(Fault::FreezeStore(millis(1000)));
+    world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+    world.inject(Fault::Start(ActorId::Node(address)));
+    world.wait(300);
+    let node = &world.processes.nodes[&address].node;
+    assert!(node.map().unwrap().version() >= heir);
+    assert_eq!(node.kept_lanes(), [(LANE, copy)]);
+    (world, address, origins)
+}
+
+#[test]
+fn damage_to_the_copy_of_a_cancelled_move_is_not_taken_for_a_dropped_heir() {
+    let (mut world, address, [copy, heir]) = world_with_an_heir_that_has_not_begun();
+    assert_eq!(restart_without(&mut world, address, copy, true), Ok(()));
+    world.wait(3000);
+    assert!(world.processes.nodes[&address].node.kept_lanes().contains(&(LANE, heir)));
+    assert!(world.processes.failures.machines(LANE).is_some());
+}
+
+#[test]
+fn a_node_that_drops_its_only_copy_of_a_lane_that_it_must_keep_is_caught() {
+    let (mut world, address, [copy, _]) = world_with_an_heir_that_has_not_begun();
+    let verdict = restart_without(&mut world, address, copy, false);
+    assert_eq!(verdict, Err(Violation::NeedlessRebuild(address, LANE)));
+}
+
+#[test]
+fn another_copy_of_a_lane_does_not_hide_that_the_needed_one_was_dropped() {
+    let (mut world, address, [copy, heir]) = make_a_target_the_heir();
+    run_while(&mut world, |world| {
+        world.processes.nodes[&address].node.lanes().iter().all(|it| it.origin != heir)
+    });
+    let verdict = restart_without(&mut world, address, heir, false);
+    assert_eq!(world.processes.nodes[&address].node.kept_lanes(), [(LANE, copy)]);
+    assert_eq!(verdict, Err(Violation::NeedlessRebuild(address, LANE)));
+}
