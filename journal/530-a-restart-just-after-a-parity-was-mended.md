@@ -9,6 +9,6 @@ The test of 506 asked for statistics until the scrub had begun, and so never fel
 
 **Cost.** If the parity leaves the node within that second, the file stays, and the next process scrubs once for nothing.
 
-**What is left.** A node that has no descriptor or inode to make the file with still mends the checksums, and hurries the scrub only until it is restarted.
+A node with no descriptor or inode left could not make the file, which [562](562-no-descriptor-to-mark-a-scrub.md) has fixed.
 
 **Tests.** `a_parity_that_is_restarted_as_soon_as_it_has_mended_its_checksums_hurries_its_scrub`. Two that passed before cover more of 506: `a_parity_hurries_its_scrub_with_no_controller`, `a_parity_that_is_replaced_during_its_hurried_scrub_goes_on_when_it_is_back`.
