@@ -9,6 +9,6 @@ The other side had given that stripe to heirs, and lost them.
 
 **Cost.** Only where k is at most m: if k holders of a stripe fall silent while the store is down, `status` tells nothing of any stripe.
 
-**What may be left.** Holders that seem dead are not counted on the far side, nor are layers and the targets of moves. A reader thought that a rejecting firewall would so leave a false claim. Two scripts of that ended in `unavailable` with none, and the other cases were not tried.
+Holders that seemed dead were not counted on the far side, nor were layers and the targets of moves, which [563](563-a-dead-holder-came-back-on-the-other-side.md) has fixed.
 
 **Tests.** `a_controller_with_no_store_reckons_with_spares_that_its_map_calls_silent` and `a_controller_with_no_store_reckons_with_nodes_that_join_the_other_side`.

@@ -346,5 +346,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [560 The other side gained nodes](560-the-other-side-gained-nodes.md). With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
 - [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
+- [563 A dead holder came back on the other side](563-a-dead-holder-came-back-on-the-other-side.md). With no store, a status reckons with the dead, with layers and with moves.
 - [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet exits until there is room. Open.
 - [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.

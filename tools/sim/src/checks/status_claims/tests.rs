@@ -188,3 +188,75 @@ fn a_controller_with_no_store_reckons_with_nodes_that_join_the_other_side() {
         |it| Some(Fault::Start(it)),
     );
 }
+
+/// Splits a stripe of k = 2 that has no spare on this side. Its last two holders are on the other, with the
+/// store and five spares. Those and the `ended` places were stopped before, and are started again there.
+fn split_with_holders_that_restart(m: u8, ended: &[u8]) -> World {
+    let mut world = cluster(usize::from(m) + 7, |it| {
+        (it.layout.code.m, it.controllers, it.keeps_lanes) = (m, 2, true);
+    });
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let holders = Vec::from_iter((0..2 + m).map(|place| world.holder(place)));
+    let mut near = holders[..m.into()].to_vec();
+    let mut far = Vec::from_iter(nodes.into_iter().filter(|it| !near.contains(it)));
+    for &spare in far.iter().filter(|it| !holders.contains(it)) {
+        world.inject(Fault::End(spare, MachineState::Stopped));
+    }
+    world.wait(1000);
+    world.kill(ended);
+    world.wait(2000);
+    let restarts = Vec::from_iter(far.iter().copied().map(Fault::Start));
+    near.push(ActorId::Controller(0));
+    far.extend([ActorId::Controller(1), ActorId::Store]);
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+    world.inject(Fault::Stall(far, near, millis(30_000)));
+    restarts.into_iter().for_each(|it| world.inject(it));
+    world.wait(15_000);
+    assert_ne!(world.holder(0), holders[0]);
+    world
+}
+
+#[test]
+fn a_controller_with_no_store_reckons_with_holders_that_restart_on_the_other_side() {
+    for (m, ended) in [(3, &[3][..]), (3, &[3, 4]), (2, &[2]), (2, &[2, 3])] {
+        let mut world = split_with_holders_that_restart(m, ended);
+        for heir in Vec::from_iter((0..=m).map(|place| world.holder(place))) {
+            world.inject(Fault::End(heir, MachineState::PoweredOff));
+        }
+        world.wait(6000);
+        assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+    }
+}
+
+/// The move ends just as the partition begins, so only the other side knows that its target is a holder.
+#[test]
+fn a_controller_with_no_store_reckons_with_the_target_of_a_move() {
+    let mut world = cluster(11, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
+    for &spare in nodes.iter().filter(|it| !holders.contains(it)).skip(1) {
+        world.inject(Fault::End(spare, MachineState::Stopped));
+    }
+    world.wait(1000);
+    let address = holders[3].address(crate::actor::PortKind::Client);
+    world.inject(Fault::AdminRequest(controller::AdminRequest::Drain { address }));
+    while world.holder(3) == holders[3] {
+        world.run_until(world.network.now + Duration::from_micros(10)).unwrap();
+    }
+    let mut near = holders[..4].to_vec();
+    let mut far = Vec::from_iter(nodes.into_iter().filter(|it| !near.contains(it)));
+    let restarts = Vec::from_iter(far.iter().copied().map(Fault::Start));
+    near.push(ActorId::Controller(0));
+    far.extend([ActorId::Controller(1), ActorId::Store]);
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+    world.inject(Fault::Stall(far, near, millis(30_000)));
+    restarts.into_iter().for_each(|it| world.inject(it));
+    world.wait(15_000);
+    assert!(
+        world.processes.controllers[&0].controller.map().unwrap().stripes[0].incoming.is_some()
+    );
+    assert_ne!(world.holder(0), holders[0]);
+    world.kill(&[0, 1, 2, 3]);
+    world.wait(6000);
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
