@@ -2,7 +2,7 @@
 
 use cluster::{CompressionMode, LaneId, StripeId};
 
-use crate::actor::ActorId;
+use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -107,4 +107,50 @@ fn known_bug_a_read_that_is_larger_than_a_stand_ins_cache_and_room_never_finishe
     let (mut world, _) = cluster_without_room();
     assert!(reads_at_once(&mut world, 1), "no key is served");
     assert!(reads_at_once(&mut world, KEYS / 2), "the read has not finished");
+}
+
+/// Writes to every lane in turn, well beyond what a node takes.
+fn fill_up(world: &mut World) {
+    let tags = DirectClient::tag_of_every_lane(world);
+    let clients = Vec::from_iter(tags.iter().map(|tag| DirectClient::connect(world, tag)));
+    for index in 0..40 {
+        for (client, tag) in clients.iter().zip(&tags) {
+            client.send_and_forget(world, &["SET", &format!("{tag}{index}"), &"-".repeat(200)]);
+        }
+        world.wait(100);
+    }
+}
+
+/// A third and a fourth death leave too little room for heirs. Whenever the nodes' statistics fall in the
+/// takeover, neither they nor the controller may give that room to a stand-in as well (journal/519).
+#[test]
+fn room_that_is_owed_to_an_heir_is_given_to_no_stand_in() {
+    const MEMORY_BYTES: u64 = 192 << 10;
+    for (latency_ms, delay_ms) in (0..500).step_by(50).flat_map(|it| [(20, it), (40, it)]) {
+        let mut world = cluster(9, |it| {
+            (it.memory_bytes, it.layout.stripes, it.keys) = (Some(MEMORY_BYTES), 54, 1);
+            (it.network.latency, it.network.buffer_bytes) = (millis(latency_ms), 1 << 20);
+            it.compression = CompressionMode::None;
+        });
+        world.set_load_level(LoadLevel::Idle);
+        fill_up(&mut world);
+        for victims in [[0, 1], [2, 3]] {
+            world.wait(delay_ms);
+            for victim in victims.map(|it| ActorId::Node(NodeAddress(it))) {
+                world.inject(Fault::End(victim, MachineState::Stopped));
+            }
+            world.wait(6000);
+        }
+        let map = world.map();
+        let mut holders = map.stripes.iter().flat_map(|it| it.places.iter().flatten());
+        assert!(holders.any(|it| it.stand_in && !it.whole), "every lane has found room");
+        for process in world.processes.nodes.values_mut() {
+            let lanes = process.node.stats().lane_bytes;
+            let bytes: u64 = lanes.iter().map(|&(_, bytes)| u64::from(bytes)).sum();
+            assert!(
+                bytes <= MEMORY_BYTES,
+                "a node has {bytes} B of lanes, at {latency_ms} and {delay_ms} ms"
+            );
+        }
+    }
 }

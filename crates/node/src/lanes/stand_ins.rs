@@ -34,7 +34,8 @@ impl StandInCaches {
         }
         self.idle_ticks = self.idle_ticks.saturating_add(1);
         self.lanes.sort_unstable();
-        let mut room_bytes = table.room_bytes().unwrap_or(u64::MAX);
+        let mut room_bytes =
+            table.room_bytes().unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
         self.lanes.retain(|&id| {
             let (data, _) = table.data_mut(id).expect("it has just been found");
             let bytes = u64::from(data.owner.length());
@@ -78,4 +79,12 @@ impl StandInCaches {
             }
         }
     }
+}
+
+/// The room that the controllers have given to heirs which do not know their lengths yet. Each is taken to
+/// be as long as the node's other lanes are on average.
+fn owed_bytes(table: &LaneTable) -> u64 {
+    let awaiting = table.held.values().filter(|lane| lane.awaits_its_length()).count() as u64;
+    let lengths = || table.held.values().map(|lane| lane.reserved_bytes()).filter(|&it| it > 0);
+    awaiting * (lengths().sum::<u64>() / lengths().count().max(1) as u64)
 }

@@ -13,7 +13,7 @@ use testkit::{
 
 use crate::fixture::{await_status, lose, noise};
 use crate::program::{BINARY, stripewell};
-use crate::returns::{await_rest, resume, with_slow_repair};
+use crate::returns::{await_rest, fresh_status, resume, with_slow_repair};
 
 const MEMORY_BYTES: u64 = 96 << 20;
 const KEYS_PER_BATCH: u64 = 32;
@@ -311,6 +311,38 @@ fn the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes() ->
 
     (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
     check_repair(&mut cluster, &saved)
+}
+
+/// A state directory holds logs and a reserve too, so heirs may not have the room that those take (journal/518).
+#[test]
+fn a_node_offers_no_more_room_during_a_rebuild_than_it_will_have_afterwards() -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..bounded_plan(10) })?;
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    for index in 0..5000 {
+        ensure!(Batch::spread(index).write(&mut client)?, "OOM at {index}");
+    }
+    // The most that any node's files and room come to once it is rebuilt, and the bytes left to rebuild.
+    let measure = |cluster: &TestCluster| -> Result<(u64, u64)> {
+        let status = fresh_status(cluster)?;
+        let living = status.nodes.iter().filter(|it| it.living).filter_map(|it| it.stats.as_ref());
+        Ok(living.fold((0, 0), |(most, pending), it| {
+            let files = it.memory.state_files + it.repair_pending_bytes;
+            (most.max(files + it.memory.room.unwrap_or(0)), pending + it.repair_pending_bytes)
+        }))
+    };
+    await_rest(&mut cluster)?;
+    let (at_rest, _) = measure(&cluster)?;
+    let in_rebuild = with_slow_repair(&mut cluster, |cluster| {
+        cluster.kill_at_once(&[0, 1].map(ProcessId::Node));
+        wait_for("the rebuilds to begin", TEST_TIMEOUT, || {
+            let (most, pending) = measure(cluster)?;
+            ensure!(pending > 16 << 20, "{} KiB are pending", pending >> 10);
+            Ok(most)
+        })
+    })?;
+    // Some pending pages have their room already. The logs and the reserve take twice this.
+    ensure!(in_rebuild < at_rest + (3 << 20), "{in_rebuild} B, where it has {at_rest}");
+    Ok(())
 }
 
 fn fill_unevenly(cluster: &TestCluster) -> Result<Vec<Batch>> {
