@@ -260,3 +260,30 @@ fn a_controller_with_no_store_reckons_with_the_target_of_a_move() {
     world.wait(6000);
     assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
 }
+
+/// The stripe is halted when the partition begins, and serves again on the other side.
+#[test]
+fn a_controller_with_no_store_calls_no_keys_refused_that_restarted_holders_may_serve() {
+    for (k, near_holders) in [(2, 1), (4, 1), (4, 2)] {
+        let mut world = cluster(usize::from(k) + 5, |it| {
+            (it.layout.code.k, it.controllers, it.keeps_lanes) = (k, 2, true);
+        });
+        world.set_load_level(LoadLevel::Trickle);
+        let places = Vec::from_iter(near_holders..k + 2);
+        let mut far = Vec::from_iter(places.iter().map(|&place| world.holder(place)));
+        world.kill(&places);
+        world.wait(2000);
+        assert_eq!(world.status_at(0).unwrap().health, Health::Unavailable);
+        let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+        let mut near = Vec::from_iter(nodes.filter(|it| !far.contains(it)));
+        let restarts = Vec::from_iter(far.iter().copied().map(Fault::Start));
+        near.push(ActorId::Controller(0));
+        far.extend([ActorId::Controller(1), ActorId::Store]);
+        world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+        world.inject(Fault::Stall(far, near, millis(30_000)));
+        restarts.into_iter().for_each(|it| world.inject(it));
+        world.wait(15_000);
+        assert!(!world.map().stripes[0].halted);
+        assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+    }
+}
