@@ -7,7 +7,13 @@ With a sleep of 45 s before the return, five runs of seven failed, each for a mo
 
 **Fix.** That limit is there so that heirs can hold every lost lane, and nobody inherits a dropped one. So such a lane counts only in the node's total. Nine runs of nine with such a sleep then passed.
 
-**What is left.** The test of a paused node has failed once since, in the same way, on a loaded machine that kept its node away for 48 s. Seven more runs with a sleep did not show it, so the cause is unknown, and no test shows it at will.
-The dropped lanes still count against the node's total, which is one suspect. It has not been seen with a node that was away for under 45 s.
+**The same in the total.** The test then failed once more. With the writes spread evenly over the absence and the highest capacity that had been measured, six runs of six failed, after 0 to 60 s away.
+A trace of every claim showed each refusal at an heir that was a parity node. Its limit on all lanes also follows from what the map gives it, and fell from 56 MB to 51 MB within a tenth of a second, as its lanes were given back.
+Its files still took 52 MB: up to 7 MB for dropped lanes, and 3 MB for those that were confirmed and not yet freed.
 
-**Test.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`.
+**Second fix.** Both kinds now raise that limit, and the one for the tmpfs, by their size. They take the room that is kept for heirs, and never more than the node has for all lanes. The room that the node reports still counts them as used.
+The same six runs then had no claim refused.
+
+**The tests' margin.** It is thin for another reason. The parities hardly grow over the last tenth of these writes, so the capacity that a test measures varies from 11,800 to 13,200 batches. At 90% of the highest, the fullest node is at 98% or 99% of its limit.
+
+**Tests.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`, `the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory`.

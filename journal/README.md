@@ -342,7 +342,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
 - [511 Lanes between two reports](511-lanes-between-two-reports.md). Torture took them for overhead, so nodes now publish their peak.
 - [550 Spares made a majority](550-spares-made-a-majority.md). With no store, a status counts only the holders that it hears.
-- [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count only in the node's total.
+- [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count against no limit on growth, but only against the node's memory.
 - [560 The other side gained nodes](560-the-other-side-gained-nodes.md). With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
 - [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.

@@ -65,8 +65,13 @@ impl TmpfsShare {
 
     /// How far the lanes may grow by writes.
     pub fn limit_bytes(self, used_bytes: u64, free_bytes: u64) -> u64 {
+        (self.room_bytes(used_bytes, free_bytes) as f64 * self.fillable) as u64
+    }
+
+    /// What the lanes may take, with those that the node inherits.
+    pub fn room_bytes(self, used_bytes: u64, free_bytes: u64) -> u64 {
         let part_bytes = used_bytes + free_bytes / self.nodes;
-        ((part_bytes - LOG_HEADROOM_BYTES.min(part_bytes / 16)) as f64 * self.fillable) as u64
+        part_bytes - LOG_HEADROOM_BYTES.min(part_bytes / 16)
     }
 }
 
