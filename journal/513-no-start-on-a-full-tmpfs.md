@@ -4,6 +4,7 @@
 
 **Cause.** A new state directory needs a few small files, and a node refuses to run without the directory that it was told to use.
 
-**Still open,** and no fix was tried. To run without the directory would have a restart count as a failure. To wait for room is safe, but needs the node to say meanwhile why it is not ready.
+**Fix.** The node says once that its tmpfs is full, and tries again every second. A signal ends it meanwhile. To run without the directory would have a restart count as a failure.
+It has no listener until then, so `/healthz` does not answer. The recorded check no longer excuses such an exit.
 
-**Test.** `known_bug_a_node_with_no_directory_yet_does_not_start_on_a_full_tmpfs`.
+**Test.** `a_node_with_no_directory_yet_waits_for_room_in_a_full_tmpfs_or_for_a_signal`.

@@ -80,7 +80,6 @@ type machine struct {
 	pid           int
 	ended         chan struct{}
 	isDoomed      *atomic.Bool
-	isSqueezed    atomic.Bool // Its tmpfs is full.
 	faults        atomic.Int32
 	hasStarted    atomic.Bool
 }
@@ -245,9 +244,7 @@ func (c *cluster) start(m *machine) {
 		if close(ended); isDoomed.Load() {
 			return
 		}
-		if m.isSqueezed.Load() && cmd.ProcessState.ExitCode() == 1 && strings.Contains(c.lastLines(m), "No space left") {
-			c.rec.note("starts that were refused on a full tmpfs", 1)
-		} else if !slices.Contains(c.etcds, m) {
+		if !slices.Contains(c.etcds, m) {
 			c.rec.breach("P16", "a process ended unasked", "%s: %v: %s", m.name, err, c.lastLines(m))
 		}
 		// As a service manager would.

@@ -25,7 +25,6 @@ func (m *machine) resizeTmpfs(bytes int64) {
 // squeeze leaves so many bytes free on a host's tmpfs, as another program's files would.
 func (r *run) squeeze(host *machine, free int64) (mend func()) {
 	end := r.begin(harmless, fmt.Sprintf("%d KiB are left on its tmpfs", free>>10), host)
-	host.isSqueezed.Store(true)
 	// The kernel refuses a size below what is used, which may grow meanwhile.
 	for {
 		var stats syscall.Statfs_t
@@ -35,7 +34,7 @@ func (r *run) squeeze(host *machine, free int64) (mend func()) {
 			break
 		}
 	}
-	return func() { host.resizeTmpfs(roomyTmpfs); host.isSqueezed.Store(false); end() }
+	return func() { host.resizeTmpfs(roomyTmpfs); end() }
 }
 
 // fullTmpfs fills the tmpfs of most hosts or all, and restarts or destroys some while it is so.

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use redis::cmd;
+use rustix::process::Signal;
 use status::ClusterStatus;
-use testkit::program::{expect_failure, wait_to_print};
+use testkit::program::{CapturedRun, expect_failure, wait_to_print};
 use testkit::spoil::{self, DirSnapshot};
 use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
@@ -18,7 +19,7 @@ use testkit::{
 
 use crate::fixture::{await_status, noise, with_cluster};
 use crate::loaded::{await_writes, under_load, under_workload};
-use crate::program::small_plan;
+use crate::program::{small_plan, stripewell};
 use crate::returns::{await_rest, kill_at_once, plan, small_writes, start};
 
 const TOO_OLD: &str = "older than they should be";
@@ -398,6 +399,33 @@ fn a_full_tmpfs_refuses_growth_with_oom_and_all_is_kept_again_once_there_is_room
         kill_at_once(cluster, cluster.nodes());
         start(cluster, cluster.nodes())
     });
+}
+
+#[test]
+fn a_node_with_no_directory_yet_waits_for_room_in_a_full_tmpfs_or_for_a_signal() -> Result<()> {
+    const WAITS: &str = "is full, so this node waits";
+    if !has_own_small_tmpfs() {
+        return Ok(());
+    }
+    let dir = testkit::tmpfs_dir()?;
+    let mut ballast = File::create(dir.path().join("ballast"))?;
+    while ballast.write_all(&[1; 4096]).is_ok() {}
+    let start_waiting = || -> Result<_> {
+        let mut command = stripewell("node --listen 0 --controller 127.0.0.1:1 --state-dir");
+        command.arg(dir.path().join("state"));
+        let node = CapturedRun::start(command)?;
+        node.wait_for(WAITS)?;
+        Ok(node)
+    };
+    let mut stopped = start_waiting()?;
+    stopped.process.signal(Signal::TERM);
+    stopped.finish()?;
+
+    let node = start_waiting()?;
+    ballast.set_len(0)?;
+    let log = node.wait_for("node started")?;
+    ensure!(log.matches(WAITS).count() == 1, "{log}");
+    Ok(())
 }
 
 #[test]
