@@ -14,6 +14,9 @@ Its files still took 52 MB: up to 7 MB for dropped lanes, and 3 MB for those tha
 **Second fix.** Both kinds now raise that limit, and the one for the tmpfs, by their size. They take the room that is kept for heirs, and never more than the node has for all lanes. The room that the node reports still counts them as used.
 The same six runs then had no claim refused.
 
-**The tests' margin.** It is thin for another reason. The parities hardly grow over the last tenth of these writes, so the capacity that a test measures varies from 11,800 to 13,200 batches. At 90% of the highest, the fullest node is at 98% or 99% of its limit.
+**And in the logs.** Three runs of ten still got `OOM` at 87% to 90% of that capacity, with no lane dropped. The files also hold the room that a burst leaves in logs for a few ticks, so the faster a cluster was written to, the sooner it was full.
+The parities hardly grow over the last tenth of these writes, so that one percent of memory moved the capacity between 11,800 and 13,200 batches. The tests measure it on one cluster and use it on another.
 
-**Tests.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`, `the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory`.
+**Third fix.** The part of a log that its ticks are sure to free is treated as a dropped lane is. Five clusters then took 13,150 to 13,190 batches, and at 90% of that the fullest node was at 97% of its limit.
+
+**Tests.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`, `the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory`, `lanes_grow_into_the_room_that_a_burst_has_left_in_logs`.
