@@ -7,4 +7,4 @@
 **Fix.** The node says once that its tmpfs is full, and tries again every second. A signal ends it meanwhile. To run without the directory would have a restart count as a failure.
 It has no listener until then, so `/healthz` does not answer. The recorded check no longer excuses such an exit.
 
-**Test.** `a_node_with_no_directory_yet_waits_for_room_in_a_full_tmpfs_or_for_a_signal`.
+**Tests.** `a_node_with_no_directory_yet_waits_for_room_in_a_full_tmpfs_or_for_a_signal`, `a_node_with_no_directory_yet_waits_for_an_inode`.

@@ -429,6 +429,27 @@ fn a_node_with_no_directory_yet_waits_for_room_in_a_full_tmpfs_or_for_a_signal()
 }
 
 #[test]
+fn a_node_with_no_directory_yet_waits_for_an_inode() -> Result<()> {
+    if !has_own_small_tmpfs() {
+        return Ok(());
+    }
+    let dir = testkit::tmpfs_dir()?;
+    let mount = |options: &str| -> Result<()> {
+        let mut command = Command::new("mount");
+        command.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(dir.path());
+        ensure!(command.status()?.success(), "cannot mount with {options}");
+        Ok(())
+    };
+    mount("mode=700,nr_inodes=1")?;
+    let mut command = stripewell("node --listen 0 --controller 127.0.0.1:1 --state-dir");
+    command.arg(dir.path().join("state"));
+    let node = CapturedRun::start(command)?;
+    node.wait_for("is full, so this node waits")?;
+    mount("remount,nr_inodes=100")?;
+    node.wait_for("node started").map(drop)
+}
+
+#[test]
 fn a_large_overwrite_that_a_full_tmpfs_has_no_room_to_log_stops_no_node() {
     if !has_own_small_tmpfs() {
         return;
