@@ -352,3 +352,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.
 - [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.
 - [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
+- [565 A cut before the first lease](565-a-cut-before-the-first-lease.md). A test cut off a node that had never served.

@@ -50,6 +50,13 @@ fn a_reader_and_a_subscriber_hear_that_a_key_or_a_field_has_expired() -> Result<
 #[test]
 fn an_owner_that_is_cut_off_has_its_clients_drop_their_caches() -> Result<()> {
     let cluster = TestCluster::start(ClusterPlan { breakable_links: true, ..small_plan() })?;
+    // A node that is cut off before it has ever served has nothing to invalidate (journal/565).
+    wait_for("the node to serve its lanes", TEST_TIMEOUT, || {
+        let mut client = RawClient::connect(cluster.address(0))?;
+        client.own_key()?;
+        ensure!(client.call(&["DBSIZE"])? == "0");
+        Ok(())
+    })?;
     let mut reader = tracking(&cluster, 0, &[])?;
     for other in cluster.parts().into_iter().filter(|it| *it != ProcessId::Node(0)) {
         cluster.network().set(other, ProcessId::Node(0), LinkMode::Cut);
