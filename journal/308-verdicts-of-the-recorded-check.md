@@ -102,3 +102,21 @@ A copy that reads the present format, and fails if it cannot, passed all four to
 |3b11cc3d|7000000|40,000|7033588, by another error of the oracle ([561](561-two-copies-of-a-lane-taken-for-one.md))|
 
 **An hour of torture** passed at 1cea7428 (`--state-dirs --seed 641101`), with 3,049 faults and 24.8 million answers. The fullest node took 94% of its bound on memory.
+
+## At 11a875fd
+
+These ran at a load of 30 to 130. **No episode had a breach**, and none was run twice.
+
+|check|first seeds|episodes|requests|saved writes|
+|---|---|---|---|---|
+|first, all 24 kinds for 30 minutes|1500000|134|40.3 million|23.6 million|
+|present, 11 kinds|1600000, 1620000, 1630000|30|11.1 million|6.3 million|
+|present, with three kinds added for this run|1610000|7|7.9 million|3.2 million|
+
+The 11 were chosen by what had changed: a full tmpfs, old files, returns, full nodes, racks and a store that is set back. `narrow`, whose breach of P3 is still open, was not among them.
+Two of the added kinds fill a cluster with state directories to its `--memory`, and kill three or four hosts under load. The third stops etcd while hosts fail, and `status` must then list no lost slots with at most m hosts out.
+
+The longest outage was 8.8 s, in `cuts` 1500108. The check allows that only on lossy links, and keeps no record of an episode that passes. No other took over 3.8 s.
+The three seeds of `tmpfs` that had broken P16 passed too. In each, nodes said that they were waiting for room ([513](513-no-start-on-a-full-tmpfs.md)).
+
+**The cases of the known bugs:** 122 of 122 passed, each in its first run. So did the copy of the restart of two pods that reads the present map: the pods stayed, and one of 2,304 lanes was copied.
