@@ -379,6 +379,16 @@ fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
     assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
 }
 
+/// The new owner reports just before it has copied the lane, so the former owner's report ages for
+/// another second (journal/564).
+#[test]
+#[should_panic(expected = "behind in a calm")]
+fn known_bug_status_overstates_the_backups_lag_just_after_a_move() {
+    if let Some(violation) = crate::run(8_109_594, None).violation {
+        panic!("{violation}");
+    }
+}
+
 #[test]
 fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
     let mut world = backed_up_cluster(4);
