@@ -296,12 +296,10 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [415 An audit that came before the scrub](415-an-audit-that-came-before-the-scrub.md). The simulator took a bit that it had flipped for a torn stripe.
 - [416 An owner that was given up for its stand-in](416-an-owner-that-was-given-up-for-its-stand-in.md). `accept-loss` spares a place that has a way back.
 - [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.
-- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
 - [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
 - [420 A store that was swapped for a copy](420-a-store-that-was-swapped-for-a-copy.md). Owners must see each other's new marks, and their own new segments.
 - [421 A restore went by dates that were in doubt](421-a-restore-went-by-dates-that-were-in-doubt.md). Nodes record each step of the clocks, and `--until` is then refused.
-- [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound.
 - [465 A review of the changed tests and promises](465-a-review-of-the-changed-tests.md). One check had been loosened without need, and is back.
 - [466 A unit's memory limit was missed](466-a-units-memory-limit-was-missed.md). `server` reads the limits of all its control groups.
 - [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
@@ -348,9 +346,8 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
 - [563 A dead holder came back on the other side](563-a-dead-holder-came-back-on-the-other-side.md). With no store, a status reckons with the dead, with layers and with moves.
 - [564 A lag that was only shown](564-a-lag-that-was-only-shown.md). After a move, the former owner's report ages until the new owner's next. Open.
-- [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet exits until there is room. Open.
 - [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet waits for room.
 - [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.
 - [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.
 - [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
-- [565 A cut before the first lease](565-a-cut-before-the-first-lease.md). A test cut off a node that had never served.
+- [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.

@@ -57,7 +57,13 @@ fn an_owner_that_is_cut_off_has_its_clients_drop_their_caches() -> Result<()> {
         ensure!(client.call(&["DBSIZE"])? == "0");
         Ok(())
     })?;
-    let mut reader = tracking(&cluster, 0, &[])?;
+    let mut reader = wait_for("a reader with no invalidation on its way", TEST_TIMEOUT, || {
+        let mut reader = tracking(&cluster, 0, &[])?;
+        for _ in 0..2 {
+            ensure!(reader.call(&["PING"])? == "PONG");
+        }
+        Ok(reader)
+    })?;
     for other in cluster.parts().into_iter().filter(|it| *it != ProcessId::Node(0)) {
         cluster.network().set(other, ProcessId::Node(0), LinkMode::Cut);
     }
