@@ -379,6 +379,15 @@ fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
     assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
 }
 
+/// One stripe is lost before its lanes have been found empty, and the other's stay closed (journal/566).
+#[test]
+#[should_panic(expected = "lane 1.0 is never restored")]
+fn known_bug_a_stripe_that_is_lost_as_a_restore_begins_keeps_every_slot_closed() {
+    if let Some(violation) = crate::run(8_143_566, None).violation {
+        panic!("{violation}");
+    }
+}
+
 /// The new owner reports just before it has copied the lane, so the former owner's report ages for
 /// another second (journal/564).
 #[test]
