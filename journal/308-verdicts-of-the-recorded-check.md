@@ -120,3 +120,7 @@ The longest outage was 8.8 s, in `cuts` 1500108. The check allows that only on l
 The three seeds of `tmpfs` that had broken P16 passed too. In each, nodes said that they were waiting for room ([513](513-no-start-on-a-full-tmpfs.md)).
 
 **The cases of the known bugs:** 122 of 122 passed, each in its first run. So did the copy of the restart of two pods that reads the present map: the pods stayed, and one of 2,304 lanes was copied.
+
+**An hour of torture** passed (`--state-dirs --seed 741101`), with 2,736 faults and 21.2 million answers. The fullest node took 95% of its bound on memory.
+
+**The simulator** played 70,000 seeds from 8100000, and two failed. Neither lost a write or answered wrongly, and both are known issues: 8109594 ([564](564-a-lag-that-was-only-shown.md)) and 8143566 ([566](566-a-restore-waits-for-a-lost-stripe.md)).
