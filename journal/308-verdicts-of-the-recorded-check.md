@@ -123,4 +123,4 @@ The three seeds of `tmpfs` that had broken P16 passed too. In each, nodes said t
 
 **An hour of torture** passed (`--state-dirs --seed 741101`), with 2,736 faults and 21.2 million answers. The fullest node took 95% of its bound on memory.
 
-**The simulator** played 70,000 seeds from 8100000, and two failed. Neither lost a write or answered wrongly, and both are known issues: 8109594 ([564](564-a-lag-that-was-only-shown.md)) and 8143566 ([566](566-a-restore-waits-for-a-lost-stripe.md)).
+**The simulator** played 70,000 seeds from 8100000, and two failed. Neither lost a write or answered wrongly, and each has an entry: 8109594 ([564](564-a-lag-that-was-only-shown.md)) and 8143566 ([566](566-a-restore-waits-for-a-lost-stripe.md)).

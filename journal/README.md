@@ -351,4 +351,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.
 - [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
 - [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.
-- [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stays closed until it is cancelled. Open.
+- [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stayed closed. The restore is now refused.

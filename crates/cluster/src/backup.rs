@@ -51,6 +51,8 @@ pub struct RestoreJob {
     pub source: Option<RestoreSource>,
     /// How far the job has got.
     pub phase: RestorePhase,
+    /// The version at which every lane was found empty, if the job had to check that.
+    pub checked: Option<MapVersion>,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
     /// The closed lanes that were left by a cancelled job, or that only one side of a fork had closed. They
@@ -91,6 +93,7 @@ impl RestoreJob {
             began,
             source,
             phase,
+            checked: None,
             closed,
             cancelled,
             inherited: Vec::new(),
@@ -124,6 +127,15 @@ pub enum RestorePhase {
     Loading,
     /// A lane had keys, so every lane was opened again unchanged.
     Refused,
+    /// A lane could not be checked because its stripe had halted, so every lane was opened again unchanged.
+    Unchecked,
+}
+
+impl RestorePhase {
+    /// Whether the job has ended in its check, and so has changed nothing.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Refused | Self::Unchecked)
+    }
 }
 
 /// A set of lanes, as a mask of places for each stripe.

@@ -3,12 +3,12 @@
 
 use backup::{BackupKeys, BackupSurvey, DateDoubt, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
-use cluster::{ClusterId, MapVersion, NodeId, RestoreJob, RestoreSource};
+use cluster::{ClusterId, MapVersion, NodeId, RestoreJob, RestorePhase, RestoreSource};
 use controller::{AdminReply, AdminRequest, LossList, RestoreScope};
 use status::BackupStatus;
 use stripe::Geometry;
 
-use crate::actor::ActorId;
+use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -379,15 +379,6 @@ fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
     assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
 }
 
-/// One stripe is lost before its lanes have been found empty, and the other's stay closed (journal/566).
-#[test]
-#[should_panic(expected = "lane 1.0 is never restored")]
-fn known_bug_a_stripe_that_is_lost_as_a_restore_begins_keeps_every_slot_closed() {
-    if let Some(violation) = crate::run(8_143_566, None).violation {
-        panic!("{violation}");
-    }
-}
-
 /// The new owner reports just before it has copied the lane, so the former owner's report ages for
 /// another second (journal/564).
 #[test]
@@ -486,4 +477,53 @@ fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
     world.assert_reads("-LOADING");
     world.await_recovery().unwrap();
     world.assert_reads("kept");
+}
+
+/// An empty cluster of two stripes, of which the second is lost just as a restore of `KEY` begins to
+/// check it. `KEY` is in the first.
+fn cluster_that_loses_a_stripe_in_a_check() -> World {
+    let mut world = backed_up_cluster_with(8, |it| it.layout.stripes = 2);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("old");
+    let until_us = world.quiet_moment_us();
+    for tag in DirectClient::tag_of_every_lane(&world) {
+        let reply = DirectClient::connect(&mut world, &tag).ask(&mut world, &["FLUSHALL"]);
+        assert_eq!(reply, "+OK\r\n");
+    }
+    world.finish_backup_round().unwrap();
+    let map = world.map();
+    let is_shared = |node| map.stripes[0].nodes().any(|it| it == node);
+    let victims = Vec::from_iter(map.stripes[1].nodes().filter(|&it| !is_shared(it)).take(3));
+    assert_eq!((victims.len(), map.slots[0].lane.stripe.0), (3, 0));
+    for node in victims {
+        world.inject(Fault::End(ActorId::Node(NodeAddress::of(node, &map)), MachineState::Stopped));
+    }
+    let (source, scope) = (world.restore_source(Some(until_us)), RestoreScope::EverythingIfEmpty);
+    let request =
+        AdminRequest::Restore { id: 1, replaces: None, source, scope, loss: LossList::default() };
+    assert_eq!(world.repeat_admin_request(&request).unwrap(), AdminReply::Done);
+    world.wait(5000);
+    assert!(world.map().stripes[1].halted);
+    world
+}
+
+#[test]
+fn a_stripe_that_is_lost_as_a_restore_begins_keeps_no_slot_closed_and_nothing_is_loaded() {
+    let mut world = cluster_that_loses_a_stripe_in_a_check();
+    world.assert_reads("$-1");
+    world.set("new");
+    world.wait(2000);
+    world.assert_reads("new");
+    let job = world.restore_job();
+    assert_eq!(job.phase, RestorePhase::Unchecked);
+    assert!(job.closed.is_empty() && job.restored.is_empty());
+}
+
+#[test]
+fn a_restore_that_cannot_check_a_lost_stripe_can_be_cancelled() {
+    let mut world = cluster_that_loses_a_stripe_in_a_check();
+    world.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
+    world.wait(1000);
+    assert!(world.restore_job().closed.is_empty());
+    world.assert_reads("$-1");
 }

@@ -84,12 +84,19 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     };
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
+    let is_out_of_reach = |&(lane, state): &(LaneId, Option<_>)| {
+        state.is_none() && builder.map.stripe(lane.stripe).halted
+    };
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
             (job.phase, job.closed) = (RestorePhase::Refused, LaneSet::default());
         }
         RestorePhase::Checking if states().all(|it| it == Some(LaneRestoreState::Empty)) => {
-            job.phase = RestorePhase::Loading;
+            (job.phase, job.checked) = (RestorePhase::Loading, Some(builder.version()));
+        }
+        // A halt may last for good, and the check keeps the other stripes closed too.
+        RestorePhase::Checking if reports.iter().any(is_out_of_reach) => {
+            (job.phase, job.closed) = (RestorePhase::Unchecked, LaneSet::default());
         }
         RestorePhase::Loading if states().any(|it| it == Some(LaneRestoreState::Loaded)) => {
             let loaded = reports.iter().filter(|it| it.1 == Some(LaneRestoreState::Loaded));
@@ -109,6 +116,13 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
 /// The restore of a map that merges two timelines. A lane that either has opened is not loaded again,
 /// since clients may have written to it.
 pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<RestoreJob> {
+    for (own, other) in [(ours, theirs), (theirs, ours)] {
+        if let Some(cancelled) = cancel_if_given_up_in_check(own, other) {
+            let mut own = own.clone();
+            own.settings.restore = Some(cancelled);
+            return merge_restores(other, &own);
+        }
+    }
     match (&ours.settings.restore, &theirs.settings.restore) {
         (Some(our), Some(their)) if our.id == their.id => {
             let mut skipped = [&our.skipped[..], &their.skipped].concat();
@@ -116,6 +130,7 @@ pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<R
             skipped.dedup();
             Some(RestoreJob {
                 phase: our.phase.max(their.phase),
+                checked: our.checked.or(their.checked),
                 closed: our.closed.intersection(&their.closed),
                 cancelled: our.cancelled.union(&their.cancelled),
                 restored: our.restored.union(&their.restored),
@@ -140,6 +155,18 @@ pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<R
             }
         }
     }
+}
+
+/// What is left of a job that has passed its check on the `own` side alone, if the `other` has refused or
+/// ended it. Clients may have written to any lane there, so none is loaded, and any closed one may be half
+/// written here. The new id tells the job's command that it has not succeeded.
+fn cancel_if_given_up_in_check(own: &ClusterMap, other: &ClusterMap) -> Option<RestoreJob> {
+    let job = own.settings.restore.as_ref()?;
+    let checked = job.checked.filter(|&it| !other.history.includes(it))?;
+    let goes_on = |it: &RestoreJob| it.id == job.id && !it.phase.is_refusal();
+    let is_given_up =
+        other.history.includes(job.began) && !other.settings.restore.as_ref().is_some_and(goes_on);
+    is_given_up.then(|| RestoreJob::new(!job.id, checked, None, job.closed.clone()))
 }
 
 /// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and

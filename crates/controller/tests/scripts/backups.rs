@@ -318,3 +318,71 @@ fn a_lost_lane_that_one_side_of_a_fork_is_restoring_is_not_opened_empty_by_the_o
         assert_eq!(merged.suspended.contains(lane), until_us.is_some());
     }
 }
+
+fn report_empty(cluster: &mut TestCluster) {
+    for node in 0..cluster.nodes.len() {
+        let lanes = owned(cluster, node).into_iter();
+        let lanes = lanes.map(|(lane, incarnation)| (lane, incarnation, LaneRestoreState::Empty));
+        cluster.nodes[node].stats.restore =
+            Some(RestoreStats { job: 7, lanes: lanes.collect(), ..RestoreStats::default() });
+    }
+}
+
+fn halt_a_stripe(cluster: &mut TestCluster) {
+    cluster.set(0..3, Killed);
+    cluster.until("a stripe halts", |it| it.map().stripes.iter().any(|stripe| stripe.halted));
+    cluster.run(ms(1500));
+}
+
+#[test]
+fn a_restore_that_cannot_check_a_halted_stripe_is_refused_and_opens_every_lane() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    halt_a_stripe(&mut cluster);
+    let job = job(&cluster);
+    assert_eq!(job.phase, RestorePhase::Unchecked);
+    assert!(job.closed.is_empty() && job.restored.is_empty());
+}
+
+#[test]
+fn a_restore_that_has_passed_its_check_outlasts_a_halt() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    report_empty(&mut cluster);
+    cluster.until("it loads", |it| job(it).is_loading());
+    let closed = job(&cluster).closed;
+    halt_a_stripe(&mut cluster);
+    assert_eq!((job(&cluster).phase, job(&cluster).closed), (RestorePhase::Loading, closed));
+}
+
+/// The refusing side may have taken writes since, and the other may have half written any lane.
+#[test]
+fn a_restore_that_one_side_of_a_fork_has_refused_and_the_other_has_begun_to_load_is_cancelled() {
+    for (is_ours_loading, is_ended) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut cluster = TestCluster::of(8);
+        begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+        let (root, checking) = (cluster.map(), job(&cluster));
+        let lost = if is_ours_loading {
+            report_empty(&mut cluster);
+            cluster.until("it loads", |it| job(it).is_loading());
+            let (phase, closed) = (RestorePhase::Unchecked, LaneSet::default());
+            let refused = RestoreJob { phase, closed, ..checking.clone() };
+            lost_timeline(&root, |_| (!is_ended).then(|| refused.clone()))
+        } else {
+            let owner = root.owner(root.slots[0].lane);
+            let lanes = vec![(root.slots[0].lane, owner.incarnation, LaneRestoreState::Occupied)];
+            let node = cluster.nodes.iter_mut().find(|it| it.id == owner.node).unwrap();
+            node.stats.restore = Some(RestoreStats { job: 7, lanes, ..RestoreStats::default() });
+            cluster.until("it is refused", |it| job(it).phase.is_refusal());
+            if is_ended {
+                cluster.admin_request(AdminRequest::EndRestore { id: 7 });
+            }
+            let loading = RestoreJob { phase: RestorePhase::Loading, ..checking.clone() };
+            lost_timeline(&root, |at| Some(RestoreJob { checked: Some(at), ..loading.clone() }))
+        };
+        let merged = merged_job(&mut cluster, &lost);
+        assert_eq!((merged.phase, merged.closed), (RestorePhase::Loading, checking.closed));
+        assert!(merged.source.is_none() && merged.id != 7);
+    }
+}
