@@ -19,4 +19,4 @@ The parities hardly grow over the last tenth of these writes, so that one percen
 
 **Third fix.** The part of a log that its ticks are sure to free is treated as a dropped lane is. Five clusters then took 13,150 to 13,190 batches, and at 90% of that the fullest node was at 97% of its limit.
 
-**Tests.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`, `the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory`, `lanes_grow_into_the_room_that_a_burst_has_left_in_logs`.
+**Tests.** `a_dropped_parity_takes_memory_but_none_of_the_parities_share`, `the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory`, `lanes_grow_into_the_room_that_a_burst_has_left_in_logs`, `the_room_in_logs_lets_no_lane_grow_into_what_an_heir_has_yet_to_store`.
