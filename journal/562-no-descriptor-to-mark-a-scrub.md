@@ -11,4 +11,4 @@ Not to mend until the mark is made was rejected: each check would find the same 
 
 **Cost.** One more empty file in each state directory.
 
-**Test.** `a_process_with_no_descriptor_left_tells_the_next_that_a_scrub_is_due`. None runs out of inodes.
+**Tests.** `a_process_with_no_descriptor_left_tells_the_next_that_a_scrub_is_due`, `a_process_with_no_inode_left_tells_the_next_that_a_scrub_is_due`.

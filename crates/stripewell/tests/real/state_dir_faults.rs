@@ -434,19 +434,66 @@ fn a_node_with_no_directory_yet_waits_for_an_inode() -> Result<()> {
         return Ok(());
     }
     let dir = testkit::tmpfs_dir()?;
-    let mount = |options: &str| -> Result<()> {
-        let mut command = Command::new("mount");
-        command.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(dir.path());
-        ensure!(command.status()?.success(), "cannot mount with {options}");
-        Ok(())
-    };
-    mount("mode=700,nr_inodes=1")?;
+    mount_tmpfs(dir.path(), "mode=700,nr_inodes=1")?;
     let mut command = stripewell("node --listen 0 --controller 127.0.0.1:1 --state-dir");
     command.arg(dir.path().join("state"));
     let node = CapturedRun::start(command)?;
     node.wait_for("is full, so this node waits")?;
-    mount("remount,nr_inodes=100")?;
+    mount_tmpfs(dir.path(), "remount,nr_inodes=100")?;
     node.wait_for("node started").map(drop)
+}
+
+fn mount_tmpfs(path: &Path, options: &str) -> Result<()> {
+    let mut command = Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(path);
+    ensure!(command.status()?.success(), "cannot mount with {options}");
+    Ok(())
+}
+
+/// The inodes run out at each of a new directory's files in turn (journal/575).
+#[test]
+fn a_new_node_waits_whichever_of_its_files_finds_no_inode() -> Result<()> {
+    if !has_own_small_tmpfs() {
+        return Ok(());
+    }
+    for inodes in 1..100 {
+        let dir = testkit::tmpfs_dir()?;
+        mount_tmpfs(dir.path(), &format!("mode=700,nr_inodes={inodes}"))?;
+        let mut command = stripewell("node --listen 0 --controller 127.0.0.1:1 --state-dir");
+        command.arg(dir.path().join("state"));
+        let node = CapturedRun::start(command)?;
+        let has_started = wait_for("the node to start or to wait", TEST_TIMEOUT, || {
+            let log = node.process.log();
+            let has_started = log.contains("node started");
+            ensure!(has_started || log.contains("so this node waits"), "{inodes} inodes:\n{log}");
+            Ok(has_started)
+        })?;
+        if has_started {
+            return Ok(());
+        }
+        mount_tmpfs(dir.path(), "remount,nr_inodes=100")?;
+        node.wait_for("node started")?;
+    }
+    anyhow::bail!("the node always waits")
+}
+
+#[test]
+fn a_process_with_no_inode_left_tells_the_next_that_a_scrub_is_due() -> Result<()> {
+    if !has_own_small_tmpfs() {
+        return Ok(());
+    }
+    let path = testkit::tmpfs_dir()?;
+    mount_tmpfs(path.path(), "mode=700,nr_inodes=20")?;
+    let open = || stripe::StateDir::open(path.path(), stripe::Geometry::MINIATURE, "boot");
+    for is_due in [true, false, true] {
+        let (dir, _) = open()?;
+        // Another program takes each inode that is freed.
+        _ = (0..).try_for_each(|n| File::create(path.path().join(format!("other{n}"))).map(drop));
+        dir.set_scrub_due(is_due);
+        drop(dir);
+        ensure!(open()?.0.is_scrub_due() == is_due);
+    }
+    Ok(())
 }
 
 #[test]
