@@ -14,3 +14,5 @@ The same confusion excused too much: a node could drop the heir's pages unnotice
 
 **Tests.** `damage_to_the_copy_of_a_cancelled_move_is_not_taken_for_a_dropped_heir` also shows that the heir's pages are begun afterwards. It failed with the old oracle, as did `another_copy_of_a_lane_does_not_hide_that_the_needed_one_was_dropped`.
 `a_node_that_drops_its_only_copy_of_a_lane_that_it_must_keep_is_caught` passes with both.
+
+**Both oracles side by side.** They judged the same runs: every planted bug, and 600 seeds each with nodes that drop a lane at their start, in four ways. Both objected in 303 runs, the new one alone in 17, and the old one alone in none.
