@@ -10,6 +10,6 @@ If k places of a stripe may be there, it claims nothing, however few holders it 
 
 **Cost.** While the store is unreachable, `status` says `unknown` once k places of a stripe are like that, even if they have really failed. At 2+2 two deaths are enough. It lists no lost slots until the store is back.
 
-**What is left.** Such a controller cannot know of nodes that join on the other side, and may advise adding one.
+**What was left.** Such a controller cannot know of nodes that join on the other side, and advised adding one until [576](576-a-host-was-asked-for-that-had-been-added.md).
 
 **Tests.** `a_controller_with_no_store_reckons_with_holders_that_restart_on_the_other_side`, `a_controller_with_no_store_reckons_with_the_target_of_a_move`, `a_controller_with_no_store_calls_no_keys_refused_that_restarted_holders_may_serve`.

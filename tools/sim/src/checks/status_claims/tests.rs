@@ -287,3 +287,65 @@ fn a_controller_with_no_store_calls_no_keys_refused_that_restarted_holders_may_s
         assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
     }
 }
+
+/// Starts the only spare of a 2+2 stripe once one controller has lost the store, and returns that one's advice.
+/// If the spare `is_far`, it joins beyond a partition. Otherwise the store takes no change.
+fn advice_with_a_spare_unseen(ended: &[u8], is_far: bool) -> String {
+    let mut world = cluster(5, |it| it.controllers = 2);
+    let holders = Vec::from_iter((0..4).map(|place| world.holder(place)));
+    let mut nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let spare = nodes.find(|it| !holders.contains(it)).unwrap();
+    let advice = |world: &mut World| {
+        let status = world.status_at(0).unwrap();
+        format!("{} {}", status.summary, status.warnings.join(" ")).to_lowercase()
+    };
+    world.inject(Fault::End(spare, MachineState::Stopped));
+    world.wait(1000);
+    world.kill(ended);
+    world.wait(3000);
+    assert!(advice(&mut world).contains("add a "), "{}", advice(&mut world));
+    if is_far {
+        let far = vec![spare, ActorId::Controller(1), ActorId::Store];
+        let near = [holders, vec![ActorId::Controller(0)]].concat();
+        world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+        world.inject(Fault::Stall(far, near, millis(30_000)));
+    } else {
+        world.inject(Fault::FreezeStore(millis(30_000)));
+    }
+    world.inject(Fault::Start(spare));
+    world.wait(15_000);
+    advice(&mut world)
+}
+
+#[test]
+fn a_controller_with_no_store_asks_for_no_host_since_one_may_have_been_added() {
+    for (ended, is_far) in [(&[0][..], true), (&[0], false), (&[], true), (&[], false)] {
+        let advice = advice_with_a_spare_unseen(ended, is_far);
+        assert!(!advice.contains("add a "), "{ended:?}, {is_far}: {advice}");
+    }
+}
+
+/// The move ends just as the partition begins, and its target is the only node on the other side.
+#[test]
+fn a_controller_with_no_store_counts_on_no_holder_that_a_move_may_have_replaced() {
+    let mut world = cluster(11, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let former = world.holder(3);
+    let address = former.address(crate::actor::PortKind::Client);
+    world.inject(Fault::AdminRequest(controller::AdminRequest::Drain { address }));
+    while world.holder(3) == former {
+        world.run_until(world.network.now + Duration::from_micros(10)).unwrap();
+    }
+    let far = vec![world.holder(3), ActorId::Controller(1), ActorId::Store];
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let mut near = Vec::from_iter(nodes.filter(|it| !far.contains(it)));
+    near.push(ActorId::Controller(0));
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(30_000)));
+    world.inject(Fault::Stall(far, near, millis(30_000)));
+    world.wait(5000);
+    assert!(
+        world.processes.controllers[&0].controller.map().unwrap().stripes[0].incoming.is_some()
+    );
+    world.kill(&[3]);
+    world.wait(6000);
+    assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
+}
