@@ -39,6 +39,7 @@ and reports them even before it has joined. That costs a page in the directory, 
 
 **Still open.** A sighting stays true whatever becomes of the directory. That there is none does not: the file may be old, or a write of it may have failed, and a side that is wrongly called idle loses saved writes.
 So only a process that has run since the fork vouches that it never saw the dead. If they died unseen and the others have been restarted, the stripe still waits, and its operator can only give lanes up.
+It has not been tried to commit each sighting with the lane's own log before acting on it, so that only old lane files could lack one.
 
 **Tests.** `a_move_that_only_one_timeline_has_finished_costs_no_place`, `a_timeline_that_has_only_halted_costs_no_place_and_strands_no_node`, `a_fork_costs_no_place_though_the_holders_that_knew_which_side_ran_have_died`,
 `living_holders_tell_which_side_of_a_fork_the_dead_have_run_on`, `a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields`, `a_fork_that_nobody_can_decide_waits_for_the_absent_however_long`,

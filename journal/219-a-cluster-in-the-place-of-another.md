@@ -21,8 +21,13 @@ It now keeps its cluster's id and its members' peer addresses in `--members-file
 While k of them are neither closed nor taken by some other node that calls, it acts as if it had `--cluster`, and `status` says why. Fewer cannot hold a stripe, and a stray must not hold up a new cluster.
 The id alone would not do: whoever stops a trial cluster, removes its store and starts another would be refused.
 
-**Left.** The same two things happen if the file is lost with the store, or was never set beside etcd, since nothing then differs from a first start. They also happen if the members' ports are closed, because they are stopped or behind a firewall that rejects.
-That is just how an operator starts afresh, and no process is there to say that a state directory has lanes. `up` is spared, since it starts a node on each state directory that it finds.
+**Stopped members.** A closed port used to count as the end of a member, though its state directory may have lanes. Fresh nodes then formed a cluster, and the members could not join it when they were started.
+The file now says whether any member has a state directory. If so `--nodes` forms nothing, and it takes `init`. `up` removes the file if no map and no node's directory is left.
+And whatever has become of the recorded members, the map of another cluster is taken only with `--cluster`.
+
+**Left.** The same two things happen if the file is lost with the store, or was never set beside etcd, since nothing then differs from a first start. `--nodes` also forms one if members with no state directories are behind a firewall that rejects, which looks just like their end.
+A controller with `--nodes` must form a cluster at its first start, so only removing the flag would end that case.
+Taking no map at all without `--cluster` was tried. It ends the second case, but a controller that has lost the store and the file then never takes its own cluster back unaided, and so repairs nothing. Five tests of that recovery failed, and it was taken out.
 The members keep their keys, and `status` says how to go back to them. `known_bug_a_controller_that_may_form_unasked_does_so_beside_members_that_it_cannot_hear` and `known_bug_a_controller_that_names_no_cluster_takes_another_that_calls_first` show it.
 
 **Cost.** A file or a key in the store, and a file outside it, which must be removed if a new cluster is wanted while the old one's machines are off. One more step in the guide. With an empty store, no `--cluster` and most nodes gone for good, the operator must name the cluster.
@@ -31,4 +36,6 @@ The members keep their keys, and `status` says how to go back to them. `known_bu
 `no_cluster_forms_beside_a_node_that_has_lanes_and_has_lost_its_map`, `no_cluster_forms_on_request_after_a_node_has_shown_a_map`, `a_store_that_has_lost_only_its_map_waits_for_its_own_cluster`,
 `a_controller_that_runs_on_keeps_its_cluster_whoever_calls`, `a_controller_that_has_lost_its_whole_store_waits_for_the_members_that_it_recorded`, `recorded_members_that_have_ended_hold_up_no_new_cluster_on_their_ports_or_on_others`,
 `no_cluster_forms_beside_paused_members_though_the_whole_directory_is_lost`, `a_cluster_forms_afresh_once_the_recorded_members_have_ended`,
+`no_cluster_forms_unasked_in_the_place_of_stopped_members_that_have_state_directories`, `no_other_cluster_is_taken_in_the_place_of_recorded_members_that_are_stopped`,
+`stopped_members_get_their_cluster_back_though_the_store_is_lost_and_fresh_nodes_call`, `a_record_of_members_holds_up_no_new_cluster_once_their_directories_are_gone`,
 `a_cluster_forms_on_request_once_and_only_if_none_is_named`, and the guide's own test, which sees that nothing forms before `init`.

@@ -20,9 +20,11 @@ A count of commits in the file of checksums was rejected. It takes no memory, bu
 **Cost.** With a state directory, 4 bytes more for each page of 1,024, which is 0.4% of the lanes, or 0.006x at 6+2. The ledger counts it. `--memory` has the room: it sets 1/256 aside for checksums, and also counts their files.
 Each change stores its checksums twice, and there are a few more loads for each commit and each unverified read. A start copies the checksums.
 
-**What is left.** With `--no-verify-reads`, the checksum that changed last may be the same in the copy, if that write undid another. The old pages are then served as flipped bits are, until the file is next compared.
+**Third fix.** With `--no-verify-reads`, the checksum that changed last may be the same in the copy, if that write undid another. The old pages were then served as flipped bits are, until the file was next compared.
 A count in that file would find such a copy, but not one of the pages alone, or of some of them. An old page differs from the right one only in its own bytes, so no read can be sure without hashing them, which is what the flag turns off.
-`known_bug_reads_that_verify_nothing_can_show_old_pages_that_are_put_under_a_living_node` shows it.
+So a node with a state directory now ignores the flag, and says so in its log. That costs such a node [what verified reads cost](370-what-the-fixes-cost.md), and `server` usually has one.
+The choice is made where the flags are read. The simulator and the pinned counts can still combine the two, so the simulator's test of this gave way to one with real processes, which read the old value before the fix:
+`old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads`.
 
 Two more holes were closed later: a copy [in the middle of a read](505-a-page-that-changed-during-a-read.md), and a restart [during the hurried scrub](506-a-restart-ended-a-hurried-scrub.md).
 

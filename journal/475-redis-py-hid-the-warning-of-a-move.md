@@ -27,5 +27,9 @@ Only ioredis missed keys, a ninth of them after the join. It had shown the error
 **What is left.** If the master that dies is the last of the round, redis-py hides the broken connection, refreshes its map, and finds that every master has answered. No node is asked for keys again, so none can warn it.
 With `target_nodes=cluster.get_primaries()` it hides no error. A round that is held up for over 15 s by something other than a paused node is not shown one either.
 
+**An attempt that failed.** Its refresh is all that the nodes see. So each refused `CLUSTER SLOTS` to a connection of redis-py that had sent nothing else since a sweep, if that was before a move and under 15 s ago.
+A program with one thread then got `RedisClusterUnreachableError` instead of too few keys. But if a second thread read one key meanwhile, the refresh went through, and `keys` gave 802 of 1,000 with no error.
+And a node cannot tell that a round has ended: a client whose `keys` was complete before the death could not read the dead node's keys for 15.3 s, against 0.5 s. It was taken out.
+
 **Tests.** `redis_py_is_shown_a_recent_move_before_it_is_made_to_refresh_its_map` and `redis_py_misses_no_key_of_a_master_that_dies_during_its_round`.
 `known_bug_redis_py_misses_no_key_of_the_last_master_if_that_dies_during_its_round` shows what is left.

@@ -3,7 +3,8 @@
 //! If the store is emptied while the controller is down, the record says where to look for the cluster that
 //! it had. A member that is paused or cut off cannot call, but its port is not closed either (`journal/219`).
 //!
-//! The file has the cluster's id, its k, and then the peer address of each member, one to a line.
+//! The file has the cluster's id, its k, and then the peer address of each member, one to a line. If members
+//! have state directories, the k is followed by `state-dirs`.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -22,6 +23,8 @@ use tracing::{info, warn};
 
 /// How long a port has to refuse a connection, and the pause before all are tried again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+const KEEPS_LANES: &str = " state-dirs";
 
 pub struct MembersFile {
     /// The recorded members whose ports are not closed. Dropping this ends the search for them.
@@ -112,16 +115,21 @@ fn load(path: &Path) -> anyhow::Result<Option<FormerMembers>> {
     let text = fs::read_to_string(path)?;
     let mut lines = text.lines();
     let cluster = lines.next().and_then(|it| it.parse().ok()).context("it names no cluster")?;
-    let k = lines.next().and_then(|it| it.parse().ok()).context("it names no code")?;
-    Ok(Some(FormerMembers { cluster, k, addresses: lines.map(str::to_owned).collect() }))
+    let code = lines.next().unwrap_or_default();
+    let k = code.trim_end_matches(KEEPS_LANES).parse().context("it names no code")?;
+    let (keeps_lanes, addresses) =
+        (code.ends_with(KEEPS_LANES), lines.map(str::to_owned).collect());
+    Ok(Some(FormerMembers { cluster, k, keeps_lanes, addresses }))
 }
 
-fn save(path: &Path, FormerMembers { cluster, k, addresses }: &FormerMembers) -> io::Result<()> {
+fn save(path: &Path, members: &FormerMembers) -> io::Result<()> {
+    let FormerMembers { cluster, k, keeps_lanes, addresses } = members;
+    let suffix = if *keeps_lanes { KEEPS_LANES } else { "" };
     let addresses = String::from_iter(addresses.iter().flat_map(|it| [it, "\n"]));
     let draft = path.with_added_extension("draft");
     _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(format!("{cluster}\n{k}\n{addresses}").as_bytes())?;
+    file.write_all(format!("{cluster}\n{k}{suffix}\n{addresses}").as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)
 }

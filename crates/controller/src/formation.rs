@@ -5,6 +5,7 @@
 //! cluster's members: one stray node of an earlier cluster must not fill the store.
 //!
 //! A controller also records its members outside the store. While they may be running, it waits for them.
+//! Once they have stopped, their state directories may still have keys, so it waits for an operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,8 @@ pub struct FormerMembers {
     pub cluster: ClusterId,
     /// So many of them could hold a whole stripe.
     pub k: u8,
+    /// Whether any has a state directory, whose keys outlive its process.
+    pub keeps_lanes: bool,
     /// Their peer addresses.
     pub addresses: BTreeSet<String>,
 }
@@ -47,8 +50,9 @@ impl FormerMembers {
     /// What to record of `map`.
     pub fn of(map: &ClusterMap) -> Self {
         let members = map.members.values().filter(|it| it.state != MemberState::Dead);
+        let keeps_lanes = members.clone().any(|it| it.profile.keeps_lanes);
         let addresses = members.map(|it| it.profile.peer_address.clone()).collect();
-        Self { cluster: map.cluster, k: map.code.k, addresses }
+        Self { cluster: map.cluster, k: map.code.k, keeps_lanes, addresses }
     }
 }
 
@@ -69,7 +73,7 @@ impl Controller {
     /// The recorded members, if enough of them may be running to hold a stripe. A port that is open because
     /// some other node has taken it does not count.
     fn awaited_members(&self) -> Option<(ClusterId, Vec<&str>)> {
-        let FormerMembers { cluster, k, addresses } = self.former_members.as_ref()?;
+        let FormerMembers { cluster, k, addresses, .. } = self.former_members.as_ref()?;
         let heard = self.nodes.heard(self.now).map(|(_, record)| record);
         let others = heard.filter(|it| it.reported_map.is_none_or(|(its, _)| its != *cluster));
         let taken = BTreeSet::from_iter(others.map(|it| &it.profile.peer_address));
@@ -79,12 +83,20 @@ impl Controller {
     }
 
     /// A store that has lost only its map is as good as `--cluster`, and so are members that may be running.
+    /// Stopped members that have state directories cancel `--nodes`.
     pub(crate) fn formation(&self) -> Formation {
         let former = self.former_cluster.or_else(|| Some(self.awaited_members()?.0));
+        let keeps_lanes = self.former_members.as_ref().is_some_and(|it| it.keeps_lanes);
         match (self.formation, former) {
             (Formation::Unasked | Formation::OnRequest, Some(it)) => Formation::Formed(it),
+            (Formation::Unasked, None) if keeps_lanes => Formation::OnRequest,
             (formation, _) => formation,
         }
+    }
+
+    /// The cluster of the recorded members, unless that is `cluster`.
+    fn recorded_instead_of(&self, cluster: ClusterId) -> Option<ClusterId> {
+        self.former_members.as_ref().map(|it| it.cluster).filter(|it| *it != cluster)
     }
 
     /// Whether the node's map is worth asking for.
@@ -104,6 +116,7 @@ impl Controller {
             let is_largest = callers.values().all(|it| it.len() <= callers_of(map.cluster));
             match self.formation() {
                 Formation::Formed(cluster) => cluster == map.cluster,
+                _ if self.recorded_instead_of(map.cluster).is_some() => false,
                 _ => is_largest && 2 * present >= holders,
             }
         };
@@ -161,6 +174,18 @@ impl Controller {
             (Formation::Formed(cluster), ..) => {
                 format!(
                     "The store has no map. Waiting for a node of cluster {cluster} to show its own."
+                )
+            }
+            (_, Some((cluster, nodes)), _)
+                if let Some(recorded) = self.recorded_instead_of(*cluster) =>
+            {
+                format!(
+                    "The store has no map, and the --members-file names cluster {recorded}, but the \
+                     controller is called by {} of cluster {cluster}, such as {}. Check their \
+                     --controller. If theirs is the right one, start the controllers with `--cluster \
+                     {cluster}`.",
+                    pluralize(nodes.len(), "node"),
+                    nodes[0]
                 )
             }
             (_, Some((cluster, nodes)), _) => format!(

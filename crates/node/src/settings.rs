@@ -17,7 +17,8 @@ pub struct NodeSettings {
     pub seed: u64,
     /// Confirms each request with the other holders of its stripe, and so trusts no clock.
     pub confirm_reads: bool,
-    /// Checks the pages of reads against their checksums, as is always done for writes.
+    /// Checks the pages of reads against their checksums, as is always done for writes. Without it, old
+    /// pages that are copied into a state directory can be read, so the server then always sets it.
     pub verify_reads: bool,
     /// The most client connections.
     pub max_clients: usize,

@@ -267,8 +267,10 @@ fn cluster_with_old_files(place: u8, tampering: Tampering) -> (World, String) {
 }
 
 /// The last checksum that has changed is then the same in the copy.
-fn put_old_pages_back_after_a_write_that_undoes_another(adjust: fn(&mut Scenario)) {
-    let (mut world, key) = cluster_with_a_key(adjust);
+#[test]
+fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
+    let (mut world, key) =
+        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
     let (ActorId::Node(address), other) = (world.holder(0), format!("{{{key}}}other")) else {
         unreachable!()
     };
@@ -279,21 +281,6 @@ fn put_old_pages_back_after_a_write_that_undoes_another(adjust: fn(&mut Scenario
     ["b", "a"].into_iter().for_each(|it| set(&mut world, &other, &bytes(it)));
     put_back(&mut world, address, Tampering::OverwritePagesWithCopy);
     assert_never_old(&mut world, &key, "new");
-}
-
-#[test]
-fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
-    put_old_pages_back_after_a_write_that_undoes_another(|it| {
-        (it.keeps_lanes, it.verify_reads) = (true, true);
-    });
-}
-
-#[test]
-#[should_panic(expected = "a read gave the old value")]
-fn known_bug_reads_that_verify_nothing_can_show_old_pages_that_are_put_under_a_living_node() {
-    put_old_pages_back_after_a_write_that_undoes_another(|it| {
-        (it.keeps_lanes, it.verify_reads) = (true, false);
-    });
 }
 
 #[test]

@@ -70,7 +70,7 @@ pub struct UpArgs {
     /// Check the pages of every read against their checksums, as is the default
     #[arg(long)]
     verify_reads: bool,
-    /// Skip that check, so that reads are faster and may return a flipped bit
+    /// Skip that check, so that reads are faster and may return a flipped bit. It is ignored with --state-dir
     #[arg(long, conflicts_with = "verify_reads")]
     no_verify_reads: bool,
     /// Refuse EVAL, EVALSHA and SCRIPT LOAD

@@ -36,7 +36,9 @@ impl WorkDir {
                 logs.display()
             );
             fs::remove_dir_all(&map)?;
-            // Those members have ended, and any program may have their ports by now.
+        }
+        if !map.exists() && kept_node_count(state_dir.unwrap_or(&logs)) == 0 {
+            // Those members have ended and left no lanes, and any program may have their ports by now.
             _ = fs::remove_file(map.with_added_extension("members"));
         }
         Ok(Self { logs, map, temporary, _locks: locks })

@@ -257,6 +257,28 @@ fn a_cluster_forms_afresh_once_the_recorded_members_have_ended() -> Result<()> {
 }
 
 #[test]
+fn stopped_members_get_their_cluster_back_though_the_store_is_lost_and_fresh_nodes_call() {
+    let plan = ClusterPlan { nodes: 4, keeps_lanes: true, ..plan(StoreKind::File) };
+    with_cluster(plan, |cluster, _| {
+        let before = await_status(cluster, "the status", |_| true)?;
+        cluster.watch("the members to be recorded", testkit::TEST_TIMEOUT, |cluster| {
+            Ok(fs::metadata(cluster.dir().join("map.members"))?)
+        })?;
+        cluster.pause(ProcessId::Controller(0));
+        (0..4).for_each(|node| cluster.kill(ProcessId::Node(node)));
+        tamper(cluster, empty)?;
+        (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
+        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 4)?;
+        std::thread::sleep(4 * cluster::timeouts::BOOTSTRAP_DELAY);
+        (0..4).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
+        await_status(cluster, "the first cluster", |status| {
+            status.cluster == before.cluster && status.health == Health::Protected
+        })
+        .map(drop)
+    });
+}
+
+#[test]
 fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
     forgetful_store(on_etcd(2));
 }

@@ -12,6 +12,7 @@ use redis::cmd;
 use rustix::process::Signal;
 use status::ClusterStatus;
 use testkit::program::{CapturedRun, expect_failure, wait_to_print};
+use testkit::raw_client::RawClient;
 use testkit::spoil::{self, DirSnapshot};
 use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
@@ -565,5 +566,31 @@ fn a_lane_that_keeps_crashing_its_node_is_rebuilt_and_the_others_are_taken_back(
             ensure!(log.matches("keeps crashing this node").count() == 1, "{log}");
             Ok(())
         })
+    });
+}
+
+/// The pages come without their checksums, so only a read that verifies them can tell (journal/332).
+#[test]
+fn old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads() {
+    let node_flags = vec!["--no-verify-reads".into()];
+    with_cluster(ClusterPlan { node_flags, keeps_lanes: true, ..small_plan() }, |cluster, _| {
+        let mut client = RawClient::connect(cluster.address(0))?;
+        let key = client.own_key()?;
+        ensure!(client.call(&["SET", &key, "old"])? == "OK");
+        let mut copies = Vec::new();
+        for path in spoil::lane_files(&dir_of(cluster, 0), "pages")? {
+            copies.push((fs::read(&path)?, path));
+        }
+        ensure!(client.call(&["SET", &key, "new"])? == "OK");
+        for (bytes, path) in copies {
+            File::options().write(true).open(path)?.write_all_at(&bytes, 0)?;
+        }
+        let value = wait_for("an answer", TEST_TIMEOUT, || {
+            let reply = RawClient::connect(cluster.address(0))?.call(&["GET", &key])?;
+            ensure!(!reply.starts_with('-'), "{reply}");
+            Ok(reply)
+        })?;
+        ensure!(value == "new", "a read gave {value}");
+        Ok(())
     });
 }

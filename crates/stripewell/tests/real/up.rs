@@ -179,6 +179,21 @@ fn strangers_on_the_peer_ports_of_an_earlier_run_hold_up_no_new_one() -> Result<
 }
 
 #[test]
+fn a_record_of_members_holds_up_no_new_cluster_once_their_directories_are_gone() -> Result<()> {
+    let (ports, dir, state) = (ReservedPort::reserve_run(6)?, TempDir::new()?, tmpfs_dir()?);
+    let flags = format!("{SMALL} --state-dir {}", state.path().display());
+    let mut first = Up::start(&ports, dir.path(), &flags)?;
+    let record = state.path().join("map.members");
+    wait_for("the members to be recorded", TEST_TIMEOUT, || Ok(record.metadata()?))?;
+    first.run.process.signal(Signal::TERM);
+    first.run.finish()?;
+    for name in ["map", "node0", "node1", "node2"] {
+        std::fs::remove_dir_all(state.path().join(name))?;
+    }
+    Up::start(&ports, dir.path(), &flags).map(drop)
+}
+
+#[test]
 fn with_a_state_directory_the_same_command_brings_the_data_back() -> Result<()> {
     let (ports, dir, state) = (ReservedPort::reserve_run(6)?, TempDir::new()?, tmpfs_dir()?);
     let flags = format!("{SMALL} --state-dir {}", state.path().display());
