@@ -27,7 +27,7 @@ before it answered, and so while the connection was open. That node fails the sw
 
 - It comes 15 s after the move, from a slow round or with an old map. So does the first request of a client in a calm cluster, which must succeed. A longer period only moves the line.
 - It comes after a warned connection of the same description has closed, from a second client. So does the first client's next try, which must succeed.
-  Refusing both for the whole 15 s would close this case, and `redis-cli` could then neither flush nor scan for that long after each move. Clients with different names never share a warning.
+  Refusing both for the whole 15 s was tried, and closes this case. But a client that connects anew, such as `redis-cli`, can then neither flush nor scan for that long after each move, and two tests of that failed. It was taken out. Clients with different names never share a warning.
 
 **No rule is complete, even for `FLUSHALL`.** Take masters A and B, with a new connection for each request, and this history: B is flushed, A is flushed, a lane goes from B to A, and long afterwards B is flushed.
 It may be one whole round, and then a flush of B alone in a calm cluster: that must say OK, and leave A's keys. Or it may be a flush of B alone, and then a slow round: that must fail, or empty the lane.
