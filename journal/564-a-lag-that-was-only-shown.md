@@ -13,13 +13,15 @@
 | 26.22 s | The new owner reports again, and `status` shows 179 ms. |
 
 **Cause.** The controller keeps a lane's last report, here the former owner's, and adds its age beyond one second. The seed's clocks run about 8% fast, which makes up the rest.
-A node does not report early when it has copied a lane, so the figure grows for up to a second more. It errs on the safe side.
+A node did not report early when it had copied a lane, so the figure grew for up to a second more. It erred on the safe side.
 
 The backup itself kept up. In a replay that read every key from the store at each step, none lacked a write older than the limit, or from 25.39 s on, older than 250 ms.
 
-**Open.** A node could report as soon as a lane has been copied. That has not been tried.
+**Fix.** A node reports at the first tick at which a lane counts as copied, so within 100 ms.
+
+**Cost.** One more report for each tick in which that happens to some lane.
 
 The check is unchanged. It reads `status` from its second second on, and so expects a moved lane to be in the first report, which is more than [the promise](../docs/promises.md#7-a-backup-is-at-most-2-s-behind) says.
 But to wait for the copy would let a slow copy pass, and the figure was indeed too high when the lane was calm.
 
-**Test.** `known_bug_status_overstates_the_backups_lag_just_after_a_move` runs the seed, so a change to the simulator's timing can make it miss the bug.
+**Test.** `status_shows_a_lanes_lag_as_soon_as_its_new_owner_has_copied_it`, in which `status` showed 2,425 ms without the fix. The seed passes.

@@ -345,7 +345,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
 - [563 A dead holder came back on the other side](563-a-dead-holder-came-back-on-the-other-side.md). With no store, a status reckons with the dead, with layers and with moves.
-- [564 A lag that was only shown](564-a-lag-that-was-only-shown.md). After a move, the former owner's report ages until the new owner's next. Open.
+- [564 A lag that was only shown](564-a-lag-that-was-only-shown.md). After a move, the former owner's report aged until the new owner's next. A node now reports once it has copied a lane.
 - [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet waits for room.
 - [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.
 - [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.

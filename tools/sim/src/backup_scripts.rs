@@ -379,13 +379,30 @@ fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
     assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
 }
 
-/// The new owner reports just before it has copied the lane, so the former owner's report ages for
-/// another second (journal/564).
+/// The store is down while the former owners' reports age. It returns at several points of the second
+/// between the heirs' regular reports.
 #[test]
-#[should_panic(expected = "behind in a calm")]
-fn known_bug_status_overstates_the_backups_lag_just_after_a_move() {
-    if let Some(violation) = crate::run(8_109_594, None).violation {
-        panic!("{violation}");
+fn status_shows_a_lanes_lag_as_soon_as_its_new_owner_has_copied_it() {
+    for outage_ms in [3000, 3250, 3500, 3750] {
+        let mut world = backed_up_cluster(6);
+        world.backup_checked_at = TrueTime::MAX;
+        world.backup_store.down_until = world.network.now + millis(outage_ms);
+        world.kill(&[0, 1]);
+        world.wait(outage_ms);
+        assert!(world.backup_status().lag_ms > Some(1000));
+        let deadline = world.network.now + millis(5000);
+        let is_copied = |world: &mut World, place| {
+            let ActorId::Node(heir) = world.holder(place) else { unreachable!() };
+            let stats = world.processes.nodes.get_mut(&heir).unwrap().node.stats();
+            stats.backup.unwrap().lanes.iter().any(|it| it.lag_ms < 400)
+        };
+        while !(0..2).all(|place| is_copied(&mut world, place)) {
+            assert!(world.network.now < deadline, "a lane is never copied");
+            world.wait(5);
+        }
+        world.wait(150);
+        let lag_ms = world.backup_status().lag_ms.unwrap();
+        assert!(lag_ms < 550, "{lag_ms} ms are shown after an outage of {outage_ms} ms");
     }
 }
 
