@@ -46,7 +46,9 @@ impl Controller {
                 matches!(relation, Some(MapRelation::Ours(version)) if version >= stripe.epoch)
             };
             let holders = stripe.placed().filter(|(_, it)| it.whole && has_entered(it.node));
-            (holders.count() >= map.code.k.into()).then_some((id, stripe.epoch))
+            let places = BTreeSet::from_iter(holders.map(|(place, _)| place));
+            (places.len() >= map.code.k.into() && !map.may_fork(id, |it| places.contains(&it)))
+                .then_some((id, stripe.epoch))
         };
         let epochs = Vec::from_iter(stripes.iter().filter_map(confirmed_epoch));
         if !epochs.is_empty() {

@@ -135,8 +135,6 @@ pub enum AdminReply {
     },
     /// The drain has begun. It is over when the node [is drained](status::NodeStatus::is_drained).
     Draining {
-        /// The node at the requested address.
-        node: NodeId,
         /// How many lanes must be moved off the node.
         lanes: usize,
     },

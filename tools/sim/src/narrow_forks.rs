@@ -1,0 +1,275 @@
+//! A 2+2 stripe whose owners are cut off from its parities, while the store forgets what their side has done.
+
+use controller::{AdminReply, AdminRequest};
+
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::regressions::cluster;
+use crate::time::millis;
+use crate::world::World;
+
+const CONTROLLERS: [ActorId; 2] = [ActorId::Controller(0), ActorId::Controller(1)];
+
+fn key_of_first_lane(world: &World) -> String {
+    let map = world.map();
+    let is_first = |key: &String| map.lane_of(commands::slot_of(key.as_bytes())).place == 0;
+    (0..).map(|it| format!("key{it}")).find(is_first).unwrap()
+}
+
+fn spares(world: &World) -> Vec<ActorId> {
+    let holders = [0, 1, 2, 3].map(|place| world.holder(place));
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    nodes.filter(|it| !holders.contains(it)).collect()
+}
+
+fn drain(world: &mut World, nodes: &[ActorId]) {
+    for address in nodes.iter().map(|it| it.address(PortKind::Client)) {
+        world.repeat_admin_request(&AdminRequest::Drain { address }).unwrap();
+    }
+}
+
+fn is_all_settled(world: &World) -> bool {
+    let unsettled = &world.map().settings.unsettled;
+    unsettled.places.is_empty() && unsettled.voters.is_empty()
+}
+
+fn status_of(world: &mut World) -> status::ClusterStatus {
+    match world.repeat_admin_request(&AdminRequest::Status) {
+        Ok(AdminReply::Status(status)) => *status,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Puts a rejecting firewall between the owners, with the first controller and `near_spares`, and the others.
+/// After `alone_ms` the store is set back, and the second controller may `resume`. Each side is then sent a write.
+fn assert_one_side_serves(
+    mut world: World,
+    [near_spares, far_spares]: [&[ActorId]; 2],
+    alone_ms: u64,
+    resume: impl FnOnce(&mut World),
+) {
+    let (before, key, owner) = (world.map(), key_of_first_lane(&world), world.holder(0));
+    let near = [&[owner, world.holder(1), CONTROLLERS[0]], near_spares].concat();
+    let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], far_spares].concat();
+    let near_client = DirectClient::connect(&mut world, &key);
+    world.inject(Fault::Reject(near, far, millis(alone_ms + 8000)));
+    world.wait(alone_ms);
+    assert!(world.map().stripes[0].epoch > before.version(), "the owners' side has done nothing");
+
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    resume(&mut world);
+    world.wait(5000);
+    assert_ne!(world.holder(0), owner);
+    let far_client = DirectClient::connect(&mut world, &key);
+    assert_eq!(far_client.ask(&mut world, &["SET", &key, "far"]), "+OK\r\n");
+    assert_ne!(near_client.ask(&mut world, &["SET", &key, "near"]), "+OK\r\n", "both sides save");
+    world.wait(8000);
+    world.await_recovery().unwrap();
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["GET", &key]), "$3\r\nfar\r\n");
+    assert!(world.map().stripes.iter().all(|it| !it.halted && !it.is_repairing()));
+}
+
+fn two_controllers(nodes: usize) -> World {
+    let mut world = cluster(nodes, |it| (it.controllers, it.store_latency) = (2, millis(5)));
+    world.wait(2000);
+    world
+}
+
+/// In the longer wait, the owners' side also drops the other side's spares from its map.
+#[test]
+fn the_lesser_side_of_a_rejecting_firewall_saves_nothing_under_a_narrow_code() {
+    for alone_ms in [1000, 12_000] {
+        let mut world = two_controllers(9);
+        world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+        world.wait(2000);
+        let (spares, start) = (spares(&world), Fault::Start(CONTROLLERS[1]));
+        assert_one_side_serves(world, spares.split_at(2).into(), alone_ms, |it| it.inject(start));
+    }
+}
+
+/// The other side has five nodes of nine, and so its controller acts, though one of them is drained.
+#[test]
+fn a_drained_node_on_the_greater_side_counts_against_the_lesser() {
+    for alone_ms in [1000, 12_000] {
+        let mut world = two_controllers(9);
+        let spares = spares(&world);
+        drain(&mut world, &spares[4..]);
+        world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+        world.wait(2000);
+        let start = Fault::Start(CONTROLLERS[1]);
+        assert_one_side_serves(world, spares.split_at(2).into(), alone_ms, |it| it.inject(start));
+    }
+}
+
+/// The second controller reads the store only before and after, and so has no reason to doubt it.
+#[test]
+fn only_one_half_runs_a_narrow_code_though_no_controller_sees_the_store_go_back() {
+    let mut world = two_controllers(8);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    let spares = spares(&world);
+    assert_one_side_serves(world, spares.split_at(2).into(), 700, |_| {});
+}
+
+/// The same with a ninth node, which settles the owners' change, is restarted empty, and settles the others'.
+#[test]
+#[should_panic(expected = "both sides save")]
+fn known_bug_a_narrow_code_runs_on_both_sides_if_the_deciding_node_forgets_its_map_too() {
+    // It must be a spare that gets no lane.
+    (0..5).for_each(restart_the_deciding_spare);
+}
+
+fn restart_the_deciding_spare(index: usize) {
+    let mut world = two_controllers(9);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    let mut spares = spares(&world);
+    let decider = spares.remove(index);
+    let (near, far) = spares.split_at(2);
+    let far_side = [far, &[world.holder(2), world.holder(3)]].concat();
+    let near_side = [near, &[world.holder(0), world.holder(1)]].concat();
+    world.inject(Fault::Reject(vec![decider], far_side, millis(700)));
+    world.inject(Fault::Reject(vec![decider], vec![CONTROLLERS[1]], millis(700)));
+    assert_one_side_serves(world, [near, far], 700, |world| {
+        world.inject(Fault::End(decider, MachineState::Stopped));
+        world.inject(Fault::Reject(vec![decider], near_side, millis(8000)));
+        world.inject(Fault::Start(decider));
+    });
+}
+
+/// Kills both parities and so many spares, and returns those nodes.
+fn kill_parities_and_spares(world: &mut World, count: usize) -> Vec<ActorId> {
+    let dead = [&[world.holder(2), world.holder(3)], &spares(world)[..count]].concat();
+    dead.iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)));
+    dead
+}
+
+fn is_written(world: &mut World) -> bool {
+    let key = key_of_first_lane(world);
+    DirectClient::connect(world, &key).ask(world, &["SET", &key, "v"]) == "+OK\r\n"
+}
+
+#[test]
+fn half_of_the_nodes_take_a_narrow_stripe_over() {
+    let mut world = two_controllers(8);
+    kill_parities_and_spares(&mut world, 2);
+    world.wait(3500);
+    assert!(is_written(&mut world));
+}
+
+#[test]
+fn fewer_than_half_do_once_a_node_is_restarted_or_drained() {
+    for (is_drained, wait_ms) in [(false, 1000), (false, 12_000), (true, 1000), (true, 12_000)] {
+        let mut world = two_controllers(9);
+        let spare = *kill_parities_and_spares(&mut world, 3).last().unwrap();
+        let address = spare.address(PortKind::Client);
+        world.wait(wait_ms);
+        assert!(!is_written(&mut world));
+        let status = status_of(&mut world);
+        assert!(status.summary.contains(&address), "{}", status.summary);
+        assert_eq!(status.stranded_slots, world.map().slots);
+        if is_drained {
+            // An operator who got no answer repeats the request.
+            drain(&mut world, &[spare, spare]);
+        } else {
+            world.inject(Fault::Start(spare));
+        }
+        world.wait(3500);
+        assert!(is_written(&mut world), "{is_drained} {wait_ms}");
+    }
+}
+
+/// The map still lists those that lost their power less than 30 s ago.
+#[test]
+fn nodes_that_have_been_replaced_have_no_vote_on_later_failures() {
+    let mut world = two_controllers(10);
+    for _ in 0..3 {
+        for parity in [world.holder(2), world.holder(3)] {
+            world.inject(Fault::End(parity, MachineState::PoweredOff));
+        }
+        world.wait(3000);
+        assert!(is_written(&mut world));
+    }
+}
+
+/// Two owners and two parities are on opposite sides in some stripes, and one side has three holders in others.
+#[test]
+fn every_narrow_stripe_is_merged_once_an_uneven_partition_heals() {
+    let mut world = cluster(9, |it| (it.controllers, it.layout.stripes) = (2, 36));
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(2000);
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let (near, far) =
+        ([&nodes[..4], &CONTROLLERS[..1]].concat(), [&nodes[4..], &CONTROLLERS[1..]].concat());
+    let before = world.map();
+    world.inject(Fault::Reject(near, far, millis(6000)));
+    world.wait(2000);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(20_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
+#[test]
+fn most_nodes_may_be_stopped_once_they_are_drained() {
+    let mut world = two_controllers(13);
+    let spares = spares(&world);
+    drain(&mut world, &spares[2..]);
+    spares[2..].iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)));
+    world.wait(500);
+    world.kill(&[2, 3]);
+    world.wait(1000);
+    assert!(is_written(&mut world));
+    world.wait(10_000);
+    assert!(is_all_settled(&world));
+}
+
+#[test]
+fn status_warns_while_the_votes_of_departed_nodes_could_stop_a_stripe() {
+    let mut world = two_controllers(9);
+    let spares = spares(&world);
+    spares.iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)));
+    world.wait(12_000);
+    let address = spares[0].address(PortKind::Client);
+    let is_warned = |it: &mut World| status_of(it).warnings.iter().any(|it| it.contains(&address));
+    assert!(is_written(&mut world) && is_warned(&mut world));
+    drain(&mut world, &spares[4..]);
+    world.wait(4000);
+    assert!(!is_warned(&mut world));
+    assert!(is_all_settled(&world));
+}
+
+/// Each old address falls silent, and gives no sign that its node has stopped.
+#[test]
+fn nodes_that_take_their_lanes_to_new_addresses_leave_no_vote_behind() {
+    let mut world = cluster(5, |it| (it.keeps_lanes, it.layout.late_hosts) = (true, 5));
+    world.wait(2000);
+    for (old, new) in (0..5).map(|it| (NodeAddress(it), NodeAddress(it + 5))) {
+        let node = ActorId::Node(old);
+        let others = Vec::from_iter((0..10).map(NodeAddress).map(ActorId::Node));
+        let others = [&others[..], &CONTROLLERS].concat();
+        world.inject(Fault::Stall(vec![node], others.clone(), millis(60_000)));
+        world.inject(Fault::Stall(others, vec![node], millis(60_000)));
+        world.inject(Fault::End(node, MachineState::Stopped));
+        world.processes.state_dirs.hand_over(old, new);
+        world.inject(Fault::Start(ActorId::Node(new)));
+        world.wait(2000);
+    }
+    world.wait(3000);
+    assert!(is_all_settled(&world));
+}
+
+#[test]
+fn a_map_that_lists_no_real_place_as_unsettled_is_refused() {
+    let mut map = cluster::ClusterMap::clone(&two_controllers(4).map());
+    let (lane, version) =
+        (cluster::LaneId { stripe: cluster::StripeId(1), place: 0 }, map.version());
+    map.settings.unsettled.places.insert(lane, version);
+    assert!(map.validate().is_err());
+}
