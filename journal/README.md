@@ -356,3 +356,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [575 No inode for the last file](575-no-inode-for-the-last-file.md). A new node waits for that one too.
 - [576 A host was asked for that had been added](576-a-host-was-asked-for-that-had-been-added.md). With no store, a status says nothing of spare hosts.
 - [577 A move ended on the other side](577-a-move-ended-on-the-other-side.md). With no store, a status claims nothing while it misses the target of a move.
+- [580 Room was still given twice](580-two-stand-ins-in-one-room.md). The controller keeps room for every stand-in that a node may choose.
+- [581 The scrub kept the borrowed room](581-the-scrub-kept-the-borrowed-room.md). Only reads prolong what a cache borrows.
+- [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.

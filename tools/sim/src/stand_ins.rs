@@ -13,6 +13,8 @@ use crate::time::millis;
 use crate::world::World;
 
 const KEYS: usize = 200;
+/// What the caches of a simulated node may take without borrowing.
+const CACHE_BYTES: u64 = 8 << 10;
 
 fn key(index: usize) -> String {
     format!("{{a}}{index}")
@@ -90,14 +92,34 @@ fn reads_at_once(world: &mut World, count: usize) -> bool {
     (0..3).any(|_| client.ask_briefly(world, &mget, millis(2000)).contains(&value(count - 1)))
 }
 
+fn cached_bytes(world: &World) -> u64 {
+    world.processes.nodes.values().flat_map(|it| it.node.lanes()).map(|it| it.cache_bytes).sum()
+}
+
+/// The slow scrub fills the cache too, and may bring some of the keys back before the second read does.
 #[test]
 fn a_read_that_is_larger_than_a_stand_ins_cache_borrows_its_nodes_room() {
     let (mut world, _) = cluster_without_room();
     assert!(reads_at_once(&mut world, 16), "the read has not finished");
-    world.wait(3000);
     let before = decoded_bytes(&mut world);
+    world.wait(3000);
+    assert!(cached_bytes(&world) <= CACHE_BYTES, "the room was not given back");
     assert!(reads_at_once(&mut world, 16), "the read has not finished");
-    assert!(decoded_bytes(&mut world) - before > 16_000, "the room was not given back");
+    assert!(decoded_bytes(&mut world) - before > 16_000, "the pages were kept");
+}
+
+/// The slow scrub never ends, so room that it kept would never be given back (journal/581).
+#[test]
+fn the_slow_scrub_keeps_none_of_the_room_that_a_read_has_borrowed() {
+    let (mut world, _) = cluster_without_room();
+    assert!(reads_at_once(&mut world, 16), "the read has not finished");
+    world.wait(500);
+    let before = decoded_bytes(&mut world);
+    for _ in 0..400 {
+        assert!(cached_bytes(&world) <= CACHE_BYTES, "the room was not given back");
+        world.wait(100);
+    }
+    assert!(decoded_bytes(&mut world) - before > CACHE_BYTES, "no scrub has filled the cache");
 }
 
 /// Its first pages are dropped before its last have come (journal/246).
@@ -121,36 +143,55 @@ fn fill_up(world: &mut World) {
     }
 }
 
-/// A third and a fourth death leave too little room for heirs. Whenever the nodes' statistics fall in the
-/// takeover, neither they nor the controller may give that room to a stand-in as well (journal/519).
+/// A third and a fourth death leave too little room for heirs. No node may end with more lanes than it has room for.
+fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) {
+    const MEMORY_BYTES: u64 = 192 << 10;
+    let mut world = cluster(9, |it| {
+        (it.memory_bytes, it.layout.stripes, it.keys) = (Some(MEMORY_BYTES), 54, 1);
+        (it.network.latency, it.network.buffer_bytes) = (millis(latency_ms), 1 << 20);
+        it.compression = CompressionMode::None;
+    });
+    world.set_load_level(LoadLevel::Idle);
+    fill_up(&mut world);
+    for victims in [[0, 1], [2, 3]] {
+        world.wait(delay_ms);
+        for victim in victims.map(|it| ActorId::Node(NodeAddress(it))) {
+            world.inject(Fault::End(victim, MachineState::Stopped));
+        }
+        world.wait(6000);
+    }
+    let map = world.map();
+    let mut holders = map.stripes.iter().flat_map(|it| it.places.iter().flatten());
+    assert!(holders.any(|it| it.stand_in && !it.whole), "every lane has found room");
+    for process in world.processes.nodes.values_mut() {
+        let lanes = process.node.stats().lane_bytes;
+        let bytes: u64 = lanes.iter().map(|&(_, bytes)| u64::from(bytes)).sum();
+        assert!(
+            bytes <= MEMORY_BYTES,
+            "a node has {bytes} B of lanes, at {latency_ms} and {delay_ms} ms"
+        );
+    }
+}
+
+/// Whenever the nodes' statistics fall in the takeover, neither they nor the controller may give an heir's room
+/// to a stand-in as well (journal/519).
 #[test]
 fn room_that_is_owed_to_an_heir_is_given_to_no_stand_in() {
-    const MEMORY_BYTES: u64 = 192 << 10;
     for (latency_ms, delay_ms) in (0..500).step_by(50).flat_map(|it| [(20, it), (40, it)]) {
-        let mut world = cluster(9, |it| {
-            (it.memory_bytes, it.layout.stripes, it.keys) = (Some(MEMORY_BYTES), 54, 1);
-            (it.network.latency, it.network.buffer_bytes) = (millis(latency_ms), 1 << 20);
-            it.compression = CompressionMode::None;
-        });
-        world.set_load_level(LoadLevel::Idle);
-        fill_up(&mut world);
-        for victims in [[0, 1], [2, 3]] {
-            world.wait(delay_ms);
-            for victim in victims.map(|it| ActorId::Node(NodeAddress(it))) {
-                world.inject(Fault::End(victim, MachineState::Stopped));
-            }
-            world.wait(6000);
-        }
-        let map = world.map();
-        let mut holders = map.stripes.iter().flat_map(|it| it.places.iter().flatten());
-        assert!(holders.any(|it| it.stand_in && !it.whole), "every lane has found room");
-        for process in world.processes.nodes.values_mut() {
-            let lanes = process.node.stats().lane_bytes;
-            let bytes: u64 = lanes.iter().map(|&(_, bytes)| u64::from(bytes)).sum();
-            assert!(
-                bytes <= MEMORY_BYTES,
-                "a node has {bytes} B of lanes, at {latency_ms} and {delay_ms} ms"
-            );
-        }
+        check_room_after_four_deaths(latency_ms, delay_ms);
+    }
+}
+
+/// At these times, the node and the controller each find a different stand-in that fits (journal/580).
+#[test]
+fn a_node_and_the_controller_give_no_room_to_two_stand_ins() {
+    check_room_after_four_deaths(2, 700);
+}
+
+/// At these times, a move ends just as the deaths hold up its takeover (journal/582).
+#[test]
+fn a_moved_lane_takes_its_room_before_its_takeover_ends() {
+    for delay_ms in [175, 250, 750, 875] {
+        check_room_after_four_deaths(30, delay_ms);
     }
 }

@@ -4,7 +4,8 @@
 //! each begins as a cache of the pages that clients ask for, and is rebuilt only once the whole lane fits
 //! (`journal/246`).
 //!
-//! A read needs all its pages at once. So while the caches grow they may also take the room that the node has.
+//! A read needs all its pages at once. So while reads fill the caches, they may also take the room that the node has.
+//! Scrubs fill them too, but never end, and so must not prolong that (`journal/581`).
 
 use std::cmp::Reverse;
 
@@ -12,15 +13,15 @@ use cluster::LaneId;
 
 use super::table::LaneTable;
 
-/// The caches give the node's room back once they have not grown for this long. That is longer than a request is held.
+/// The caches give the node's room back once no read has added to them for this long. That is longer than a request is held.
 const IDLE_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub struct StandInCaches {
     /// The lanes that were caches at the last tick.
     lanes: Vec<LaneId>,
-    /// What they took at the last trim, and for how many ticks that has not changed.
-    bytes: u64,
+    /// How many pages they had for reads at the last trim, and for how many ticks that has not grown.
+    read_pages: u64,
     idle_ticks: u32,
 }
 
@@ -55,7 +56,8 @@ impl StandInCaches {
         let cached =
             |table: &LaneTable, id| table.data(id).map_or(0, |it| it.owner.on_demand_bytes());
         let mut bytes: u64 = self.lanes.iter().map(|&id| cached(table, id)).sum();
-        if std::mem::replace(&mut self.bytes, bytes) != bytes {
+        let read_pages = self.count_read_pages(table);
+        if std::mem::replace(&mut self.read_pages, read_pages) < read_pages {
             self.idle_ticks = 0;
         }
         let Some(excess_bytes @ 1..) = bytes.checked_sub(table.limits.stand_in_cache_bytes) else {
@@ -78,13 +80,19 @@ impl StandInCaches {
                 bytes += data.owner.on_demand_bytes();
             }
         }
+        self.read_pages = self.count_read_pages(table);
+    }
+
+    fn count_read_pages(&self, table: &LaneTable) -> u64 {
+        let caches = self.lanes.iter().filter_map(|&id| table.data(id));
+        caches.map(|it| it.owner.on_demand_read_pages()).sum()
     }
 }
 
 /// The room that the controllers have given to heirs which do not know their lengths yet. Each is taken to
-/// be as long as the node's other lanes are on average.
+/// be as long as a lane may grow, or as the node's longest if that is more or there is no such limit.
 fn owed_bytes(table: &LaneTable) -> u64 {
     let awaiting = table.held.values().filter(|lane| lane.awaits_its_length()).count() as u64;
-    let lengths = || table.held.values().map(|lane| lane.reserved_bytes()).filter(|&it| it > 0);
-    awaiting * (lengths().sum::<u64>() / lengths().count().max(1) as u64)
+    let lengths = table.held.values().map(|lane| lane.reserved_bytes());
+    awaiting * lengths.chain(table.resources.reservations.lane_limit_bytes()).max().unwrap_or(0)
 }

@@ -6,7 +6,7 @@
 
 use probes::{RarePath, reach};
 
-use super::{Owner, TxnError};
+use super::{Owner, OwnerPhase, TxnError};
 use crate::message::ToFollower;
 use crate::region::Need;
 use crate::{HolderId, LaneIo, LaneMessage};
@@ -37,7 +37,17 @@ impl SpaceCredit {
 impl Owner {
     /// The lane length that this node has reserved memory for.
     pub fn reserved_bytes(&self) -> u32 {
-        self.reserved_bytes.max(self.length)
+        self.reserved_bytes.max(self.held_length())
+    }
+
+    /// The length of the lane that is here. One that was moved or has returned has its pages before its
+    /// takeover ends, and may have no [`Self::length`] until then (journal/582).
+    pub fn held_length(&self) -> u32 {
+        match &self.phase {
+            OwnerPhase::Serving => self.length,
+            OwnerPhase::AwaitingHandover(copy) => copy.length(),
+            _ => self.length.max(self.log.stream(self.place).length),
+        }
     }
 
     /// Checks that the lane may grow to `length`, and claims more once half of its headroom is

@@ -13,11 +13,16 @@ const PAGES_PER_CHUNK: u32 = 4;
 #[derive(Default)]
 pub struct OnDemandPages {
     chunks: PageSet,
+    /// The pages that scrubs have asked for.
+    scrubbed: PageSet,
+    /// How many others have come.
+    read_pages: u64,
 }
 
 impl OnDemandPages {
     pub fn record_installed(&mut self, page: u32) {
         self.chunks.insert(page / PAGES_PER_CHUNK);
+        self.read_pages += u64::from(!self.scrubbed.contains(page));
     }
 }
 
@@ -43,6 +48,11 @@ impl Owner {
     pub fn on_demand_bytes(&self) -> u64 {
         let chunks = self.on_demand.as_ref().map_or(0, |pages| pages.chunks.count());
         self.pages.geometry().bytes_of(chunks * PAGES_PER_CHUNK)
+    }
+
+    /// How many of the cached pages were decoded for reads, rather than for scrubs.
+    pub fn on_demand_read_pages(&self) -> u64 {
+        self.on_demand.as_ref().map_or(0, |pages| pages.read_pages)
     }
 
     /// Makes every page absent again, as after the takeover. Nothing is dropped while a write could yet be
@@ -72,6 +82,8 @@ impl Owner {
         }
         if !request.is_fetched && self.may_drop_pages() {
             request.is_fetched = true;
+            let cache = self.on_demand.as_mut().expect("it has just been checked");
+            request.span.pages().for_each(|page| cache.scrubbed.insert(page));
             self.request_pages(request.span.pages(), io);
         }
         request.is_fetched && self.fetches.is_awaited(request.span) && !self.is_undecodable()

@@ -1,0 +1,17 @@
+# 580 Room was still given twice
+
+**How it showed.** One more version of the map shifted the simulator's timing, and the test of [519](519-room-was-given-twice.md) found a node with more lanes than its memory.
+The bug was older: of 160 other latencies and delays, 3 passed the bound before that change and 5 after it, by up to 2%. There were two causes here, and a third in [582](582-a-moved-lane-took-no-room.md).
+
+**Cause.** A node decides which of its stand-ins to rebuild, as each learns its length. The controller made the same choice from the node's last report, and promoted those that it found room for.
+When they chose differently, both choices were rebuilt.
+
+And a new parity learns the lengths of its data lanes one by one. It counted as knowing its own after the first, so the rest of its room could go to a stand-in.
+
+**Fix.** The controller sets room aside for all of a node's stand-ins that are not yet reported, and promotes none of them unless all fit. A parity awaits its length until every stream has begun.
+A node also reckons a lane that awaits its length at the most that a lane may grow to. It used to take the mean, which is too little for half of them. No run showed that, so it has no test.
+
+**Cost.** A node whose caches do not all fit gets no heir that has data, and a stand-in that does fit is promoted only after the node's next report.
+On a nearly full node, stand-ins stay caches for as long as an heir awaits its length.
+
+**Tests.** `a_node_and_the_controller_give_no_room_to_two_stand_ins`, and `room_that_is_owed_to_an_heir_is_given_to_no_stand_in` for the parity.
