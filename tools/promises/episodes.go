@@ -23,6 +23,7 @@ var (
 	inRacks     = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
 	twoPods     = []string{"4+2/36", "4+2/36r6"}
 	narrowCodes = []string{"2+2/4", "2+1/3", "3+2/5", "2+2/4x2", "3+1/4", "3+3/6"}
+	narrowSpare = []string{"2+2/9", "2+2/9", "2+2/7", "2+2/10", "2+2/9x2", "2+1/7", "3+2/11"}
 	anyLayout   = []string{"6+2/10", "4+2/6", "6+2/10x2", "6+2/8", "4+2/8", "4+2/6x3", "6+2/9", "4+2/8x2", "6+2/8x2"}
 )
 
@@ -52,6 +53,11 @@ var episodes = []episode{
 	{"empty-backup", "one host's backup directory is swapped for an empty one", anyLayout, swapBackup(false)},
 	{"copied-backup", "one host's backup directory is swapped for a copy of itself", anyLayout, swapBackup(true)},
 	{"narrow", "a narrow code with no spare host: any number of hosts are away, and up to m die", narrowCodes, (*run).narrow},
+	{"uneven-reject", "a narrow code: the lesser side of a rejecting firewall acts, etcd is set back, and the greater side acts", narrowSpare, uneven(true)},
+	{"uneven-drop", "the same, but the packets between the sides are dropped", narrowSpare, uneven(false)},
+	{"dwindle", "a narrow code: m holders die again and again, until no host is spare and then once more", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).dwindle},
+	{"dwindle-fast", "the same with power cuts, each as soon as the cluster is protected, until no host is spare", []string{"2+2/10", "2+2/12", "2+1/7"}, (*run).dwindleFast},
+	{"most-down", "a narrow code: more than half of the hosts are killed, and all but up to m are restarted", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).mostDown},
 	{"loss-pause", "as beyond, but a sound host is paused while the loss is accepted or restored", anyLayout, (*run).beyond},
 	{"set-back", "etcd is set back or emptied while the network is split and hosts fail", append(slices.Clone(anyLayout), "2+2/6"), (*run).setBack},
 	{"fork", "etcd is set back to before some lanes moved, while the hosts are split in halves and m die", []string{"4+2/8", "6+2/10"}, (*run).fork},
