@@ -3,21 +3,36 @@
 **How it showed.** In seed 2104607 a 2+2 stripe gave stale reads. A parity's move ended just after a partition began, and only the owners and the copy learnt of it. The store was then set back.
 The other side was a majority, cancelled the move, and replaced both owners from the two old parities.
 
-**Cause.** Any k revocations confirmed the epoch of the switch. The owners and the copy were a quorum for a lease, and left k whole holders to the fork, since the holder that a lane leaves is alive.
-A majority does not guard against this: a switch can be written before the controller notices that it has lost one.
+It needs no such race if a firewall rejects. The lesser side then takes the others for dead and replaces them, and **both sides save writes**. Real processes lost thousands so.
 
-**Fix.** The epoch after a switch is confirmed only once fewer than k of the last one's whole holders are unseen, the old holder included. With k at least m+2 that was always so.
+**Cause.** Any k revocations confirmed an epoch. With k under m+2 that can leave k whole holders to a fork, since a holder that is replaced may be alive.
 
-**Cost.** With a narrower code the owners wait for m+1 of the other holders. If one fails at that very moment, the stripe may serve nothing until the map has replaced it.
-That takes k-1 failures, and breaks [a promise](../docs/promises.md#3-the-keys-of-a-failed-node-stay-readable) for as long as no controller can act: the owner reaches m other holders, and still answers no read.
-It cannot tell those failures from the partition above, and a stale read is worse. The word of the old holder would do in place of another's, but the protocol has no message for that, and it would not help once that node has gone.
+No rule among a stripe's holders can do better. The owners cannot tell the partition from the deaths of both parities, which they must outlive. To keep waiting for a replaced holder was tried, and left the stripe unrepaired for good.
 
-**What is left.** Once another holder has been replaced, any k must do again, or m failures would stop the stripe. So [the promise](../docs/promises.md#2-each-key-is-linearizable) keeps its condition on the code.
-A script shows the stale read at 2+2: the controller replaces the second parity just after the move, neither old parity hears of either change, and the store then forgets both.
+**Fix.** The other nodes decide, as [the design](../docs/design.md#narrow-codes) tells. That replaces an earlier rule for the end of a move. A first version was broken four times:
 
-To keep waiting for the replaced holder was tried. It ends that stale read, but one death at the end of a move then leaves the stripe unrepaired for good.
-No rule among a stripe's holders can do better. The owners cannot tell the partition from the deaths of both old parities, which they must outlive, and those parities cannot tell it from the deaths of both owners.
-What might work is to confirm an epoch only once a majority of all members has its map, so that any later majority knows of it. That needs new messages and a rule for changes of membership, and would make every failover of a narrow code wait for that majority. It has not been tried.
+|how|now|
+|---|---|
+|Two halves both ran, if the second controller had not seen the store go back.|A tie takes 2.5 s, and a controller that has heard a majority.|
+|A drained node gave one side a majority, while the other counted a tie.|A drained node only breaks a tie.|
+|Ten hosts lost two at a time, and the repaired ones still counted against the last four.|An absent node has a vote only while a stripe counts on it.|
+|The two sides were never merged.|[588](588-a-narrow-fork-that-was-never-merged.md)|
 
-**Tests.** `a_move_that_the_store_forgets_gives_a_narrow_code_no_stale_read`. Of the cost: `known_bug_a_narrow_code_needs_a_controller_after_a_death_at_the_end_of_a_move`, `a_wide_code_is_read_with_no_controller_after_m_deaths_at_the_end_of_a_move`.
-Of what is left: `known_bug_a_narrow_code_gives_a_stale_read_if_the_store_forgets_a_move_and_a_replacement`.
+**Cost.** None with k at least m+2, but for a few bytes in the map. Otherwise:
+
+- Each change of a holder takes one more version of the map.
+- A stripe that has lost k holders waits for the next heartbeats and that version, or 2.5 s if exactly half of the nodes are left.
+- With fewer left, it waits until enough are restarted or drained. It used to go on. So it does with half, if the controller has been restarted since. At 2+3 on five hosts, m failures are enough for that.
+- If k-1 holders fail just as a move ends, or the controllers fail just after replacing k, the stripe serves nothing while no controller can act.
+
+The search that must miss the rule `layers-own-hosts` did so only if the controller planned within 3 ms of two deaths, and the further version moved that moment. It is still played. A search with the deaths at the end of each epoch was added, and misses the rule.
+
+**What is left.** A node that is restarted takes the vote of the last at its address, though that one may have voted on the other side. Both sides then run, if the second controller has also missed the store going back.
+
+To count such a node against every change was tried, and ends that. But a cluster whose nodes keep crashing is then never repaired, as in seeds 9200812 and 9201172, two of about a thousand.
+A node with no state directory cannot remember its vote. To let every vote take 2.5 s would do too, and would keep keys out that long after any k failures, against [a promise](../docs/promises.md#3-the-keys-of-a-failed-node-stay-readable).
+
+**Tests.** `a_move_that_the_store_forgets_gives_a_narrow_code_no_stale_read`, `a_narrow_code_gives_no_stale_read_if_the_store_forgets_a_move_and_a_replacement`, `the_lesser_side_of_a_rejecting_firewall_saves_nothing_under_a_narrow_code`,
+`only_one_half_runs_a_narrow_code_though_no_controller_sees_the_store_go_back`, `a_drained_node_on_the_greater_side_counts_against_the_lesser`, `nodes_that_have_been_replaced_have_no_vote_on_later_failures`.
+Of the cost: `known_bug_a_narrow_code_needs_a_controller_after_a_death_at_the_end_of_a_move`, `known_bug_a_narrow_stripe_waits_if_more_than_half_of_the_nodes_die_at_once`.
+Of what is left: `known_bug_a_narrow_code_runs_on_both_sides_if_the_deciding_node_forgets_its_map_too`.

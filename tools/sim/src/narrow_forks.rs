@@ -160,6 +160,16 @@ fn half_of_the_nodes_take_a_narrow_stripe_over() {
 }
 
 #[test]
+#[should_panic(expected = "the stripe waits")]
+fn known_bug_a_narrow_stripe_waits_if_more_than_half_of_the_nodes_die_at_once() {
+    let mut world = two_controllers(9);
+    assert!(is_written(&mut world));
+    kill_parities_and_spares(&mut world, 3);
+    world.wait(20_000);
+    assert!(is_written(&mut world), "the stripe waits");
+}
+
+#[test]
 fn fewer_than_half_do_once_a_node_is_restarted_or_drained() {
     for (is_drained, wait_ms) in [(false, 1000), (false, 12_000), (true, 1000), (true, 12_000)] {
         let mut world = two_controllers(9);
