@@ -23,8 +23,8 @@ Each change stores its checksums twice, and there are a few more loads for each 
 **Third fix.** With `--no-verify-reads`, the checksum that changed last may be the same in the copy, if that write undid another. The old pages were then served as flipped bits are, until the file was next compared.
 A count in that file would find such a copy, but not one of the pages alone, or of some of them. An old page differs from the right one only in its own bytes, so no read can be sure without hashing them, which is what the flag turns off.
 So a node with a state directory now ignores the flag, and says so in its log. That costs such a node [what verified reads cost](370-what-the-fixes-cost.md), and `server` usually has one.
-The choice is made where the flags are read. The simulator and the pinned counts can still combine the two, so the simulator's test of this gave way to one with real processes, which read the old value before the fix:
-`old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads`.
+The choice is made where the flags are read. The simulator and the pinned counts can still combine the two, so the simulator's test of this gave way to two with real processes, which read the old value before the fix:
+`old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads` and `old_pages_and_checksums_give_no_old_value_even_with_no_verify_reads`.
 
 Two more holes were closed later: a copy [in the middle of a read](505-a-page-that-changed-during-a-read.md), and a restart [during the hurried scrub](506-a-restart-ended-a-hurried-scrub.md).
 

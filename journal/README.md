@@ -353,10 +353,11 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
 - [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.
 - [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stayed closed. The restore is now refused.
-- [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stays closed until it is cancelled. Open.
 - [575 No inode for the last file](575-no-inode-for-the-last-file.md). A new node waits for that one too.
 - [576 A host was asked for that had been added](576-a-host-was-asked-for-that-had-been-added.md). With no store, a status says nothing of spare hosts.
 - [577 A move ended on the other side](577-a-move-ended-on-the-other-side.md). With no store, a status claims nothing while it misses the target of a move.
 - [580 Room was still given twice](580-two-stand-ins-in-one-room.md). The controller keeps room for every stand-in that a node may choose.
 - [581 The scrub kept the borrowed room](581-the-scrub-kept-the-borrowed-room.md). Only reads prolong what a cache borrows.
 - [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
+- [584 A second merge ended a cancel](584-a-second-merge-ended-a-cancel.md). The cancelling job begins at the merge.
+- [585 A second run forgot the check](585-a-second-run-forgot-the-check.md). It is cancelled as the first would be.

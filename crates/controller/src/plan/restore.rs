@@ -31,6 +31,8 @@ pub(crate) fn begin_loading(
         job.inherited =
             inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect();
         job.closed = job.closed.union(&former.closed);
+        job.checked =
+            former.checked.filter(|_| scope == RestoreScope::Unfinished && job.source.is_some());
         if scope == RestoreScope::GivenUp {
             job.closed = job.closed.union(&former.given_up);
         }
@@ -115,12 +117,16 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
 
 /// The restore of a map that merges two timelines. A lane that either has opened is not loaded again,
 /// since clients may have written to it.
-pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<RestoreJob> {
+pub(crate) fn merge_restores(
+    ours: &ClusterMap,
+    theirs: &ClusterMap,
+    version: MapVersion,
+) -> Option<RestoreJob> {
     for (own, other) in [(ours, theirs), (theirs, ours)] {
-        if let Some(cancelled) = cancel_if_given_up_in_check(own, other) {
+        if let Some(cancelled) = cancel_if_given_up_in_check(own, other, version) {
             let mut own = own.clone();
             own.settings.restore = Some(cancelled);
-            return merge_restores(other, &own);
+            return merge_restores(other, &own, version);
         }
     }
     match (&ours.settings.restore, &theirs.settings.restore) {
@@ -160,13 +166,21 @@ pub(crate) fn merge_restores(ours: &ClusterMap, theirs: &ClusterMap) -> Option<R
 /// What is left of a job that has passed its check on the `own` side alone, if the `other` has refused or
 /// ended it. Clients may have written to any lane there, so none is loaded, and any closed one may be half
 /// written here. The new id tells the job's command that it has not succeeded.
-fn cancel_if_given_up_in_check(own: &ClusterMap, other: &ClusterMap) -> Option<RestoreJob> {
+///
+/// It begins at the merge's `version`, which no later map of either side has seen, and so none has ended.
+fn cancel_if_given_up_in_check(
+    own: &ClusterMap,
+    other: &ClusterMap,
+    version: MapVersion,
+) -> Option<RestoreJob> {
     let job = own.settings.restore.as_ref()?;
-    let checked = job.checked.filter(|&it| !other.history.includes(it))?;
-    let goes_on = |it: &RestoreJob| it.id == job.id && !it.phase.is_refusal();
-    let is_given_up =
-        other.history.includes(job.began) && !other.settings.restore.as_ref().is_some_and(goes_on);
-    is_given_up.then(|| RestoreJob::new(!job.id, checked, None, job.closed.clone()))
+    job.checked.filter(|&it| !other.history.includes(it))?;
+    let first_began = job.inherited.first().map_or(job.began, |it| it.0);
+    let goes_on =
+        |it: &RestoreJob| (it.id == job.id || it.began == first_began) && !it.phase.is_refusal();
+    let is_given_up = other.history.includes(first_began)
+        && !other.settings.restore.as_ref().is_some_and(goes_on);
+    is_given_up.then(|| RestoreJob::new(!job.id, version, None, job.closed.clone()))
 }
 
 /// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and

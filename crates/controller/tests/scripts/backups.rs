@@ -386,3 +386,46 @@ fn a_restore_that_one_side_of_a_fork_has_refused_and_the_other_has_begun_to_load
         assert!(merged.source.is_none() && merged.id != 7);
     }
 }
+
+/// Nodes of the loading side may show one of its maps after another (journal/584).
+#[test]
+fn a_later_map_of_the_loading_side_does_not_end_the_cancelling_of_a_refused_restore() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    let (root, checking) = (cluster.map(), job(&cluster));
+    let lane = root.slots[0].lane;
+    let owner = root.owner(lane);
+    let lanes = vec![(lane, owner.incarnation, LaneRestoreState::Occupied)];
+    let node = cluster.nodes.iter_mut().find(|it| it.id == owner.node).unwrap();
+    node.stats.restore = Some(RestoreStats { job: 7, lanes, ..RestoreStats::default() });
+    cluster.until("it is refused", |it| job(it).phase.is_refusal());
+    let loading = RestoreJob { phase: RestorePhase::Loading, ..checking };
+    let first =
+        lost_timeline(&root, |at| Some(RestoreJob { checked: Some(at), ..loading.clone() }));
+    let later = lost_timeline(&first, |_| Some(with_opened(first.settings.restore.clone()?, lane)));
+    let cancelled = merged_job(&mut cluster, &first);
+    assert_eq!(merged_job(&mut cluster, &later), cancelled);
+}
+
+/// It would else count the lanes that the refusing side has opened as restored (journal/585).
+#[test]
+fn a_restore_that_is_run_again_after_its_check_is_cancelled_if_the_other_side_has_refused_it() {
+    for (phase, is_ended, is_cancelled) in [
+        (RestorePhase::Unchecked, false, true),
+        (RestorePhase::Unchecked, true, true),
+        (RestorePhase::Checking, false, false),
+    ] {
+        let mut cluster = TestCluster::of(8);
+        begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+        let (root, checking) = (cluster.map(), job(&cluster));
+        report_empty(&mut cluster);
+        cluster.until("it loads", |it| job(it).is_loading());
+        begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+        let closed = if phase.is_refusal() { LaneSet::default() } else { checking.closed.clone() };
+        let theirs = RestoreJob { phase, closed, ..checking.clone() };
+        let lost = lost_timeline(&root, |_| (!is_ended).then(|| theirs.clone()));
+        let merged = merged_job(&mut cluster, &lost);
+        assert_eq!(merged.closed, checking.closed);
+        assert_eq!((merged.source.is_none(), merged.id != 8), (is_cancelled, is_cancelled));
+    }
+}

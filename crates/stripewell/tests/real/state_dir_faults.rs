@@ -569,28 +569,51 @@ fn a_lane_that_keeps_crashing_its_node_is_rebuilt_and_the_others_are_taken_back(
     });
 }
 
-/// The pages come without their checksums, so only a read that verifies them can tell (journal/332).
+/// Only a read that verifies its pages can tell: they come without their checksums, or the checksum that
+/// changed last is the same in the copy, since that write undid another (journal/332).
 #[test]
 fn old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads() {
+    put_old_files_under_unverified_reads(&["pages"]);
+}
+
+#[test]
+fn old_pages_and_checksums_give_no_old_value_even_with_no_verify_reads() {
+    put_old_files_under_unverified_reads(&["pages", "sums"]);
+}
+
+fn put_old_files_under_unverified_reads(extensions: &[&str]) {
     let node_flags = vec!["--no-verify-reads".into()];
     with_cluster(ClusterPlan { node_flags, keeps_lanes: true, ..small_plan() }, |cluster, _| {
         let mut client = RawClient::connect(cluster.address(0))?;
         let key = client.own_key()?;
-        ensure!(client.call(&["SET", &key, "old"])? == "OK");
+        let other = format!("{{{key}}}other");
+        let mut set = |key: &str, value: &str| {
+            let reply = client.call(&["SET", key, value])?;
+            ensure!(reply == "OK", "{reply}");
+            Ok(())
+        };
+        set(&key, "old")?;
+        set(&other, &"a".repeat(3000))?;
         let mut copies = Vec::new();
-        for path in spoil::lane_files(&dir_of(cluster, 0), "pages")? {
-            copies.push((fs::read(&path)?, path));
+        for extension in extensions {
+            for path in spoil::lane_files(&dir_of(cluster, 0), extension)? {
+                copies.push((fs::read(&path)?, path));
+            }
         }
-        ensure!(client.call(&["SET", &key, "new"])? == "OK");
+        ensure!(!copies.is_empty(), "the node has no lane");
+        set(&key, "new")?;
+        ["b", "a"].into_iter().try_for_each(|it| set(&other, &it.repeat(3000)))?;
         for (bytes, path) in copies {
             File::options().write(true).open(path)?.write_all_at(&bytes, 0)?;
         }
-        let value = wait_for("an answer", TEST_TIMEOUT, || {
-            let reply = RawClient::connect(cluster.address(0))?.call(&["GET", &key])?;
-            ensure!(!reply.starts_with('-'), "{reply}");
-            Ok(reply)
-        })?;
-        ensure!(value == "new", "a read gave {value}");
+        for _ in 0..80 {
+            let value = wait_for("an answer", TEST_TIMEOUT, || {
+                let reply = RawClient::connect(cluster.address(0))?.call(&["GET", &key])?;
+                ensure!(!reply.starts_with('-'), "{reply}");
+                Ok(reply)
+            })?;
+            ensure!(value == "new", "a read gave {value}");
+        }
         Ok(())
     });
 }
