@@ -37,23 +37,13 @@ With k under m+2 both sides can really save writes, and the places that differ a
 **Across restarts.** That record was only in a process's memory, so the stripe waited for good if the holders that saw the dead were restarted too. Each node now keeps the latest epoch of up to 255 peers in the file `sightings`,
 and reports them even before it has joined. That costs a page in the directory, and one write in place for each peer that announces a later epoch.
 
-**Vouching across restarts.** A sighting stays true whatever becomes of the directory. That there is none does not: the file may be old, or a write of it may have failed, and a side that is wrongly called idle loses saved writes.
-So if the dead were never seen, and the others had been restarted, the stripe still waited. Now a node also writes its whole record, stripe by stripe, to the file `testimony` before it acts on a notice or a map.
-The record's hash goes first into a slot of the clock file, beside [the counts of commits](218-old-lane-files-were-believed.md), by a store that cannot fail.
-After a failed write, a kill between the two, a reboot or an old file put back, the two disagree and the record vouches for nothing. A node that finds that it has been set back erases its record.
+**Still open.** A sighting stays true whatever becomes of the directory. That there is none does not: the file may be old, or a write of it may have failed, and a side that is wrongly called idle loses saved writes.
+So only a process that has run since the fork vouches that it never saw the dead. If they died unseen and the others have been restarted, the stripe still waits, and its operator can only give lanes up.
 
-The next process reports what it has inherited, and passes each stripe's part on until it is put in that stripe itself. The directory's lock shows that the earlier process has ended, and so will see no more. That stands for having entered the halt.
-
-The record is trusted as far as a lane's own files are. If it and the clock are set back together, by forgery or with a snapshot of the machine that nothing has noticed, it can hide a sighting.
-With two holders dead that is a third failure, and a side that has run could then yield where it used to wait.
-
-**Cost.** One more file, of an entry for each peer of each stripe, which is rewritten for each map and each new notice. The answer to a controller's inquiry has another field.
-
-**Still open.** A holder that was restarted and given its place back before the fork was found has a new incarnation, and the map no longer names the processes that had its pages. No record speaks for that place.
-With two holders dead unseen besides, the stripe still waits, and its operator can only give lanes up. It has not been tried to join the records of a lane's successive processes into one.
+It was tried to have each node write its whole record to a file before it acts on a notice, and seal that in the clock file. That passed the test, and was undone. A directory that is set back whole would hide a sighting,
+so a side that had saved writes could yield, where it now waits. No record in a directory can prove that nothing was seen later. It also rewrote the file for every notice of a failover, and still left the stripe waiting once a restarted holder had its place back.
 
 **Tests.** `a_move_that_only_one_timeline_has_finished_costs_no_place`, `a_timeline_that_has_only_halted_costs_no_place_and_strands_no_node`, `a_fork_costs_no_place_though_the_holders_that_knew_which_side_ran_have_died`,
 `living_holders_tell_which_side_of_a_fork_the_dead_have_run_on`, `a_halted_side_of_a_fork_whose_holders_never_saw_the_dead_yields`, `a_fork_that_nobody_can_decide_waits_for_the_absent_however_long`,
-`a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up`, `restarted_holders_still_tell_which_side_of_a_fork_the_dead_have_run_on`, `restarted_holders_still_vouch_that_they_never_saw_the_dead`,
-`a_record_from_before_the_dead_were_seen_vouches_for_nothing`, `a_testimony_is_believed_only_if_it_is_the_latest`, and for what is open `known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_another_has_returned`.
+`a_fork_that_nobody_can_decide_ends_when_the_absent_are_given_up`, `restarted_holders_still_tell_which_side_of_a_fork_the_dead_have_run_on`, and for what is open `known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_the_others_restart`.
 The simulator excuses no place after a merge of intact nodes, and restarts strays only under a narrow code.

@@ -6,59 +6,23 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{
-    ClusterMap, FinalEpochs, MapVersion, NodeId, ProtocolVersion, SeenEpochs, StripeId, wire,
-};
+use cluster::{ClusterMap, MapVersion, NodeId, SeenEpochs, StripeId};
 
 /// So many fit in the one page that their file has from the start.
 const MAX_SIGHTINGS: usize = 255;
-/// The version whose encoding a testimony has.
-const TESTIMONY_VERSION: ProtocolVersion = ProtocolVersion(1);
 
 #[derive(Default)]
 pub struct EpochRecord {
     /// The first map in which the node has had its present id.
     since: Option<MapVersion>,
-    /// The latest map in which it has been a member, and its stripes there.
-    until: MapVersion,
-    stripes: Vec<StripeId>,
     /// See [`SeenEpochs::latest`].
     latest: BTreeMap<(StripeId, Option<NodeId>), MapVersion>,
-    /// See [`SeenEpochs::inherited`].
-    inherited: Vec<FinalEpochs>,
 }
 
 impl EpochRecord {
-    /// The record of a process that has found this `testimony` in its state directory.
-    pub fn inheriting(testimony: &[u8]) -> Self {
-        let inherited = wire::decode(testimony, TESTIMONY_VERSION).unwrap_or_default();
-        Self { inherited, ..Self::default() }
-    }
-
-    /// What the next process is to inherit, should `node` end now.
-    pub fn testimony(&self, node: NodeId) -> Vec<u8> {
-        let own = self.stripes.iter().filter_map(|&stripe| {
-            let entries =
-                self.latest.range((stripe, None)..).take_while(|(key, _)| key.0 == stripe);
-            let latest = entries.map(|(&(_, peer), &epoch)| (peer, epoch)).collect();
-            Some(FinalEpochs { stripe, node, since: self.since?, until: self.until, latest })
-        });
-        let records = Vec::from_iter(own.chain(self.inherited.iter().cloned()));
-        let mut bytes = Vec::new();
-        wire::encode(&records, TESTIMONY_VERSION, &mut bytes).map(|_| bytes).unwrap_or_default()
-    }
-
-    /// Returns whether that is news.
-    pub fn handle_notice(
-        &mut self,
-        stripe: StripeId,
-        peer: Option<NodeId>,
-        epoch: MapVersion,
-    ) -> bool {
+    pub fn handle_notice(&mut self, stripe: StripeId, peer: Option<NodeId>, epoch: MapVersion) {
         let latest = self.latest.entry((stripe, peer)).or_default();
-        let is_news = epoch > *latest;
         *latest = epoch.max(*latest);
-        is_news
     }
 
     /// Forgets the stripes that `node` has left, and the names of the peers that have left the others.
@@ -67,10 +31,6 @@ impl EpochRecord {
         let counts_on = |id: StripeId, node| {
             map.stripes.get(usize::from(id.0)).is_some_and(|it| it.nodes().any(|it| it == node))
         };
-        self.until = map.version();
-        self.stripes =
-            map.stripes_with_ids().map(|it| it.0).filter(|&id| counts_on(id, node)).collect();
-        self.inherited.retain(|it| counts_on(it.stripe, it.node) && !counts_on(it.stripe, node));
         self.latest.retain(|&(id, _), _| counts_on(id, node));
         let former =
             self.latest.extract_if(.., |&(id, peer), _| peer.is_some_and(|it| !counts_on(id, it)));
@@ -79,12 +39,11 @@ impl EpochRecord {
         }
     }
 
-    /// A node that has yet to join has only its `sightings` and what it has inherited to report.
+    /// A node that has yet to join has only its `sightings` to report.
     pub fn report(&self, map: &ClusterMap, sightings: &Sightings) -> SeenEpochs {
         let latest = self.latest.iter().map(|(&(id, peer), &epoch)| (id, peer, epoch)).collect();
         let (until, sightings) = (map.version(), Vec::from_iter(sightings.latest.clone()));
-        let inherited = self.inherited.clone();
-        SeenEpochs { since: self.since.unwrap_or(until), until, latest, sightings, inherited }
+        SeenEpochs { since: self.since.unwrap_or(until), until, latest, sightings }
     }
 }
 

@@ -53,17 +53,6 @@ fn fork(
     keeps_first: bool,
     keeps_lanes: bool,
 ) -> (World, [ActorId; 2]) {
-    fork_with(sides, has_run, keeps_first, keeps_lanes, |_, _, _| {})
-}
-
-/// A [`fork`] in which `meddle` is given the second timeline's holders and the doomed, just as that one begins.
-fn fork_with(
-    sides: Sides,
-    has_run: bool,
-    keeps_first: bool,
-    keeps_lanes: bool,
-    meddle: impl FnOnce(&mut World, [ActorId; 2], [ActorId; 2]),
-) -> (World, [ActorId; 2]) {
     let mut world = cluster(12, |it| {
         (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 2, keeps_lanes);
         (it.network.latency, it.store_latency) = (millis(1), millis(1));
@@ -104,7 +93,6 @@ fn fork_with(
         let senders = rest.iter().copied().chain([CONTROLLER]).collect();
         world.inject(Fault::Stall(senders, doomed.to_vec(), millis(1000)));
     }
-    meddle(&mut world, second, doomed);
     assert!(!world.map().history.includes(first_version));
     world.set_load_level(LoadLevel::Steady);
     world.wait(if has_run { 1000 } else { 20 });
@@ -266,63 +254,11 @@ fn only_a_successor_on_its_own_socket_proves_that_a_node_which_a_fork_waits_for_
     }
 }
 
-#[test]
-fn restarted_holders_still_vouch_that_they_never_saw_the_dead() {
-    for (sides, keeps_first) in variants() {
-        let (mut world, _) = fork_and_restart(sides, false, keeps_first, true);
-        world.wait(30_000);
-        assert!(!is_undecided(&world), "two failures keep keys out: {sides:?} {keeps_first}");
-        assert_nothing_is_lost(world);
-    }
-}
-
-fn restart(world: &mut World, actor: ActorId) {
-    world.inject(Fault::End(actor, MachineState::Stopped));
-    world.inject(Fault::Start(actor));
-}
-
-/// Keeps everything from the `doomed`, so that they do not learn of the second timeline.
-fn deafen(world: &mut World, doomed: [ActorId; 2], ms: u64) {
-    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
-    let senders = nodes.chain([CONTROLLER]).collect();
-    world.inject(Fault::Stall(senders, doomed.to_vec(), millis(ms)));
-}
-
-#[test]
-fn a_record_from_before_the_dead_were_seen_vouches_for_nothing() {
-    for sides in LAYOUTS {
-        let mut restorers = Vec::new();
-        let (mut world, doomed) = fork_with(sides, true, false, true, |world, _, doomed| {
-            deafen(world, doomed, 40);
-            world.wait(20);
-            let addresses = world.scenario.layout.initial_nodes();
-            for address in addresses.filter(|&it| !doomed.contains(&ActorId::Node(it))) {
-                restorers.push((address, world.processes.state_dirs.testimony_restorer(address)));
-            }
-        });
-        for (address, restore) in restorers {
-            world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
-            world.processes.state_dirs.remove_sightings(address);
-            restore();
-            world.inject(Fault::Start(ActorId::Node(address)));
-        }
-        world.wait(30_000);
-        assert!(is_undecided(&world), "a side that has run has yielded");
-        doomed.into_iter().for_each(|it| world.inject(Fault::Start(it)));
-        assert_nothing_is_lost(world);
-    }
-}
-
-/// The map no longer names the process that had a returned holder's pages, so no record speaks for that place.
+/// Neither side has run, but only a holder that was not restarted can vouch that it never saw the dead.
 #[test]
 #[should_panic(expected = "two failures keep keys out")]
-fn known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_another_has_returned() {
-    let (mut world, _) = fork_with(LAYOUTS[0], false, false, true, |world, second, doomed| {
-        deafen(world, doomed, 3000);
-        world.wait(20);
-        restart(world, second[0]);
-        world.wait(1500);
-    });
+fn known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_the_others_restart() {
+    let (mut world, _) = fork_and_restart(LAYOUTS[0], false, false, true);
     world.wait(30_000);
     assert!(!is_undecided(&world), "two failures keep keys out");
 }

@@ -161,26 +161,3 @@ fn a_commit_takes_no_flip_in_the_header_for_an_old_one() {
         assert!(!lane.owner.has_old_files() && !lane.parity.has_old_files());
     }
 }
-
-#[test]
-fn a_testimony_is_believed_only_if_it_is_the_latest() {
-    let root = TempDir::new().unwrap();
-    let (file, aside) = (root.path().join(TESTIMONY_FILE), root.path().join("aside"));
-    let open = |boot| StateDir::open(root.path(), GEOMETRY, boot).unwrap().0;
-    open(BOOT).save_testimony(b"first");
-    let mut dir = open(BOOT);
-    assert_eq!(dir.load_testimony().unwrap(), b"first");
-
-    // The write fails, and leaves the earlier record.
-    fs::rename(&file, &aside).unwrap();
-    fs::create_dir(&file).unwrap();
-    dir.save_testimony(b"second");
-    drop(dir);
-    fs::remove_dir(&file).unwrap();
-    fs::rename(&aside, &file).unwrap();
-    assert_eq!(open(BOOT).load_testimony(), None);
-
-    open(BOOT).save_testimony(b"third");
-    assert_eq!(open(BOOT).load_testimony().unwrap(), b"third");
-    assert_eq!(open("another boot").load_testimony(), None);
-}
