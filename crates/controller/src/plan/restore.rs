@@ -31,8 +31,7 @@ pub(crate) fn begin_loading(
         job.inherited =
             inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect();
         job.closed = job.closed.union(&former.closed);
-        job.checked =
-            former.checked.filter(|_| scope == RestoreScope::Unfinished && job.source.is_some());
+        job.checked = former.checked.filter(|_| !job.inherited.is_empty() && job.source.is_some());
         if scope == RestoreScope::GivenUp {
             job.closed = job.closed.union(&former.given_up);
         }
@@ -168,6 +167,7 @@ pub(crate) fn merge_restores(
 /// written here. The new id tells the job's command that it has not succeeded.
 ///
 /// It begins at the merge's `version`, which no later map of either side has seen, and so none has ended.
+/// A job that has closed more lanes since the fork still fills those, and answers for no others.
 fn cancel_if_given_up_in_check(
     own: &ClusterMap,
     other: &ClusterMap,
@@ -180,7 +180,11 @@ fn cancel_if_given_up_in_check(
         |it: &RestoreJob| (it.id == job.id || it.began == first_began) && !it.phase.is_refusal();
     let is_given_up = other.history.includes(first_began)
         && !other.settings.restore.as_ref().is_some_and(goes_on);
-    is_given_up.then(|| RestoreJob::new(!job.id, version, None, job.closed.clone()))
+    let has_own_lanes = job.closed.iter().any(|lane| !other.history.includes(job.closed_at(lane)));
+    is_given_up.then(|| match has_own_lanes {
+        true => RestoreJob { checked: None, is_of_all_lanes: false, ..job.clone() },
+        false => RestoreJob::new(!job.id, version, None, job.closed.clone()),
+    })
 }
 
 /// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and

@@ -429,3 +429,27 @@ fn a_restore_that_is_run_again_after_its_check_is_cancelled_if_the_other_side_ha
         assert_eq!((merged.source.is_none(), merged.id != 8), (is_cancelled, is_cancelled));
     }
 }
+
+/// A rerun of the first command would else take the work for done (journal/585).
+#[test]
+fn a_restore_of_lost_lanes_answers_for_no_others_if_the_other_side_has_refused_those() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    let (root, checking) = (cluster.map(), job(&cluster));
+    let lane = root.slots[0].lane;
+    let owner = root.owner(lane);
+    let lanes = vec![(lane, owner.incarnation, LaneRestoreState::Occupied)];
+    let node = cluster.nodes.iter_mut().find(|it| it.id == owner.node).unwrap();
+    node.stats.restore = Some(RestoreStats { job: 7, lanes, ..RestoreStats::default() });
+    cluster.until("it is refused", |it| job(it).phase.is_refusal());
+    let emptied = root.slots.last().unwrap().lane;
+    let others = checking.closed.difference(&LaneSet::from_iter([emptied]));
+    let lost = lost_timeline(&root, |at| {
+        let job = RestoreJob::new(8, at, checking.source.clone(), checking.closed.clone());
+        let inherited = vec![(checking.began, others.clone())];
+        Some(RestoreJob { checked: Some(at), inherited, is_of_all_lanes: true, ..job })
+    });
+    let merged = merged_job(&mut cluster, &lost);
+    assert!(to_be_loaded(&merged) == [emptied] && merged.source.is_some());
+    assert!(!merged.is_of_all_lanes);
+}
