@@ -139,6 +139,42 @@ fn restart_the_deciding_spare(index: usize) {
     });
 }
 
+/// The ninth node settles the owners' change, but misses the map that says so, and then meets the other side.
+#[test]
+fn a_merge_does_not_undo_a_change_that_may_have_been_settled() {
+    (0..5).for_each(cut_off_the_deciding_spare);
+}
+
+fn cut_off_the_deciding_spare(index: usize) {
+    let mut world = two_controllers(9);
+    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
+    let decider = spares.remove(index);
+    let near = [&[world.holder(0), world.holder(1), CONTROLLERS[0]], &spares[..2]].concat();
+    let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], &spares[2..]].concat();
+    let near_client = DirectClient::connect(&mut world, &key);
+    let began = world.network.now;
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    world.inject(Fault::Reject(vec![decider], far.clone(), millis(2000)));
+    world.inject(Fault::Reject(near.clone(), far, millis(8000)));
+    while world.map().settings.unsettled.last_vote <= before.version() {
+        world.wait(1);
+    }
+    world.inject(Fault::Stall(near, vec![decider], millis(8000)));
+    world.run_until(began + millis(700)).unwrap();
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.wait(5000);
+    let is_saved = |world: &mut World, client: DirectClient| {
+        client.ask(world, &["SET", &key, "v"]) == "+OK\r\n"
+    };
+    let far_client = DirectClient::connect(&mut world, &key);
+    let saved = [far_client, near_client].map(|it| is_saved(&mut world, it));
+    assert!(far_client.owner == near_client.owner || saved != [true; 2], "both sides save");
+    world.wait(15_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+}
+
 /// Kills both parities and so many spares, and returns those nodes.
 fn kill_parities_and_spares(world: &mut World, count: usize) -> Vec<ActorId> {
     let dead = [&[world.holder(2), world.holder(3)], &spares(world)[..count]].concat();
