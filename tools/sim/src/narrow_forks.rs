@@ -3,6 +3,7 @@
 use controller::{AdminReply, AdminRequest};
 
 use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
@@ -173,6 +174,46 @@ fn cut_off_the_deciding_spare(index: usize) {
     world.wait(15_000);
     let status = status_of(&mut world);
     assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+}
+
+/// A node that has left the greater side has the lesser side merged with an early map of it. When the partition
+/// heals, the first node to call shows a later map, before the other holders can tell that only theirs has run.
+#[test]
+fn a_narrow_merge_waits_for_the_holders_that_are_about_to_call() {
+    // The order in which the nodes call depends on when it heals.
+    (7074..9000).step_by(200).for_each(heal_after_an_early_merge);
+}
+
+fn heal_after_an_early_merge(split_ms: u64) {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency) = (2, millis(5));
+        (it.layout.code.k, it.layout.stripes) = (3, 4);
+    });
+    world.wait(2000);
+    let tags = DirectClient::tag_of_every_lane(&world);
+    let clients = Vec::from_iter(tags.iter().map(|it| DirectClient::connect(&mut world, it)));
+    let node = |it| ActorId::Node(NodeAddress(it));
+    let near = [&[6, 5, 1, 3, 7].map(node)[..], &CONTROLLERS[..1]].concat();
+    let far = vec![node(0), node(2), CONTROLLERS[1]];
+    let before = world.map().version();
+    world.set_load_level(LoadLevel::Trickle);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(479)));
+    world.inject(Fault::Reject(near.clone(), far.clone(), millis(split_ms)));
+    world.inject(Fault::Reject(vec![node(4)], far, millis(1632)));
+    world.wait(299);
+    world.inject(Fault::Reject(vec![node(4)], near, millis(split_ms - 299)));
+    world.wait(175);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.wait(5000);
+    for (tag, client) in tags.iter().zip(clients) {
+        client.ask_briefly(&mut world, &["SET", tag, "v"], millis(30));
+    }
+    world.wait(15_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }
 
 /// Kills both parities and so many spares, and returns those nodes.
