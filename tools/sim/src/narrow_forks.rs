@@ -360,3 +360,25 @@ fn a_map_that_lists_no_real_place_as_unsettled_is_refused() {
     map.settings.unsettled.places.insert(lane, version);
     assert!(map.validate().is_err());
 }
+
+/// The greater side drops the lesser side's nodes, and forgets its streams to them. The merge lists one of them
+/// again, which has not forgotten, and so each end finds the other's frames malformed until it is restarted.
+#[test]
+#[should_panic(expected = "stays cut off")]
+fn known_bug_a_node_that_a_merge_lists_again_stays_cut_off_from_its_peers() {
+    let mut world = cluster(10, |it| (it.controllers, it.layout.stripes) = (2, 4));
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(2000);
+    let nodes = |list: &[_]| Vec::from_iter(list.iter().map(|&it| ActorId::Node(NodeAddress(it))));
+    let near = [nodes(&[0, 4, 7, 8]), vec![CONTROLLERS[0]]].concat();
+    let far = [nodes(&[1, 2, 3, 5, 6, 9]), vec![CONTROLLERS[1]]].concat();
+    let before = world.map().version();
+    world.inject(Fault::Reject(near, far, millis(9700)));
+    world.wait(2700);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(15_000);
+    let is_up = |it: &cluster::Member| it.state == cluster::MemberState::Up;
+    assert!(world.map().members.values().all(is_up), "a node stays cut off");
+}
