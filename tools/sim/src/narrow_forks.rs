@@ -363,9 +363,7 @@ fn a_map_that_lists_no_real_place_as_unsettled_is_refused() {
 
 /// The greater side drops the lesser side's nodes, and forgets its streams to them. The merge lists one of them
 /// again, which has not forgotten, and so each end finds the other's frames malformed until it is restarted.
-#[test]
-#[should_panic(expected = "stays cut off")]
-fn known_bug_a_node_that_a_merge_lists_again_stays_cut_off_from_its_peers() {
+fn merge_in_a_dropped_node() -> World {
     let mut world = cluster(10, |it| (it.controllers, it.layout.stripes) = (2, 4));
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
@@ -379,6 +377,30 @@ fn known_bug_a_node_that_a_merge_lists_again_stays_cut_off_from_its_peers() {
     world.inject(Fault::SetStoreBack(Some(before)));
     world.inject(Fault::Start(CONTROLLERS[1]));
     world.wait(15_000);
-    let is_up = |it: &cluster::Member| it.state == cluster::MemberState::Up;
-    assert!(world.map().members.values().all(is_up), "a node stays cut off");
+    world
+}
+
+fn absent_nodes(world: &World) -> Vec<ActorId> {
+    let map = world.map();
+    let absent = map.members.iter().filter(|(_, it)| it.state != cluster::MemberState::Up);
+    absent.map(|(&node, _)| ActorId::Node(NodeAddress::of(node, &map))).collect()
+}
+
+#[test]
+#[should_panic(expected = "stays cut off")]
+fn known_bug_a_node_that_a_merge_lists_again_stays_cut_off_from_its_peers() {
+    assert_eq!(absent_nodes(&merge_in_a_dropped_node()), [], "a node stays cut off");
+}
+
+#[test]
+fn a_node_that_a_merge_lists_again_is_of_use_once_it_is_restarted() {
+    let mut world = merge_in_a_dropped_node();
+    for node in absent_nodes(&world) {
+        world.inject(Fault::End(node, MachineState::Stopped));
+        world.inject(Fault::Start(node));
+    }
+    world.wait(5000);
+    assert_eq!(absent_nodes(&world), []);
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }
