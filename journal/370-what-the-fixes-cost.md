@@ -44,4 +44,16 @@ Reads now [verify their pages twice](505-a-page-that-changed-during-a-read.md). 
 |slowest request when two nodes are killed|83 ms (82–117)|82 ms (82–85)|within the range|
 |the same when one freezes|528 ms (463–579)|526 ms (520–579)|within the range|
 
+## At 3393b180
+
+With [the vote of a narrow code](522-a-forgotten-move-and-a-narrow-code.md). The last row has seven nodes.
+
+||d1f111d|3393b180|change|
+|---|---|---|---|
+|requests per CPU second of the nodes, no pipelining|32.5k (32.0k–33.4k)|28.9k (27.4k–31.3k)|−11%|
+|the same, 16 deep|135k (132k–139k)|105k (99k–107k)|−22%|
+|resident memory of the nodes, once loaded|3,033 MiB (3,033–3,038)|3,044 MiB (3,044–3,046)|+0.4%|
+|slowest request when two nodes are killed|87 ms (79–108)|84 ms (76–90)|within the range|
+|the same at 2+2|80 ms (76–87)|77 ms (77–227)|one run of three took 150 ms longer|
+
 **The README's table and [the benchmarks](../docs/benchmarks.md) were measured before these fixes**, and name their commits.

@@ -404,3 +404,82 @@ fn a_node_that_a_merge_lists_again_is_of_use_once_it_is_restarted() {
     world.audit().unwrap();
     world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
 }
+
+/// Drops all packets between the two lists.
+fn cut(world: &mut World, one: &[ActorId], other: &[ActorId], ms: u64) {
+    world.inject(Fault::Stall(one.to_vec(), other.to_vec(), millis(ms)));
+    world.inject(Fault::Stall(other.to_vec(), one.to_vec(), millis(ms)));
+}
+
+fn ask_controller(world: &mut World, index: usize, request: AdminRequest) {
+    let controller = world.processes.controllers.get_mut(&index).unwrap();
+    controller.admin_request(request, &mut world.network);
+}
+
+/// The owners' side replaces the parities, by the vote of a node that then meets the other side. Another node
+/// may have left before it, with only the start of a move. The `index` varies the nodes and the timing.
+fn lose_the_decider(index: usize, has_early_leaver: bool) {
+    let mut world = two_controllers(if has_early_leaver { 12 } else { 11 });
+    world.wait(index as u64 / 8 * 13);
+    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
+    let turn = index % spares.len();
+    spares.rotate_left(turn);
+    let (far_spares, rest) = spares.split_at(if has_early_leaver { 2 } else { 3 });
+    let (leavers, near_spares) = rest.split_at(1 + usize::from(has_early_leaver));
+    let (decider, early) = leavers.split_at(1);
+    let near = [&[world.holder(0), world.holder(1), CONTROLLERS[0]], near_spares].concat();
+    let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], far_spares].concat();
+    let near_client = DirectClient::connect(&mut world, &key);
+    let set_back_at = world.network.now + millis(700);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    cut(&mut world, &near, &far, 30_000);
+    cut(&mut world, decider, &far, if has_early_leaver { 1000 } else { 2000 });
+    if has_early_leaver {
+        cut(&mut world, early, &far, 850);
+        let address = world.holder(1).address(PortKind::Client);
+        ask_controller(&mut world, 0, AdminRequest::Drain { address });
+        while world.map().stripes[0].incoming.is_none() {
+            world.wait(1);
+        }
+        world.wait(20);
+        cut(&mut world, early, &near, 30_000);
+        cut(&mut world, early, decider, 1000);
+    }
+    while world.map().settings.unsettled.last_vote <= before.version() {
+        if world.network.now >= set_back_at {
+            return;
+        }
+        world.wait(1);
+    }
+    let is_replaced = |it: usize| world.map().stripes[0].places[it] != before.stripes[0].places[it];
+    // Each of the two bugs needs its own order of the replacements.
+    if has_early_leaver != (is_replaced(2) && is_replaced(3)) {
+        return;
+    }
+    cut(&mut world, decider, &near, 30_000);
+    world.run_until(set_back_at).unwrap();
+
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    if has_early_leaver {
+        // Any change makes the lesser side a fork, which the early map cannot simply replace.
+        world.wait(10);
+        ask_controller(&mut world, 1, AdminRequest::Scrub);
+    }
+    world.wait(15_000);
+    let far_client = DirectClient::connect(&mut world, &key);
+    let saved = [far_client, near_client]
+        .map(|it| it.ask_briefly(&mut world, &["SET", &key, "v"], millis(1000)) == "+OK\r\n");
+    assert!(far_client.owner == near_client.owner || saved != [true; 2], "both sides save");
+}
+
+/// The decider's map has replaced only one parity. The other is silent in it, and goes next, with no vote.
+#[test]
+fn a_merge_undoes_no_settled_change_of_one_parity_of_a_narrow_stripe() {
+    (0..42).for_each(|it| lose_the_decider(it, false));
+}
+
+#[test]
+fn a_merge_passes_for_no_vote_in_the_next_merge_of_a_narrow_fork() {
+    (0..40).for_each(|it| lose_the_decider(it, true));
+}
