@@ -158,3 +158,25 @@ fn writes_that_shrink_every_value_pay_for_the_holes_that_they_make() -> Result<(
     ensure!(shrink.finish()?.success(), "{}", shrink.process.log());
     Ok(())
 }
+
+/// The ledger charges nothing for a lane itself (journal/590). These lanes are empty, so no timing
+/// decides what they take.
+#[test]
+#[should_panic(expected = "empty lanes pass the bound")]
+fn known_bug_thousands_of_lanes_take_a_node_past_its_bound() {
+    const STRIPES: usize = 8192;
+    let controller_flags = vec![format!("--stripes={STRIPES}")];
+    // With no spare host, each node has a lane of every stripe, and keeps it.
+    let plan = ClusterPlan { nodes: 3, controller_flags, ..small_plan() };
+    let cluster = TestCluster::launch(plan).unwrap();
+    wait_for("node0 to have its lanes", TEST_TIMEOUT, || {
+        let info = RawClient::connect(cluster.address(0))?.call(&["INFO"])?;
+        ensure!(info.lines().any(|line| line == format!("lanes:{STRIPES}")), "{info}");
+        Ok(())
+    })
+    .unwrap();
+    let (bytes, bound_bytes) = (cluster.resident_bytes(0).unwrap(), promised_bytes(0, 1));
+    // A cluster that is dropped in a panic leaves its logs behind.
+    drop(cluster);
+    assert!(bytes <= bound_bytes, "empty lanes pass the bound: {bytes} bytes of {bound_bytes}");
+}
