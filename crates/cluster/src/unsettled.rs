@@ -34,6 +34,12 @@ pub enum Standing {
 }
 
 impl ClusterMap {
+    /// Whether the members have settled a change of this timeline that the `other` lacks.
+    pub fn has_won_a_vote(&self, other: &Self) -> bool {
+        let last_vote = self.settings.unsettled.last_vote;
+        last_vote != MapVersion::default() && !other.history.includes(last_vote)
+    }
+
     /// Whether a timeline that lacks the stripe's unsettled changes could find k of its places. It cannot have
     /// one that has not changed, and whose holder is whole and `has_entered` the stripe's epoch.
     pub fn may_fork(&self, id: StripeId, has_entered: impl Fn(u8) -> bool) -> bool {

@@ -483,3 +483,26 @@ fn a_merge_undoes_no_settled_change_of_one_parity_of_a_narrow_stripe() {
 fn a_merge_passes_for_no_vote_in_the_next_merge_of_a_narrow_fork() {
     (0..40).for_each(|it| lose_the_decider(it, true));
 }
+
+/// A controller on the lesser side hears only nodes of the timeline that the store has lost.
+#[test]
+fn the_lesser_sides_map_does_not_displace_one_that_has_won_a_vote() {
+    let mut world = cluster(9, |it| (it.controllers, it.layout.stripes) = (2, 36));
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(2000);
+    let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
+    let near = [&nodes[..4], &CONTROLLERS[..1]].concat();
+    let far = [&nodes[4..], &CONTROLLERS[1..]].concat();
+    let before = world.map();
+    world.inject(Fault::Reject(near, far, millis(20_000)));
+    world.wait(2000);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(7000);
+    let settled = world.map();
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.inject(Fault::Start(CONTROLLERS[0]));
+    world.wait(6000);
+    assert!(world.map().descends_from(&settled), "the lesser side's map is back in the store");
+}

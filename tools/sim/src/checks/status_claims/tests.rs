@@ -349,3 +349,22 @@ fn a_controller_with_no_store_counts_on_no_holder_that_a_move_may_have_replaced(
     world.wait(6000);
     assert_eq!(world.status_at(0).unwrap().health, Health::Unknown);
 }
+
+/// A firewall that rejects has the map call them dead, not silent (journal/523).
+#[test]
+fn nodes_that_are_back_from_a_seeming_death_are_not_called_away() {
+    let mut world = cluster(7, |it| it.controllers = 1);
+    let cut = [1, 2, 3].map(|it| world.holder(it)).to_vec();
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let others = nodes.filter(|it| !cut.contains(it)).chain([ActorId::Controller(0)]).collect();
+    world.inject(Fault::Reject(cut, others, millis(2500)));
+    world.wait(2000);
+    world.inject(Fault::FreezeStore(millis(5000)));
+    world.wait(2500);
+    let status = world.status_at(0).unwrap();
+    assert!(
+        status.lost_slots.is_empty() && status.summary.contains("3 nodes"),
+        "{}",
+        status.summary
+    );
+}
