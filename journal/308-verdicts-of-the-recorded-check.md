@@ -124,3 +124,35 @@ The three seeds of `tmpfs` that had broken P16 passed too. In each, nodes said t
 **An hour of torture** passed (`--state-dirs --seed 741101`), with 2,736 faults and 21.2 million answers. The fullest node took 95% of its bound on memory.
 
 **The simulator** played 70,000 seeds from 8100000, and two failed. Neither lost a write or answered wrongly, and each has an entry: 8109594 ([564](564-a-lag-that-was-only-shown.md)) and 8143566 ([566](566-a-restore-waits-for-a-lost-stripe.md)).
+
+## At 3393b180
+
+These ran at a load of 90 to 310. **No saved write was lost in them, and no answer was wrong.** The first two rows are of a first version of [522](522-a-forgotten-move-and-a-narrow-code.md).
+The present check now has `uneven-reject`, `uneven-drop`, `most-down`, `dwindle` and `dwindle-fast`, all for narrow codes. The last two commits ran with debug assertions.
+
+|commit|check|first seeds|episodes|requests|saved writes|episodes with a breach|
+|---|---|---|---|---|---|---|
+|0694fb94|first, on narrow codes|1700000|14|||1|
+|0694fb94|present, the new kinds|1710000|29|||13|
+|3393b180|first, all 24 kinds for 30 minutes|1800000|127|37.6 million|22.0 million|0|
+|3393b180|first, `moves` again|1700007|1|0.3 million|0.2 million|0|
+|3393b180|present, six seeds again, and 16 kinds|1710000, 1810000, 1820000|40|8.5 million|5.1 million|4|
+|bd00958f|present, forks of narrow codes|1830000, 1840000, and 1820008 twice|38|7.1 million|4.4 million|2|
+|69f8095b|first, 10 kinds|1870000|29|6.0 million|3.4 million|0|
+|69f8095b|present, 5 kinds|1860000, and 1820008|9|1.8 million|1.1 million|0|
+
+|commit|episode and seed|breach|cause|
+|---|---|---|---|
+|0694fb94|`moves` 1700007|P3: keys were out for 12 s.|Not proved. The load was 200. At 3393b180 and a load of 110, the longest outage was 1.2 s.|
+|0694fb94|`uneven-reject`, nine times|P15, and in some P1 and P3: slots stayed refused.|The sides were never merged ([588](588-a-narrow-fork-that-was-never-merged.md)).|
+|0694fb94|`dwindle` and `dwindle-fast`, three times|P1, P3, P15: slots stayed refused.|Hosts that had been replaced still had votes (522).|
+|0694fb94|`dwindle` 1710101|P3, P15: a rebuild crawled.|Not proved. The load was 200. The seed passed at 3393b180 and a load of 120.|
+|3393b180|`dwindle` 1710106, 1810003 and 1820014|P3: keys were out for 8 s, until hosts were back.|Two of the last four hosts died at 2+2. Known, and open.|
+|3393b180|`dwindle` 1710106|P22: four nodes took 234 MiB for 22 MiB.|Each had 409 small lanes ([590](590-a-lane-costs-more-than-its-pages.md)). New, and open. 11a875fd took 228 MiB.|
+|3393b180, bd00958f|`uneven-reject` 1820008|P1, P3, P15: half of the keys or more stayed refused.|[591](591-the-lesser-sides-map-was-written-back.md), new, and fixed by 69f8095b. At 11a875fd the seed lost writes.|
+
+In the episodes of `dwindle` and `dwindle-fast` that passed, no double death at 2+2 kept a key out for more than 0.5 s. In the first check no outage took over 2.1 s.
+
+**The cases of the known bugs:** 122 of 122 passed at 3393b180, each in its first run. So did the copy of the restart of two pods that reads the present map: the pods stayed, and none of 2,304 lanes was copied.
+
+**A review of the merge** found two ways for both sides of a narrow fork to save writes, and scripts in the simulator showed both. No episode had found them. They are in 588, and were fixed by bd00958f.
