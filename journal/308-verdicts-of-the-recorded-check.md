@@ -156,3 +156,5 @@ In the episodes of `dwindle` and `dwindle-fast` that passed, no double death at 
 **The cases of the known bugs:** 122 of 122 passed at 3393b180, each in its first run. So did the copy of the restart of two pods that reads the present map: the pods stayed, and none of 2,304 lanes was copied.
 
 **A review of the merge** found two ways for both sides of a narrow fork to save writes, and scripts in the simulator showed both. No episode had found them. They are in 588, and were fixed by bd00958f.
+
+**The simulator** played 15,000 seeds from 9300000 at 3393b180, and none failed. At bd00958f, 9402398 failed among 7,500, and was fixed ([523](523-a-node-that-was-back-was-called-unheard.md)). At 69f8095b, 9503686 failed among the first 17,500 from 9500000 ([592](592-a-stand-in-that-was-never-rebuilt.md)).
