@@ -157,4 +157,6 @@ In the episodes of `dwindle` and `dwindle-fast` that passed, no double death at 
 
 **A review of the merge** found two ways for both sides of a narrow fork to save writes, and scripts in the simulator showed both. No episode had found them. They are in 588, and were fixed by bd00958f.
 
-**The simulator** played 15,000 seeds from 9300000 at 3393b180, and none failed. At bd00958f, 9402398 failed among 7,500, and was fixed ([523](523-a-node-that-was-back-was-called-unheard.md)). At 69f8095b, 9503686 failed among the first 17,500 from 9500000 ([592](592-a-stand-in-that-was-never-rebuilt.md)).
+**The simulator** played 15,000 seeds from 9300000 at 3393b180, and none failed. At bd00958f, 9402398 failed among 7,500, and was fixed ([523](523-a-node-that-was-back-was-called-unheard.md)). At 69f8095b, two failed among 100,000 from 9500000: 9503686 ([592](592-a-stand-in-that-was-never-rebuilt.md)) and 9580476 ([593](593-a-stripe-that-was-called-beyond-repair.md)).
+
+**An hour of torture** passed at 3393b180 (`--state-dirs --seed 851101`), with 2,828 faults and 22.3 million answers. The fullest node took 96% of its bound on memory.
