@@ -340,7 +340,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Open: hundreds of lanes take a node past its bound.
 - [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). Open: seen once at 2+3, and not traced.
-- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.
+- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
 - [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.

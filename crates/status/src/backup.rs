@@ -105,7 +105,7 @@ impl BackupStatus {
             })
         };
         let lanes = || map.slots.iter().map(|range| progress(range.lane));
-        let lost = status.lost_slots.iter().map(|range| progress(range.lane)?.unstored_writes);
+        let lost = status.missing_slots().map(|range| progress(range.lane)?.unstored_writes);
         let millis = |span: Duration| span.as_millis() as u64;
         Some(Self {
             url: settings.url.clone(),

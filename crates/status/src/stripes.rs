@@ -19,6 +19,8 @@ pub struct StripeStatus {
     pub moving: bool,
     /// Whether its holders, stand-ins apart, have two lanes on one host or over m in one rack.
     pub crowded: bool,
+    /// If it is halted, and will have k whole lanes once some nodes have caught up, their client addresses.
+    pub resumes_after: Vec<String>,
     /// The k data places, then the m parity places, which may be vacant.
     pub places: Vec<Option<LaneStatus>>,
 }
@@ -188,5 +190,29 @@ fn stripe_status(
         slots: Vec::new(),
     };
     let places = stripe.places.iter().map(|place| place.map(describe)).collect();
-    StripeStatus { health, slack, moving: stripe.incoming.is_some(), crowded, places }
+    let resumes_after = awaited_returns(stripe, map.code, nodes);
+    StripeStatus {
+        health,
+        slack,
+        moving: stripe.incoming.is_some(),
+        crowded,
+        resumes_after,
+        places,
+    }
+}
+
+/// Layers count only once the controller has given their place back, since it may find them of no use.
+fn awaited_returns(
+    stripe: &Stripe,
+    code: ErasureCode,
+    nodes: &BTreeMap<NodeId, NodeStatus>,
+) -> Vec<String> {
+    let sound =
+        stripe.placed().filter(|&(place, _)| is_at_hand(stripe, place, |it| nodes[&it].living));
+    let holders = sound.map(|(_, holder)| holder).filter(|it| it.whole || it.is_returning());
+    let holders = Vec::from_iter(holders);
+    if !stripe.halted || holders.len() < code.k.into() {
+        return Vec::new();
+    }
+    holders.iter().filter(|it| !it.whole).map(|it| nodes[&it.node].address.clone()).collect()
 }

@@ -141,6 +141,38 @@ fn a_lane_whose_node_has_no_room_to_take_it_back_is_left_to_an_heir_and_stays_a_
     world.run_to(ABSENCE, is_back).unwrap();
 }
 
+#[test]
+fn a_halted_stripe_that_waits_for_a_lane_to_catch_up_is_not_offered_as_lost() {
+    let mut world = filled_cluster(0, 8, true);
+    let holders = Vec::from_iter(whole_holders(&world).into_iter().flatten());
+    let is_first = |tag: &String| world.map().lane_of(commands::slot_of(tag.as_bytes())).place == 0;
+    let tag = (0..).map(|it| format!("{{{it}}}")).find(is_first).unwrap();
+    world.inject(Fault::FillTmpfs(holders[0], Some(Filler::Greedy)));
+    world.inject(kill(holders[0]));
+    world.wait(2000);
+    let key = |index| format!("{tag}new{index}");
+    DirectClient::connect(&mut world, &tag).fill(&mut world, 300, key, VALUE);
+    holders[1..3].iter().for_each(|&it| world.inject(kill(it)));
+    world.wait(2000);
+    let status_of = |world: &World| world.processes.controllers[&0].controller.status();
+    assert!(status_of(&world).summary.contains("accept-loss"));
+
+    world.inject(Fault::Start(ActorId::Node(holders[0])));
+    world.wait(3000);
+    let status = status_of(&world);
+    assert!(world.map().stripes[0].halted && !status.lost_slots.is_empty());
+    assert!(!status.summary.contains("accept-loss"), "{}", status.summary);
+    assert_eq!(status.slots_at_stake(), []);
+    let advice = format!("node{}:7000. If this stays, make room", holders[0].0);
+    assert!(status.warnings.iter().any(|it| it.contains(&advice)), "{:?}", status.warnings);
+
+    world.inject(Fault::FillTmpfs(holders[0], None));
+    world.wait(3000);
+    assert!(!world.map().stripes[0].halted && status_of(&world).lost_slots.is_empty());
+    let reply = DirectClient::connect(&mut world, &tag).ask(&mut world, &["GET", &key(0)]);
+    assert!(reply.contains(VALUE), "{reply}");
+}
+
 /// The spare inherits a parity, is made a stand-in too, and is restarted before it hears of that. The
 /// parity's return then leaves the stand-in a host of its own.
 #[test]
