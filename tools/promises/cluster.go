@@ -437,6 +437,7 @@ type place struct{ Address, Host, Rack string }
 
 type status struct {
 	Health, Summary string
+	Warnings        []string
 	Lost            []struct{ First, Last int } `json:"lost_slots"`
 	Doubtful        []struct{ First, Last int } `json:"doubtful_slots"`
 	Repair          struct{ Moves int }

@@ -55,6 +55,8 @@ var episodes = []episode{
 	{"narrow", "a narrow code with no spare host: any number of hosts are away, and up to m die", narrowCodes, (*run).narrow},
 	{"uneven-reject", "a narrow code: the lesser side of a rejecting firewall acts, etcd is set back, and the greater side acts", narrowSpare, uneven(true)},
 	{"uneven-drop", "the same, but the packets between the sides are dropped", narrowSpare, uneven(false)},
+	{"relisted", "as uneven-reject, for so long that a side drops nodes which the merge lists again", []string{"2+2/10", "2+2/9", "2+2/10", "4+2/14"}, (*run).relisted},
+	{"held-back", "m+1 hosts are down, and one comes back with layers to take in and a full tmpfs", withSpares, (*run).heldBack},
 	{"dwindle", "a narrow code: m holders die again and again, until no host is spare and then once more", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).dwindle},
 	{"dwindle-fast", "the same with power cuts, each as soon as the cluster is protected, until no host is spare", []string{"2+2/10", "2+2/12", "2+1/7"}, (*run).dwindleFast},
 	{"most-down", "a narrow code: more than half of the hosts are killed, and all but up to m are restarted", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).mostDown},

@@ -50,6 +50,7 @@ P30 backups
 P31 restores to a moment, and again
 P35 flipped bits
 P37 hosts and racks
+P38 status gives nothing up too soon
 P40 congestion does no harm`, "\n")
 
 var (
