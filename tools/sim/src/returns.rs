@@ -13,7 +13,7 @@ use crate::faults::Fault;
 use crate::network::{MachineState, NetworkProfile};
 use crate::rng::SimRng;
 use crate::scenario::{ClusterLayout, Scenario};
-use crate::state_dirs::Filler;
+use crate::state_dirs::{Filler, Tampering};
 use crate::time::millis;
 use crate::world::World;
 
@@ -171,6 +171,36 @@ fn a_halted_stripe_that_waits_for_a_lane_to_catch_up_is_not_offered_as_lost() {
     assert!(!world.map().stripes[0].halted && status_of(&world).lost_slots.is_empty());
     let reply = DirectClient::connect(&mut world, &tag).ask(&mut world, &["GET", &key(0)]);
     assert!(reply.contains(VALUE), "{reply}");
+}
+
+/// The node finds that its pages lack a saved write, and discards them. The map still calls it returning (journal/615).
+#[test]
+#[should_panic(expected = "is still awaited")]
+fn known_bug_status_waits_for_a_lane_that_its_node_has_discarded() {
+    let mut world = filled_cluster(0, 8, true);
+    let holders = Vec::from_iter(whole_holders(&world).into_iter().flatten());
+    let tags = DirectClient::tag_of_every_lane(&world);
+    let write = |world: &mut World, name: &str| {
+        for tag in &tags {
+            let key = |index| format!("{tag}{name}{index}");
+            DirectClient::connect(world, tag).fill(world, 300, key, VALUE);
+        }
+    };
+    world.inject(Fault::CopyStateDir(holders[0]));
+    write(&mut world, "before");
+    world.inject(kill(holders[0]));
+    world.wait(2000);
+    write(&mut world, "after");
+    holders[1..3].iter().for_each(|&it| world.inject(kill(it)));
+    world.wait(2000);
+    world.inject(Fault::Tamper(holders[0], Tampering::ForgeOldLanes));
+    world.inject(Fault::Start(ActorId::Node(holders[0])));
+    world.wait(60_000);
+
+    let status = world.processes.controllers[&0].controller.status();
+    assert!(world.map().stripes[0].halted);
+    assert!(status.stripes[0].resumes_after.is_empty(), "it is still awaited: {}", status.summary);
+    assert!(status.summary.contains("restart these nodes"), "{}", status.summary);
 }
 
 /// The spare inherits a parity, is made a stand-in too, and is restarted before it hears of that. The
