@@ -1,10 +1,16 @@
 # 592 A stand-in that was never rebuilt
 
-**How it showed.** Seed 9503686 ends with a 2+3 stripe that is never repaired. Four hosts had failed or fallen silent within three seconds, some of them twice. One node then had both a stand-in and a new parity, and neither was ever whole. Three whole lanes remained, so nothing was lost.
+**How it showed.** Seed 9503686 ended with a 2+3 stripe that was never repaired. It had a stand-in and a new parity, and neither was ever whole. Three whole lanes remained, so nothing was lost.
+A script shows the same at 4+2 and 6+2, with no spare host, a parity's node restarted empty, and a low `repair-rate`.
 
-**Cause.** Not traced. Nothing is [unsettled](522-a-forgotten-move-and-a-narrow-code.md), so the stripe waits for no vote. The stand-in's takeover seems not to end: its lane is shorter than the parities, and none of them is at rest.
-A living host stays idle meanwhile, as a layer above a lost one, so this may be a case of what [500](500-living-layers-above-an-ended-one.md) leaves open.
+**Cause.** The map never calls a stand-in whole, so a fill begins at once, and learns from the replies which pages the stand-in lacks. It then asked every data lane for its whole window again, once a tick.
+An owner answered those requests before any for snapshots. If a window took it longer than a tick, for its link or for the rate limit, it never sent the snapshots that the stand-in's decodes waited for.
 
-**Open,** and no fix was tried.
+Beside a stand-in that is only a cache, the fill never ends, and it starved the repairs of the nodes' other stripes in the same way.
 
-**Test.** `known_bug_a_stand_in_and_a_new_parity_of_a_narrow_stripe_are_never_rebuilt` runs the seed, so a change to the simulator's timing can make it miss the bug.
+**Fix.** A fill that has found a page absent asks only for that page, once a tick, until the lane has it. An owner sends snapshots before pages.
+The first alone left the rebuild up to four times slower, since each page that came let a whole window go ahead of it. The second alone left the other stripes starved.
+
+**Cost.** A fill that has waited goes on one round trip later. Its probes bypass the rate limit: one message with no page to and from each data lane a tick. No message has changed its format.
+
+**Tests.** `a_new_parity_leaves_the_bandwidth_to_the_stand_in_that_it_waits_for` and `a_new_parity_that_waits_for_a_stand_in_holds_up_no_other_stripe` fail without the fix. The seed passes with either half.

@@ -1,6 +1,7 @@
 //! A stand-in whose node has no room for its lane, and so keeps only the pages that were read lately.
 
-use cluster::{CompressionMode, LaneId, StripeId};
+use cluster::{CompressionMode, ErasureCode, LaneId, StripeId};
+use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
@@ -8,7 +9,7 @@ use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::regressions::cluster;
-use crate::state_dirs::Filler;
+use crate::state_dirs::{Filler, Tampering};
 use crate::time::millis;
 use crate::world::World;
 
@@ -194,4 +195,79 @@ fn a_moved_lane_takes_its_room_before_its_takeover_ends() {
     for delay_ms in [175, 250, 750, 875] {
         check_room_after_four_deaths(30, delay_ms);
     }
+}
+
+/// A cluster at rest with no spare host, whose first stripe has lanes of about 50 KB, and any other of 5 KB.
+fn cluster_without_a_spare(code: ErasureCode, stripes: u16) -> World {
+    let mut world = cluster(code.width(), |it| {
+        (it.layout.code, it.layout.stripes) = (code, stripes);
+        (it.keeps_lanes, it.keys, it.skew) = (true, 1, millis(0));
+        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+        it.compression = CompressionMode::None;
+    });
+    world.set_load_level(LoadLevel::Idle);
+    for tag in DirectClient::tag_of_every_lane(&world) {
+        let is_long = world.map().lane_of(commands::slot_of(tag.as_bytes())).stripe == StripeId(0);
+        let (client, count) =
+            (DirectClient::connect(&mut world, &tag), if is_long { 50 } else { 5 });
+        client.fill(&mut world, count, |index| format!("{tag}{index}"), &value(0));
+    }
+    set_repair_rate(&mut world, 1);
+    world
+}
+
+fn set_repair_rate(world: &mut World, bytes_per_s: u64) {
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s }).unwrap();
+}
+
+/// Restarts the node of a parity that has no stand-in beside it, with room and with none of its lanes.
+fn wipe_a_parity(world: &mut World) {
+    let code = world.map().code;
+    let mut parities = (code.k..code.k + code.m).map(|place| world.holder(place));
+    let parity = parities.find(|&it| it != world.holder(0)).unwrap();
+    let ActorId::Node(address) = parity else { unreachable!("a holder is a node") };
+    world.inject(Fault::End(parity, MachineState::Stopped));
+    world.inject(Fault::Tamper(address, Tampering::Remove));
+    world.inject(Fault::FillTmpfs(address, None));
+    world.inject(Fault::Start(parity));
+    world.wait(2000);
+}
+
+fn is_repairing(world: &World, stripe: usize) -> bool {
+    world.map().stripes[stripe].is_repairing()
+}
+
+/// The rebuild and the fill each need a lane from every source, which takes under 10 s at this rate (journal/592).
+#[test]
+fn a_new_parity_leaves_the_bandwidth_to_the_stand_in_that_it_waits_for() {
+    for (k, m) in [(6, 2), (4, 2), (2, 3)] {
+        let mut world = cluster_without_a_spare(ErasureCode { k, m }, 1);
+        world.kill(&[0]);
+        world.wait(2000);
+        wipe_a_parity(&mut world);
+        assert!(world.map().stripes[0].is_provisional(0) && is_repairing(&world, 0));
+        set_repair_rate(&mut world, 10_000);
+        world.wait(40_000);
+        assert!(!is_repairing(&world, 0), "the parity is unfinished at {k}+{m}");
+        world.scrub().unwrap();
+        let mut nodes = world.processes.nodes.values_mut();
+        assert!(nodes.all(|it| it.node.stats().damaged_parity_pages == 0));
+    }
+}
+
+/// The first stripe's stand-in is only a cache, so its new parity waits for good (journal/592).
+#[test]
+fn a_new_parity_that_waits_for_a_stand_in_holds_up_no_other_stripe() {
+    let mut world = cluster_without_a_spare(ErasureCode { k: 4, m: 2 }, 2);
+    world.kill(&[0]);
+    for address in 0..6 {
+        world.inject(Fault::FillTmpfs(NodeAddress(address), Some(Filler::Leaving(32 << 10))));
+    }
+    world.wait(2000);
+    wipe_a_parity(&mut world);
+    assert!(is_repairing(&world, 0) && is_repairing(&world, 1));
+    set_repair_rate(&mut world, 10_000);
+    world.wait(20_000);
+    assert!(!is_repairing(&world, 1), "the other stripe is unfinished");
+    assert!(is_repairing(&world, 0), "the stand-in has found room");
 }

@@ -22,6 +22,9 @@ pub enum ScratchPurpose {
     Scrub,
     /// Every data lane is cancelled out, so the result is what an unfinished lane lacks.
     Fill,
+    /// It only finds out whether `lane` has the page that a fill waits for. The other lanes are asked for
+    /// no page, and so only learn that the fill is unfinished.
+    Probe { lane: u8 },
 }
 
 /// A copy of one span of the parity, from which the data lanes are being cancelled out.
@@ -65,13 +68,21 @@ impl Parity {
             ScratchPurpose::Decode { owner, priority, .. } => (Some(owner.place), priority),
             ScratchPurpose::Scrub => (None, PagePriority::Scrub),
             ScratchPurpose::Fill => (None, PagePriority::Rebuild),
+            // The answers are short, and in a queue they would hold up the repairs behind them.
+            ScratchPurpose::Probe { .. } => (None, PagePriority::Urgent),
         };
-        let fill_end = self.fill_end().unwrap_or(0);
-        let fill_end = if purpose == ScratchPurpose::Fill { fill_end } else { 0 };
+        let is_for_fill = matches!(purpose, ScratchPurpose::Fill | ScratchPurpose::Probe { .. });
+        let fill_end = self.fill_end().filter(|_| is_for_fill).unwrap_or(0);
         self.scratches_made += 1;
         let (id, mut awaited) = (self.scratches_made, 0);
         for owner in self.sources().filter(|owner| Some(owner.id.place) != requester) {
             awaited |= 1 << owner.id.place;
+            let span = match purpose {
+                ScratchPurpose::Probe { lane } if lane != owner.id.place => {
+                    PageSpan { count: 0, ..span }
+                }
+                _ => span,
+            };
             io.send(
                 owner.id,
                 &LaneMessage::ToOwner(ToOwner::PageRequest {
@@ -83,8 +94,8 @@ impl Parity {
             );
         }
         // To read pages that no delta has reached would fault them in, only to find zeros.
-        let is_zero = purpose == ScratchPurpose::Fill
-            && self.log.seam().is_some_and(|seam| seam.changed.mask(span) == 0);
+        let is_zero =
+            is_for_fill && self.log.seam().is_some_and(|seam| seam.changed.mask(span) == 0);
         let geometry = *self.pages.geometry();
         let pages = if is_zero { PageBuf::zeros(geometry, span) } else { self.pages.copy(span) };
         let absent = vec![0; self.config.k()];
@@ -139,7 +150,8 @@ impl Parity {
         let absent = scratch.absent.iter().fold(0, |any, mask| any | mask);
         match scratch.purpose {
             ScratchPurpose::Scrub => self.correct_errors(&scratch.pages, absent, io),
-            ScratchPurpose::Fill => self.finish_fill(scratch.pages, absent, io),
+            ScratchPurpose::Fill => self.finish_fill(scratch.pages, &scratch.absent, io),
+            ScratchPurpose::Probe { .. } => self.finish_probe(absent == 0),
             ScratchPurpose::Decode { owner, request, priority: PagePriority::Urgent } => {
                 io.send(owner, &self.residual(&scratch, request));
             }
