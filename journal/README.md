@@ -369,3 +369,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
 - [584 A second merge ended a cancel](584-a-second-merge-ended-a-cancel.md). The cancelling job begins at the merge.
 - [585 A second run forgot the check](585-a-second-run-forgot-the-check.md). It is cancelled as the first would be.
+- [610 A cancelled restore was revived](610-a-cancelled-restore-was-revived.md). A later run is cancelled too, after a second fork.
+- [611 A cancel opened a lost lane empty](611-a-cancel-opened-a-lost-lane-empty.md). The job that fills it prevails.

@@ -135,7 +135,12 @@ pub(crate) fn merge_restores(
             skipped.dedup();
             Some(RestoreJob {
                 phase: our.phase.max(their.phase),
-                checked: our.checked.or(their.checked),
+                // In one phase they differ only if a merge has kept one side's job for some lanes alone.
+                checked: match our.phase == their.phase {
+                    true => their.checked.and(our.checked),
+                    false => our.checked.or(their.checked),
+                },
+                is_of_all_lanes: our.is_of_all_lanes && their.is_of_all_lanes,
                 closed: our.closed.intersection(&their.closed),
                 cancelled: our.cancelled.union(&their.cancelled),
                 restored: our.restored.union(&their.restored),
@@ -155,6 +160,14 @@ pub(crate) fn merge_restores(
                 (Some(our), Some(their)) if their.is_loading() && !our.is_loading() => {
                     Some(prevail(their, theirs, ours))
                 }
+                // A cancel would open the lanes that `--lost` has yet to fill.
+                (Some(our), Some(their))
+                    if our.source.is_none()
+                        && let emptied = emptied_lanes(theirs, ours)
+                        && !emptied.is_empty() =>
+                {
+                    Some(prevail(&kept_only_for(their, &emptied), theirs, ours))
+                }
                 (Some(our), _) => Some(prevail(our, ours, theirs)),
                 (None, their) => their.map(|it| prevail(it, theirs, ours)),
             }
@@ -162,29 +175,57 @@ pub(crate) fn merge_restores(
     }
 }
 
-/// What is left of a job that has passed its check on the `own` side alone, if the `other` has refused or
-/// ended it. Clients may have written to any lane there, so none is loaded, and any closed one may be half
+/// What is left of a job that has passed its check on the `own` side, if the `other` has refused or ended
+/// it. Clients may have written to any lane there, so none is loaded, and any closed one may be half
 /// written here. The new id tells the job's command that it has not succeeded.
 ///
+/// A side may know of the check only from a merge that has cancelled the job, so a later run is cancelled too.
+///
 /// It begins at the merge's `version`, which no later map of either side has seen, and so none has ended.
-/// A job that has closed more lanes since the fork still fills those, and answers for no others.
+/// A job that has closed more lanes since the check still fills those, and answers for no others.
 fn cancel_if_given_up_in_check(
     own: &ClusterMap,
     other: &ClusterMap,
     version: MapVersion,
 ) -> Option<RestoreJob> {
     let job = own.settings.restore.as_ref()?;
-    job.checked.filter(|&it| !other.history.includes(it))?;
-    let first_began = job.inherited.first().map_or(job.began, |it| it.0);
-    let goes_on =
-        |it: &RestoreJob| (it.id == job.id || it.began == first_began) && !it.phase.is_refusal();
+    job.checked.filter(|&it| !(other.history.includes(it) && other.history.includes(job.began)))?;
+    let first_of = |job: &RestoreJob| job.inherited.first().map_or(job.began, |it| it.0);
+    let first_began = first_of(job);
+    let goes_on = |it: &RestoreJob| {
+        let is_later_run = it.checked.is_some() && first_of(it) == first_began;
+        (it.id == job.id || it.began == first_began || is_later_run) && !it.phase.is_refusal()
+    };
     let is_given_up = other.history.includes(first_began)
         && !other.settings.restore.as_ref().is_some_and(goes_on);
-    let has_own_lanes = job.closed.iter().any(|lane| !other.history.includes(job.closed_at(lane)));
-    is_given_up.then(|| match has_own_lanes {
-        true => RestoreJob { checked: None, is_of_all_lanes: false, ..job.clone() },
-        false => RestoreJob::new(!job.id, version, None, job.closed.clone()),
+    let own_lanes: LaneSet =
+        job.closed.iter().filter(|&lane| job.closed_at(lane) != first_began).collect();
+    is_given_up.then(|| match own_lanes.is_empty() {
+        true => RestoreJob::new(!job.id, version, None, job.closed.clone()),
+        false => kept_only_for(job, &own_lanes),
     })
+}
+
+/// The `job`, cancelled in all but these `lanes`.
+fn kept_only_for(job: &RestoreJob, lanes: &LaneSet) -> RestoreJob {
+    let cancelled = job.cancelled.union(&job.closed.difference(lanes));
+    RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..job.clone() }
+}
+
+/// The lanes that `--lost` has begun again on the `own` side alone. They have no keys to keep, and must not
+/// be served empty.
+fn emptied_lanes(own: &ClusterMap, other: &ClusterMap) -> LaneSet {
+    let is_reading = |job: &&RestoreJob| job.is_loading() && job.source.is_some();
+    let Some(job) = own.settings.restore.as_ref().filter(is_reading) else {
+        return LaneSet::default();
+    };
+    let is_emptied = |&lane: &LaneId| {
+        let (origin, closed_at) = (own.owner(lane).origin, job.closed_at(lane));
+        !other.history.includes(closed_at)
+            && !other.history.includes(origin)
+            && (!job.is_of_all_lanes || origin == closed_at)
+    };
+    job.closed.difference(&job.cancelled).iter().filter(is_emptied).collect()
 }
 
 /// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and
@@ -210,17 +251,7 @@ fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob
         rival.closed.iter().filter(|&lane| !own.history.includes(rival.closed_at(lane)))
     });
     let begun = LaneSet::from_iter(begun);
-    // A lane that `--lost` has begun again has no keys to keep, and must not be served empty.
-    let is_emptied = |&lane: &LaneId| {
-        let origin = other.owner(lane).origin;
-        rival.is_some_and(|it| {
-            it.source.is_some()
-                && !it.cancelled.contains(lane)
-                && !own.history.includes(origin)
-                && (!it.is_of_all_lanes || origin == it.closed_at(lane))
-        })
-    };
-    let emptied: LaneSet = begun.iter().filter(is_emptied).collect();
+    let emptied = emptied_lanes(other, own);
     let begun = begun.difference(&job.closed);
     let skipped = rival.iter().flat_map(|it| &it.skipped);
     job.skipped.extend(skipped.filter(|it| opened.contains(it.lane)));

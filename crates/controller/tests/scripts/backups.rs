@@ -453,3 +453,103 @@ fn a_restore_of_lost_lanes_answers_for_no_others_if_the_other_side_has_refused_t
     assert!(to_be_loaded(&merged) == [emptied] && merged.source.is_some());
     assert!(!merged.is_of_all_lanes);
 }
+
+/// A cluster whose restore has just passed its check.
+fn cluster_that_has_begun_to_load() -> TestCluster {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    report_empty(&mut cluster);
+    cluster.until("it loads", |it| job(it).is_loading());
+    cluster
+}
+
+/// What a merge with a side that had refused the restore has left, before the store was set back again. The
+/// cancel has yet to open the `closed` lanes, or else has ended.
+fn lost_cancel(root: &ClusterMap, closed: Option<LaneSet>) -> ClusterMap {
+    lost_timeline(root, |at| Some(RestoreJob::new(!7, at, None, closed.clone()?)))
+}
+
+/// It would load over the refusing side's writes, or count its lanes as restored (journal/610).
+#[test]
+fn a_second_run_does_not_revive_a_restore_that_a_merge_has_cancelled() {
+    for closed_count in [Some(usize::MAX), Some(1), Some(0), None] {
+        let mut cluster = cluster_that_has_begun_to_load();
+        let closed = closed_count.map(|count| job(&cluster).closed.iter().take(count).collect());
+        let lost = lost_cancel(&cluster.map(), closed);
+        begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+        let merged = merged_job(&mut cluster, &lost);
+        assert!(merged.source.is_none() && merged.id != 8, "{closed_count:?}: {merged:?}");
+    }
+}
+
+#[test]
+fn a_checked_restore_that_each_side_of_a_fork_has_run_again_goes_on() {
+    let mut cluster = cluster_that_has_begun_to_load();
+    let root = cluster.map();
+    begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+    let ours = job(&cluster);
+    let lost = lost_timeline(&root, |began| Some(RestoreJob { id: 9, began, ..ours.clone() }));
+    assert_eq!(merged_job(&mut cluster, &lost), ours);
+}
+
+/// The map after `root` in which `--lost` has given `lane` up, and has taken over the job's other lanes.
+fn lost_timeline_that_refills(root: &ClusterMap, lane: LaneId) -> ClusterMap {
+    let (mut next, to) = (root.clone(), MapVersion(root.version().0 + (1 << 40)));
+    let former = root.settings.restore.clone().unwrap();
+    let inherited = vec![(former.began, former.closed.difference(&LaneSet::from_iter([lane])))];
+    next.settings.restore = Some(RestoreJob { id: 9, began: to, inherited, ..former });
+    let stripe = &mut next.stripes[usize::from(lane.stripe.0)];
+    stripe.epoch = to;
+    stripe.places[usize::from(lane.place)] =
+        Some(Holder { incarnation: to, origin: to, ..root.owner(lane) });
+    let mut lost = root.clone();
+    lost.apply(&MapChange { to, ..MapChange::diff(root, &next) }).unwrap();
+    lost
+}
+
+/// A cancel has no source, and so would open the lane empty (journal/611).
+#[test]
+fn a_lost_lane_that_one_side_of_a_fork_is_restoring_is_not_opened_empty_by_the_others_cancel() {
+    let mut cluster = cluster_that_has_begun_to_load();
+    let lane = owned(&cluster, 1)[0].0;
+    let lost = lost_timeline_that_refills(&cluster.map(), lane);
+    cluster.admin_request(AdminRequest::CancelRestore { id: 8 });
+    let merged = merged_job(&mut cluster, &lost);
+    assert!(merged.source.is_some(), "the lane is opened empty");
+    assert!(to_be_loaded(&merged) == [lane] && !merged.is_of_all_lanes);
+}
+
+/// The refusing side has closed its lanes again for another check, but they may have keys (journal/610).
+#[test]
+fn a_restore_of_lost_lanes_loads_no_others_that_the_refusing_side_is_checking_again() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
+    let (checking, lane) = (job(&cluster), owned(&cluster, 1)[0].0);
+    let loading = lost_timeline(&cluster.map(), |at| {
+        Some(RestoreJob { phase: RestorePhase::Loading, checked: Some(at), ..checking.clone() })
+    });
+    begin_restore(&mut cluster, 8, RestoreScope::EverythingIfEmpty);
+    let merged = merged_job(&mut cluster, &lost_timeline_that_refills(&loading, lane));
+    assert_eq!(to_be_loaded(&merged), [lane]);
+}
+
+/// A merge has kept the job for its lost lane alone, and then the store is set back again (journal/610).
+#[test]
+fn a_restore_of_lost_lanes_does_not_regain_the_others_when_the_store_is_set_back_again() {
+    for is_run_again in [false, true] {
+        let mut cluster = cluster_that_has_begun_to_load();
+        let lane = owned(&cluster, 1)[0].0;
+        let refilling = lost_timeline_that_refills(&cluster.map(), lane);
+        let ours = merged_job(&mut cluster, &refilling);
+        let cancelled = ours.closed.difference(&LaneSet::from_iter([lane]));
+        let theirs = RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..ours };
+        let lost = lost_timeline(&cluster.map(), |_| Some(theirs.clone()));
+        match is_run_again {
+            true => begin_restore(&mut cluster, 10, RestoreScope::Unfinished),
+            false => _ = cluster.admin_request(AdminRequest::Scrub),
+        }
+        let merged = merged_job(&mut cluster, &lost);
+        assert!(merged.source.is_some() && to_be_loaded(&merged) == [lane], "{merged:?}");
+        assert!(!merged.is_of_all_lanes && merged.checked.is_none(), "{merged:?}");
+    }
+}
