@@ -175,8 +175,7 @@ fn a_halted_stripe_that_waits_for_a_lane_to_catch_up_is_not_offered_as_lost() {
 
 /// The node finds that its pages lack a saved write, and discards them. The map still calls it returning (journal/615).
 #[test]
-#[should_panic(expected = "is still awaited")]
-fn known_bug_status_waits_for_a_lane_that_its_node_has_discarded() {
+fn status_waits_for_no_lane_that_its_node_has_discarded() {
     let mut world = filled_cluster(0, 8, true);
     let holders = Vec::from_iter(whole_holders(&world).into_iter().flatten());
     let tags = DirectClient::tag_of_every_lane(&world);

@@ -124,8 +124,7 @@ fn a_cluster_that_has_yet_to_form_says_so() {
 
 #[test]
 fn a_controller_that_hears_nobody_shows_no_slack_and_no_refused_slot() {
-    let unheard =
-        MemberObservation { heard: false, away: false, kept_lanes: 0, finished: &[], stats: None };
+    let unheard = MemberObservation::default();
     let document = browse("unknown", ClusterStatus::compose(&samples::map(8, 64), |_| unheard));
     assert!(document.contains("no telling") && document.contains("id=\"slack\">?<"));
     assert!(document.contains("64 unknown") && !document.contains("Refused slots"));
