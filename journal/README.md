@@ -341,6 +341,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). Open: seen once at 2+3, and not traced.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
+- [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.

@@ -176,9 +176,12 @@ impl LaneBackup {
         }
     }
 
+    /// A chain's first checkpoint makes its segments count. A later one changes nothing in how far they reach.
     pub fn handle_checkpoint_stored(&mut self, checkpoint: StoredCheckpoint) {
-        if let Some(chain) = &mut self.chain {
-            (chain.checkpoint, self.restorable) = (Some(checkpoint), chain.logged);
+        if let Some(chain) = &mut self.chain
+            && chain.checkpoint.replace(checkpoint).is_none()
+        {
+            self.restorable = chain.logged;
         }
     }
 
@@ -193,5 +196,46 @@ impl LaneBackup {
         let restorable = self.restorable.filter(|_| self.standing == RankStanding::Highest)?;
         let lag_ms = (now - restorable.instant).as_millis() as u64;
         Some(LaneBackupStats { lane, lag_ms, round: self.finished_round })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use backup::{CheckpointRank, LogName, SlotSpan};
+    use cluster::{NodeId, StripeId};
+
+    use super::*;
+
+    #[test]
+    fn a_later_checkpoint_does_not_set_an_idle_lanes_lag_back() {
+        let lane = LaneId { stripe: StripeId(0), place: 0 };
+        let moment = |us| Some(LeasedMoment { instant: MonoTime(us), unix_us: us, round: 0 });
+        let name = CheckpointName {
+            slots: SlotSpan::ALL,
+            rank: CheckpointRank { generation: 1, version: MapVersion(1), number: 0 },
+            log: LogName { node: NodeId(1), began: MapVersion(1) },
+            first_segment: 0,
+        };
+        let checkpoint = StoredCheckpoint {
+            name,
+            taken_at_us: 0,
+            first_closed_at_us: 0,
+            stored_at: MonoTime(0),
+        };
+        let spare = SpareBuffer::default();
+        let mut backup = LaneBackup {
+            chain: Some(Chain { id: 0, checkpoint: None, log_bytes: 0, logged: moment(0), spare }),
+            leased: moment(200_000),
+            standing: RankStanding::Highest,
+            ..LaneBackup::default()
+        };
+        let lag_ms = |it: &LaneBackup| it.stats(lane, MonoTime(210_000)).map(|it| it.lag_ms);
+
+        backup.handle_checkpoint_stored(checkpoint);
+        assert_eq!(lag_ms(&backup), Some(210));
+        backup.handle_nothing_to_store();
+        assert_eq!(lag_ms(&backup), Some(10));
+        backup.handle_checkpoint_stored(checkpoint);
+        assert_eq!(lag_ms(&backup), Some(10));
     }
 }
