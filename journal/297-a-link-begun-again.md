@@ -4,7 +4,7 @@
 
 **Cause.** Its map had dropped a peer that was on another timeline, and that called again with the offsets of the old link. Its first frames had never been acknowledged, so the new link took them, and a later one acknowledged more than the new link had sent.
 
-**Fix.** A node remembers the peers whose links it has dropped, and their frames prove nothing.
+**Fix.** A node remembers the peers whose links it has dropped, and their frames prove nothing. Since [589](589-a-node-that-a-merge-lists-again.md) it takes none from them.
 
 **Cost.** Eight bytes for each such peer.
 

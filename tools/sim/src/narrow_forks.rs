@@ -361,9 +361,17 @@ fn a_map_that_lists_no_real_place_as_unsettled_is_refused() {
     assert!(map.validate().is_err());
 }
 
+fn assert_all_recover(mut world: World) {
+    world.wait(15_000);
+    assert!(world.map().members.values().all(|it| it.state == cluster::MemberState::Up));
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
 /// The greater side drops the lesser side's nodes, and forgets its streams to them. The merge lists one of them
-/// again, which has not forgotten, and so each end finds the other's frames malformed until it is restarted.
-fn merge_in_a_dropped_node() -> World {
+/// again, which has forgotten nothing.
+#[test]
+fn a_node_that_a_merge_lists_again_reaches_its_peers() {
     let mut world = cluster(10, |it| (it.controllers, it.layout.stripes) = (2, 4));
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
@@ -376,33 +384,48 @@ fn merge_in_a_dropped_node() -> World {
     world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
     world.inject(Fault::SetStoreBack(Some(before)));
     world.inject(Fault::Start(CONTROLLERS[1]));
-    world.wait(15_000);
-    world
+    assert_all_recover(world);
 }
 
-fn absent_nodes(world: &World) -> Vec<ActorId> {
-    let map = world.map();
-    let absent = map.members.iter().filter(|(_, it)| it.state != cluster::MemberState::Up);
-    absent.map(|(&node, _)| ActorId::Node(NodeAddress::of(node, &map))).collect()
-}
-
+/// The node inherits a lane of one stripe on its own side, while the other side replaces it in another and drops it.
+/// Both parities then die, so that lane cannot be rebuilt.
 #[test]
-#[should_panic(expected = "stays cut off")]
-fn known_bug_a_node_that_a_merge_lists_again_stays_cut_off_from_its_peers() {
-    assert_eq!(absent_nodes(&merge_in_a_dropped_node()), [], "a node stays cut off");
-}
+fn a_node_of_a_wide_code_that_a_merge_lists_again_keeps_its_pages_under_a_new_id() {
+    let code = cluster::ErasureCode { k: 4, m: 2 };
+    let mut world =
+        cluster(12, |it| (it.controllers, it.layout.stripes, it.layout.code) = (2, 4, code));
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(2000);
+    let before = world.map();
+    let node_at =
+        |(stripe, place): (usize, usize)| before.stripes[stripe].places[place].unwrap().node;
+    let actor_at = |at| ActorId::Node(NodeAddress::of(node_at(at), &before));
+    let far = [(0, 3), (1, 0), (1, 1), (1, 2), (1, 5)].map(actor_at);
+    let near = [(0, 0), (0, 1), (0, 2), (0, 4), (0, 5), (1, 3), (1, 4)].map(actor_at);
+    let [near, far] = [[&near, &CONTROLLERS[..1]].concat(), [&far, &CONTROLLERS[1..]].concat()];
+    world.inject(Fault::Reject(near, far, millis(9500)));
+    world.wait(1000);
+    let holder_in = |world: &World, stripe: usize| world.map().stripes[stripe].places[3].unwrap();
+    let stripe = [0, 2].into_iter().find(|&it| holder_in(&world, it).node == node_at((1, 3)));
+    let holder = |world: &World| holder_in(world, stripe.unwrap());
+    let heir = holder(&world);
+    assert!(heir.whole);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(8400);
+    assert!(!world.map().members.contains_key(&heir.node));
 
-#[test]
-fn a_node_that_a_merge_lists_again_is_of_use_once_it_is_restarted() {
-    let mut world = merge_in_a_dropped_node();
-    for node in absent_nodes(&world) {
-        world.inject(Fault::End(node, MachineState::Stopped));
-        world.inject(Fault::Start(node));
-    }
-    world.wait(5000);
-    assert_eq!(absent_nodes(&world), []);
-    world.audit().unwrap();
-    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+    let parities = [(0, 4), (0, 5)].map(actor_at);
+    parities.iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)));
+    let has_returned = (0..2000).any(|_| {
+        world.wait(1);
+        let now = holder(&world);
+        now.whole && now.origin == heir.origin && now.node != heir.node
+    });
+    assert!(has_returned);
+    parities.iter().for_each(|&it| world.inject(Fault::Start(it)));
+    assert_all_recover(world);
 }
 
 /// Drops all packets between the two lists.

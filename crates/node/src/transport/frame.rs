@@ -26,20 +26,22 @@ pub struct Preamble {
     /// A version of the map that has the sender as a member.
     pub version: MapVersion,
     /// The version of the link's messages. The receiver's map may not yet list the sender's versions.
-    pub protocol: ProtocolVersion,
+    /// `None`, sent as zero, says that the sender has forgotten the link, and that no frame will follow.
+    pub protocol: Option<ProtocolVersion>,
 }
 
 impl Preamble {
     pub fn encode(self, out: &mut Vec<u8>) {
         let words = [self.cluster.0, self.from.0, self.to.0, self.version.0];
         out.extend(words.into_iter().flat_map(u64::to_le_bytes));
-        out.extend(self.protocol.0.to_le_bytes());
+        out.extend(self.protocol.map_or(0, |it| it.0).to_le_bytes());
     }
 
     pub fn decode(input: &[u8]) -> Option<Self> {
         let [head @ .., low, high] = input.first_chunk::<PREAMBLE_BYTES>()?;
         let [cluster, from, to, version] = words(head);
-        let protocol = ProtocolVersion(u16::from_le_bytes([*low, *high]));
+        let protocol =
+            Some(ProtocolVersion(u16::from_le_bytes([*low, *high]))).filter(|it| it.0 != 0);
         let (from, to) = (NodeId(from), NodeId(to));
         Some(Self { cluster: ClusterId(cluster), from, to, version: MapVersion(version), protocol })
     }

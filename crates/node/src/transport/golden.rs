@@ -15,7 +15,7 @@ fn golden_preamble_frame_and_envelope() {
     golden::check_text("peer-framing", |protocol| {
         let (mut preamble, mut envelope) = (Vec::new(), Vec::new());
         let (cluster, from, to, version) = (ClusterId(1), NodeId(2), NodeId(3), MapVersion(4));
-        Preamble { cluster, from, to, version, protocol }.encode(&mut preamble);
+        Preamble { cluster, from, to, version, protocol: Some(protocol) }.encode(&mut preamble);
 
         let mut frame = [&[0; HEADER_BYTES][..], b"messages"].concat();
         LinkFrame::write_header(&mut frame, 1, 2);

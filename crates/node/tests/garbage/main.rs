@@ -1,6 +1,7 @@
 //! Garbage from a peer or a controller closes that connection, and nothing else.
 
 mod deferred;
+mod forgotten;
 mod fuzz_node;
 
 use fuzz_node::{FuzzNode, InputFraming};
