@@ -40,7 +40,7 @@ impl ClusterSize {
             |servers: u64| node::room_for_lanes(node_bytes, servers.min(pod_hosts)) as f64;
         let needed = |servers| (lane_bytes * CHURN_EXCESS / room_of(servers)).ceil() as u64;
         // A lane is rebuilt only on a server that has no other lane of its stripe.
-        let minimum = (code.width() + node::SPARE_HOSTS) as u64;
+        let minimum = (code.width() + cluster::SPARE_HOSTS) as u64;
         let servers = (minimum..pod_hosts).find(|&servers| needed(servers) <= servers);
         let servers = servers.unwrap_or(needed(pod_hosts).max(pod_hosts));
         Self {

@@ -50,6 +50,8 @@ pub struct MemoryAccount {
     pub held_bytes: u64,
     /// The same, less the parity that it holds for others, and with what they hold for it.
     pub charged_bytes: u64,
+    /// How many lanes it has, even those that are dormant.
+    pub lanes: u64,
     /// Its open client connections.
     pub clients: usize,
     /// The links' buffers, and the logs of unsaved deltas.
@@ -102,6 +104,10 @@ impl MemoryBudget {
         let credit_bytes = (account.raw_bytes as f64 * PROMISED_MEMORY_RATIO) as u64;
         let surplus_bytes = credit_bytes.saturating_sub(account.charged_bytes + needed_bytes);
 
+        let bound_bytes = account.held_bytes + needed_bytes + surplus_bytes / 4;
+        // The bound has no term for the number of lanes, so they come first in the quarter that is spent.
+        let surplus_bytes = surplus_bytes.saturating_sub(4 * limits.overhead_of(account.lanes));
+
         // To fault a log's room in again costs a tenth of the speed of writes, so a surplus pays for that first.
         let mut lendable_bytes = (surplus_bytes / 16).min(MAX_LENDABLE_BYTES);
         let allowance = (assured_bytes + surplus_bytes / 4 - lendable_bytes) as usize;
@@ -120,7 +126,7 @@ impl MemoryBudget {
         let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
-            bound_bytes: account.held_bytes + needed_bytes + surplus_bytes / 4,
+            bound_bytes,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
@@ -170,6 +176,14 @@ mod tests {
         let parity =
             MemoryAccount { held_bytes: 350 * MIB, charged_bytes: MIB, ..account(0, 0.0, 0) };
         assert!(budget(&parity).spare_log_bytes >= budget(&data).spare_log_bytes);
+    }
+
+    #[test]
+    fn the_overhead_of_many_lanes_comes_out_of_the_queues_and_leaves_the_bound() {
+        let few = account(2000 * MIB, 1.41, 0);
+        let (few, many) = (budget(&few), budget(&MemoryAccount { lanes: 1280, ..few }));
+        assert_eq!(many.bound_bytes, few.bound_bytes);
+        assert!(8 * (few.tracking_bytes - many.tracking_bytes) as u64 >= 24 * MIB);
     }
 
     proptest! {

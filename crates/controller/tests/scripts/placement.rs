@@ -127,6 +127,21 @@ fn a_layout_that_cannot_protect_is_refused_with_the_reason() {
 }
 
 #[test]
+fn more_stripes_than_the_smallest_node_could_afford_after_two_deaths_are_refused() {
+    let node = |n| {
+        let memory_bytes = (n > 0).then_some(n as u64 * (64 << 20));
+        (NodeId(n as u64), NodeProfile { memory_bytes, ..profile(n, 1, None) })
+    };
+    let check = |stripes| {
+        BootstrapConfig { stripes, ..bootstrap_config(FOUR_TWO, 14) }
+            .check(&(0..14).map(node).collect())
+    };
+    assert_eq!(check(None), Ok(()));
+    assert_eq!(check(Some(1024)), Ok(()));
+    assert_eq!(check(Some(1025)), Err(BootstrapError::Memory { most: 1024 }));
+}
+
+#[test]
 fn formation_waits_for_a_layout_that_can_protect() {
     let mut cluster = TestCluster::new(bootstrap_config(FOUR_TWO, 6));
     (0..6).for_each(|n| cluster.start(profile(n, 2, None)));

@@ -55,8 +55,9 @@ impl TmpfsShare {
             held += u32::from(stripe.holders().any(|(_, it)| it.node == node));
             inheritable += u32::from(!stripe.holders().any(|(_, it)| is_here(it.node)));
         }
-        let growth =
-            NodeLimits { lane_bytes: Some(NOMINAL_BYTES), ..limits }.growth(map, node, reserve);
+        let nominal =
+            NodeLimits { lane_bytes: Some(NOMINAL_BYTES), lane_overhead_bytes: 0, ..limits };
+        let growth = nominal.growth(map, node, reserve);
         // A host takes no second lane of a stripe, so it needs no room for one.
         let least = f64::from(held.max(1)) / f64::from(held.max(1) + inheritable);
         let fillable = (growth.total_bytes as f64 / NOMINAL_BYTES as f64).max(least);

@@ -57,7 +57,7 @@ impl Owner {
         length: u32,
         io: &mut dyn LaneIo,
     ) -> Result<(), TxnError> {
-        let (headroom, wanted) = self.headroom_and_claim(length);
+        let (headroom, wanted) = self.headroom_and_claim(length, io);
         if length > wanted {
             return Err(TxnError::Full);
         }
@@ -94,7 +94,7 @@ impl Owner {
         let (headroom, wanted) = match std::mem::take(&mut self.space_refused) {
             true => (0, self.granted_length()),
             false if was_awaited => return,
-            false => self.headroom_and_claim(self.length),
+            false => self.headroom_and_claim(self.length, io),
         };
         let excessive = |bytes| bytes > wanted.saturating_add(headroom);
         if excessive(self.reserved_bytes) {
@@ -132,9 +132,10 @@ impl Owner {
     }
 
     /// Returns the headroom for a lane of `length`, and the total to claim with that headroom.
-    fn headroom_and_claim(&self, length: u32) -> (u32, u32) {
+    fn headroom_and_claim(&self, length: u32, io: &mut dyn LaneIo) -> (u32, u32) {
         let geometry = self.pages.geometry();
-        let headroom = geometry.claim_bytes.max(length / 256);
+        let divisor = if io.shared_buffers().has_many_lanes { 4 } else { 1 };
+        let headroom = (geometry.claim_bytes / divisor).max(length / 256);
         (headroom, length.saturating_add(headroom).min(geometry.capacity_bytes))
     }
 }

@@ -9,9 +9,14 @@ use std::ops::Range;
 use super::CHECKSUM_BYTES;
 use crate::region::{FileRegion, MemoryRegion};
 
+/// Fewer checksums than this stay on the heap, since a mapping would take a page, and a page table too.
+const MIN_MAPPED_BYTES: usize = 4 << 10;
+
 /// Invariant: both copies have the same length, and differ only where one has been damaged.
 pub(super) struct ChecksumPlane {
     own: MemoryRegion,
+    /// The capacity that `own` is to be mapped with, until it has been.
+    unmapped_capacity: Option<usize>,
     file: Option<FileRegion>,
     /// Where the last change ended.
     last_end: usize,
@@ -20,12 +25,13 @@ pub(super) struct ChecksumPlane {
 impl ChecksumPlane {
     /// Begins with the checksums that `file` has.
     pub fn new(capacity: usize, file: Option<FileRegion>) -> Self {
-        let mut own = MemoryRegion::with_capacity(capacity);
+        let own = MemoryRegion::Heap(Vec::new());
+        let mut plane = Self { own, unmapped_capacity: Some(capacity), file: None, last_end: 0 };
         let stored = file.as_ref().map_or(&[][..], FileRegion::bytes);
         let stored = &stored[..stored.len().min(capacity)];
-        own.resize(stored.len());
-        own.bytes_mut().copy_from_slice(stored);
-        Self { own, file, last_end: 0 }
+        plane.resize(stored.len());
+        plane.bytes_mut().copy_from_slice(stored);
+        Self { file, ..plane }
     }
 
     #[inline]
@@ -55,6 +61,11 @@ impl ChecksumPlane {
 
     /// Sets the length, all of which is then safe to touch.
     pub fn resize(&mut self, to: usize) {
+        if let Some(capacity) = self.unmapped_capacity.take_if(|_| to >= MIN_MAPPED_BYTES) {
+            let small = std::mem::replace(&mut self.own, MemoryRegion::with_capacity(capacity));
+            self.own.resize(small.bytes().len());
+            self.own.bytes_mut().copy_from_slice(small.bytes());
+        }
         self.own.resize(to);
         if let Some(file) = &mut self.file {
             file.resize(to);
@@ -96,5 +107,22 @@ impl ChecksumPlane {
         let count = pairs.filter(|(own, stored)| own != stored).count();
         stored.copy_from_slice(own);
         count as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checksums_are_mapped_only_once_they_fill_a_page_and_are_kept_through_that() {
+        let mut plane = ChecksumPlane::new(16 << 20, None);
+        plane.resize(100);
+        plane.bytes_mut().fill(7);
+        assert!(matches!(plane.own, MemoryRegion::Heap(_)));
+
+        plane.resize(MIN_MAPPED_BYTES);
+        assert!(matches!(plane.own, MemoryRegion::Mapped { .. }));
+        assert_eq!(plane.bytes(), [vec![7; 100], vec![0; MIN_MAPPED_BYTES - 100]].concat());
     }
 }

@@ -34,6 +34,7 @@ impl<'a> LocalLayout<'a> {
         check_domains(args)?;
         let last = u16::try_from(usize::from(args.port).saturating_add(args.nodes - 1)).ok();
         let last = last.context("the last node's port would be above 65535: lower --port")?;
+        check_stripes(args)?;
         let client_ports = (args.port..=last).map(|port| auth::reserve(loopback(port), "--port"));
         let client_ports = client_ports.collect::<anyhow::Result<_>>()?;
 
@@ -110,6 +111,20 @@ impl<'a> LocalLayout<'a> {
         let files = self.args.auth.flags().map(|(flag, file)| [flag.into(), file.into()]);
         std::iter::once(verb.into()).chain(given.chain(files).flatten()).collect()
     }
+}
+
+/// A controller would wait for nodes with more memory, but here none is coming.
+fn check_stripes(args: &UpArgs) -> anyhow::Result<()> {
+    let Some((stripes, memory_bytes)) = args.stripes.zip(args.memory) else { return Ok(()) };
+    let firsts = (0..args.nodes).step_by(args.nodes_per_host).rev();
+    let host_sizes =
+        Vec::from_iter(firsts.map(|first| (args.nodes - first).min(args.nodes_per_host) as u64));
+    let most = cluster::most_stripes(memory_bytes, &host_sizes, args.code);
+    ensure!(
+        stripes as u64 <= most,
+        "every lane takes memory even while it is empty: lower --stripes to {most}, or raise --memory"
+    );
+    Ok(())
 }
 
 /// A controller would wait for more hosts or racks, but here no more are coming.

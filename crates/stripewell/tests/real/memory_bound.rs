@@ -159,7 +159,24 @@ fn writes_that_shrink_every_value_pay_for_the_holes_that_they_make() -> Result<(
     Ok(())
 }
 
-/// The ledger charges nothing for a lane itself (journal/590). These lanes are empty, so no timing
+/// With no spare host, each node has a lane of every stripe. Every lane is written to (journal/590).
+#[test]
+fn hundreds_of_lanes_in_a_state_directory_stay_within_the_bound() -> Result<()> {
+    let controller_flags = vec!["--stripes=800".to_owned()];
+    let plan = ClusterPlan { nodes: 3, keeps_lanes: true, controller_flags, ..small_plan() };
+    let cluster = TestCluster::start(plan)?;
+    let load = "--keys 20000 --min-bytes 200 --max-bytes 1000 --connections 4 --pipeline 32";
+    bench(&cluster, &format!("{load} --phases load,load,load"))?;
+    // The lanes take 7.5 MiB a node.
+    cluster.nodes().try_for_each(|node| {
+        let (bytes, bound_bytes) = (cluster.resident_bytes(node)?, promised_bytes(8 * MIB, 0));
+        println!("node{node} takes {bytes} of {bound_bytes} bytes");
+        ensure!(bytes <= bound_bytes, "node{node} takes {bytes} bytes, over {bound_bytes}");
+        Ok(())
+    })
+}
+
+/// The bound has no term for the number of lanes (journal/590). These lanes are empty, so no timing
 /// decides what they take.
 #[test]
 #[should_panic(expected = "empty lanes pass the bound")]

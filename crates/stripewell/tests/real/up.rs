@@ -282,6 +282,7 @@ fn what_cannot_work_is_refused_at_once() -> Result<()> {
     expect_failure(up("--nodes-per-host 2"), "raise --nodes to 12")?;
     expect_failure(up("--racks 2"), "raise --racks")?;
     expect_failure(up("--stripes 5000"), "--stripes must be")?;
+    expect_failure(up("--stripes 513 --memory 64MiB"), "lower --stripes to 512")?;
     expect_failure(stripewell("up --port 65530"), "lower --port")?;
     let _squatter = TcpListener::bind(ports[5].address())?;
     expect_failure(up(""), &format!("{} is in use", ports[5])).map(drop)
