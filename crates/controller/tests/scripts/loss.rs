@@ -1,5 +1,7 @@
 //! No spare node, and more failures than m.
 
+use std::sync::Arc;
+
 use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::*;
 use status::*;
@@ -48,8 +50,8 @@ fn a_lane_is_never_given_to_a_node_without_room() {
     cluster.settle();
 }
 
-#[test]
-fn a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room() {
+/// Node 0 has died, and no other had room for one of its lanes of 1,000 bytes. Also returns the map from before.
+fn cluster_without_room() -> (TestCluster, Arc<ClusterMap>) {
     let mut cluster = TestCluster::of(8);
     let map = cluster.map();
     for node in &mut cluster.nodes {
@@ -63,6 +65,26 @@ fn a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room() {
     cluster.hold_rebuilds(true);
     cluster.set([0], Killed);
     cluster.run(ms(3000));
+    (cluster, map)
+}
+
+/// The node may have given that room to any one of its stand-ins since its report (journal/580).
+#[test]
+fn room_that_is_enough_for_only_some_of_a_nodes_stand_ins_is_given_to_no_heir() {
+    let (mut cluster, _) = cluster_without_room();
+    let node = cluster.nodes[1].id;
+    let unfinished = |cluster: &TestCluster, stand_in| {
+        holders_where(&cluster.map(), |it| it.node == node && !it.whole && it.stand_in == stand_in)
+    };
+    assert!(unfinished(&cluster, true) > 1);
+    cluster.nodes[1].stats.memory.room = Some(1500);
+    cluster.run(ms(3000));
+    assert_eq!(unfinished(&cluster, false), 0);
+}
+
+#[test]
+fn a_lane_that_fits_nowhere_gets_a_stand_in_until_a_node_has_room() {
+    let (mut cluster, map) = cluster_without_room();
     let (dead, next) = (cluster.nodes[0].id, cluster.map());
     for range in map.slots.iter().filter(|range| map.owner(range.lane).node == dead) {
         let owner = next.owner(range.lane);

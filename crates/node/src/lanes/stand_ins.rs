@@ -96,3 +96,42 @@ fn owed_bytes(table: &LaneTable) -> u64 {
     let lengths = table.held.values().map(|lane| lane.reserved_bytes());
     awaiting * lengths.chain(table.resources.reservations.lane_limit_bytes()).max().unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use cluster::{MonoTime, StripeId};
+    use testkit::samples;
+
+    use super::*;
+    use crate::lanes::reconcile::apply_map;
+    use crate::limits::NodeLimits;
+
+    const HEIR: LaneId = LaneId { stripe: StripeId(0), place: 5 };
+    const WHOLE: LaneId = LaneId { stripe: StripeId(1), place: 4 };
+
+    /// A node with two parities, of which [`HEIR`] is new and has heard from no owner.
+    fn table_with_an_heir(memory_bytes: Option<u64>) -> LaneTable {
+        let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 2));
+        map.stripes[0].places[5].as_mut().unwrap().whole = false;
+        let mut table = LaneTable::new(node, NodeLimits::real(memory_bytes), now);
+        apply_map(&mut table, node, &map, None, now);
+        table.parity_mut(WHOLE).unwrap().0.pad_claim_to(3000);
+        table
+    }
+
+    #[test]
+    fn an_heir_of_unknown_length_is_owed_all_that_a_lane_may_grow_to() {
+        let table = table_with_an_heir(Some(1 << 30));
+        let limit_bytes = table.resources.reservations.lane_limit_bytes().unwrap();
+        assert!(limit_bytes > 3000);
+        assert_eq!(owed_bytes(&table), limit_bytes);
+    }
+
+    /// Any of the other data lanes may be longer. With no limit, the node's longest lane is the estimate.
+    #[test]
+    fn a_new_parity_is_still_owed_room_once_one_data_lane_has_claimed_some() {
+        let mut table = table_with_an_heir(None);
+        table.parity_mut(HEIR).unwrap().0.pad_claim_to(1000);
+        assert_eq!(owed_bytes(&table), 3000);
+    }
+}
