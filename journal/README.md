@@ -338,6 +338,8 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields.
 - [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Open: hundreds of lanes take a node past its bound.
+- [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). Open: it stays cut off until it is restarted.
+- [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
 - [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). Open: seen once at 2+3, and not traced.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.

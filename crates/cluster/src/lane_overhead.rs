@@ -3,7 +3,7 @@
 
 use crate::ErasureCode;
 
-/// A node's fixed costs cover this many lanes, which is more than it has by default.
+/// A node's fixed costs cover this many lanes, which is more than usual codes give it by default.
 pub const COVERED_LANES: u64 = 256;
 /// What each further lane is charged.
 pub const LANE_OVERHEAD_BYTES: u64 = 32 << 10;
