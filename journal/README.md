@@ -344,6 +344,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). Open: seen once at 2+3, and not traced.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
 - [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
+- [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.
