@@ -341,13 +341,11 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). Open: it stays cut off until it is restarted.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
 - [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
-- [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). Open: seen once at 2+3, and not traced.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
 - [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
 - [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
-- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.
 - [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
@@ -375,3 +373,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [585 A second run forgot the check](585-a-second-run-forgot-the-check.md). It is cancelled as the first would be.
 - [610 A cancelled restore was revived](610-a-cancelled-restore-was-revived.md). A later run is cancelled too, after a second fork.
 - [611 A cancel opened a lost lane empty](611-a-cancel-opened-a-lost-lane-empty.md). The job that fills it prevails.
+- [620 A second run overwrote lanes that were closed again](620-a-second-run-overwrote-lanes-that-were-closed-again.md). They are spared as open ones are.
+- [621 A restore succeeded without its lanes](621-a-restore-succeeded-without-its-lanes.md). The merge gives the job a new id.
+- [622 A second merge opened half-written lanes](622-a-second-merge-opened-half-written-lanes.md). A job that takes lanes over begins at the merge.
+- [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.

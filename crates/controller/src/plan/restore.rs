@@ -24,12 +24,7 @@ pub(crate) fn begin_loading(
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
         let cancelled = if former.source.is_none() { &former.closed } else { &former.cancelled };
         job.cancelled = cancelled.intersection(&former.closed).difference(&job.closed);
-        let mut inherited = BTreeMap::<_, Vec<_>>::new();
-        for lane in former.closed.difference(&job.closed).iter() {
-            inherited.entry(former.closed_at(lane)).or_default().push(lane);
-        }
-        job.inherited =
-            inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect();
+        job.inherited = inherit(&former, &former.closed.difference(&job.closed));
         job.closed = job.closed.union(&former.closed);
         job.checked = former.checked.filter(|_| !job.inherited.is_empty() && job.source.is_some());
         if scope == RestoreScope::GivenUp {
@@ -43,6 +38,15 @@ pub(crate) fn begin_loading(
         job.skipped.retain(|it| job.restored.contains(it.lane));
     }
     builder.map.settings.restore = Some(job);
+}
+
+/// Some closed `lanes` of a `former` job, by the version at which they were closed.
+fn inherit(former: &RestoreJob, lanes: &LaneSet) -> Vec<(MapVersion, LaneSet)> {
+    let mut inherited = BTreeMap::<_, Vec<_>>::new();
+    for lane in lanes.iter() {
+        inherited.entry(former.closed_at(lane)).or_default().push(lane);
+    }
+    inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect()
 }
 
 /// Records that the loss of some lanes has been accepted, which undoes their restore.
@@ -158,7 +162,7 @@ pub(crate) fn merge_restores(
             let their = their.as_ref().filter(|job| is_unseen(job, ours));
             match (our, their) {
                 (Some(our), Some(their)) if their.is_loading() && !our.is_loading() => {
-                    Some(prevail(their, theirs, ours))
+                    Some(prevail(their, theirs, ours, version))
                 }
                 // A cancel would open the lanes that `--lost` has yet to fill.
                 (Some(our), Some(their))
@@ -166,10 +170,10 @@ pub(crate) fn merge_restores(
                         && let emptied = emptied_lanes(theirs, ours)
                         && !emptied.is_empty() =>
                 {
-                    Some(prevail(&kept_only_for(their, &emptied), theirs, ours))
+                    Some(prevail(&kept_only_for(their, &emptied, version), theirs, ours, version))
                 }
-                (Some(our), _) => Some(prevail(our, ours, theirs)),
-                (None, their) => their.map(|it| prevail(it, theirs, ours)),
+                (Some(our), _) => Some(prevail(our, ours, theirs, version)),
+                (None, their) => their.map(|it| prevail(it, theirs, ours, version)),
             }
         }
     }
@@ -202,14 +206,25 @@ fn cancel_if_given_up_in_check(
         job.closed.iter().filter(|&lane| job.closed_at(lane) != first_began).collect();
     is_given_up.then(|| match own_lanes.is_empty() {
         true => RestoreJob::new(!job.id, version, None, job.closed.clone()),
-        false => kept_only_for(job, &own_lanes),
+        false => kept_only_for(job, &own_lanes, version),
     })
 }
 
 /// The `job`, cancelled in all but these `lanes`.
-fn kept_only_for(job: &RestoreJob, lanes: &LaneSet) -> RestoreJob {
+fn kept_only_for(job: &RestoreJob, lanes: &LaneSet, version: MapVersion) -> RestoreJob {
     let cancelled = job.cancelled.union(&job.closed.difference(lanes));
-    RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..job.clone() }
+    RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..successor_of(job, version) }
+}
+
+/// A job that takes over from `job` at a merge's `version`. The new id tells the old one's command that it has
+/// not succeeded, and no later map of either side can have ended the new one.
+fn successor_of(job: &RestoreJob, version: MapVersion) -> RestoreJob {
+    RestoreJob {
+        id: version.0,
+        began: version,
+        inherited: inherit(job, &job.closed),
+        ..job.clone()
+    }
 }
 
 /// The lanes that `--lost` has begun again on the `own` side alone. They have no keys to keep, and must not
@@ -230,7 +245,12 @@ fn emptied_lanes(own: &ClusterMap, other: &ClusterMap) -> LaneSet {
 
 /// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and
 /// opens none that it has half written. Only their owners know which those are.
-fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob {
+fn prevail(
+    job: &RestoreJob,
+    own: &ClusterMap,
+    other: &ClusterMap,
+    version: MapVersion,
+) -> RestoreJob {
     let (mut job, rival) = (job.clone(), other.settings.restore.as_ref());
     if !job.is_loading() {
         return job;
@@ -241,7 +261,11 @@ fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob
     let twin =
         rival.filter(|it| job.is_of_all_lanes && has_same_keys && !own.history.includes(it.began));
     let is_opened = |&lane: &LaneId| {
-        let is_closed = rival.is_some_and(|it| it.closed.contains(lane));
+        // A lane has been open if a later job is checking it, and may have been if it is cancelled.
+        let is_closed = rival.is_some_and(|it| {
+            let is_later_check = !it.is_loading() && it.began != job.closed_at(lane);
+            it.closed.contains(lane) && !it.cancelled.contains(lane) && !is_later_check
+        });
         other.history.includes(job.closed_at(lane)) && !is_closed
             || twin.is_some_and(|it| it.restored.contains(lane))
                 && other.history.includes(own.owner(lane).origin)
@@ -253,6 +277,16 @@ fn prevail(job: &RestoreJob, own: &ClusterMap, other: &ClusterMap) -> RestoreJob
     let begun = LaneSet::from_iter(begun);
     let emptied = emptied_lanes(other, own);
     let begun = begun.difference(&job.closed);
+    // A lane may have been opened by a cancel, and then the job cannot answer for it.
+    let is_settled = |lane| {
+        job.cancelled.contains(lane)
+            || has_same_keys && rival.is_some_and(|it| it.restored.contains(lane))
+    };
+    let is_in_doubt = job.source.is_some() && !opened.iter().all(is_settled);
+    if is_in_doubt || !begun.is_empty() {
+        job = successor_of(&job, version);
+        job.is_of_all_lanes &= !is_in_doubt;
+    }
     let skipped = rival.iter().flat_map(|it| &it.skipped);
     job.skipped.extend(skipped.filter(|it| opened.contains(it.lane)));
     job.skipped.sort_unstable_by_key(|it| it.first);

@@ -553,3 +553,79 @@ fn a_restore_of_lost_lanes_does_not_regain_the_others_when_the_store_is_set_back
         assert!(!merged.is_of_all_lanes && merged.checked.is_none(), "{merged:?}");
     }
 }
+
+/// A restore of every lane is run again, while the other side's job becomes what `change` makes of the first.
+fn merged_second_run(change: impl Fn(RestoreJob, MapVersion) -> Option<RestoreJob>) -> RestoreJob {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lost = lost_timeline(&cluster.map(), |at| change(job(&cluster), at));
+    begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
+    merged_job(&mut cluster, &lost)
+}
+
+/// A check begins only after every lane has been opened (journal/620).
+#[test]
+fn a_second_run_loads_no_lane_that_the_other_side_has_opened_and_is_now_checking() {
+    let phase = RestorePhase::Checking;
+    let merged = merged_second_run(|it, began| Some(RestoreJob { id: 9, began, phase, ..it }));
+    assert_eq!(to_be_loaded(&merged), []);
+}
+
+/// A merge has spared the lanes for their writes, and then the store is set back again (journal/620).
+#[test]
+fn a_second_run_loads_no_lane_that_the_other_side_has_spared() {
+    let merged = merged_second_run(|it, _| Some(RestoreJob { cancelled: it.closed.clone(), ..it }));
+    assert_eq!(to_be_loaded(&merged), []);
+}
+
+/// A job that the other side has ended may have been cancelled (journal/621).
+#[test]
+fn a_second_run_succeeds_only_if_the_lanes_that_the_other_side_has_opened_were_restored() {
+    let first_lane = |job: &RestoreJob| job.closed.iter().next().unwrap();
+    let restored = merged_second_run(|it, _| Some(with_opened(it.clone(), first_lane(&it))));
+    assert!(restored.id == 8 && restored.is_of_all_lanes);
+    let cancelling = merged_second_run(|it, at| {
+        Some(with_opened(RestoreJob::new(9, at, None, it.closed.clone()), first_lane(&it)))
+    });
+    for merged in [cancelling, merged_second_run(|_, _| None)] {
+        assert!(merged.id != 8 && !merged.is_of_all_lanes, "{merged:?}");
+    }
+}
+
+/// The command that restores every slot may be following the job of `--lost` (journal/621).
+#[test]
+fn a_restore_that_a_merge_keeps_only_for_its_lost_lanes_does_not_let_its_command_succeed() {
+    let mut cluster = cluster_that_has_begun_to_load();
+    let lane = owned(&cluster, 1)[0].0;
+    let lost = lost_timeline_that_refills(&cluster.map(), lane);
+    cluster.admin_request(AdminRequest::CancelRestore { id: 8 });
+    let merged = merged_job(&mut cluster, &lost);
+    assert!(to_be_loaded(&merged) == [lane] && merged.id != 9, "{merged:?}");
+}
+
+/// Only the store's side has closed those lanes, and may have half written them (journal/622).
+#[test]
+fn a_later_map_of_a_restore_of_lost_lanes_opens_none_that_a_merge_has_added_to_it() {
+    for (is_checked, has_ended) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = TestCluster::of(8);
+        let scope = [RestoreScope::Everything, RestoreScope::EverythingIfEmpty];
+        let before = cluster.map();
+        begin_restore(&mut cluster, 7, scope[usize::from(is_checked)]);
+        let (ours, lane) = (job(&cluster), owned(&cluster, 1)[0].0);
+        let mut root = (*if is_checked { cluster.map() } else { before }).clone();
+        root.settings.restore =
+            Some(RestoreJob::new(7, ours.began, ours.source, [lane].into_iter().collect()));
+        let first = lost_timeline_that_refills(&root, lane);
+        if is_checked {
+            report_empty(&mut cluster);
+            cluster.until("it loads", |it| job(it).is_loading());
+        } else {
+            cluster.admin_request(AdminRequest::CancelRestore { id: 8 });
+        }
+        let theirs = with_opened(first.settings.restore.clone().unwrap(), lane);
+        let later = lost_timeline(&first, |_| (!has_ended).then(|| theirs.clone()));
+        assert_eq!(to_be_loaded(&merged_job(&mut cluster, &first)), [lane]);
+        let merged = merged_job(&mut cluster, &later);
+        assert_eq!((to_be_loaded(&merged), merged.closed), (Vec::new(), ours.closed));
+    }
+}

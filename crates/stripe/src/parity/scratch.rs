@@ -23,7 +23,7 @@ pub enum ScratchPurpose {
     /// Every data lane is cancelled out, so the result is what an unfinished lane lacks.
     Fill,
     /// It only finds out whether `lane` has the page that a fill waits for. The other lanes are asked for
-    /// no page, and so only learn that the fill is unfinished.
+    /// no page, and so only learn which ones are yet to be filled.
     Probe { lane: u8 },
 }
 
@@ -79,7 +79,7 @@ impl Parity {
             awaited |= 1 << owner.id.place;
             let span = match purpose {
                 ScratchPurpose::Probe { lane } if lane != owner.id.place => {
-                    PageSpan { count: 0, ..span }
+                    PageSpan { first: self.log.progress.filled_pages, count: 0 }
                 }
                 _ => span,
             };
