@@ -27,12 +27,8 @@ No rule among a stripe's holders can do better. The owners cannot tell the parti
 
 The search that must miss the rule `layers-own-hosts` did so only if the controller planned within 3 ms of two deaths, and the further version moved that moment. It is still played. A search with the deaths at the end of each epoch was added, and misses the rule.
 
-**What is left.** A node that is restarted takes the vote of the last at its address, though that one may have voted on the other side. Both sides then run, if the second controller has also missed the store going back.
-
-To count such a node against every change was tried, and ends that. But a cluster whose nodes keep crashing is then never repaired, as in seeds 9200812 and 9201172, two of about a thousand.
-A node with no state directory cannot remember its vote. To let every vote take 2.5 s would do too, and would keep keys out that long after any k failures, against [a promise](../docs/promises.md#3-the-keys-of-a-failed-node-stay-readable).
+A node that was restarted could still vote on both sides, which is [594](594-a-node-that-voted-twice.md).
 
 **Tests.** `a_move_that_the_store_forgets_gives_a_narrow_code_no_stale_read`, `a_narrow_code_gives_no_stale_read_if_the_store_forgets_a_move_and_a_replacement`, `the_lesser_side_of_a_rejecting_firewall_saves_nothing_under_a_narrow_code`,
 `only_one_half_runs_a_narrow_code_though_no_controller_sees_the_store_go_back`, `a_drained_node_on_the_greater_side_counts_against_the_lesser`, `nodes_that_have_been_replaced_have_no_vote_on_later_failures`.
 Of the cost: `known_bug_a_narrow_code_needs_a_controller_after_a_death_at_the_end_of_a_move`, `known_bug_a_narrow_stripe_waits_if_more_than_half_of_the_nodes_die_at_once`.
-Of what is left: `known_bug_a_narrow_code_runs_on_both_sides_if_the_deciding_node_forgets_its_map_too`.

@@ -346,6 +346,10 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
+- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.
+- [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
+- [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
+- [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
 - [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.

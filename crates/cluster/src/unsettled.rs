@@ -31,6 +31,8 @@ pub enum Standing {
     Left(MapVersion),
     /// An operator has given it up, or its lanes run at another address. It does not count while it is away.
     Stopped,
+    /// It joined in this version, and the last process there may have voted on a lost timeline. It counts against every change.
+    Doubted(MapVersion),
 }
 
 impl ClusterMap {

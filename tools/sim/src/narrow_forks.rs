@@ -44,27 +44,39 @@ fn status_of(world: &mut World) -> status::ClusterStatus {
 }
 
 /// Puts a rejecting firewall between the owners, with the first controller and `near_spares`, and the others.
-/// After `alone_ms` the store is set back, and the second controller may `resume`. Each side is then sent a write.
-fn assert_one_side_serves(
-    mut world: World,
+/// After `alone_ms` the store is set back, and the second controller may `resume`. Returns a key and a client of
+/// it on each side, the owners' first.
+fn fork(
+    world: &mut World,
     [near_spares, far_spares]: [&[ActorId]; 2],
     alone_ms: u64,
     resume: impl FnOnce(&mut World),
-) {
-    let (before, key, owner) = (world.map(), key_of_first_lane(&world), world.holder(0));
+) -> (String, [DirectClient; 2]) {
+    let (before, key, owner) = (world.map(), key_of_first_lane(world), world.holder(0));
     let near = [&[owner, world.holder(1), CONTROLLERS[0]], near_spares].concat();
     let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], far_spares].concat();
-    let near_client = DirectClient::connect(&mut world, &key);
+    let near_client = DirectClient::connect(world, &key);
     world.inject(Fault::Reject(near, far, millis(alone_ms + 8000)));
     world.wait(alone_ms);
     assert!(world.map().stripes[0].epoch > before.version(), "the owners' side has done nothing");
 
     world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
     world.inject(Fault::SetStoreBack(Some(before.version())));
-    resume(&mut world);
+    resume(world);
     world.wait(5000);
     assert_ne!(world.holder(0), owner);
-    let far_client = DirectClient::connect(&mut world, &key);
+    let far_client = DirectClient::connect(world, &key);
+    (key, [near_client, far_client])
+}
+
+/// Sends a write to each side of a [`fork`]. Only the side that the store has kept may save it.
+fn assert_one_side_serves(
+    mut world: World,
+    spares: [&[ActorId]; 2],
+    alone_ms: u64,
+    resume: impl FnOnce(&mut World),
+) {
+    let (key, [near_client, far_client]) = fork(&mut world, spares, alone_ms, resume);
     assert_eq!(far_client.ask(&mut world, &["SET", &key, "far"]), "+OK\r\n");
     assert_ne!(near_client.ask(&mut world, &["SET", &key, "near"]), "+OK\r\n", "both sides save");
     world.wait(8000);
@@ -115,10 +127,9 @@ fn only_one_half_runs_a_narrow_code_though_no_controller_sees_the_store_go_back(
     assert_one_side_serves(world, spares.split_at(2).into(), 700, |_| {});
 }
 
-/// The same with a ninth node, which settles the owners' change, is restarted empty, and settles the others'.
+/// The same with a ninth node, which settles the owners' change, is restarted empty, and joins the others.
 #[test]
-#[should_panic(expected = "both sides save")]
-fn known_bug_a_narrow_code_runs_on_both_sides_if_the_deciding_node_forgets_its_map_too() {
+fn a_node_that_is_restarted_does_not_vote_on_both_sides() {
     // It must be a spare that gets no lane.
     (0..5).for_each(restart_the_deciding_spare);
 }
@@ -133,11 +144,28 @@ fn restart_the_deciding_spare(index: usize) {
     let near_side = [near, &[world.holder(0), world.holder(1)]].concat();
     world.inject(Fault::Reject(vec![decider], far_side, millis(700)));
     world.inject(Fault::Reject(vec![decider], vec![CONTROLLERS[1]], millis(700)));
-    assert_one_side_serves(world, [near, far], 700, |world| {
+    let (key, clients) = fork(&mut world, [near, far], 700, |world| {
         world.inject(Fault::End(decider, MachineState::Stopped));
         world.inject(Fault::Reject(vec![decider], near_side, millis(8000)));
         world.inject(Fault::Start(decider));
     });
+    assert_no_write_is_lost(world, &key, clients);
+}
+
+/// Sends a write to each side of a partition that heals within 10 s.
+fn assert_no_write_is_lost(mut world: World, key: &str, clients: [DirectClient; 2]) {
+    let is_saved = |(client, value): &(DirectClient, &str)| {
+        client.ask_briefly(&mut world, &["SET", key, value], millis(1000)) == "+OK\r\n"
+    };
+    let saved = Vec::from_iter(clients.into_iter().zip(["a", "b"]).filter(is_saved));
+    assert!(saved.len() < 2 || clients[0].owner == clients[1].owner, "both sides save");
+    world.wait(20_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+    if let Some((_, value)) = saved.last() {
+        let client = DirectClient::connect(&mut world, key);
+        assert_eq!(client.ask(&mut world, &["GET", key]), format!("$1\r\n{value}\r\n"));
+    }
 }
 
 /// The ninth node settles the owners' change, but misses the map that says so, and then meets the other side.
@@ -453,12 +481,12 @@ fn lose_the_decider(index: usize, has_early_leaver: bool) {
     let near = [&[world.holder(0), world.holder(1), CONTROLLERS[0]], near_spares].concat();
     let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], far_spares].concat();
     let near_client = DirectClient::connect(&mut world, &key);
-    let set_back_at = world.network.now + millis(700);
-    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    let set_back_at = world.network.now + millis(900);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(905)));
     cut(&mut world, &near, &far, 30_000);
-    cut(&mut world, decider, &far, if has_early_leaver { 1000 } else { 2000 });
+    cut(&mut world, decider, &far, if has_early_leaver { 1200 } else { 2200 });
     if has_early_leaver {
-        cut(&mut world, early, &far, 850);
+        cut(&mut world, early, &far, 1050);
         let address = world.holder(1).address(PortKind::Client);
         ask_controller(&mut world, 0, AdminRequest::Drain { address });
         while world.map().stripes[0].incoming.is_none() {
@@ -466,17 +494,24 @@ fn lose_the_decider(index: usize, has_early_leaver: bool) {
         }
         world.wait(20);
         cut(&mut world, early, &near, 30_000);
-        cut(&mut world, early, decider, 1000);
+        cut(&mut world, early, decider, 1200);
     }
+    let replaced = |world: &World| {
+        let ActorId::Node(address) = decider[0] else { unreachable!() };
+        let places = &world.processes.nodes[&address].node.map().unwrap().stripes[0].places;
+        (2..4).filter(|&it| places[it] != before.stripes[0].places[it]).count()
+    };
     while world.map().settings.unsettled.last_vote <= before.version() {
         if world.network.now >= set_back_at {
             return;
         }
+        if !has_early_leaver && replaced(&world) == 1 {
+            world.inject(Fault::Stall(near.clone(), decider.to_vec(), millis(30_000)));
+        }
         world.wait(1);
     }
-    let is_replaced = |it: usize| world.map().stripes[0].places[it] != before.stripes[0].places[it];
     // Each of the two bugs needs its own order of the replacements.
-    if has_early_leaver != (is_replaced(2) && is_replaced(3)) {
+    if has_early_leaver != (replaced(&world) == 2) {
         return;
     }
     cut(&mut world, decider, &near, 30_000);
@@ -528,4 +563,133 @@ fn the_lesser_sides_map_does_not_displace_one_that_has_won_a_vote() {
     world.inject(Fault::Start(CONTROLLERS[0]));
     world.wait(6000);
     assert!(world.map().descends_from(&settled), "the lesser side's map is back in the store");
+}
+
+/// The ninth node settles the owners' change, and meets the other side. That also hears one of the owners. Both
+/// have missed the map that says so, but the other owner has it.
+#[test]
+fn a_node_that_follows_a_merge_does_not_vote_on_both_sides() {
+    (0..5).for_each(hear_an_owner_that_is_behind);
+}
+
+fn hear_an_owner_that_is_behind(index: usize) {
+    let mut world = two_controllers(9);
+    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
+    let (decider, owner) = ([spares.remove(index)], [world.holder(1)]);
+    let near = [&[world.holder(0), CONTROLLERS[0]], &spares[..2]].concat();
+    let far_nodes = [&[world.holder(2), world.holder(3)], &spares[2..]].concat();
+    let far = [&far_nodes, &CONTROLLERS[1..]].concat();
+    let near_client = DirectClient::connect(&mut world, &key);
+    let began = world.network.now;
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    world.inject(Fault::Reject(near.clone(), far.clone(), millis(12_000)));
+    world.inject(Fault::Reject(owner.to_vec(), far_nodes, millis(12_000)));
+    world.inject(Fault::Stall(owner.to_vec(), CONTROLLERS[1..].to_vec(), millis(2000)));
+    world.inject(Fault::Stall(CONTROLLERS[1..].to_vec(), owner.to_vec(), millis(12_000)));
+    world.inject(Fault::Reject(decider.to_vec(), far, millis(2000)));
+    while world.map().settings.unsettled.last_vote <= before.version() {
+        world.wait(1);
+    }
+    cut(&mut world, &decider, &[&near[..], &owner].concat(), 12_000);
+    world.inject(Fault::Stall(CONTROLLERS[..1].to_vec(), owner.to_vec(), millis(4000)));
+    world.run_until(began + millis(700)).unwrap();
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.wait(3000);
+    world.inject(Fault::Stall(owner.to_vec(), CONTROLLERS[1..].to_vec(), millis(8000)));
+    world.wait(5000);
+    let far_client = DirectClient::connect(&mut world, &key);
+    assert_no_write_is_lost(world, &key, [near_client, far_client]);
+}
+
+/// The owners' side settles its change. One owner is then restarted empty, so only its peers know its side.
+#[test]
+fn a_narrow_fork_is_merged_though_a_holder_has_died_unheard() {
+    let mut world = two_controllers(11);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
+    let (spares, owner) = (spares(&world), world.holder(1));
+    let (key, clients) = fork(&mut world, spares.split_at(4).into(), 700, |world| {
+        world.inject(Fault::End(owner, MachineState::Stopped));
+    });
+    assert_no_write_is_lost(world, &key, clients);
+}
+
+/// Splits a cluster. The `crosser` leaves the `near` side after `stay_ms`, and meets the other after `meet_ms`.
+/// The store is set back after `alone_ms`, and the `far` side's controller is started if it does not run.
+fn split_with_a_crosser(
+    world: &mut World,
+    [near, far, crosser]: [&[usize]; 3],
+    [stay_ms, alone_ms, meet_ms]: [u64; 3],
+) {
+    let nodes = |list: &[_]| Vec::from_iter(list.iter().map(|&it| ActorId::Node(NodeAddress(it))));
+    let near = [nodes(near), vec![CONTROLLERS[0]]].concat();
+    let far = [nodes(far), vec![CONTROLLERS[1]]].concat();
+    let before = world.map().version();
+    world.set_load_level(LoadLevel::Trickle);
+    world.inject(Fault::Reject(near.clone(), far.clone(), millis(alone_ms + 7000)));
+    world.inject(Fault::Reject(nodes(crosser), far, millis(meet_ms)));
+    world.wait(stay_ms);
+    world.inject(Fault::Reject(nodes(crosser), near, millis(alone_ms + 7000 - stay_ms)));
+    world.wait(alone_ms - stay_ms);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+}
+
+/// The second controller adopts an early map of the other side, in which one of its own holders is dead. Two more
+/// seem to be, behind the firewall. The simulator judges each status.
+#[test]
+fn status_calls_no_keys_refused_that_the_unheard_nodes_may_have_voted_to_serve() {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    });
+    world.wait(2000);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(1000);
+    split_with_a_crosser(&mut world, [&[1, 4, 0, 7], &[6, 5, 3], &[2]], [241, 2654, 2000]);
+    world.wait(1257);
+    world.inject(Fault::StopForRestart(NodeAddress(3)));
+    world.inject(Fault::Start(ActorId::Node(NodeAddress(3))));
+    world.wait(5000);
+}
+
+/// The lesser side is merged with an early map of the greater, which goes on to win no vote either.
+#[test]
+fn a_merge_of_two_sides_that_have_won_no_vote_keeps_neither_from_yielding() {
+    // Which map the crosser has depends on the phase of the heartbeats.
+    (2000..2100).step_by(20).for_each(merge_early_with_no_vote);
+}
+
+fn merge_early_with_no_vote(calm_ms: u64) {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+        it.layout.stripes = 9;
+    });
+    world.wait(calm_ms);
+    world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(462)));
+    split_with_a_crosser(&mut world, [&[1, 6, 3, 2, 4], &[0, 5], &[7]], [89, 457, 2000]);
+    world.wait(1543);
+    world.inject(Fault::StopForRestart(NodeAddress(0)));
+    world.inject(Fault::Start(ActorId::Node(NodeAddress(0))));
+    world.wait(18_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+}
+
+/// An early merge puts the lesser side's heirs into both histories. They then pass for holders that it may have run on.
+#[test]
+#[should_panic(expected = "never merged")]
+fn known_bug_a_narrow_fork_that_was_merged_early_may_never_be_merged_again() {
+    for calm_ms in (2000..2100).step_by(20) {
+        let mut world = cluster(11, |it| {
+            (it.controllers, it.store_latency) = (2, millis(5));
+            (it.layout.code.m, it.layout.stripes) = (3, 9);
+        });
+        world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+        world.wait(calm_ms);
+        let sides: [&[_]; 3] = [&[10, 1, 2, 3], &[0, 6, 9, 5, 4, 8], &[7]];
+        split_with_a_crosser(&mut world, sides, [142, 1935, 3824]);
+        world.wait(20_000);
+        assert_ne!(status_of(&mut world).health, status::Health::Unavailable, "never merged");
+    }
 }

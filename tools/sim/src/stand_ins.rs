@@ -145,7 +145,9 @@ fn fill_up(world: &mut World) {
 }
 
 /// A third and a fourth death leave too little room for heirs. No node may end with more lanes than it has room for.
-fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) {
+/// Returns whether a stand-in was left without room. In some timings only parities are.
+#[must_use]
+fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) -> bool {
     const MEMORY_BYTES: u64 = 192 << 10;
     let mut world = cluster(9, |it| {
         (it.memory_bytes, it.layout.stripes, it.keys) = (Some(MEMORY_BYTES), 54, 1);
@@ -162,8 +164,9 @@ fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) {
         world.wait(6000);
     }
     let map = world.map();
-    let mut holders = map.stripes.iter().flat_map(|it| it.places.iter().flatten());
-    assert!(holders.any(|it| it.stand_in && !it.whole), "every lane has found room");
+    let mut places = map.stripes.iter().flat_map(|it| &it.places);
+    let has_cache = places.clone().flatten().any(|it| it.stand_in && !it.whole);
+    assert!(has_cache || places.any(Option::is_none), "every lane has found room");
     for process in world.processes.nodes.values_mut() {
         let lanes = process.node.stats().lane_bytes;
         let bytes: u64 = lanes.iter().map(|&(_, bytes)| u64::from(bytes)).sum();
@@ -172,28 +175,30 @@ fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) {
             "a node has {bytes} B of lanes, at {latency_ms} and {delay_ms} ms"
         );
     }
+    has_cache
 }
 
 /// Whenever the nodes' statistics fall in the takeover, neither they nor the controller may give an heir's room
 /// to a stand-in as well (journal/519).
 #[test]
 fn room_that_is_owed_to_an_heir_is_given_to_no_stand_in() {
-    for (latency_ms, delay_ms) in (0..500).step_by(50).flat_map(|it| [(20, it), (40, it)]) {
-        check_room_after_four_deaths(latency_ms, delay_ms);
-    }
+    let timings = (0..550).step_by(50).flat_map(|it| [(20, it), (40, it)]);
+    let with_cache =
+        timings.filter(|&(latency, delay)| check_room_after_four_deaths(latency, delay));
+    assert!(with_cache.count() >= 20, "too few runs have left a stand-in without room");
 }
 
 /// At these times, the node and the controller each find a different stand-in that fits (journal/580).
 #[test]
 fn a_node_and_the_controller_give_no_room_to_two_stand_ins() {
-    check_room_after_four_deaths(2, 700);
+    assert!(check_room_after_four_deaths(2, 700));
 }
 
 /// At these times, a move ends just as the deaths hold up its takeover (journal/582).
 #[test]
 fn a_moved_lane_takes_its_room_before_its_takeover_ends() {
     for delay_ms in [175, 250, 750, 875] {
-        check_room_after_four_deaths(30, delay_ms);
+        assert!(check_room_after_four_deaths(30, delay_ms));
     }
 }
 

@@ -3,10 +3,14 @@
 //! Half of the members must do, or 2+2 on four hosts would not outlive m failures. But then the other half could
 //! settle a change too. So a tie takes so long that any other controller has either read the change, or has lost
 //! sight of the store. It breaks no tie from then on, until it has heard a majority.
+//!
+//! A node that is restarted forgets its vote. So a majority too takes a moment, and a controller that may have missed
+//! one lists the nodes that join as [`Standing::Doubted`].
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
+use cluster::timeouts::HEARTBEAT_TIMEOUT;
 use cluster::{
     ClusterMap, Holder, LaneId, MapVersion, Member, MemberState, NodeId, Standing, Stripe,
     Unsettled,
@@ -26,17 +30,19 @@ pub(crate) fn settle(
     if old.code.bears_forks() {
         return;
     }
-    let has = |node: NodeId, version: MapVersion| {
-        let reported = input.reports.get(&node).and_then(|it| it.map_version);
-        reported.is_some_and(|it| it >= version && old.history.includes(it))
-    };
+    let has = |node: NodeId, version: MapVersion| has_version(old, input, node, version);
+    let newcomers = newcomers_since_gap(old, builder, input, timers);
     let is_heard = |node| input.reports.get(&node).is_some_and(|it| it.heard);
     timers.may_break_ties |= Tally::of(old, is_heard).outcome == Ordering::Greater;
     let mut verdicts = BTreeMap::new();
     let mut is_settled = |version| {
-        let verdict = || match Tally::of(old, |node| has(node, version)).outcome {
-            Ordering::Equal => timers.is_tie_over(version, input.now),
-            outcome => outcome.is_gt(),
+        let verdict = || {
+            let tally = Tally::of(old, |node| has(node, version) && !newcomers.contains(&node));
+            let is_over = timers.is_vote_over(version, input.now);
+            match tally.outcome {
+                Ordering::Equal => timers.is_tie_over(version, input.now),
+                outcome => outcome.is_gt() && (is_over || tally.is_unopposed),
+            }
         };
         *verdicts.entry(version).or_insert_with(verdict)
     };
@@ -51,14 +57,21 @@ pub(crate) fn settle(
     let mut unsettled = std::mem::take(&mut builder.map.settings.unsettled);
     unsettled.places.retain(|lane, since| may_fork(lane) && !is_settled(*since));
     unsettled.voters.retain(|_, standing| match *standing {
-        Standing::Joined(since) | Standing::Left(since) => !is_settled(since),
+        Standing::Joined(since) | Standing::Left(since) | Standing::Doubted(since) => {
+            !is_settled(since)
+        }
         Standing::Stopped => true,
     });
     let won = verdicts.iter().filter(|(_, is_won)| **is_won).map(|(&version, _)| version);
     unsettled.last_vote = won.fold(unsettled.last_vote, MapVersion::max);
-    timers.retain_ties(|version| verdicts.contains_key(version));
+    timers.retain_votes(|version| verdicts.contains_key(version));
     unsettled.places.extend(changed_places(old, &builder.map).map(|lane| (lane, version)));
     record_voters(old, &builder.map, &mut unsettled, input, version);
+    for address in addresses(&builder.map, |node, _| newcomers.contains(&node)) {
+        if !matches!(unsettled.voters.get(address), Some(Standing::Joined(_))) {
+            unsettled.voters.insert(address.clone(), Standing::Doubted(version));
+        }
+    }
 
     // Whoever accepts a loss has vouched that the absent nodes serve nothing.
     if has_accepted_loss {
@@ -69,12 +82,54 @@ pub(crate) fn settle(
     let stopped = addresses(&builder.map, |node, member| {
         has_accepted_loss && member.state != MemberState::Up || restarted.contains(&node)
     });
-    unsettled.voters.extend(stopped.into_iter().map(|it| (it.clone(), Standing::Stopped)));
+    for address in stopped {
+        let standing = unsettled.voters.entry(address.clone()).or_insert(Standing::Stopped);
+        if !(matches!(standing, Standing::Doubted(_)) && living.contains(address)) {
+            *standing = Standing::Stopped;
+        }
+    }
     let electorate = electorate(&builder.map);
     unsettled.voters.retain(|address, standing| {
         *standing != Standing::Stopped || electorate.contains(address) && !living.contains(address)
     });
     builder.map.settings.unsettled = unsettled;
+}
+
+fn has_version(map: &ClusterMap, input: &PlanInput, node: NodeId, version: MapVersion) -> bool {
+    let reported = input.reports.get(&node).and_then(|it| it.map_version);
+    reported.is_some_and(|it| it >= version && map.history.includes(it))
+}
+
+/// The members that have joined since a gap in which the store may have held a vote, and have no standing yet.
+/// There are none once half of the earlier members have shown that they took part in no such vote.
+fn newcomers_since_gap(
+    old: &ClusterMap,
+    builder: &MapBuilder,
+    input: &PlanInput,
+    timers: &mut ReplacementTimers,
+) -> BTreeSet<NodeId> {
+    let members = || old.members.keys().copied();
+    let accounted = timers.accounted.get_or_insert_with(|| members().collect());
+    // The first heartbeats after a stall may have been sent before it.
+    let denies_vote = |node| {
+        let heard_at = input.reports.get(&node).and_then(|it| it.last_heard_at);
+        accounted.contains(&node)
+            && heard_at >= input.store_gap.map(|it| it + HEARTBEAT_TIMEOUT)
+            && has_version(old, input, node, MapVersion::default())
+    };
+    if input.store_gap == timers.harmless_gap
+        || builder.has_accepted_loss
+        || Tally::of(old, denies_vote).outcome.is_ge()
+    {
+        (timers.harmless_gap, *accounted) = (input.store_gap, members().collect());
+        return BTreeSet::new();
+    }
+    let has_standing = |node: &NodeId| {
+        let standing = old.settings.unsettled.voters.get(&old.members[node].profile.client_address);
+        matches!(standing, Some(Standing::Joined(_) | Standing::Doubted(_)))
+    };
+    *accounted = members().filter(|it| accounted.contains(it) || has_standing(it)).collect();
+    builder.map.members.keys().copied().filter(|it| !accounted.contains(it)).collect()
 }
 
 /// Notes the addresses that have gained or lost a vote between two maps.
@@ -85,7 +140,15 @@ fn record_voters(
     input: &PlanInput,
     version: MapVersion,
 ) {
-    let (before, after) = (electorate(old), electorate(new));
+    let (mut before, mut after) = (electorate(old), electorate(new));
+    // A doubted address counts against a change whether it has a vote or not.
+    for address in &before ^ &after {
+        if let Some(Standing::Doubted(since)) = voters.get_mut(address) {
+            *since = version;
+            before.remove(address);
+            after.remove(address);
+        }
+    }
     for &address in before.difference(&after) {
         if voters.remove(address).is_none() {
             voters.insert(address.clone(), Standing::Left(version));
@@ -107,6 +170,8 @@ fn record_voters(
 struct Tally<'a> {
     /// The votes for it, compared with those against.
     outcome: Ordering,
+    /// Whether too few are absent to run a fork, which needs k nodes for any stripe.
+    is_unopposed: bool,
     /// The addresses that are not known to have it.
     absent: BTreeSet<&'a String>,
 }
@@ -116,10 +181,14 @@ impl<'a> Tally<'a> {
         let voters = &map.settings.unsettled.voters;
         let (electorate, informed) = (electorate(map), addresses(map, |node, _| has_change(node)));
         let left = voters.iter().filter(|it| matches!(it.1, Standing::Left(_))).map(|it| it.0);
+        let doubted =
+            voters.iter().filter(|it| matches!(it.1, Standing::Doubted(_))).map(|it| it.0);
+        let doubted = BTreeSet::from_iter(doubted);
         let is_absent = |address: &&String| {
             !informed.contains(address) && voters.get(*address) != Some(&Standing::Stopped)
         };
-        let absent = BTreeSet::from_iter(electorate.iter().copied().chain(left).filter(is_absent));
+        let all = electorate.union(&doubted).copied().chain(left);
+        let absent = BTreeSet::from_iter(all.filter(is_absent));
         let votes = electorate.intersection(&informed).copied();
         let votes = votes.filter(|&address| !voters.contains_key(address)).collect();
         // A drained address only breaks a tie: it may be stopped at any time, or be running on the other side.
@@ -127,11 +196,10 @@ impl<'a> Tally<'a> {
             let drained = side.iter().filter(|&&it| map.settings.drains.contains(it)).count();
             (side.len() - drained, drained)
         };
-        // A fork needs k nodes for any stripe.
         let is_unopposed = absent.len() < map.code.k.into();
-        let outcome =
-            if is_unopposed { Ordering::Greater } else { weigh(&votes).cmp(&weigh(&absent)) };
-        Self { outcome, absent }
+        let against = weigh(&(&absent | &doubted));
+        let outcome = if is_unopposed { Ordering::Greater } else { weigh(&votes).cmp(&against) };
+        Self { outcome, is_unopposed, absent }
     }
 }
 
@@ -141,8 +209,14 @@ pub(crate) fn lacking_votes<'a>(
     present: impl Fn(NodeId) -> bool,
     timers: &ReplacementTimers,
 ) -> Option<BTreeSet<&'a String>> {
-    let Tally { outcome, absent } = (!map.code.bears_forks()).then(|| Tally::of(map, present))?;
+    let Tally { outcome, absent, .. } =
+        (!map.code.bears_forks()).then(|| Tally::of(map, present))?;
     (outcome.is_lt() || outcome.is_eq() && !timers.may_break_ties).then_some(absent)
+}
+
+/// Whether these `nodes` alone could settle a change, so that the others can have settled none.
+pub(super) fn is_majority(map: &ClusterMap, nodes: &BTreeSet<NodeId>) -> bool {
+    Tally::of(map, |node| nodes.contains(&node)).outcome.is_gt()
 }
 
 /// What is unsettled in a map of this `version` that is `merged` from two `sides`. No node has it yet.
@@ -155,7 +229,11 @@ pub(super) fn after_merge(
     if merged.code.bears_forks() {
         return unsettled;
     }
-    unsettled.last_vote = version;
+    // One version must stand for every vote. A merge of two sides that have won none must not pass for one.
+    let [ours, theirs] = sides;
+    let have_both_won = ours.has_won_a_vote(theirs) && theirs.has_won_a_vote(ours);
+    let latest = unsettled.last_vote.max(theirs.settings.unsettled.last_vote);
+    unsettled.last_vote = if have_both_won { version } else { latest };
     for side in sides {
         let places = side.settings.unsettled.places.keys().copied();
         unsettled.places.extend(places.chain(changed_places(side, merged)).map(|it| (it, version)));
@@ -168,6 +246,9 @@ pub(super) fn after_merge(
         }
         has_left != members.contains(address)
     });
+    let voters = sides.iter().flat_map(|it| &it.settings.unsettled.voters);
+    let doubted = voters.filter(|it| matches!(it.1, Standing::Doubted(_))).map(|it| it.0);
+    unsettled.voters.extend(doubted.map(|it| (it.clone(), Standing::Doubted(version))));
     unsettled
 }
 
