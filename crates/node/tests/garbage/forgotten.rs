@@ -79,3 +79,28 @@ fn an_acknowledgement_of_bytes_never_sent_proves_a_snapshot_on_a_new_link_too() 
     call(target, 2, SPOKEN, &frame);
     assert_ne!(target.node.id(), id);
 }
+
+/// The peer was paused with a merged map, and has been dropped since. No link to it is needed.
+#[test]
+fn a_node_keeps_its_id_if_the_peer_that_has_forgotten_it_is_no_member() {
+    let target = &mut FuzzNode::new();
+    let id = target.node.id();
+    advance(target, 2, true);
+    advance(target, 3, false);
+    assert_eq!(call(target, 2, FORGOTTEN, &[]), (None, false));
+    assert_eq!(target.node.id(), id);
+}
+
+#[test]
+fn a_node_keeps_its_id_if_it_is_forgotten_in_a_later_map_or_in_another_cluster() {
+    let target = &mut FuzzNode::new();
+    let id = target.node.id();
+    advance(target, 2, true);
+    for (cluster, version) in [(1, 3), (2, 2)] {
+        let words = [cluster, PEER.0, id.0, version].map(u64::to_le_bytes);
+        let bytes = [words.as_flattened(), &FORGOTTEN.to_le_bytes()].concat();
+        let conn = target.accept(ConnKind::Peer);
+        target.node.handle_bytes(conn, &bytes, target.now);
+        assert_eq!(target.node.id(), id);
+    }
+}
