@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,8 @@ type run struct {
 	isStuck    bool
 	needsScrub bool       // Bits have flipped since protection was last seen.
 	spoiled    []*machine // They have been given old files since then.
+
+	ballastBytes atomic.Int64 // Values that an episode has written beside the load's, which count as raw data.
 }
 
 func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
@@ -473,7 +476,7 @@ func (r *run) watch(raw int64) {
 		}
 		r.mu.Unlock()
 		r.judgePlacement(s)
-		sample := MemorySample{At: now(), Raw: raw, Clients: int(openConns.Load())}
+		sample := MemorySample{At: now(), Raw: raw + r.ballastBytes.Load(), Clients: int(openConns.Load())}
 		sample.Used, sample.Largest, sample.Nodes = r.memory()
 		r.rec.locked(func() {
 			out, _, _ := r.rec.situation(now(), faultGrace)

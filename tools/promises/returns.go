@@ -23,9 +23,10 @@ func (r *run) heldBack() {
 		late.kill()
 		sleep(1.5)
 		// These grow its lanes at their heirs.
-		size := oneOf(r.rng, 32<<10, 64<<10)
+		size, round := oneOf(r.rng, 32<<10, 64<<10), now()
+		r.ballastBytes.Add(int64(size * len(ballast)))
 		r.load.sweep(ballast, live, 3*second, func(c *client, k *key) step {
-			return step{command{"SET", fmt.Sprintf("{%s}%d", k.name, now()), noisePool[c.rng.Intn(8<<20):][:size]}, func(reply, Op) {}}
+			return step{command{"SET", fmt.Sprintf("{%s}%d", k.name, round), noisePool[c.rng.Intn(8<<20):][:size]}, func(reply, Op) {}}
 		})
 		endOthers := r.begin(away, "killed, and later restarted on their directories", others...)
 		each(others, (*machine).kill)
