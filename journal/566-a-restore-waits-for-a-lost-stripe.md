@@ -14,3 +14,5 @@ So a job records the version at which it passed its check. If the other side has
 
 **Tests.** `a_stripe_that_is_lost_as_a_restore_begins_keeps_no_slot_closed_and_nothing_is_loaded`, `a_restore_that_cannot_check_a_halted_stripe_is_refused_and_opens_every_lane`
 and `a_restore_that_one_side_of_a_fork_has_refused_and_the_other_has_begun_to_load_is_cancelled` fail without the fix. The seed passes.
+
+**Afterwards.** [635](635-one-rule-for-merging-restores.md) merges a refusal by the same rule as all else, without the version of the check.

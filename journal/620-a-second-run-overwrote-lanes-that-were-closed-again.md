@@ -7,6 +7,6 @@ The other had finished it and was checking for a new one, or had spared its lane
 
 **Fix.** A lane that a later job is checking, or that is marked as cancelled, is spared as an open one is ([360](360-a-restore-across-a-fork.md)).
 
-**Left.** A lane that the other side has closed again with a new `--replace` is still loaded: its keys were to be overwritten anyway.
+**Afterwards.** A lane that the other side had closed again with a new `--replace` was still loaded. [635](635-one-rule-for-merging-restores.md) has one rule for all these cases.
 
 **Tests.** `a_second_run_loads_no_lane_that_the_other_side_has_opened_and_is_now_checking`, `a_second_run_loads_no_lane_that_the_other_side_has_spared`.

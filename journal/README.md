@@ -381,3 +381,5 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [621 A restore succeeded without its lanes](621-a-restore-succeeded-without-its-lanes.md). The merge gives the job a new id.
 - [622 A second merge opened half-written lanes](622-a-second-merge-opened-half-written-lanes.md). A job that takes lanes over begins at the merge.
 - [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
+- [635 One rule for merging restores](635-one-rule-for-merging-restores.md). A lane is loaded only while a request for it stands, and a model checks that.
+- [636 A restore went on with a partly cancelled one](636-a-restore-went-on-with-a-partly-cancelled-one.md). Only `--lost` does so now.

@@ -51,14 +51,12 @@ pub struct RestoreJob {
     pub source: Option<RestoreSource>,
     /// How far the job has got.
     pub phase: RestorePhase,
-    /// The version at which every lane was found empty, if the job had to check that.
-    pub checked: Option<MapVersion>,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
-    /// The closed lanes that were left by a cancelled job, or that only one side of a fork had closed. They
-    /// keep their keys, unless they are half written.
+    /// The lanes that were left closed by a cancelled job, or that only one side of a fork had closed. They
+    /// keep their keys, unless they are half written, and stay in this set once they are open.
     pub cancelled: LaneSet,
-    /// The lanes that were taken over from earlier jobs, by the version at which they were closed.
+    /// The lanes to be loaded that were taken over from earlier jobs, by each version at which they were asked for.
     pub inherited: Vec<(MapVersion, LaneSet)>,
     /// Whether the operator asked for every lane.
     pub is_of_all_lanes: bool,
@@ -93,7 +91,6 @@ impl RestoreJob {
             began,
             source,
             phase,
-            checked: None,
             closed,
             cancelled,
             inherited: Vec::new(),
@@ -106,9 +103,9 @@ impl RestoreJob {
         }
     }
 
-    /// The version at which a closed lane was asked for.
-    pub fn closed_at(&self, lane: LaneId) -> MapVersion {
-        self.inherited.iter().find(|(_, it)| it.contains(lane)).map_or(self.began, |it| it.0)
+    /// The closed lanes that are to be overwritten whatever they hold.
+    pub fn to_be_loaded(&self) -> LaneSet {
+        self.source.as_ref().map(|_| self.closed.difference(&self.cancelled)).unwrap_or_default()
     }
 
     /// Whether some lanes may be half written.

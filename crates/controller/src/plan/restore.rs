@@ -1,14 +1,19 @@
 //! A restore's steps in the map: lanes are closed, checked for keys, and opened one by one.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
 };
+use itertools::Itertools;
 
 use super::{MapBuilder, PlanInput};
 use crate::RestoreScope;
+
+/// The lanes that are to be loaded, each with a version at which an operator asked for that. After a merge
+/// one lane may have several.
+type Requests = BTreeSet<(MapVersion, LaneId)>;
 
 /// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed. A job
 /// that goes on with another's work also answers for what that one has left undone.
@@ -22,31 +27,52 @@ pub(crate) fn begin_loading(
     job.is_of_all_lanes = scope == RestoreScope::Everything;
     let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
-        let cancelled = if former.source.is_none() { &former.closed } else { &former.cancelled };
-        job.cancelled = cancelled.intersection(&former.closed).difference(&job.closed);
-        job.inherited = inherit(&former, &former.closed.difference(&job.closed));
-        job.closed = job.closed.union(&former.closed);
-        job.checked = former.checked.filter(|_| !job.inherited.is_empty() && job.source.is_some());
         if scope == RestoreScope::GivenUp {
             job.closed = job.closed.union(&former.given_up);
         }
-        let mut sources = job.source.iter().zip(&former.source);
-        job.is_of_all_lanes |= former.is_of_all_lanes && sources.any(|(a, b)| a.has_same_keys(b));
-        job.restored = former.restored.difference(&job.closed);
-        job.given_up = former.given_up.difference(&job.closed);
-        job.skipped = former.skipped;
-        job.skipped.retain(|it| job.restored.contains(it.lane));
+        let mut requests = requests_of(&job);
+        if job.source.is_some() {
+            let inherited = requests_of(&former).into_iter();
+            requests.extend(inherited.filter(|&(_, lane)| !job.closed.contains(lane)));
+        }
+        let to_load = lanes_of(&requests);
+        job.closed = job.closed.union(&former.closed);
+        job.cancelled = job.closed.union(&former.cancelled).difference(&to_load);
+        set_requests(&mut job, &requests);
+        job.is_of_all_lanes |= former.is_of_all_lanes && has_same_keys(&job, &former);
+        job = with_outcomes_of(job, &former);
+        forget_outcomes(&mut job, &to_load);
     }
     builder.map.settings.restore = Some(job);
 }
 
-/// Some closed `lanes` of a `former` job, by the version at which they were closed.
-fn inherit(former: &RestoreJob, lanes: &LaneSet) -> Vec<(MapVersion, LaneSet)> {
-    let mut inherited = BTreeMap::<_, Vec<_>>::new();
-    for lane in lanes.iter() {
-        inherited.entry(former.closed_at(lane)).or_default().push(lane);
+fn requests_of(job: &RestoreJob) -> Requests {
+    let (mut requests, to_load) = (Requests::new(), job.to_be_loaded());
+    for (version, lanes) in &job.inherited {
+        requests.extend(lanes.intersection(&to_load).iter().map(|lane| (*version, lane)));
     }
-    inherited.into_iter().map(|(at, lanes)| (at, LaneSet::from_iter(lanes))).collect()
+    requests.extend(to_load.difference(&lanes_of(&requests)).iter().map(|lane| (job.began, lane)));
+    requests
+}
+
+fn set_requests(job: &mut RestoreJob, requests: &Requests) {
+    let versions = requests.iter().chunk_by(|it| it.0);
+    let lanes = versions.into_iter().map(|(at, requests)| (at, requests.map(|it| it.1).collect()));
+    job.inherited = lanes.collect();
+    // The job's own requests go without saying, unless their lanes have others too.
+    if lanes_of(requests).iter().count() == requests.len() {
+        job.inherited.retain(|it| it.0 != job.began);
+    }
+}
+
+fn lanes_of(requests: &Requests) -> LaneSet {
+    requests.iter().map(|it| it.1).collect()
+}
+
+/// Forgets what has become of some `lanes`, which are to be loaded again.
+fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
+    (job.restored, job.given_up) = (job.restored.difference(lanes), job.given_up.difference(lanes));
+    job.skipped.retain(|it| job.restored.contains(it.lane));
 }
 
 /// Records that the loss of some lanes has been accepted, which undoes their restore.
@@ -97,7 +123,7 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
             (job.phase, job.closed) = (RestorePhase::Refused, LaneSet::default());
         }
         RestorePhase::Checking if states().all(|it| it == Some(LaneRestoreState::Empty)) => {
-            (job.phase, job.checked) = (RestorePhase::Loading, Some(builder.version()));
+            job.phase = RestorePhase::Loading;
         }
         // A halt may last for good, and the check keeps the other stripes closed too.
         RestorePhase::Checking if reports.iter().any(is_out_of_reach) => {
@@ -118,183 +144,148 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     builder.map.settings.restore = Some(job);
 }
 
-/// The restore of a map that merges two timelines. A lane that either has opened is not loaded again,
-/// since clients may have written to it.
+/// One side of a fork.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    map: &'a ClusterMap,
+    job: Option<&'a RestoreJob>,
+}
+
+impl<'a> Side<'a> {
+    /// Its job, if that has come to overwriting lanes, whether or not it has finished.
+    fn loader(self) -> Option<&'a RestoreJob> {
+        self.job.filter(|it| it.phase == RestorePhase::Loading)
+    }
+
+    /// Its job, unless the `other` side has seen that begin, and has replaced or ended it.
+    fn current_job(self, other: Self) -> Option<&'a RestoreJob> {
+        let is_shared = |job: &RestoreJob| other.job.is_some_and(|it| it.id == job.id);
+        self.job.filter(|job| is_shared(job) || !other.map.history.includes(job.began))
+    }
+
+    /// Its requests to load a lane, without those that the `other` side has seen and has no more.
+    fn standing_requests(self, other: Self) -> Requests {
+        let held = other.job.map(requests_of).unwrap_or_default();
+        let mut requests = self.loader().map(requests_of).unwrap_or_default();
+        requests.retain(|it| held.contains(it) || !other.map.history.includes(it.0));
+        // If a store has lost the very start of a restore, a second run cannot tell that it is one.
+        if let Some((job, twin)) = self.loader().zip(other.loader())
+            && job.is_of_all_lanes
+            && !self.map.history.includes(twin.began)
+        {
+            requests.retain(|&(_, lane)| {
+                !has_restored(twin, lane, job)
+                    || !other.map.history.includes(self.map.owner(lane).origin)
+            });
+        }
+        requests
+    }
+}
+
+/// The restore of a map that merges two timelines (`journal/635`).
+///
+/// - A lane is loaded only while some request for that stands. A side that has opened the lane, or has
+///   cancelled or refused the restore, has withdrawn every request that it had seen.
+/// - Any other lane that either side has closed for loading stays closed, as a cancelled one. Only its owner
+///   knows whether it is half written.
+/// - A job keeps its id, and so lets its command succeed, only if it still does just what it was asked to.
 pub(crate) fn merge_restores(
     ours: &ClusterMap,
     theirs: &ClusterMap,
     version: MapVersion,
 ) -> Option<RestoreJob> {
-    for (own, other) in [(ours, theirs), (theirs, ours)] {
-        if let Some(cancelled) = cancel_if_given_up_in_check(own, other, version) {
-            let mut own = own.clone();
-            own.settings.restore = Some(cancelled);
-            return merge_restores(other, &own, version);
-        }
-    }
-    match (&ours.settings.restore, &theirs.settings.restore) {
-        (Some(our), Some(their)) if our.id == their.id => {
-            let mut skipped = [&our.skipped[..], &their.skipped].concat();
-            skipped.sort_unstable_by_key(|it| (it.first, it.last));
-            skipped.dedup();
-            Some(RestoreJob {
-                phase: our.phase.max(their.phase),
-                // In one phase they differ only if a merge has kept one side's job for some lanes alone.
-                checked: match our.phase == their.phase {
-                    true => their.checked.and(our.checked),
-                    false => our.checked.or(their.checked),
-                },
-                is_of_all_lanes: our.is_of_all_lanes && their.is_of_all_lanes,
-                closed: our.closed.intersection(&their.closed),
-                cancelled: our.cancelled.union(&their.cancelled),
-                restored: our.restored.union(&their.restored),
-                given_up: our.given_up.union(&their.given_up),
-                skipped,
-                orphaned: our.orphaned.union(&their.orphaned),
-                suspended: our.suspended.union(&their.suspended),
-                ..our.clone()
-            })
-        }
-        // A side that has seen a job begin, and no longer has it, has ended it.
-        (our, their) => {
-            let is_unseen = |job: &&RestoreJob, by: &ClusterMap| !by.history.includes(job.began);
-            let our = our.as_ref().filter(|job| is_unseen(job, theirs));
-            let their = their.as_ref().filter(|job| is_unseen(job, ours));
-            match (our, their) {
-                (Some(our), Some(their)) if their.is_loading() && !our.is_loading() => {
-                    Some(prevail(their, theirs, ours, version))
-                }
-                // A cancel would open the lanes that `--lost` has yet to fill.
-                (Some(our), Some(their))
-                    if our.source.is_none()
-                        && let emptied = emptied_lanes(theirs, ours)
-                        && !emptied.is_empty() =>
-                {
-                    Some(prevail(&kept_only_for(their, &emptied, version), theirs, ours, version))
-                }
-                (Some(our), _) => Some(prevail(our, ours, theirs, version)),
-                (None, their) => their.map(|it| prevail(it, theirs, ours, version)),
+    let [ours, theirs] = [ours, theirs].map(|map| Side { map, job: map.settings.restore.as_ref() });
+    let rank = |own: Side, other: Side| {
+        let has_requests = !own.standing_requests(other).is_empty();
+        let is_cancel = own.job.is_some_and(|it| it.source.is_none());
+        (has_requests, own.loader().is_some(), own.current_job(other).is_some(), is_cancel)
+    };
+    if ![ours, theirs].iter().any(|it| it.job.is_some_and(RestoreJob::is_loading)) {
+        return match (ours.current_job(theirs), theirs.current_job(ours)) {
+            (Some(our), Some(their)) if our.id == their.id && our.phase < their.phase => {
+                Some(their.clone())
             }
+            (Some(our), Some(their)) if our.id == their.id && our.phase == their.phase => {
+                Some(with_outcomes_of(our.clone(), their))
+            }
+            (our, their) => our.or(their).cloned(),
+        };
+    }
+    match rank(ours, theirs) >= rank(theirs, ours) {
+        true => Some(prevail(ours, theirs, version)),
+        false => Some(prevail(theirs, ours, version)),
+    }
+}
+
+/// The job of the `own` side, changed so that it also does what is left of the `other` side's.
+fn prevail(own: Side, other: Side, version: MapVersion) -> RestoreJob {
+    let (former, rival) = (own.loader().expect("it has outranked the other"), other.loader());
+    let own_requests = own.standing_requests(other);
+    let requests = &own_requests | &other.standing_requests(own);
+    let to_load = lanes_of(&requests);
+    let gained = to_load.difference(&lanes_of(&own_requests));
+    let spared = former.to_be_loaded().difference(&to_load);
+
+    let mut job = former.clone();
+    if let Some(rival) = rival {
+        job.closed = job.closed.union(&rival.closed);
+        if other.current_job(own).is_some() {
+            job = with_outcomes_of(job, rival);
+            job.orphaned = job.orphaned.union(&rival.orphaned);
+            job.suspended = job.suspended.union(&rival.suspended);
+        } else {
+            let mut earlier = rival.clone();
+            forget_outcomes(
+                &mut earlier,
+                &rival.restored.union(&rival.given_up).difference(&spared),
+            );
+            job = with_outcomes_of(job, &earlier);
+        }
+        if !has_same_keys(former, rival) {
+            job.suspended = job.suspended.union(&gained);
         }
     }
-}
-
-/// What is left of a job that has passed its check on the `own` side, if the `other` has refused or ended
-/// it. Clients may have written to any lane there, so none is loaded, and any closed one may be half
-/// written here. The new id tells the job's command that it has not succeeded.
-///
-/// A side may know of the check only from a merge that has cancelled the job, so a later run is cancelled too.
-///
-/// It begins at the merge's `version`, which no later map of either side has seen, and so none has ended.
-/// A job that has closed more lanes since the check still fills those, and answers for no others.
-fn cancel_if_given_up_in_check(
-    own: &ClusterMap,
-    other: &ClusterMap,
-    version: MapVersion,
-) -> Option<RestoreJob> {
-    let job = own.settings.restore.as_ref()?;
-    job.checked.filter(|&it| !(other.history.includes(it) && other.history.includes(job.began)))?;
-    let first_of = |job: &RestoreJob| job.inherited.first().map_or(job.began, |it| it.0);
-    let first_began = first_of(job);
-    let goes_on = |it: &RestoreJob| {
-        let is_later_run = it.checked.is_some() && first_of(it) == first_began;
-        (it.id == job.id || it.began == first_began || is_later_run) && !it.phase.is_refusal()
-    };
-    let is_given_up = other.history.includes(first_began)
-        && !other.settings.restore.as_ref().is_some_and(goes_on);
-    let own_lanes: LaneSet =
-        job.closed.iter().filter(|&lane| job.closed_at(lane) != first_began).collect();
-    is_given_up.then(|| match own_lanes.is_empty() {
-        true => RestoreJob::new(!job.id, version, None, job.closed.clone()),
-        false => kept_only_for(job, &own_lanes, version),
-    })
-}
-
-/// The `job`, cancelled in all but these `lanes`.
-fn kept_only_for(job: &RestoreJob, lanes: &LaneSet, version: MapVersion) -> RestoreJob {
-    let cancelled = job.cancelled.union(&job.closed.difference(lanes));
-    RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..successor_of(job, version) }
-}
-
-/// A job that takes over from `job` at a merge's `version`. The new id tells the old one's command that it has
-/// not succeeded, and no later map of either side can have ended the new one.
-fn successor_of(job: &RestoreJob, version: MapVersion) -> RestoreJob {
-    RestoreJob {
-        id: version.0,
-        began: version,
-        inherited: inherit(job, &job.closed),
-        ..job.clone()
+    // What a refused restore has half written was empty before.
+    let refused_at = other.job.filter(|it| it.phase.is_refusal()).map(|it| it.began);
+    if to_load.is_empty() && requests_of(former).iter().any(|it| Some(it.0) == refused_at) {
+        job.source = None;
     }
-}
+    job.cancelled = job.closed.union(&job.cancelled).difference(&to_load);
+    // An owner goes on waiting for as long as the job has one id.
+    let is_resumed = !job.suspended.intersection(&job.cancelled).is_empty();
+    job.suspended = job.suspended.intersection(&to_load);
+    forget_outcomes(&mut job, &to_load);
 
-/// The lanes that `--lost` has begun again on the `own` side alone. They have no keys to keep, and must not
-/// be served empty.
-fn emptied_lanes(own: &ClusterMap, other: &ClusterMap) -> LaneSet {
-    let is_reading = |job: &&RestoreJob| job.is_loading() && job.source.is_some();
-    let Some(job) = own.settings.restore.as_ref().filter(is_reading) else {
-        return LaneSet::default();
-    };
-    let is_emptied = |&lane: &LaneId| {
-        let (origin, closed_at) = (own.owner(lane).origin, job.closed_at(lane));
-        !other.history.includes(closed_at)
-            && !other.history.includes(origin)
-            && (!job.is_of_all_lanes || origin == closed_at)
-    };
-    job.closed.difference(&job.cancelled).iter().filter(is_emptied).collect()
-}
-
-/// The `job` of the `own` side, in a form that overwrites no lane which the `other` side has opened, and
-/// opens none that it has half written. Only their owners know which those are.
-fn prevail(
-    job: &RestoreJob,
-    own: &ClusterMap,
-    other: &ClusterMap,
-    version: MapVersion,
-) -> RestoreJob {
-    let (mut job, rival) = (job.clone(), other.settings.restore.as_ref());
-    if !job.is_loading() {
-        return job;
+    let is_kept = own.current_job(other).is_some()
+        && spared.iter().all(|lane| rival.is_some_and(|it| has_restored(it, lane, former)));
+    job.is_of_all_lanes &= is_kept;
+    if !is_kept || !gained.is_empty() || is_resumed {
+        (job.id, job.began) = (version.0, version);
     }
-    let mut sources = job.source.iter().zip(rival.and_then(|it| it.source.as_ref()));
-    let has_same_keys = sources.any(|(a, b)| a.has_same_keys(b));
-    // If a store has lost the very start of a restore, a second run cannot tell that it is one.
-    let twin =
-        rival.filter(|it| job.is_of_all_lanes && has_same_keys && !own.history.includes(it.began));
-    let is_opened = |&lane: &LaneId| {
-        // A lane has been open if a later job is checking it, and may have been if it is cancelled.
-        let is_closed = rival.is_some_and(|it| {
-            let is_later_check = !it.is_loading() && it.began != job.closed_at(lane);
-            it.closed.contains(lane) && !it.cancelled.contains(lane) && !is_later_check
-        });
-        other.history.includes(job.closed_at(lane)) && !is_closed
-            || twin.is_some_and(|it| it.restored.contains(lane))
-                && other.history.includes(own.owner(lane).origin)
-    };
-    let opened: LaneSet = job.closed.iter().filter(is_opened).collect();
-    let begun = rival.filter(|it| it.is_loading()).into_iter().flat_map(|rival| {
-        rival.closed.iter().filter(|&lane| !own.history.includes(rival.closed_at(lane)))
-    });
-    let begun = LaneSet::from_iter(begun);
-    let emptied = emptied_lanes(other, own);
-    let begun = begun.difference(&job.closed);
-    // A lane may have been opened by a cancel, and then the job cannot answer for it.
-    let is_settled = |lane| {
-        job.cancelled.contains(lane)
-            || has_same_keys && rival.is_some_and(|it| it.restored.contains(lane))
-    };
-    let is_in_doubt = job.source.is_some() && !opened.iter().all(is_settled);
-    if is_in_doubt || !begun.is_empty() {
-        job = successor_of(&job, version);
-        job.is_of_all_lanes &= !is_in_doubt;
-    }
-    let skipped = rival.iter().flat_map(|it| &it.skipped);
-    job.skipped.extend(skipped.filter(|it| opened.contains(it.lane)));
-    job.skipped.sort_unstable_by_key(|it| it.first);
-    job.cancelled = job.cancelled.union(&opened).union(&begun).difference(&emptied);
-    job.suspended = job.suspended.difference(&opened);
-    if !has_same_keys {
-        job.suspended = job.suspended.union(&emptied);
-    }
-    (job.closed, job.restored) = (job.closed.union(&begun), job.restored.difference(&begun));
+    set_requests(&mut job, &requests);
     job
 }
+
+fn has_same_keys(one: &RestoreJob, other: &RestoreJob) -> bool {
+    one.source.iter().zip(&other.source).any(|(a, b)| a.has_same_keys(b))
+}
+
+/// Whether `job` shows that it has given `lane` the keys that the `wanting` one is to load into it.
+fn has_restored(job: &RestoreJob, lane: LaneId, wanting: &RestoreJob) -> bool {
+    (job.is_of_all_lanes || job.id == wanting.id && !wanting.is_of_all_lanes)
+        && has_same_keys(job, wanting)
+        && !job.to_be_loaded().contains(lane)
+}
+
+/// The `job`, with what the `other` has recorded of the lanes that it has opened.
+fn with_outcomes_of(mut job: RestoreJob, other: &RestoreJob) -> RestoreJob {
+    job.restored = job.restored.union(&other.restored);
+    job.given_up = job.given_up.union(&other.given_up);
+    job.skipped.extend(&other.skipped);
+    job.skipped.sort_unstable_by_key(|it| (it.first, it.last));
+    job.skipped.dedup();
+    job
+}
+
+#[cfg(test)]
+mod tests;

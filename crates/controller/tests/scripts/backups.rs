@@ -237,6 +237,11 @@ fn to_be_loaded(job: &RestoreJob) -> Vec<LaneId> {
     job.closed.difference(&job.cancelled).iter().collect()
 }
 
+/// Whether the job loads no lane that is not half written, and no command can take it for its own.
+fn is_cancelling(cluster: &TestCluster) -> bool {
+    job(cluster).to_be_loaded().is_empty() && cluster.status().restore.unwrap().source.is_none()
+}
+
 fn with_opened(job: RestoreJob, lane: LaneId) -> RestoreJob {
     let restored = LaneSet::from_iter([lane]);
     RestoreJob { closed: job.closed.difference(&restored), restored, ..job }
@@ -305,7 +310,10 @@ fn a_lost_lane_that_one_side_of_a_fork_is_restoring_is_not_opened_empty_by_the_o
         let (root, lane) = (ClusterMap::clone(&cluster.map()), lanes[0].0);
         let (mut next, to) = (root.clone(), MapVersion(root.version().0 + (1 << 40)));
         let source = job(&cluster).source.map(|it| RestoreSource { until_us, ..it });
-        next.settings.restore = Some(RestoreJob::new(9, to, source, LaneSet::from_iter([lane])));
+        let former = job(&cluster);
+        let refill = RestoreJob::new(9, to, source, former.closed.iter().chain([lane]).collect());
+        let inherited = vec![(former.began, former.closed)];
+        next.settings.restore = Some(RestoreJob { inherited, ..refill });
         let stripe = &mut next.stripes[usize::from(lane.stripe.0)];
         stripe.epoch = to;
         stripe.places[usize::from(lane.place)] =
@@ -379,11 +387,12 @@ fn a_restore_that_one_side_of_a_fork_has_refused_and_the_other_has_begun_to_load
                 cluster.admin_request(AdminRequest::EndRestore { id: 7 });
             }
             let loading = RestoreJob { phase: RestorePhase::Loading, ..checking.clone() };
-            lost_timeline(&root, |at| Some(RestoreJob { checked: Some(at), ..loading.clone() }))
+            lost_timeline(&root, |_| Some(loading.clone()))
         };
         let merged = merged_job(&mut cluster, &lost);
         assert_eq!((merged.phase, merged.closed), (RestorePhase::Loading, checking.closed));
-        assert!(merged.source.is_none() && merged.id != 7);
+        assert!(is_cancelling(&cluster) && merged.id != 7);
+        assert_eq!(merged.source.is_some(), is_ended, "it may have ended in success");
     }
 }
 
@@ -400,8 +409,7 @@ fn a_later_map_of_the_loading_side_does_not_end_the_cancelling_of_a_refused_rest
     node.stats.restore = Some(RestoreStats { job: 7, lanes, ..RestoreStats::default() });
     cluster.until("it is refused", |it| job(it).phase.is_refusal());
     let loading = RestoreJob { phase: RestorePhase::Loading, ..checking };
-    let first =
-        lost_timeline(&root, |at| Some(RestoreJob { checked: Some(at), ..loading.clone() }));
+    let first = lost_timeline(&root, |_| Some(loading.clone()));
     let later = lost_timeline(&first, |_| Some(with_opened(first.settings.restore.clone()?, lane)));
     let cancelled = merged_job(&mut cluster, &first);
     assert_eq!(merged_job(&mut cluster, &later), cancelled);
@@ -426,7 +434,7 @@ fn a_restore_that_is_run_again_after_its_check_is_cancelled_if_the_other_side_ha
         let lost = lost_timeline(&root, |_| (!is_ended).then(|| theirs.clone()));
         let merged = merged_job(&mut cluster, &lost);
         assert_eq!(merged.closed, checking.closed);
-        assert_eq!((merged.source.is_none(), merged.id != 8), (is_cancelled, is_cancelled));
+        assert_eq!((is_cancelling(&cluster), merged.id != 8), (is_cancelled, is_cancelled));
     }
 }
 
@@ -447,7 +455,7 @@ fn a_restore_of_lost_lanes_answers_for_no_others_if_the_other_side_has_refused_t
     let lost = lost_timeline(&root, |at| {
         let job = RestoreJob::new(8, at, checking.source.clone(), checking.closed.clone());
         let inherited = vec![(checking.began, others.clone())];
-        Some(RestoreJob { checked: Some(at), inherited, is_of_all_lanes: true, ..job })
+        Some(RestoreJob { inherited, is_of_all_lanes: true, ..job })
     });
     let merged = merged_job(&mut cluster, &lost);
     assert!(to_be_loaded(&merged) == [emptied] && merged.source.is_some());
@@ -478,7 +486,7 @@ fn a_second_run_does_not_revive_a_restore_that_a_merge_has_cancelled() {
         let lost = lost_cancel(&cluster.map(), closed);
         begin_restore(&mut cluster, 8, RestoreScope::Unfinished);
         let merged = merged_job(&mut cluster, &lost);
-        assert!(merged.source.is_none() && merged.id != 8, "{closed_count:?}: {merged:?}");
+        assert!(is_cancelling(&cluster) && merged.id != 8, "{closed_count:?}: {merged:?}");
     }
 }
 
@@ -525,8 +533,8 @@ fn a_restore_of_lost_lanes_loads_no_others_that_the_refusing_side_is_checking_ag
     let mut cluster = TestCluster::of(8);
     begin_restore(&mut cluster, 7, RestoreScope::EverythingIfEmpty);
     let (checking, lane) = (job(&cluster), owned(&cluster, 1)[0].0);
-    let loading = lost_timeline(&cluster.map(), |at| {
-        Some(RestoreJob { phase: RestorePhase::Loading, checked: Some(at), ..checking.clone() })
+    let loading = lost_timeline(&cluster.map(), |_| {
+        Some(RestoreJob { phase: RestorePhase::Loading, ..checking.clone() })
     });
     begin_restore(&mut cluster, 8, RestoreScope::EverythingIfEmpty);
     let merged = merged_job(&mut cluster, &lost_timeline_that_refills(&loading, lane));
@@ -542,7 +550,7 @@ fn a_restore_of_lost_lanes_does_not_regain_the_others_when_the_store_is_set_back
         let refilling = lost_timeline_that_refills(&cluster.map(), lane);
         let ours = merged_job(&mut cluster, &refilling);
         let cancelled = ours.closed.difference(&LaneSet::from_iter([lane]));
-        let theirs = RestoreJob { checked: None, is_of_all_lanes: false, cancelled, ..ours };
+        let theirs = RestoreJob { is_of_all_lanes: false, cancelled, ..ours };
         let lost = lost_timeline(&cluster.map(), |_| Some(theirs.clone()));
         match is_run_again {
             true => begin_restore(&mut cluster, 10, RestoreScope::Unfinished),
@@ -550,7 +558,7 @@ fn a_restore_of_lost_lanes_does_not_regain_the_others_when_the_store_is_set_back
         }
         let merged = merged_job(&mut cluster, &lost);
         assert!(merged.source.is_some() && to_be_loaded(&merged) == [lane], "{merged:?}");
-        assert!(!merged.is_of_all_lanes && merged.checked.is_none(), "{merged:?}");
+        assert!(!merged.is_of_all_lanes, "{merged:?}");
     }
 }
 
@@ -627,5 +635,36 @@ fn a_later_map_of_a_restore_of_lost_lanes_opens_none_that_a_merge_has_added_to_i
         assert_eq!(to_be_loaded(&merged_job(&mut cluster, &first)), [lane]);
         let merged = merged_job(&mut cluster, &later);
         assert_eq!((to_be_loaded(&merged), merged.closed), (Vec::new(), ours.closed));
+    }
+}
+
+/// The other side knew of the first restore, and has asked for other keys in its place (journal/635).
+#[test]
+fn a_second_run_yields_to_a_later_replace_on_the_other_side() {
+    let merged = merged_second_run(|it, began| {
+        let source = it.source.clone().map(|it| RestoreSource { until_us: Some(1), ..it });
+        Some(RestoreJob { id: 9, began, source, ..it })
+    });
+    assert!(merged.id == 9 && merged.is_of_all_lanes && merged.suspended.is_empty());
+    assert_eq!(merged.to_be_loaded(), merged.closed);
+}
+
+/// Its owner may have begun it again on this side, and its command must still name what was skipped (journal/635).
+#[test]
+fn a_lane_that_only_the_other_side_has_opened_is_inspected_and_the_restore_still_succeeds() {
+    for is_run_again in [false, true] {
+        let mut cluster = TestCluster::of(8);
+        begin_restore(&mut cluster, 7, RestoreScope::Everything);
+        let range = cluster.map().slots[0];
+        let theirs = RestoreJob { skipped: vec![range], ..with_opened(job(&cluster), range.lane) };
+        let lost = lost_timeline(&cluster.map(), |_| Some(theirs.clone()));
+        match is_run_again {
+            true => begin_restore(&mut cluster, 8, RestoreScope::Unfinished),
+            false => _ = cluster.admin_request(AdminRequest::Scrub),
+        }
+        let ours = job(&cluster);
+        let merged = merged_job(&mut cluster, &lost);
+        assert_eq!(merged.to_be_loaded(), theirs.closed);
+        assert_eq!((merged.id, merged.closed, merged.skipped), (ours.id, ours.closed, vec![range]));
     }
 }

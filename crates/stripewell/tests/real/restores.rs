@@ -281,6 +281,24 @@ fn a_restore_of_lost_slots_overwrites_none_that_a_cancelled_one_has_left_closed(
     expect_all(&cluster, |slot| Some(if is_lost(slot) { "good" } else { "mistake" }))
 }
 
+/// It would succeed with only the lost slots restored (journal/636).
+#[test]
+fn a_restore_of_every_slot_does_not_go_on_with_one_that_is_partly_cancelled() -> Result<()> {
+    let (_dir, url) = backup_dir();
+    let (mut cluster, until) = spoilt_cluster(&url)?;
+    let lost = while_hidden(&url, "/pages/", || {
+        expect_refusal(&cluster, &["restore", "--until", &until, "--replace"], "is missing")?;
+        let lost = lose_first_lane(&mut cluster)?;
+        expect_refusal(&cluster, &["restore", "--cancel", "--stall-timeout", "1"], "no progress")?;
+        expect_refusal(&cluster, &["restore", "--lost", "--until", &until], "is missing")?;
+        expect_refusal(&cluster, &["restore", "--until", &until], "cancelled in some slots")?;
+        Ok(lost)
+    })?;
+    run_patiently(&cluster, &["restore", "--lost", "--until", &until])?;
+    let is_lost = |slot| lost.iter().any(|it| (it.first.0..=it.last.0).contains(&slot));
+    expect_all(&cluster, |slot| Some(if is_lost(slot) { "good" } else { "mistake" }))
+}
+
 #[test]
 fn a_finished_restore_of_lost_slots_does_not_stand_for_one_of_all() -> Result<()> {
     let (_dir, url) = backup_dir();
