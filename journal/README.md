@@ -337,16 +337,14 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). A stripe goes on without k of its holders only once half of the nodes know.
 - [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields.
 - [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
-- [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Open: hundreds of lanes take a node past its bound.
-- [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). Open: it stays cut off until it is restarted.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
 - [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
 - [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
 - [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
+- [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
-- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). Open: seen once at 3+1, and not traced.
 - [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
 - [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
 - [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
