@@ -26,7 +26,7 @@ So a node with a state directory now ignores the flag, and says so in its log. T
 The choice is made where the flags are read. The simulator and the pinned counts can still combine the two, so the simulator's test of this gave way to two with real processes, which read the old value before the fix:
 `old_pages_under_a_living_node_give_no_old_value_even_with_no_verify_reads` and `old_pages_and_checksums_give_no_old_value_even_with_no_verify_reads`.
 
-Two more holes were closed later: a copy [in the middle of a read](505-a-page-that-changed-during-a-read.md), and a restart [during the hurried scrub](506-a-restart-ended-a-hurried-scrub.md).
+Three more holes were closed later: a copy [in the middle of a read](505-a-page-that-changed-during-a-read.md), a restart [during the hurried scrub](506-a-restart-ended-a-hurried-scrub.md), and [the deltas of an old log](645-a-delta-of-an-old-log.md).
 
 **Tests.** `old_files_that_are_put_back_under_a_paused_node_give_no_old_value`, `old_files_that_are_put_back_under_a_running_node_are_found_at_its_next_tick`, `old_files_under_a_running_owner_give_no_old_value_before_its_next_tick`,
 `old_pages_and_checksums_that_are_put_under_a_living_node_without_their_log_give_no_old_value`, `old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value`, `a_large_parity_that_finds_old_checksums_in_its_file_is_scrubbed_at_full_speed`, `a_commit_does_not_cover_up_an_old_header`.

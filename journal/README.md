@@ -381,3 +381,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
 - [635 One rule for merging restores](635-one-rule-for-merging-restores.md). A lane is loaded only while a request for it stands, and a model checks that.
 - [636 A restore went on with a partly cancelled one](636-a-restore-went-on-with-a-partly-cancelled-one.md). Only `--lost` does so now.
+- [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.

@@ -414,6 +414,101 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value() 
     }
 }
 
+/// A cluster whose key is `2`, and what puts back an old log of the holder of `place`. Just where the next
+/// delta will be, that log has one that turns the value `from` into `1`, with the right checksum.
+fn cluster_with_an_old_log(place: u8, from: &str) -> (World, String, Box<dyn FnOnce()>) {
+    let (mut world, key) =
+        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let ActorId::Node(address) = world.holder(place) else { unreachable!() };
+    [from, "1"].into_iter().for_each(|it| set(&mut world, &key, it));
+    let restorer = world.processes.state_dirs.log_restorer(address);
+    set(&mut world, &key, "2");
+    (world.rolled_back, world.flipped) = (true, true);
+    world.processes.failures.note_spoilt_memory(address);
+    (world, key, restorer)
+}
+
+/// Restarts `actor` if it has stopped at a delta. Any other panic fails the test.
+fn restart_if_stopped<T>(world: &mut World, actor: ActorId, outcome: &Result<T, String>) {
+    if let Err(panic) = outcome {
+        assert!(panic.contains("a delta has changed in the log"), "{panic}");
+        world.inject(Fault::End(actor, MachineState::Stopped));
+        world.inject(Fault::Start(actor));
+    }
+}
+
+fn assert_is_2_or_4(reply: &str) {
+    assert!(["$1\r\n2\r\n", "$1\r\n4\r\n"].contains(&reply), "{reply:?}");
+}
+
+fn read_at_last(world: &mut World, key: &str) -> String {
+    world.wait(5000);
+    DirectClient::connect(world, key).ask(world, &["GET", key])
+}
+
+/// After `delay_ms`, puts an old log under an owner that has an unsaved write, and reads. Returns the owner's
+/// panic, if it had one.
+fn look_back_through_an_old_log(delay_ms: u64) -> Option<String> {
+    let (mut world, key, restorer) = cluster_with_an_old_log(0, "4");
+    world.wait(delay_ms);
+    let [writer, reader] = [(); 2].map(|()| DirectClient::connect(&mut world, &key));
+    world.inject(Fault::Stall(vec![reader.owner], vec![world.holder(4)], millis(100)));
+    writer.send_and_forget(&mut world, &["SET", &key, "4"]);
+    world.wait(10);
+    restorer();
+    let outcome = catch_panic(|| reader.ask(&mut world, &["GET", &key]));
+    outcome.iter().filter(|it| !it.starts_with("-TRYAGAIN")).for_each(|it| assert_is_2_or_4(it));
+    restart_if_stopped(&mut world, reader.owner, &outcome);
+    assert_is_2_or_4(&read_at_last(&mut world, &key));
+    outcome.err()
+}
+
+#[test]
+fn a_read_does_not_look_back_through_a_delta_of_an_old_log() {
+    for delay_ms in (0..100).step_by(10) {
+        look_back_through_an_old_log(delay_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a delta has changed in the log")]
+fn known_bug_a_log_that_changes_under_an_unsaved_write_stops_no_node() {
+    assert_eq!(look_back_through_an_old_log(50), None);
+}
+
+/// The log is put back at each of the write's crash points in turn, so also while the parity applies it.
+/// The heir then has no other parity, so it may refuse the key.
+#[test]
+fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
+    let mut has_hit_the_delta = false;
+    for (point, delay_ms) in (0..16).flat_map(|point| [(point, 0), (point, 50)]) {
+        let (mut world, key, restorer) = cluster_with_an_old_log(PARITIES[0], "2");
+        world.wait(delay_ms);
+        let (parity, writer) = (world.holder(PARITIES[0]), DirectClient::connect(&mut world, &key));
+        let (mut points, mut restorer) = (0.., Some(restorer));
+        probes::set_crash_hook(Some(Box::new(move || {
+            restorer.take_if(|_| points.next() == Some(point)).into_iter().for_each(|it| it());
+        })));
+        let write = || writer.ask_briefly(&mut world, &["SET", &key, "4"], millis(8));
+        let outcome = catch_panic(write);
+        probes::set_crash_hook(None);
+        has_hit_the_delta |= outcome.is_err();
+        restart_if_stopped(&mut world, parity, &outcome);
+        world.kill(&[0, PARITIES[1]]);
+        for _ in 0..40 {
+            let reader = DirectClient::connect(&mut world, &key);
+            let read = || reader.ask_briefly(&mut world, &["GET", &key], millis(10));
+            let reply = catch_panic(read);
+            restart_if_stopped(&mut world, parity, &reply);
+            if let Some(reply) = reply.ok().filter(|it| it.starts_with('$')) {
+                assert_is_2_or_4(&reply);
+                assert!(outcome != Ok("+OK\r\n".into()) || reply.contains('4'), "a write is lost");
+            }
+        }
+    }
+    assert!(has_hit_the_delta);
+}
+
 /// The old page and its old checksum would be decoded together.
 #[test]
 fn old_pages_and_checksums_under_a_parity_give_an_heir_no_old_value() {
