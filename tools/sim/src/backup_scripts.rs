@@ -544,3 +544,31 @@ fn a_restore_that_cannot_check_a_lost_stripe_can_be_cancelled() {
     assert!(world.restore_job().closed.is_empty());
     world.assert_reads("$-1");
 }
+
+/// The old log has a well-formed delta in the place of the write that is about to be saved.
+#[test]
+fn an_old_log_under_an_unsaved_write_stops_no_owner_that_has_a_backup() {
+    for delay_ms in [0, 30, 60] {
+        let mut world = backed_up_cluster_with(6, |it| {
+            (it.layout.code.k, it.keeps_lanes, it.network.latency) = (2, true, millis(1));
+        });
+        world.stop_clients().unwrap();
+        let client = DirectClient::connect(&mut world, "key");
+        let ActorId::Node(address) = client.owner else { unreachable!() };
+        for value in ["0", "1"] {
+            client.ask(&mut world, &["SET", "key", value]);
+        }
+        let restorer = world.processes.state_dirs.log_restorer(address, 0);
+        client.ask(&mut world, &["SET", "key", "2"]);
+        world.wait(delay_ms);
+        world.inject(Fault::Stall(vec![client.owner], vec![world.holder(2)], millis(20)));
+        client.send_and_forget(&mut world, &["SET", "key", "4"]);
+        world.wait(10);
+        (world.rolled_back, world.flipped) = (true, true);
+        world.processes.failures.note_spoilt_memory(address);
+        restorer();
+        world.await_recovery().unwrap();
+        world.wait(2000);
+        world.verify_backup().unwrap();
+    }
+}

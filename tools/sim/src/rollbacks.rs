@@ -20,6 +20,9 @@ use crate::world::World;
 /// The data places of the 4+2 stripe come first.
 const PARITIES: [u8; 2] = [4, 5];
 
+/// A copy of a log that leaves these out gives no sign of its age.
+const LOG_HEADER_BYTES: usize = 1792;
+
 /// An idle cluster, and a key of its first lane that has the value `old`.
 fn cluster_with_a_key(adjust: fn(&mut Scenario)) -> (World, String) {
     let mut world = cluster(9, |it| {
@@ -416,12 +419,17 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value() 
 
 /// A cluster whose key is `2`, and what puts back an old log of the holder of `place`. Just where the next
 /// delta will be, that log has one that turns the value `from` into `1`, with the right checksum.
-fn cluster_with_an_old_log(place: u8, from: &str) -> (World, String, Box<dyn FnOnce()>) {
+/// The copy begins at byte `start`.
+fn cluster_with_an_old_log(
+    place: u8,
+    from: &str,
+    start: usize,
+) -> (World, String, Box<dyn FnOnce()>) {
     let (mut world, key) =
         cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
     let ActorId::Node(address) = world.holder(place) else { unreachable!() };
     [from, "1"].into_iter().for_each(|it| set(&mut world, &key, it));
-    let restorer = world.processes.state_dirs.log_restorer(address);
+    let restorer = world.processes.state_dirs.log_restorer(address, start);
     set(&mut world, &key, "2");
     (world.rolled_back, world.flipped) = (true, true);
     world.processes.failures.note_spoilt_memory(address);
@@ -448,8 +456,8 @@ fn read_at_last(world: &mut World, key: &str) -> String {
 
 /// After `delay_ms`, puts an old log under an owner that has an unsaved write, and reads. Returns the owner's
 /// panic, if it had one.
-fn look_back_through_an_old_log(delay_ms: u64) -> Option<String> {
-    let (mut world, key, restorer) = cluster_with_an_old_log(0, "4");
+fn look_back_through_an_old_log(delay_ms: u64, start: usize) -> Option<String> {
+    let (mut world, key, restorer) = cluster_with_an_old_log(0, "4", start);
     world.wait(delay_ms);
     let [writer, reader] = [(); 2].map(|()| DirectClient::connect(&mut world, &key));
     world.inject(Fault::Stall(vec![reader.owner], vec![world.holder(4)], millis(100)));
@@ -466,14 +474,15 @@ fn look_back_through_an_old_log(delay_ms: u64) -> Option<String> {
 #[test]
 fn a_read_does_not_look_back_through_a_delta_of_an_old_log() {
     for delay_ms in (0..100).step_by(10) {
-        look_back_through_an_old_log(delay_ms);
+        assert_eq!(look_back_through_an_old_log(delay_ms, 0), None);
+        look_back_through_an_old_log(delay_ms, LOG_HEADER_BYTES);
     }
 }
 
 #[test]
 #[should_panic(expected = "a delta has changed in the log")]
 fn known_bug_a_log_that_changes_under_an_unsaved_write_stops_no_node() {
-    assert_eq!(look_back_through_an_old_log(50), None);
+    assert_eq!(look_back_through_an_old_log(50, LOG_HEADER_BYTES), None);
 }
 
 /// The log is put back at each of the write's crash points in turn, so also while the parity applies it.
@@ -482,7 +491,7 @@ fn known_bug_a_log_that_changes_under_an_unsaved_write_stops_no_node() {
 fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
     let mut has_hit_the_delta = false;
     for (point, delay_ms) in (0..16).flat_map(|point| [(point, 0), (point, 50)]) {
-        let (mut world, key, restorer) = cluster_with_an_old_log(PARITIES[0], "2");
+        let (mut world, key, restorer) = cluster_with_an_old_log(PARITIES[0], "2", 0);
         world.wait(delay_ms);
         let (parity, writer) = (world.holder(PARITIES[0]), DirectClient::connect(&mut world, &key));
         let (mut points, mut restorer) = (0.., Some(restorer));
