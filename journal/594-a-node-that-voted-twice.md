@@ -14,11 +14,12 @@ After such a gap it lists each node that joins as *doubted*, until half of the e
 
 - A stripe that has lost k holders is out for up to 240 ms longer, and an idle controller reads the store every 100 ms.
 - If more than half of the nodes fail around such a gap, it is not enough to restart some. All but k-1 must be restarted or drained.
+- A store that takes 100 ms or more to answer is always in such a gap. A rolling restart then leaves its nodes doubted for a moment, and if k others die meanwhile, keys can be refused until those are drained, as `status` says.
 - The map has one more kind of standing.
 
 Two tests of [588](588-a-narrow-fork-that-was-never-merged.md) set the store back 200 ms later, since no vote would have ended by then. One also stops the decider's maps after the first replacement, which used to be a matter of luck.
-One of the 20 timings of [519](519-room-was-given-twice.md)'s test now leaves only parities without room, so it plays 22, of which 20 must leave a stand-in so.
+One of the 20 timings of [519](519-room-was-given-twice.md)'s test now leaves only parities without room, so it plays 22, of which 20 must leave a stand-in so. None of those still failed without the half of that fix which is in the node's report, so it plays three more that do.
 
-**What is left,** by reasoning alone. A gap can begin while the swap that admits a node is on its way, and the node is then doubted only in the next version. That matters if the node voted, died and called again within 200 ms, and the controller stops between the two versions.
+A gap can also begin while the swap that admits a node is on its way. If the controller then stopped, the node was never doubted, and both sides saved writes again. So a node that has kept no lanes is admitted only after a read that began once it had called. One that has kept lanes has its map too.
 
-**Test.** `a_node_that_is_restarted_does_not_vote_on_both_sides`.
+**Tests.** `a_node_that_is_restarted_does_not_vote_on_both_sides`, `a_node_that_is_restarted_before_a_gap_does_not_vote_on_both_sides`.

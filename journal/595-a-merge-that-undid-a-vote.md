@@ -6,7 +6,7 @@
 
 **What would not do.** To let only the winner's nodes vote after such a merge stopped the second side. The first side's writes were lost all the same: the merged map descended from their epoch, and so replaced it once the partition healed.
 
-**Fix.** A node's map shows nothing of a later vote. Its side yields only if the other has settled the stripe, or has a majority of its own. The store's side also yields if all its holders are heard.
+**Fix.** A node's map shows nothing of a later vote. Its side yields only if the other has settled the stripe, or has a majority of its own. The store's side also yields once it has [conceded](641-a-side-that-concedes.md).
 
 Two changes keep the stricter merge from waiting for good. A merge of two sides that have won no vote no longer counts as one. And while a narrow fork cannot be merged, the nodes are asked on which side they saw a holder that has died.
 
@@ -14,8 +14,6 @@ Of 320 random forks that were aimed at the moment of the vote, with nodes that c
 
 A side that has only halted yields on any map. It can run only in a later epoch, which the next merge sees.
 
-**What is left.** A few random forks in a thousand are never merged, as before, and no fix was tried. In the one that was traced, a first merge had put the lesser side's heirs into both histories, so they seemed to be holders that it may have run on.
+A few random forks in a thousand were still never merged, which is [642](642-a-fork-that-was-merged-only-once.md).
 
-By reasoning alone, the store's own map can be the stale one, if the store has lost both timelines in turn. A vote is then undone if its map reaches no holder before the merge, and an owner just after.
-
-**Tests.** `a_node_that_follows_a_merge_does_not_vote_on_both_sides`, `a_merge_of_two_sides_that_have_won_no_vote_keeps_neither_from_yielding`, `a_narrow_fork_is_merged_though_a_holder_has_died_unheard`. Of what is left: `known_bug_a_narrow_fork_that_was_merged_early_may_never_be_merged_again`.
+**Tests.** `a_node_that_follows_a_merge_does_not_vote_on_both_sides`, `a_merge_of_two_sides_that_have_won_no_vote_keeps_neither_from_yielding`, `a_narrow_fork_is_merged_though_a_holder_has_died_unheard`.

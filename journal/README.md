@@ -348,6 +348,11 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
 - [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
 - [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
+- [640 Voters that came back too soon](640-voters-that-came-back-too-soon.md). To undo a change of the voters is a change too.
+- [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields.
+- [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer.
+- [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too.
+- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, unless it was restarted in the fork.
 - [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.

@@ -676,10 +676,9 @@ fn merge_early_with_no_vote(calm_ms: u64) {
     assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
 }
 
-/// An early merge puts the lesser side's heirs into both histories. They then pass for holders that it may have run on.
+/// An early merge puts the lesser side's heirs into both histories. They must not pass for holders that it has run on.
 #[test]
-#[should_panic(expected = "never merged")]
-fn known_bug_a_narrow_fork_that_was_merged_early_may_never_be_merged_again() {
+fn a_narrow_fork_that_was_merged_early_is_merged_again() {
     for calm_ms in (2000..2100).step_by(20) {
         let mut world = cluster(11, |it| {
             (it.controllers, it.store_latency) = (2, millis(5));
@@ -690,6 +689,216 @@ fn known_bug_a_narrow_fork_that_was_merged_early_may_never_be_merged_again() {
         let sides: [&[_]; 3] = [&[10, 1, 2, 3], &[0, 6, 9, 5, 4, 8], &[7]];
         split_with_a_crosser(&mut world, sides, [142, 1935, 3824]);
         world.wait(20_000);
-        assert_ne!(status_of(&mut world).health, status::Health::Unavailable, "never merged");
+        assert_eq!(status_of(&mut world).health, status::Health::Protected, "never merged");
+        assert_all_recover(world);
+    }
+}
+
+/// The decider votes, is restarted and calls the second controller, all while that waits for one reply of the store.
+/// The swap that would admit it arrives once the store is set back, and is that controller's last.
+#[test]
+fn a_node_that_is_restarted_before_a_gap_does_not_vote_on_both_sides() {
+    for (index, calm_ms) in (0..5).flat_map(|it| [(it, 100), (it, 150)]) {
+        admit_the_decider_just_before_a_gap(index, calm_ms);
+    }
+}
+
+fn admit_the_decider_just_before_a_gap(index: usize, calm_ms: u64) {
+    let mut world = two_controllers(9);
+    // The controller that wrote the last version is the first to act.
+    ask_controller(&mut world, 0, AdminRequest::Scrub);
+    world.wait(calm_ms);
+    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
+    let (decider, second) = (spares.remove(index), vec![CONTROLLERS[1]]);
+    let near = [&[world.holder(0), world.holder(1), CONTROLLERS[0]], &spares[..2]].concat();
+    let far = [&[world.holder(2), world.holder(3), CONTROLLERS[1]], &spares[2..]].concat();
+    let near_client = DirectClient::connect(&mut world, &key);
+    // Each request has the store read, and the next version proposed at once.
+    let bytes_per_s = before.settings.repair_bytes_per_s;
+    ask_controller(&mut world, 1, AdminRequest::SetRepairRate { bytes_per_s });
+    world.wait(20);
+    world.inject(Fault::Stall(vec![ActorId::Store], second.clone(), millis(140)));
+    ask_controller(&mut world, 1, AdminRequest::SetRepairRate { bytes_per_s });
+    world.wait(10);
+    world.inject(Fault::Reject(near.clone(), far.clone(), millis(10_000)));
+    world.inject(Fault::Reject(vec![decider], far, millis(90)));
+    world.wait(90);
+    cut(&mut world, &[decider], &near, 9000);
+    world.inject(Fault::End(decider, MachineState::Stopped));
+    world.inject(Fault::Start(decider));
+    world.inject(Fault::Stall(second, vec![ActorId::Store], millis(510)));
+    world.wait(500);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.wait(5);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(100);
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(5000);
+    let far_client = DirectClient::connect(&mut world, &key);
+    assert_no_write_is_lost(world, &key, [near_client, far_client]);
+}
+
+/// The store loses the parities' change, and then the map that settles the owners'. The second controller hears both
+/// owners before that map reaches them, and no more of them after its merge. Of nine nodes, one crosses over.
+#[test]
+fn a_merge_undoes_no_vote_that_the_stores_own_map_lacks() {
+    for nodes in [8, 9] {
+        (0..nodes - 4).for_each(|index| lose_both_timelines_in_turn(nodes, index));
+    }
+}
+
+fn lose_both_timelines_in_turn(nodes: usize, index: usize) {
+    let mut world = two_controllers(nodes);
+    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
+    spares.rotate_left(index);
+    let (owners, decider) = ([world.holder(0), world.holder(1)], &spares[4..]);
+    let near = [&owners, &spares[..2]].concat();
+    let far = [&[world.holder(2), world.holder(3)], &spares[2..4]].concat();
+    let [first, second] = CONTROLLERS.map(|it| vec![it]);
+    let near_client = DirectClient::connect(&mut world, &key);
+    world.inject(Fault::Pause(first.clone(), millis(305)));
+    world.inject(Fault::Reject([&near[..], &first].concat(), far.clone(), millis(14_000)));
+    world.inject(Fault::Reject([&near, decider].concat(), second.clone(), millis(300)));
+    world.inject(Fault::Reject(decider.to_vec(), far, millis(700)));
+    world.wait(300);
+    let lost = world.map().version();
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    let mut undecided = before.version();
+    while world.map().settings.unsettled.last_vote <= before.version() {
+        undecided = world.map().version();
+        world.wait(1);
+    }
+    world.inject(Fault::Stall(first.clone(), near.clone(), millis(900)));
+    cut(&mut world, decider, &[&near[..], &first].concat(), 10_000);
+    world.wait(10);
+    world.inject(Fault::Pause(first, millis(10_000)));
+    world.inject(Fault::SetStoreBack(Some(undecided)));
+    if !decider.is_empty() {
+        cut(&mut world, &spares[..2], &second, 10_000);
+    }
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    let arrival = world.network.now + millis(880);
+    while !world.map().history.includes(lost) && world.network.now < arrival {
+        world.wait(1);
+    }
+    cut(&mut world, &near, &second, 10_000);
+    world.wait(6000);
+    let far_client = DirectClient::connect(&mut world, &key);
+    assert_no_write_is_lost(world, &key, [near_client, far_client]);
+}
+
+/// Half of the nodes settle that three spares have left, so three of the other five can replace two holders. One of the
+/// half then brings the unsettled map to the other side, where the spares are back.
+#[test]
+fn nodes_whose_leaving_may_have_been_settled_do_not_vote_as_soon_as_they_are_back() {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    });
+    world.wait(2000);
+    let key = key_of_first_lane(&world);
+    let near_client = DirectClient::connect(&mut world, &key);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(1000);
+    split_with_a_crosser(&mut world, [&[6, 2, 0], &[1, 4, 5, 7], &[3]], [254, 3987, 5068]);
+    world.wait(5000);
+    let far_client = DirectClient::connect(&mut world, &key);
+    assert_no_write_is_lost(world, &key, [near_client, far_client]);
+}
+
+/// Two nodes were replaced long ago, and are started on their old lanes beside the owners. Those are two of five.
+#[test]
+fn nodes_that_return_with_needless_lanes_do_not_make_the_lesser_side_the_greater() {
+    let mut world = cluster(7, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    });
+    world.wait(2000);
+    let replaced = kill_parities_and_spares(&mut world, 0);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(12_000);
+    let mut far_spares = spares(&world);
+    far_spares.retain(|it| !replaced.contains(it));
+    replaced.iter().for_each(|&it| world.inject(Fault::Start(it)));
+    let start = Fault::Start(CONTROLLERS[1]);
+    let (key, clients) = fork(&mut world, [&replaced, &far_spares], 1500, |it| it.inject(start));
+    assert_no_write_is_lost(world, &key, clients);
+}
+
+/// An heir on the side that yields has sent a delta to a parity, whose place is vacant on the other side. The parity
+/// is given back before the owner has taken its lane over again, and is then ahead of it.
+#[test]
+fn an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded() {
+    for calm_ms in (2000..2100).step_by(20) {
+        let mut world = cluster(11, |it| {
+            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+            it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
+        });
+        world.wait(calm_ms);
+        world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(678)));
+        let sides: [&[_]; 3] = [&[8, 1, 3, 10, 9], &[5, 7, 4, 0], &[6, 2]];
+        split_with_a_crosser(&mut world, sides, [62, 673, 2129]);
+        world.wait(954);
+        world.inject(Fault::StopForRestart(NodeAddress(10)));
+        world.inject(Fault::Start(ActorId::Node(NodeAddress(10))));
+        assert_all_recover(world);
+    }
+}
+
+/// The same, but the owner was restarted meanwhile, and sees no merge in the map that admits it.
+#[test]
+#[should_panic(expected = "ThrownAway")]
+fn known_bug_an_owner_that_was_restarted_in_a_fork_can_give_up_its_lanes() {
+    for calm_ms in (2000..2100).step_by(10) {
+        let mut world = cluster(9, |it| {
+            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+            it.layout.code.m = 3;
+        });
+        world.wait(calm_ms);
+        world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+        world.wait(1000);
+        split_with_a_crosser(&mut world, [&[8, 5, 1, 7], &[6, 2, 0], &[3, 4]], [199, 3509, 5477]);
+        world.wait(2888);
+        world.inject(Fault::StopForRestart(NodeAddress(8)));
+        world.inject(Fault::Start(ActorId::Node(NodeAddress(8))));
+        assert_all_recover(world);
+    }
+}
+
+/// A merge gives a parity back above the layer of the other side's heir, which it never takes in.
+#[test]
+#[should_panic(expected = "never ends")]
+fn known_bug_a_holder_that_a_narrow_merge_gives_back_may_never_catch_up() {
+    for calm_ms in (2000..2100).step_by(10) {
+        let mut world = cluster(11, |it| {
+            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+            (it.layout.code, it.layout.stripes) = (cluster::ErasureCode { k: 3, m: 3 }, 3);
+        });
+        world.wait(calm_ms);
+        world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(514)));
+        let sides: [&[_]; 3] = [&[8, 2, 10, 6, 4], &[0, 5, 1, 9], &[3, 7]];
+        split_with_a_crosser(&mut world, sides, [290, 509, 2411]);
+        world.wait(20_000);
+        assert_ne!(status_of(&mut world).health, status::Health::Repairing, "it never ends");
+    }
+}
+
+/// The greater side has repaired every stripe by the time that the lesser side's last map is shown.
+#[test]
+#[should_panic(expected = "lacks the map")]
+fn known_bug_the_nodes_of_a_narrow_fork_that_was_merged_early_may_stay_out() {
+    for calm_ms in (2000..2100).step_by(10) {
+        let mut world = cluster(6, |it| {
+            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+            it.layout.stripes = 4;
+        });
+        world.wait(calm_ms);
+        world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+        world.wait(1000);
+        split_with_a_crosser(&mut world, [&[2, 0], &[1, 5, 3], &[4]], [282, 1307, 2455]);
+        world.wait(1395);
+        world.inject(Fault::StopForRestart(NodeAddress(4)));
+        world.inject(Fault::Start(ActorId::Node(NodeAddress(4))));
+        assert_all_recover(world);
     }
 }

@@ -186,6 +186,10 @@ fn room_that_is_owed_to_an_heir_is_given_to_no_stand_in() {
     let with_cache =
         timings.filter(|&(latency, delay)| check_room_after_four_deaths(latency, delay));
     assert!(with_cache.count() >= 20, "too few runs have left a stand-in without room");
+    // At these times, the controller plans by a report from the midst of the takeover.
+    for (latency_ms, delay_ms) in [(5, 350), (15, 200), (15, 650)] {
+        assert!(check_room_after_four_deaths(latency_ms, delay_ms));
+    }
 }
 
 /// At these times, the node and the controller each find a different stand-in that fits (journal/580).

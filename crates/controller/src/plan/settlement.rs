@@ -68,7 +68,9 @@ pub(crate) fn settle(
     unsettled.places.extend(changed_places(old, &builder.map).map(|lane| (lane, version)));
     record_voters(old, &builder.map, &mut unsettled, input, version);
     for address in addresses(&builder.map, |node, _| newcomers.contains(&node)) {
-        if !matches!(unsettled.voters.get(address), Some(Standing::Joined(_))) {
+        let has_left =
+            matches!(old.settings.unsettled.voters.get(address), Some(Standing::Left(_)));
+        if has_left || !matches!(unsettled.voters.get(address), Some(Standing::Joined(_))) {
             unsettled.voters.insert(address.clone(), Standing::Doubted(version));
         }
     }
@@ -84,7 +86,9 @@ pub(crate) fn settle(
     });
     for address in stopped {
         let standing = unsettled.voters.entry(address.clone()).or_insert(Standing::Stopped);
-        if !(matches!(standing, Standing::Doubted(_)) && living.contains(address)) {
+        if !(matches!(standing, Standing::Joined(_) | Standing::Doubted(_))
+            && living.contains(address))
+        {
             *standing = Standing::Stopped;
         }
     }
@@ -149,18 +153,26 @@ fn record_voters(
             after.remove(address);
         }
     }
+    // A change that is not settled here may be on a lost timeline. So to undo it is a change like any other.
     for &address in before.difference(&after) {
-        if voters.remove(address).is_none() {
+        if voters.remove(address) != Some(Standing::Stopped) {
             voters.insert(address.clone(), Standing::Left(version));
         }
     }
-    // A new node that has kept lanes has the map of a former member too, and so takes that one's vote.
+    // A new node that has kept a member's lanes has its map too, and so takes its vote.
+    let is_needed = |&(lane, origin): &(LaneId, MapVersion)| {
+        old.stripes.get(usize::from(lane.stripe.0)).is_some_and(|stripe| {
+            let holders = stripe.holders().map(|(place, it)| (place, it.origin));
+            let layers = stripe.layers.iter().map(|it| (it.place, it.origin));
+            holders.chain(layers).any(|it| it == (lane.place, origin))
+        })
+    };
     let heirs = addresses(new, |node, _| {
         !old.members.contains_key(&node)
-            && input.reports.get(&node).is_some_and(|it| !it.kept.is_empty())
+            && input.reports.get(&node).is_some_and(|it| it.kept.iter().any(is_needed))
     });
     for &address in after.difference(&before) {
-        if voters.remove(address).is_none() && !heirs.contains(address) {
+        if voters.remove(address).is_some() || !heirs.contains(address) {
             voters.insert(address.clone(), Standing::Joined(version));
         }
     }
@@ -219,6 +231,18 @@ pub(super) fn is_majority(map: &ClusterMap, nodes: &BTreeSet<NodeId>) -> bool {
     Tally::of(map, |node| nodes.contains(&node)).outcome.is_gt()
 }
 
+/// Takes away every vote, so that no descendant of the map settles anything while k nodes follow another.
+pub(super) fn concede(map: &mut ClusterMap, version: MapVersion) {
+    for address in Vec::from_iter(electorate(map).into_iter().cloned()) {
+        map.settings.unsettled.voters.entry(address).or_insert(Standing::Joined(version));
+    }
+}
+
+/// Whether nobody can count for a change.
+pub(super) fn has_conceded(map: &ClusterMap) -> bool {
+    electorate(map).into_iter().all(|it| map.settings.unsettled.voters.contains_key(it))
+}
+
 /// What is unsettled in a map of this `version` that is `merged` from two `sides`. No node has it yet.
 pub(super) fn after_merge(
     sides: [&ClusterMap; 2],
@@ -239,13 +263,19 @@ pub(super) fn after_merge(
         unsettled.places.extend(places.chain(changed_places(side, merged)).map(|it| (it, version)));
     }
     let members = electorate(merged);
-    unsettled.voters.retain(|address, standing| {
-        let has_left = matches!(standing, Standing::Left(_));
-        if let Standing::Joined(since) | Standing::Left(since) = standing {
-            *since = version;
+    unsettled.voters.retain(|it, standing| *standing == Standing::Stopped && members.contains(it));
+    // A side may have gone on with its own voters, unless it is outvoted.
+    let is_outvoted = ours.has_won_a_vote(theirs) && !have_both_won;
+    for side in [ours].into_iter().chain((!is_outvoted).then_some(theirs)) {
+        let voters = &side.settings.unsettled.voters;
+        let is_stopped = |address: &&String| voters.get(*address) == Some(&Standing::Stopped);
+        let changed = (&electorate(side) ^ &members).into_iter().chain(voters.keys());
+        for address in changed.filter(|it| !is_stopped(it)) {
+            let standing =
+                if members.contains(address) { Standing::Joined } else { Standing::Left };
+            unsettled.voters.entry(address.clone()).or_insert(standing(version));
         }
-        has_left != members.contains(address)
-    });
+    }
     let voters = sides.iter().flat_map(|it| &it.settings.unsettled.voters);
     let doubted = voters.filter(|it| matches!(it.1, Standing::Doubted(_))).map(|it| it.0);
     unsettled.voters.extend(doubted.map(|it| (it.clone(), Standing::Doubted(version))));
