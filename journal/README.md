@@ -387,3 +387,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [635 One rule for merging restores](635-one-rule-for-merging-restores.md). A lane is loaded only while a request for it stands, and a model checks that.
 - [636 A restore went on with a partly cancelled one](636-a-restore-went-on-with-a-partly-cancelled-one.md). Only `--lost` does so now.
 - [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.
+- [650 An heir missed a step of a restore](650-an-heir-missed-a-step-of-a-restore.md). To close or open a lane begins a new epoch.
+- [651 A merge opened a given-up lane empty](651-a-merge-opened-a-given-up-lane-empty.md). To give it up asks for it anew.
+- [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.

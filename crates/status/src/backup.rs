@@ -196,15 +196,15 @@ impl RestoreStatus {
         let suspended = slots_of(&job.suspended.intersection(&job.closed));
         let suspensions: Vec<_> = suspended.into_iter().map(suspension).collect();
         // A merge may leave a job that loads nothing, and no command must take that for its own.
-        let is_cancelled =
-            job.is_loading() && !job.is_of_all_lanes && job.to_be_loaded().is_empty();
+        let is_partly_cancelled = !job.is_of_all_lanes && !job.cancelled.is_empty();
+        let is_cancelled = is_partly_cancelled && job.to_be_loaded().is_empty();
         Some(Self {
             id: job.id,
             source: job.source.clone().filter(|_| !is_cancelled),
             phase: job.phase,
             closed_slots: slots_of(&job.closed),
             is_of_all_slots: job.is_of_all_lanes,
-            is_partly_cancelled: !job.is_of_all_lanes && !job.cancelled.is_empty(),
+            is_partly_cancelled,
             given_up_slots: slots_of(&job.given_up),
             skipped_slots: job.skipped.clone(),
             loaded_bytes: sum(|it| it.loaded_bytes),

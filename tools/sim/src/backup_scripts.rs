@@ -572,3 +572,67 @@ fn an_old_log_under_an_unsaved_write_stops_no_owner_that_has_a_backup() {
         world.verify_backup().unwrap();
     }
 }
+
+impl World {
+    /// Lets the controller reach only the key's owner for a while.
+    fn tell_only_key_owner(&mut self) {
+        let (owner, nodes) = (self.key_owner(), self.scenario.layout.initial_nodes());
+        let others = nodes.map(ActorId::Node).filter(|&it| it != owner).collect();
+        self.inject(Fault::Stall(vec![ActorId::Controller(0)], others, millis(3000)));
+    }
+
+    fn lose_key_owner_and_maps_since(&mut self, version: MapVersion) {
+        self.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
+        self.kill_key_owner();
+        self.wait(1500);
+        self.inject(Fault::SetStoreBack(Some(version)));
+        self.inject(Fault::Start(ActorId::Controller(0)));
+        self.wait(5000);
+        self.await_recovery().unwrap();
+    }
+}
+
+/// See journal/650.
+#[test]
+fn a_lane_is_not_restored_again_if_its_owner_dies_and_the_store_forgets_that_it_was_opened() {
+    let mut world = backed_up_cluster_of(8, 4);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("old");
+    let until_us = world.quiet_moment_us();
+    world.finish_backup_round().unwrap();
+    world.backup_store.down_until = world.network.now + millis(100);
+    world.replace_everything(world.restore_source(Some(until_us)));
+    world.wait(30);
+    world.tell_only_key_owner();
+    while !world.restore_job().closed.is_empty() {
+        world.wait(5);
+    }
+    world.wait(20);
+    world.set("new");
+    world.lose_key_owner_and_maps_since(world.restore_job().began);
+    world.assert_reads("new");
+}
+
+/// See journal/650.
+#[test]
+fn a_half_written_lane_is_not_served_if_its_owner_dies_and_the_store_forgets_the_restore() {
+    let mut world = backed_up_cluster_of(8, 4);
+    world.backup_checked_at = TrueTime::MAX;
+    world.set("kept");
+    DirectClient::fill_every_lane(&mut world, 3000, "a value");
+    world.finish_backup_round().unwrap();
+    let (version, ActorId::Node(owner)) = (world.map().version(), world.key_owner()) else {
+        unreachable!()
+    };
+    world.tell_only_key_owner();
+    world.replace_everything(world.restore_source(None));
+    let loaded_bytes = |world: &mut World| {
+        let stats = world.processes.nodes.get_mut(&owner).unwrap().node.stats();
+        stats.restore.map_or(0, |it| it.loaded_bytes)
+    };
+    while loaded_bytes(&mut world) < 8 << 10 {
+        world.run_until(world.network.now + millis(1) / 10).unwrap();
+    }
+    world.lose_key_owner_and_maps_since(version);
+    world.assert_reads("kept");
+}

@@ -75,10 +75,17 @@ fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
     job.skipped.retain(|it| job.restored.contains(it.lane));
 }
 
-/// Records that the loss of some lanes has been accepted, which undoes their restore.
+/// Records that the loss of some lanes has been accepted, which undoes their restore. Those that are yet to be
+/// loaded are asked for anew, since the other side of a fork can have loaded only the pages that are given up.
 pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
+    let (version, lanes) = (builder.version(), slots.iter().map(|it| it.lane).collect());
     let Some(job) = &mut builder.map.settings.restore else { return };
-    let undone = job.restored.intersection(&slots.iter().map(|it| it.lane).collect());
+    if job.is_loading() {
+        let mut requests = requests_of(job);
+        requests.extend(job.to_be_loaded().intersection(&lanes).iter().map(|lane| (version, lane)));
+        set_requests(job, &requests);
+    }
+    let undone = job.restored.intersection(&lanes);
     (job.restored, job.given_up) = (job.restored.difference(&undone), job.given_up.union(&undone));
 }
 

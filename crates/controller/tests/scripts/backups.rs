@@ -668,3 +668,35 @@ fn a_lane_that_only_the_other_side_has_opened_is_inspected_and_the_restore_still
         assert_eq!((merged.id, merged.closed, merged.skipped), (ours.id, ours.closed, vec![range]));
     }
 }
+
+/// The other side has restored the pages that this one has given up (journal/651).
+#[test]
+fn a_lane_that_is_given_up_during_a_restore_is_loaded_though_the_other_side_has_opened_it() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lane = owned(&cluster, 1)[0].0;
+    let lost = lost_timeline(&cluster.map(), |_| Some(with_opened(job(&cluster), lane)));
+    cluster.nodes[1].stats.undecodable_lanes.push(lane);
+    cluster.run(ms(2000));
+    assert!(matches!(cluster.accept_loss(), AdminReply::LossAccepted(it) if it[0].lane == lane));
+    cluster.nodes[1].stats.undecodable_lanes.clear();
+    let merged = merged_job(&mut cluster, &lost);
+    assert!(merged.to_be_loaded().contains(lane), "the lane is opened empty: {merged:?}");
+    assert_eq!(merged.id, 7);
+}
+
+/// `restore --lost` would take it for its own, and report success (journal/652).
+#[test]
+fn a_restore_that_a_merge_has_cancelled_shows_no_source_once_its_lanes_are_open() {
+    let mut cluster = TestCluster::of(8);
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let lost = lost_timeline(&cluster.map(), |_| None);
+    cluster.admin_request(AdminRequest::Scrub);
+    let id = merged_job(&mut cluster, &lost).id;
+    for node in 0..8 {
+        let lanes = owned(&cluster, node);
+        report_loaded(&mut cluster, node, id, &lanes);
+    }
+    cluster.until("they are open", |it| job(it).closed.is_empty());
+    assert!(is_cancelling(&cluster));
+}
