@@ -16,6 +16,7 @@ After such a gap it lists each node that joins as *doubted*, until half of the e
 - If more than half of the nodes fail around such a gap, it is not enough to restart some. All but k-1 must be restarted or drained.
 - A store that takes 100 ms or more to answer is always in such a gap. A rolling restart then leaves its nodes doubted for a moment, and if k others die meanwhile, keys can be refused until those are drained, as `status` says.
 - The map has one more kind of standing.
+- The simulator's operator does not know of doubted nodes, and may leave the absent ones stopped. So a few seeds now end stuck, such as 10921480. They are not excused.
 
 Two tests of [588](588-a-narrow-fork-that-was-never-merged.md) set the store back 200 ms later, since no vote would have ended by then. One also stops the decider's maps after the first replacement, which used to be a matter of luck.
 One of the 20 timings of [519](519-room-was-given-twice.md)'s test now leaves only parities without room, so it plays 22, of which 20 must leave a stand-in so. None of those still failed without the half of that fix which is in the node's report, so it plays three more that do.
@@ -23,3 +24,4 @@ One of the 20 timings of [519](519-room-was-given-twice.md)'s test now leaves on
 A gap can also begin while the swap that admits a node is on its way. If the controller then stopped, the node was never doubted, and both sides saved writes again. So a node that has kept no lanes is admitted only after a read that began once it had called. One that has kept lanes has its map too.
 
 **Tests.** `a_node_that_is_restarted_does_not_vote_on_both_sides`, `a_node_that_is_restarted_before_a_gap_does_not_vote_on_both_sides`.
+Of the cost: `known_bug_nodes_that_are_restarted_while_the_store_is_slow_do_not_end_a_narrow_stripes_wait`, `a_drain_ends_the_wait_that_doubted_nodes_cannot`.

@@ -274,6 +274,33 @@ fn known_bug_a_narrow_stripe_waits_if_more_than_half_of_the_nodes_die_at_once() 
     assert!(is_written(&mut world), "the stripe waits");
 }
 
+/// Four nodes of seven die while the store does not answer, and two of those are restarted. Returns the other two.
+fn restart_some_in_a_gap() -> (World, Vec<ActorId>) {
+    let mut world = two_controllers(7);
+    world.inject(Fault::Stall(CONTROLLERS.to_vec(), vec![ActorId::Store], millis(600)));
+    let mut dead = kill_parities_and_spares(&mut world, 2);
+    dead.split_off(2).into_iter().for_each(|it| world.inject(Fault::Start(it)));
+    world.wait(20_000);
+    (world, dead)
+}
+
+/// The four may have voted on a timeline that the store has lost (journal/594).
+#[test]
+#[should_panic(expected = "the stripe waits")]
+fn known_bug_nodes_that_are_restarted_while_the_store_is_slow_do_not_end_a_narrow_stripes_wait() {
+    assert!(is_written(&mut restart_some_in_a_gap().0), "the stripe waits");
+}
+
+#[test]
+fn a_drain_ends_the_wait_that_doubted_nodes_cannot() {
+    let (mut world, dead) = restart_some_in_a_gap();
+    let summary = status_of(&mut world).summary;
+    assert!(dead.iter().all(|it| summary.contains(&it.address(PortKind::Client))), "{summary}");
+    drain(&mut world, &dead);
+    world.wait(3500);
+    assert!(is_written(&mut world));
+}
+
 #[test]
 fn fewer_than_half_do_once_a_node_is_restarted_or_drained() {
     for (is_drained, wait_ms) in [(false, 1000), (false, 12_000), (true, 1000), (true, 12_000)] {
