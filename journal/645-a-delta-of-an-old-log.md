@@ -23,7 +23,9 @@ With or without one, each unsaved delta takes 4 bytes more.
 
 **Still open.** If the copy falls within a use, or leaves the header out, or the delta is needed for a tail, a retraction or a checkpoint, the node exits, where it might have given up its lanes and gone on. Both are one failure. A parity has changed its pages by then, and no caller is written to go on without its delta.
 A second copy of every log in the process would avoid the exit, but would double the logs' share of `--memory`. As in [505](505-a-page-that-changed-during-a-read.md), bytes that are changed and changed back within one use pass.
+The hashes end with the process, so the next one must [refuse the log](646-a-commit-hid-an-old-log-from-the-next-start.md).
 
 **Tests.** `a_read_does_not_look_back_through_a_delta_of_an_old_log` and `a_parity_gives_an_heir_no_delta_of_an_old_log` read the overwritten value without the fix.
 `an_old_log_under_an_unsaved_write_stops_no_owner_that_has_a_backup` fails with the hashes alone. No test shows a backup that is spoilt without them.
+`no_use_of_a_delta_that_has_changed_returns` tries a retraction, a checkpoint, the backup's log, a look back and a tail.
 `known_bug_a_log_that_changes_under_an_unsaved_write_stops_no_node` shows the exit.

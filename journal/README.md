@@ -391,3 +391,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [650 An heir missed a step of a restore](650-an-heir-missed-a-step-of-a-restore.md). To close or open a lane begins a new epoch.
 - [651 A merge opened a given-up lane empty](651-a-merge-opened-a-given-up-lane-empty.md). To give it up asks for it anew.
 - [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
+- [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.

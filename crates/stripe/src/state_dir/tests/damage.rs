@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::TxnError;
+use crate::delta::{DeltaBuilder, Plane};
 use crate::log::file::HEADER_BYTES;
 
 fn flip(path: &Path, offset: u64) {
@@ -159,5 +160,97 @@ fn a_commit_takes_no_flip_in_the_header_for_an_old_one() {
         lane.change(800, 0, b"later", || true);
         lane.deliver();
         assert!(!lane.owner.has_old_files() && !lane.parity.has_old_files());
+    }
+}
+
+/// The old log has a write that was cut, at the position and in the place of the one that replaced it.
+/// It is put back from byte `start` on.
+fn restart_after_a_commit_on_an_old_log(start: usize) {
+    let (path, mut dir) = new_dir();
+    let mut lane = written_lane(&mut dir);
+    let (stable, length) = (lane.owner.stable(), lane.owner.bytes().len() as u32);
+    let [cut, kept, later] = [1, 2, 3].map(|byte| {
+        let mut delta = DeltaBuilder::default();
+        delta.push_difference(Plane::Bytes, 0, &[0; 4], &[byte; 4]);
+        delta.bytes
+    });
+    let mut tell = |message: ToFollower<'_>| {
+        lane.parity.handle_message(OWNER, LaneMessage::ToFollower(message), &mut lane.io);
+        while lane.parity.flush(&mut lane.io).is_pending() {}
+    };
+    let delta = |step, extents| ToFollower::Delta {
+        position: Position(stable.0 + step),
+        stable,
+        length,
+        extents,
+    };
+    let (author, deltas) = (OWNER.incarnation, Vec::new());
+    let tail = StreamTail { author, is_owner: true, stable, stable_length: length, deltas };
+    let log = path.path().join("1.log");
+
+    tell(ToFollower::Align(tail.clone()));
+    tell(delta(1, &cut));
+    let old = fs::read(&log).unwrap();
+    tell(ToFollower::Align(tail));
+    tell(delta(1, &kept));
+    open_private(&log, false).unwrap().write_all_at(&old[start..], start as u64).unwrap();
+    tell(delta(2, &later));
+    drop((lane, dir));
+
+    let (_dir, recovered) = StateDir::open(path.path(), GEOMETRY, BOOT).unwrap();
+    for (_, lane) in recovered.lanes.iter().filter(|(label, _)| label.place == PARITY.place) {
+        let first = lane.log.stream(0_u8).get(Position(stable.0 + 1));
+        assert_eq!(first, Some(&kept[..]), "a write that was cut is back");
+    }
+    assert_eq!((recovered.lanes.len(), recovered.old_count), (1, 1));
+}
+
+#[test]
+fn a_commit_does_not_hide_an_old_log_from_the_next_start() {
+    restart_after_a_commit_on_an_old_log(0);
+}
+
+#[test]
+#[should_panic(expected = "a write that was cut is back")]
+fn known_bug_old_records_under_a_new_header_are_refused_at_the_next_start() {
+    restart_after_a_commit_on_an_old_log(HEADER_BYTES);
+}
+
+#[test]
+fn no_use_of_a_delta_that_has_changed_returns() {
+    let uses: [fn(&mut MirroredLane); 5] = [
+        |lane| _ = lane.owner.retract(&mut lane.io),
+        |lane| _ = lane.owner.copy_saved_pages(0, &mut Vec::new(), &mut lane.io),
+        |lane| {
+            lane.owner.start_backup_log();
+            lane.deliver();
+        },
+        |lane| {
+            let mut buffers = DeltaBuffers::default();
+            lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io).look_back();
+        },
+        |lane| {
+            let fence = LaneMessage::ToFollower(ToFollower::Fence { epoch: config(OWNER).epoch });
+            lane.parity.handle_message(OWNER, fence, &mut lane.io);
+        },
+    ];
+    for (index, use_delta) in uses.into_iter().enumerate() {
+        let (path, mut dir) = new_dir();
+        let mut lane = written_lane(&mut dir);
+        lane.change(800, 700, &[0; 7], || true);
+        lane.deliver();
+        lane.change(800, 700, b"unsaved", || true);
+        for bytes in std::mem::take(&mut lane.io.sent[1]) {
+            lane.parity.handle_message(OWNER, postcard::from_bytes(&bytes).unwrap(), &mut lane.io);
+        }
+        while lane.parity.flush(&mut lane.io).is_pending() {}
+        for log in ["0.log", "1.log"].map(|name| path.path().join(name)) {
+            let offset = fs::read(&log).unwrap().windows(7).position(|it| it == b"unsaved");
+            flip(&log, offset.unwrap() as u64);
+        }
+        let outcome =
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| use_delta(&mut lane)));
+        let panic = outcome.expect_err(&format!("use {index} took the delta"));
+        assert!(panic.downcast_ref::<&str>().unwrap().starts_with("a delta has changed"));
     }
 }

@@ -1,0 +1,18 @@
+# 646 A commit hid an old log from the next start
+
+**How it showed.** In a review of [645](645-a-delta-of-an-old-log.md), and then in a test of one parity. Its log was copied while it held a write that was later cut. Another write took the same position, and the same place in the file.
+The copy was put back, the parity committed one more delta, and its process ended before the next tick. The next start accepted the lane, with the cut write in its tail where the pages had the other.
+A tail is what an heir aligns the stripe with. No client has been seen to get a wrong answer from it.
+
+**Cause.** The commit wrote the present count of commits over the old one. That the header had been old was then known only in the process's memory, like the deltas' hashes.
+A record's own checksum covers its position, but not its author. Since 645 a node ends itself when it meets such a delta, so this took no kill.
+
+**Fix.** Once a header has been found old, commits leave its count as it is. The directory's count goes on, so the next start refuses the lane as old.
+
+**Cost.** One branch in a commit. The node would have given up the lane at its next tick anyway.
+
+**Still open.** A copy that leaves the header out, or falls between the two stores of a commit, leaves no old count. A start then takes a record that has the right position and place.
+To tell those apart, the header would have to hold a hash of the records, which is a new format.
+
+**Tests.** `a_commit_does_not_hide_an_old_log_from_the_next_start` finds the cut write without the fix.
+`known_bug_old_records_under_a_new_header_are_refused_at_the_next_start` shows the copy without a header.
