@@ -4,7 +4,7 @@
 
 **Cause.** An heir on the side that yielded had sent a write to a parity, and never saved it. The merge left no layer of that heir. The owner took itself to have all that any parity has.
 
-**Fix.** An owner no longer assumes that once its lane is given to it anew while it runs, or once it sees a merge. It aligns with the parity's tail, as after any other heir.
+**Fix.** An owner no longer assumes that once its lane is given to it anew while it runs, or once it sees a merge. It aligns with the parity's tail, as after any other heir, unless [more has been saved than it knows](655-a-snapshot-that-passed-for-a-merge.md).
 
 **What is left.** An owner that was restarted during the fork may not see that the map is merged, since the other side's versions may be later than its own. It cannot tell that heir from a later process of its own, whose files a copy has replaced.
 To trust its pages would weaken `refuse-old-pages` at every restart, so it is still rebuilt. No write was lost in those runs, but that costs as much as one more failure.

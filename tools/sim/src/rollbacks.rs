@@ -158,6 +158,54 @@ fn an_owner_that_goes_back_to_before_its_last_restart_serves_no_old_value() {
     is_found_out_in(|it| it.keeps_lanes = true, 0, "new", meanwhile, Duration::ZERO);
 }
 
+/// The snapshot has a write that was never sent, at the position where an heir saved another. The owner gets its lane
+/// back and saves one more. Then everything is restarted, so only the parities' tails show that its pages are old.
+#[test]
+fn an_owner_that_goes_back_to_before_its_heir_serves_no_old_value() {
+    let start = || {
+        let (mut world, key) = cluster_with_a_key(|it| it.keeps_lanes = true);
+        // This puts the two keys on different pages.
+        let (client, last) = (DirectClient::connect(&mut world, &key), format!("{{{key}}}last"));
+        client.fill(&mut world, 40, |it| format!("{{{key}}}{it}"), &"x".repeat(40));
+        client.fill(&mut world, 2, |_| last.clone(), "one");
+        let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+        let others = nodes.filter(|&it| it != client.owner).chain([ActorId::Controller(0)]);
+        let others = Vec::from_iter(others);
+        world.inject(Fault::Stall(vec![client.owner], others.clone(), millis(2500)));
+        world.inject(Fault::Stall(others.clone(), vec![client.owner], millis(2500)));
+        client.ask_briefly(&mut world, &["SET", &key, "odd"], millis(5));
+        (world, [key, last], others)
+    };
+    let ((mut world, [key, last], others), (mut earlier, ..)) = (start(), start());
+    let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
+    let mut snapshot = earlier.processes.nodes.remove(&address).unwrap();
+    world.inject(Fault::AdminRequest(AdminRequest::SetRepairRate { bytes_per_s: 1 }));
+    world.wait(1500);
+    set(&mut world, &key, "new");
+    world.wait(4000);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.owner, owner);
+    client.fill(&mut world, 1, |_| last.clone(), "two");
+
+    (world.rolled_back, world.flipped) = (true, true);
+    for &actor in [owner].iter().chain(&others) {
+        world.inject(Fault::End(actor, MachineState::Stopped));
+    }
+    // Its machine comes up once before it is set back.
+    world.inject(Fault::Start(owner));
+    world.wait(10);
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    others.into_iter().for_each(|it| world.inject(Fault::Start(it)));
+    world.processes.failures.note_spoilt_memory(address);
+    world.network.set_machine_state(owner, MachineState::Running);
+    snapshot.lose_connections(&world.network);
+    world.processes.nodes.insert(address, snapshot);
+    world.network.wake(owner, world.network.now);
+    world.wait(5000);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["GET", &key]), "$3\r\nnew\r\n");
+}
+
 /// The other data holders have heard nothing since the snapshot, so their links show no gap, and they would
 /// grant a lease.
 #[test]
