@@ -323,6 +323,45 @@ fn fewer_than_half_do_once_a_node_is_restarted_or_drained() {
     }
 }
 
+/// An owner answers reads while its stripe waits for a vote. Then the store stops, and a fault that is given
+/// a holder and the owner ends the lease (journal/660).
+fn assert_lapse_in_a_vote_is_named(fault: impl FnOnce(ActorId, ActorId) -> Fault) {
+    let mut world = two_controllers(7);
+    let end = |world: &mut World, node| world.inject(Fault::End(node, MachineState::Stopped));
+    let ([owner, second, third, fourth], spares) =
+        ([0, 1, 2, 3].map(|it| world.holder(it)), spares(&world));
+    end(&mut world, second);
+    world.wait(30);
+    let heir = world.holder(1);
+    spares.into_iter().filter(|&it| it != heir).chain([fourth]).for_each(|it| end(&mut world, it));
+    world.wait(6000);
+    let (key, slots) = (key_of_first_lane(&world), world.map().slots[0]);
+    let is_read = |world: &mut World| {
+        DirectClient::connect(world, &key).ask(world, &["GET", &key]).starts_with('$')
+    };
+    let is_named = |world: &mut World| status_of(world).stranded_slots.contains(&slots);
+    assert!(is_read(&mut world) && !is_named(&mut world) && !is_written(&mut world));
+
+    world.inject(Fault::FreezeStore(millis(60_000)));
+    world.inject(fault(third, owner));
+    world.wait(2000);
+    assert!(!is_read(&mut world));
+    assert!(is_named(&mut world), "refused keys are not named");
+}
+
+#[test]
+fn status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited() {
+    assert_lapse_in_a_vote_is_named(|holder, _| Fault::End(holder, MachineState::Stopped));
+}
+
+#[test]
+#[should_panic(expected = "refused keys are not named")]
+fn known_bug_status_misses_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited() {
+    assert_lapse_in_a_vote_is_named(|holder, owner| {
+        Fault::Reject(vec![holder], vec![owner], millis(60_000))
+    });
+}
+
 /// The map still lists those that lost their power less than 30 s ago.
 #[test]
 fn nodes_that_have_been_replaced_have_no_vote_on_later_failures() {

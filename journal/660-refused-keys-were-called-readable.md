@@ -1,0 +1,14 @@
+# 660 Refused keys were called readable
+
+**How it showed.** In a review of [628](628-keys-that-were-read-were-called-refused.md). A 2+2 stripe waited for a vote, while an owner answered reads. The store then stopped, and another holder died.
+The owner answered no more, but `status` went on saying that only writes were refused.
+
+**Cause.** An owner counts on every holder that the map calls up, and without the store the map cannot change.
+
+**Fix.** `status` takes the owner's word only while the controller hears each such holder of the stripe.
+
+**Cost.** Keys that can be read may be called refused, as before 628, while the controller does not hear one of those.
+
+**Still open.** If the link between two holders is cut instead, the controller hears both, and `status` is wrong until the store or the link is back.
+
+**Tests.** `status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited`, `known_bug_status_misses_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited`.
