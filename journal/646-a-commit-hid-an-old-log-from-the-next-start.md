@@ -9,10 +9,8 @@ A record's own checksum covers its position, but not its author. Since 645 a nod
 
 **Fix.** Once a header has been found old, commits leave its count as it is. The directory's count goes on, so the next start refuses the lane as old.
 
-**Cost.** One branch in a commit. The node would have given up the lane at its next tick anyway.
+A copy that leaves the header out, or falls between the two stores of a commit, leaves no old count. So each stream's slot also has 16 bits of the XOR of its deltas' hashes, and a start refuses a log whose records give another.
 
-**Still open.** A copy that leaves the header out, or falls between the two stores of a commit, leaves no old count. A start then takes a record that has the right position and place.
-To tell those apart, the header would have to hold a hash of the records, which is a new format.
+**Cost.** A few instructions in a commit, and 4 bytes for each unsaved delta. The files have format 3. Like any checksum of its size, the digest misses one such copy in 65,536.
 
-**Tests.** `a_commit_does_not_hide_an_old_log_from_the_next_start` finds the cut write without the fix.
-`known_bug_old_records_under_a_new_header_are_refused_at_the_next_start` shows the copy without a header.
+**Tests.** `a_commit_does_not_hide_an_old_log_from_the_next_start` and `old_records_under_a_new_header_are_refused_at_the_next_start` each found the cut write before their fix.

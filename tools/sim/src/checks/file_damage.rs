@@ -13,7 +13,7 @@ use cluster::{LaneId, MapVersion, StripeId};
 
 use crate::state_dirs::DirSnapshot;
 
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 const SLOTS_OFFSET: usize = 64;
 const SLOT_BYTES: usize = 32;
 const RECORD_HEADER_BYTES: usize = 16;
