@@ -5,10 +5,8 @@ The owner answered no more, but `status` went on saying that only writes were re
 
 **Cause.** An owner counts on every holder that the map calls up, and without the store the map cannot change.
 
-**Fix.** `status` takes the owner's word only while the controller hears each such holder of the stripe.
+**Fix.** `status` takes the owner's word only while the controller hears each such holder of the stripe, and none reports a stalled link with the owner.
 
-**Cost.** Keys that can be read may be called refused, as before 628, while the controller does not hear one of those.
+**Cost.** Keys that can be read may be called refused, as before 628, while the controller does not hear one of those, or its link is stalled.
 
-**Still open.** If the link between two holders is cut instead, the controller hears both, and `status` is wrong until the store or the link is back.
-
-**Tests.** `status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited`, `known_bug_status_misses_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited`.
+**Tests.** `status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited`, `status_names_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited`.

@@ -344,7 +344,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
 - [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout.
 - [628 Keys that were read were called refused](628-keys-that-were-read-were-called-refused.md). An owner says whether it has a lease while a vote is awaited.
-- [660 Refused keys were called readable](660-refused-keys-were-called-readable.md). `status` doubts the owner while a holder is unheard. Open for a cut link.
+- [660 Refused keys were called readable](660-refused-keys-were-called-readable.md). `status` doubts the owner while a holder is unheard, or its link stalled.
 - [629 A place went back to an ended process](629-a-place-went-back-to-an-ended-process.md). Open: a narrow stripe can have two places on a host.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.

@@ -355,8 +355,7 @@ fn status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited()
 }
 
 #[test]
-#[should_panic(expected = "refused keys are not named")]
-fn known_bug_status_misses_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited() {
+fn status_names_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited() {
     assert_lapse_in_a_vote_is_named(|holder, owner| {
         Fault::Reject(vec![holder], vec![owner], millis(60_000))
     });
