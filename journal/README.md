@@ -395,3 +395,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
 - [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
 - [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write.
+- [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
+- [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
+- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). Open: the narrow fork is never merged.

@@ -718,6 +718,41 @@ fn status_calls_no_keys_refused_that_the_unheard_nodes_may_have_voted_to_serve()
     world.wait(5000);
 }
 
+/// The second controller has written the deaths of all but one of the holders behind the firewall when the store is
+/// set back. They have a lease, and know of no such map. The simulator judges each status (journal/665).
+#[test]
+fn status_calls_no_keys_refused_that_holders_which_the_map_calls_dead_may_serve() {
+    for alone_ms in [20, 30, 40] {
+        let mut world = cluster(6, |it| {
+            (it.controllers, it.store_latency, it.layout.stripes) = (2, millis(5), 4);
+        });
+        world.wait(2000);
+        world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(alone_ms + 5)));
+        world.wait(20);
+        split_with_a_crosser(&mut world, [&[0, 1, 5], &[2, 4, 3], &[]], [0, alone_ms, 0]);
+        world.wait(5000);
+    }
+}
+
+/// The node's heartbeats come in bursts, and no read of the store fits between two gaps (journal/666).
+#[test]
+fn a_far_node_is_admitted_though_the_store_is_slow() {
+    for store_ms in [700, 1100] {
+        let mut world = cluster(5, |it| {
+            (it.controllers, it.store_latency, it.layout.late_hosts) = (2, millis(5), 1);
+        });
+        world.stop_clients().unwrap();
+        world.wait(1000);
+        world.store.latency = millis(store_ms);
+        let late = ActorId::Node(NodeAddress(5));
+        world.inject(Fault::Delay(vec![late], CONTROLLERS.to_vec(), millis(300), millis(40_000)));
+        world.wait(1000);
+        world.inject(Fault::Start(late));
+        world.wait(10_000);
+        assert_eq!(world.map().members.len(), 6, "{store_ms} ms");
+    }
+}
+
 /// The lesser side is merged with an early map of the greater, which goes on to win no vote either.
 #[test]
 fn a_merge_of_two_sides_that_have_won_no_vote_keeps_neither_from_yielding() {
@@ -966,4 +1001,22 @@ fn known_bug_the_nodes_of_a_narrow_fork_that_was_merged_early_may_stay_out() {
         world.inject(Fault::Start(ActorId::Node(NodeAddress(4))));
         assert_all_recover(world);
     }
+}
+
+/// The store's side concedes, but one of its holders can never report that it has (journal/667).
+#[test]
+#[should_panic(expected = "the stripe stays out")]
+fn known_bug_a_narrow_fork_is_not_merged_if_a_holder_on_the_stores_side_has_died() {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency) = (2, millis(5));
+        it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
+    });
+    world.wait(2000);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(1000);
+    split_with_a_crosser(&mut world, [&[2, 0, 6], &[4, 7, 1, 5], &[3]], [176, 3810, 4781]);
+    world.wait(6600);
+    world.inject(Fault::End(ActorId::Node(NodeAddress(4)), MachineState::Stopped));
+    world.wait(20_000);
+    assert_eq!(status_of(&mut world).lost_slots, [], "the stripe stays out");
 }
