@@ -6,7 +6,7 @@
 
 **What would not do.** To drop that rule left two equal halves unmerged for good, though the partition had healed.
 
-**Fix.** The store's side first *concedes*: a new version lists every voter as just joined, so no map after it can win a vote while k nodes follow another. The side yields once each of its holders, heirs too, has reported that map. Those can have had no other that the store has lost.
+**Fix.** The store's side first *concedes*: a new version lists every voter as just joined, so no map after it can win a vote while k nodes follow another. The side yields once each of its holders, heirs too, has reported that map. Those can have had no other that the store has lost. [667](667-a-dead-holder-cannot-concede.md) and [668](668-a-replaced-owner-had-not-conceded.md) have since changed who must report.
 
 **Cost.** Only with k under m+2. Such a merge takes one more version and a heartbeat. Its changes are settled only once fewer than k nodes are absent, so any more must be restarted or drained.
 

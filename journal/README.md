@@ -397,4 +397,6 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write.
 - [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
 - [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
-- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). Open: the narrow fork is never merged.
+- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner.
+- [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
+- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). Open: a dead owner's last write can be lost.

@@ -1004,19 +1004,88 @@ fn known_bug_the_nodes_of_a_narrow_fork_that_was_merged_early_may_stay_out() {
 }
 
 /// The store's side concedes, but one of its holders can never report that it has (journal/667).
-#[test]
-#[should_panic(expected = "the stripe stays out")]
-fn known_bug_a_narrow_fork_is_not_merged_if_a_holder_on_the_stores_side_has_died() {
+fn kill_a_holder_on_the_stores_side(place: u8) -> World {
     let mut world = cluster(8, |it| {
         (it.controllers, it.store_latency) = (2, millis(5));
         it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
     });
     world.wait(2000);
+    let holder = world.holder(place);
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(1000);
     split_with_a_crosser(&mut world, [&[2, 0, 6], &[4, 7, 1, 5], &[3]], [176, 3810, 4781]);
     world.wait(6600);
-    world.inject(Fault::End(ActorId::Node(NodeAddress(4)), MachineState::Stopped));
+    world.inject(Fault::End(holder, MachineState::Stopped));
     world.wait(20_000);
     assert_eq!(status_of(&mut world).lost_slots, [], "the stripe stays out");
+    world
+}
+
+#[test]
+fn a_narrow_fork_is_merged_though_a_parity_on_the_stores_side_has_died() {
+    let mut world = kill_a_holder_on_the_stores_side(5);
+    assert_eq!(status_of(&mut world).health, status::Health::Protected);
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the stripe stays out")]
+fn known_bug_a_narrow_fork_is_not_merged_if_an_owner_on_the_stores_side_has_died() {
+    kill_a_holder_on_the_stores_side(0);
+}
+
+/// The store loses one side's change, and then the map in which the other side has won. That side has the first owner
+/// and the last parity. Only the owner of this `place` learns of the vote. It saves a write, and dies.
+fn lose_a_vote_and_the_owner_that_knew(nodes: usize, place: u8, index: usize) {
+    let mut world = two_controllers(nodes);
+    let (before, mut spares) = (world.map().version(), spares(&world));
+    spares.rotate_left(index);
+    let near = [&[world.holder(0), world.holder(3)], &spares[..2]].concat();
+    let far = [&[world.holder(1), world.holder(2)], &spares[2..4]].concat();
+    let (decider, [first, second]) = (&spares[4..], CONTROLLERS.map(|it| vec![it]));
+    world.inject(Fault::Pause(first.clone(), millis(305)));
+    world.inject(Fault::Reject([&near[..], &first].concat(), far.clone(), millis(14_000)));
+    world.inject(Fault::Reject([&near, decider].concat(), second.clone(), millis(300)));
+    world.inject(Fault::Reject(decider.to_vec(), far, millis(700)));
+    world.wait(300);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before)));
+    let mut undecided = before;
+    while world.map().settings.unsettled.last_vote <= before {
+        undecided = world.map().version();
+        world.wait(1);
+    }
+    let owner = world.holder(place);
+    let others = near.iter().chain(decider).copied().filter(|&it| it != owner).collect();
+    world.inject(Fault::Stall(first.clone(), others, millis(12_000)));
+    world.wait(10);
+    world.inject(Fault::Pause(first, millis(10_000)));
+    let mut tags = DirectClient::tag_of_every_lane(&world).into_iter();
+    let key = tags.find(|it| world.map().lane_of(commands::slot_of(it.as_bytes())).place == place);
+    let key = key.unwrap();
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask_briefly(&mut world, &["SET", &key, "v"], millis(20)), "+OK\r\n");
+    world.inject(Fault::End(owner, MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(undecided)));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(22_000);
+    let client = DirectClient::connect(&mut world, &key);
+    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(100));
+    assert_eq!(reply, "$1\r\nv\r\n", "the write is lost");
+}
+
+/// The owner is an heir. It is replaced before its side concedes, and so is only a layer by then (journal/668).
+#[test]
+fn a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded() {
+    for nodes in [8, 9] {
+        (0..nodes - 4).for_each(|index| lose_a_vote_and_the_owner_that_knew(nodes, 1, index));
+    }
+}
+
+/// The merge takes the right side, but the other side had an heir for the owner's lane (journal/669).
+#[test]
+#[should_panic(expected = "the write is lost")]
+fn known_bug_the_last_write_of_an_owner_that_dies_in_a_narrow_fork_can_be_lost() {
+    (0..4).for_each(|index| lose_a_vote_and_the_owner_that_knew(8, 0, index));
 }

@@ -1,0 +1,13 @@
+# 668 A replaced owner had not conceded
+
+**How it showed.** At 2+2 the store lost one side's change, and then the map in which the other side had won its vote. One owner had that map, saved a write, and died.
+A controller replaced it, [conceded](641-a-side-that-concedes.md), and merged as if that side had never run. **The write was lost.**
+
+**Cause.** A side yielded once its present holders had reported the concession. The owner that knew better was by then only a layer.
+
+**Fix.** Every node that the two maps list with pages of a data place must have reported the concession, or follow the other side. Only that side's own heirs are exempt.
+
+**Cost.** Only with k under m+2. A dead owner that has been replaced now keeps its side from yielding by a concession, like [one that has not](667-a-dead-holder-cannot-concede.md). Keys are then refused.
+Of 1,800 random forks, three more ended so, and two fewer for the sake of a dead parity.
+
+**Test.** `a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded`.
