@@ -8,4 +8,4 @@
 To refuse it even then made the seed pass, and was undone. If the old process does live, its pages may be the only ones that can save the stripe, which would stay halted beside them.
 As it is, `status` shows the stripe as crowded, and counts its slack in hosts.
 
-**Test.** `known_bug_an_ended_process_is_given_its_place_back_beside_its_successor` runs the seed, so a change to the simulator's timing can make it miss the bug.
+**Test.** `known_bug_an_ended_process_is_given_its_place_back_beside_its_successor` runs the seed with the store slower by 0 to 99 µs. About one such run in 15 shows the bug.

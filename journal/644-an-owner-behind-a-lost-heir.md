@@ -6,7 +6,7 @@
 
 **Fix.** An owner no longer assumes that once its lane is given to it anew while it runs, or once it sees a merge. It aligns with the parity's tail, as after any other heir, unless [more has been saved than it knows](655-a-snapshot-that-passed-for-a-merge.md).
 
-**What is left.** An owner that was restarted during the fork may not see that the map is merged, since the other side's versions may be later than its own. It cannot tell that heir from a later process of its own, whose files a copy has replaced.
-To trust its pages would weaken `refuse-old-pages` at every restart, so it is still rebuilt. No write was lost in those runs, but that costs as much as one more failure.
+**After a restart.** An owner that was restarted during the fork may not see that the map is merged, since the other side's versions may be later than its own. It cannot tell that heir from a later process of its own, whose files a copy has replaced.
+To trust its pages would weaken `refuse-old-pages` at every restart, so it was still rebuilt. Now [such an heir chooses no cut](669-a-witness-of-the-side-that-yielded.md), and so sends no delta.
 
-**Tests.** `an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded`. Of what is left: `known_bug_an_owner_that_was_restarted_in_a_fork_can_give_up_its_lanes`.
+**Tests.** `an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded`, `an_owner_that_was_restarted_in_a_fork_keeps_its_lanes`.

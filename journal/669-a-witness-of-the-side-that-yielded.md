@@ -6,6 +6,11 @@ Of 1,200 random forks that were aimed at this moment, three lost a write.
 **Cause.** The write was still above the parities' stable mark. The side that yielded had given the lane an heir, which chose a cut and told a witness of it, though it never ran.
 After the merge, the next owner takes the tail of the latest author. That is the witness's, which lacks the write. Such a tail is passed over only if it ends below some stable mark.
 
-**Why it is open.** The new owner cannot tell that author from one whose cut was shown to readers, and must then be kept. It would have to learn which incarnations a merge has made void. No fix has been tried.
+**Fix.** [A side that never ran changes nothing that cannot be undone](207-a-fork-cost-places.md), and a cut cannot be. So if a stripe has an unsettled place when an epoch begins, a takeover does not end its fencing until that epoch is confirmed.
+It has then told no witness and aligned no parity. To the other holders that is as if the last reply to the fence were slow. A halted stripe's epoch is confirmed like any other, so its stand-ins still take over.
+Only a narrow code has unsettled places. None of the same 1,200 forks now loses a write. This also ends what was left of [644](644-an-owner-behind-a-lost-heir.md).
 
-**Test.** `known_bug_the_last_write_of_an_owner_that_dies_in_a_narrow_fork_can_be_lost`.
+**Cost.** Under a narrow code, a takeover that needs a vote aligns its followers after the vote and not during it, which adds a round trip or two.
+An heir had no lease until then anyway. The new owner of a lane that has just moved could have one, and its reads now wait for the vote as its writes did.
+
+**Test.** `the_last_write_of_an_owner_that_dies_in_a_narrow_fork_is_kept`.

@@ -355,7 +355,7 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields.
 - [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer.
 - [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too.
-- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, unless it was restarted in the fork.
+- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, even if it was restarted in the fork.
 - [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
 - [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
@@ -399,4 +399,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
 - [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner.
 - [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
-- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). Open: a dead owner's last write can be lost.
+- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run.

@@ -925,8 +925,8 @@ fn nodes_that_return_with_needless_lanes_do_not_make_the_lesser_side_the_greater
     assert_no_write_is_lost(world, &key, clients);
 }
 
-/// An heir on the side that yields has sent a delta to a parity, whose place is vacant on the other side. The parity
-/// is given back before the owner has taken its lane over again, and is then ahead of it.
+/// An heir on the side that yields could send a delta to a parity, whose place is vacant on the other side. The parity
+/// is given back before the owner has taken its lane over again, and would then be ahead of it.
 #[test]
 fn an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded() {
     for calm_ms in (2000..2100).step_by(20) {
@@ -947,8 +947,7 @@ fn an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded
 
 /// The same, but the owner was restarted meanwhile, and sees no merge in the map that admits it.
 #[test]
-#[should_panic(expected = "ThrownAway")]
-fn known_bug_an_owner_that_was_restarted_in_a_fork_can_give_up_its_lanes() {
+fn an_owner_that_was_restarted_in_a_fork_keeps_its_lanes() {
     for calm_ms in (2000..2100).step_by(10) {
         let mut world = cluster(9, |it| {
             (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
@@ -1085,7 +1084,6 @@ fn a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_concede
 
 /// The merge takes the right side, but the other side had an heir for the owner's lane (journal/669).
 #[test]
-#[should_panic(expected = "the write is lost")]
-fn known_bug_the_last_write_of_an_owner_that_dies_in_a_narrow_fork_can_be_lost() {
+fn the_last_write_of_an_owner_that_dies_in_a_narrow_fork_is_kept() {
     (0..4).for_each(|index| lose_a_vote_and_the_owner_that_knew(8, 0, index));
 }
