@@ -160,3 +160,41 @@ In the episodes of `dwindle` and `dwindle-fast` that passed, no double death at 
 **The simulator** played 15,000 seeds from 9300000 at 3393b180, and none failed. At bd00958f, 9402398 failed among 7,500, and was fixed ([523](523-a-node-that-was-back-was-called-unheard.md)). At 69f8095b, two failed among 100,000 from 9500000: 9503686 ([592](592-a-stand-in-that-was-never-rebuilt.md)) and 9580476 ([593](593-a-stripe-that-was-called-beyond-repair.md)).
 
 **An hour of torture** passed at 3393b180 (`--state-dirs --seed 851101`), with 2,828 faults and 22.3 million answers. The fullest node took 96% of its bound on memory.
+
+## At 8d1c0a83
+
+These ran at a load of 40 to 290. **No saved write was lost in them, and no answer was wrong.** The present check now has `held-back` and `relisted`.
+
+|commit|check|first seeds|episodes|requests|episodes with a breach|
+|---|---|---|---|---|---|
+|4d83a49e|first, for 20 minutes|1900000|50|16.6 million|0|
+|4d83a49e|present|1911000, 1920000|51|10.0 million|0|
+|54a5f242|present|1940000, 1950000|67|18.1 million|3|
+|0e7ae2fa|present, forks|1960000|13|2.6 million|0|
+|8d1c0a83|first, all 24 kinds for 30 minutes|2000000|131|39.9 million|0|
+|8d1c0a83|present|2100000, 2200000|78|20.5 million|3|
+
+|commit|episode and seed|breach|cause|
+|---|---|---|---|
+|54a5f242|`old-files` 1950024|P16: a node aborted.|It read a delta of an old log ([645](645-a-delta-of-an-old-log.md)).|
+|54a5f242|`held-back` 1940014 and 1940029|P22: memory.|The new episode did not count its own values as data. It does now.|
+|8d1c0a83|`uneven-drop` 2100005|P1, P3, P15: 676 keys stayed refused.|[670](670-a-move-that-only-the-lesser-side-ended.md), new, and open.|
+|8d1c0a83|`dwindle` 2100006 and 2100066|P3: keys were out for 8 s.|Two of the last four hosts died at 2+2. Known, and open.|
+
+Two of the 78, `again` 2100023 and 2100053, could not be played: `status` did not yet show the restore that had just begun. In the first check at 8d1c0a83, the longest outage was 4.8 s.
+
+**The cases of the known bugs:** 122 of 122 passed at 8d1c0a83, each in its first run.
+
+**Reviews** found what no episode had: ways to lose writes in forks of a narrow code (594, 595, 640, 641, 668, 669), in restores beside a store that is set back (610, 620, 635, 650), and wrong answers from an old log (645). All were fixed.
+Only narrow codes have changed since 8d1c0a83, by 667 to 669.
+
+**The simulator does not pass 100,000 seeds.** About one in 10,000 fails, nearly all because a narrow stripe waits for nodes that the simulator's operator neither restarts nor drains ([594](594-a-node-that-voted-twice.md)).
+
+|commit|first seed|seeds|failed|
+|---|---|---|---|
+|f99dd13b|10000000|40,000|10036894 ([625](625-a-checkpoint-set-the-lag-back.md))|
+|0e7ae2fa|10900000|stopped after about 45,000|10916354 ([627](627-a-timeline-that-nothing-remembered.md)), 10931316 ([628](628-keys-that-were-read-were-called-refused.md)), and three that were stuck, of which two were traced to that wait|
+|f1967028|11100000|40,000|11109983 ([629](629-a-place-went-back-to-an-ended-process.md)), and three that waited|
+|8d1c0a83|12000000|stopped after about 30,000|four that waited|
+
+In a shorter sweep, 11210247 failed by a fault of the simulator's own. It judged `status` by a map that the store had lost before any process had read it. That check is unchanged.

@@ -56,4 +56,16 @@ With [the vote of a narrow code](522-a-forgotten-move-and-a-narrow-code.md). The
 |slowest request when two nodes are killed|87 ms (79–108)|84 ms (76–90)|within the range|
 |the same at 2+2|80 ms (76–87)|77 ms (77–227)|one run of three took 150 ms longer|
 
+## At 8d1c0a83
+
+||d1f111d|8d1c0a83|change|
+|---|---|---|---|
+|requests per CPU second of the nodes, no pipelining|35.8k (35.3k–38.1k)|31.8k (30.7k–32.0k)|−11%|
+|the same, 16 deep|139k (137k–150k)|110k (108k–111k)|−20%|
+|resident memory of the nodes, once loaded|3,038 MiB (3,037–3,041)|3,049 MiB (3,048–3,053)|+0.3%|
+|slowest request when two nodes are killed|105 ms (73–124)|85 ms (80–102)|within the range|
+|the same at 2+2|75 ms (74–77)|329 ms (308–333)|+254 ms, for [the vote's wait](594-a-node-that-voted-twice.md)|
+
+These runs have no state directory. With one, [a parity's second hash](645-a-delta-of-an-old-log.md) adds up to 8% to its instructions for a write.
+
 **The README's table and [the benchmarks](../docs/benchmarks.md) were measured before these fixes**, and name their commits.

@@ -11,6 +11,6 @@ A record's own checksum covers its position, but not its author. Since 645 a nod
 
 A copy that leaves the header out, or falls between the two stores of a commit, leaves no old count. So each stream's slot also has 16 bits of the XOR of its deltas' hashes, and a start refuses a log whose records give another.
 
-**Cost.** A few instructions in a commit, and 4 bytes for each unsaved delta. The files have format 3. Like any checksum of its size, the digest misses one such copy in 65,536.
+**Cost.** A few instructions in a commit, and 4 bytes for each unsaved delta. The files have format 3. The digest misses one changed record in 65,536. Two neighbours that are exchanged, or a repeated delta in the place of another, were missed once in 223, since their hashes can cancel.
 
 **Tests.** `a_commit_does_not_hide_an_old_log_from_the_next_start` and `old_records_under_a_new_header_are_refused_at_the_next_start` each found the cut write before their fix.

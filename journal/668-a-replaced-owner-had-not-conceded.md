@@ -10,4 +10,6 @@ A controller replaced it, [conceded](641-a-side-that-concedes.md), and merged as
 **Cost.** Only with k under m+2. A dead owner that has been replaced now keeps its side from yielding by a concession, like [one that has not](667-a-dead-holder-cannot-concede.md). Keys are then refused.
 Of 1,800 random forks, three more ended so, and two fewer for the sake of a dead parity.
 
-**Test.** `a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded`.
+At first an owner that was restarted on its pages blocked the merge too, since the other side's map had them under its old id. Any process that has those pages may now report for them.
+
+**Tests.** `a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded`, `a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with_its_lanes`.

@@ -400,3 +400,4 @@ Each tells how a bug showed, its cause, its fix and its test.
 - [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner.
 - [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
 - [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run.
+- [670 A move that only the lesser side ended](670-a-move-that-only-the-lesser-side-ended.md). Open: a narrow fork is then never merged.

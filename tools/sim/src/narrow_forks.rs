@@ -1087,3 +1087,62 @@ fn a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_concede
 fn the_last_write_of_an_owner_that_dies_in_a_narrow_fork_is_kept() {
     (0..4).for_each(|index| lose_a_vote_and_the_owner_that_knew(8, 0, index));
 }
+
+/// The other side's map still lists the owner's pages under the id that it had before (journal/668).
+#[test]
+fn a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with_its_lanes() {
+    let mut world = cluster(8, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+        it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
+    });
+    world.wait(2000);
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!() };
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(1000);
+    split_with_a_crosser(&mut world, [&[2, 0, 6], &[4, 7, 1, 5], &[3]], [176, 3810, 4781]);
+    world.wait(5000);
+    world.inject(Fault::StopForRestart(owner));
+    world.inject(Fault::Start(ActorId::Node(owner)));
+    world.wait(20_000);
+    let status = status_of(&mut world);
+    assert_eq!(status.health, status::Health::Protected, "{}", status.summary);
+    world.audit().unwrap();
+    world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
+}
+
+/// A parity's move switches as the cluster is split, and only the lesser side learns of it.
+#[test]
+#[should_panic(expected = "the stripe stays out")]
+fn known_bug_a_narrow_fork_is_not_merged_if_only_the_lesser_side_has_ended_a_move() {
+    let mut world = cluster(7, |it| {
+        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+        it.layout.stripes = 20;
+    });
+    world.wait(2000);
+    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
+    world.wait(1000);
+    let (holders, spares) = ([0, 1, 2, 3].map(|it| world.holder(it)), spares(&world));
+    let address = holders[3].address(PortKind::Client);
+    world.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
+    while world.map().stripes[0].incoming.is_none() {
+        world.wait(1);
+    }
+    let before = world.map();
+    let target = &before.members[&before.stripes[0].incoming.unwrap().holder.node].profile;
+    let (mut near, mut far): (Vec<_>, Vec<_>) =
+        spares.into_iter().partition(|it| it.address(PortKind::Client) == target.client_address);
+    near.extend([holders[0], holders[2], CONTROLLERS[0]]);
+    far.extend([holders[1], holders[3], CONTROLLERS[1]]);
+    world.inject(Fault::Stall(vec![CONTROLLERS[0]], far.clone(), millis(9000)));
+    while world.map().stripes[0].incoming.is_some() {
+        world.wait(1);
+    }
+    world.inject(Fault::Stall(near.clone(), far.clone(), millis(9000)));
+    world.inject(Fault::Stall(far, near, millis(9000)));
+    world.wait(50);
+    world.inject(Fault::End(CONTROLLERS[0], MachineState::Stopped));
+    world.inject(Fault::SetStoreBack(Some(before.version())));
+    world.inject(Fault::Start(CONTROLLERS[1]));
+    world.wait(25_000);
+    assert_eq!(status_of(&mut world).lost_slots, [], "the stripe stays out");
+}
