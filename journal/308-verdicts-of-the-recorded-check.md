@@ -186,9 +186,9 @@ Two of the 78, `again` 2100023 and 2100053, could not be played: `status` did no
 **The cases of the known bugs:** 122 of 122 passed at 8d1c0a83, each in its first run.
 
 **Reviews** found what no episode had: ways to lose writes in forks of a narrow code (594, 595, 640, 641, 668, 669), in restores beside a store that is set back (610, 620, 635, 650), and wrong answers from an old log (645). All were fixed.
-Only narrow codes have changed since 8d1c0a83, by 667 to 669.
+Only narrow codes have changed since 8d1c0a83, by 667 to 669. With those, the first check passed 25 episodes of 25 at 2+2, from seed 2300000, and two of 3,000 seeds from 23000000 ended in the wait below.
 
-**The simulator does not pass 100,000 seeds.** About one in 10,000 fails, nearly all because a narrow stripe waits for nodes that the simulator's operator neither restarts nor drains ([594](594-a-node-that-voted-twice.md)).
+**The simulator does not pass 100,000 seeds.** At least one in 10,000 fails, nearly all because a narrow stripe waits for nodes that the simulator's operator neither restarts nor drains ([594](594-a-node-that-voted-twice.md)).
 
 |commit|first seed|seeds|failed|
 |---|---|---|---|

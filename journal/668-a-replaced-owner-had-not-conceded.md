@@ -11,5 +11,6 @@ A controller replaced it, [conceded](641-a-side-that-concedes.md), and merged as
 Of 1,800 random forks, three more ended so, and two fewer for the sake of a dead parity.
 
 At first an owner that was restarted on its pages blocked the merge too, since the other side's map had them under its old id. Any process that has those pages may now report for them.
+That trusts it to have its predecessor's last map. One that was started on an old copy of the directory may not, though no write was lost in 330 restarts on intact, old and empty directories.
 
 **Tests.** `a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded`, `a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with_its_lanes`.
