@@ -238,7 +238,7 @@ mod tests {
     use cluster::StripeId;
 
     use super::*;
-    use crate::limits::NodeLimits;
+    use crate::memory::limits::NodeLimits;
 
     const FOLLOWERS: [NodeId; 2] = [NodeId(2), NodeId(3)];
     const LANES: [LaneId; 2] =

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cluster::LaneId;
 use stripe::SpanAllowance;
 
-use super::held::{HeldLane, LaneRole};
-use super::table::LaneTable;
+use crate::lanes::held::{HeldLane, LaneRole};
+use crate::lanes::table::LaneTable;
 
 /// The slow scrub checks one span in this many ticks.
 const TICKS_PER_SPAN: u32 = 2;

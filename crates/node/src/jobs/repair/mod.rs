@@ -14,19 +14,23 @@
 //! What a node asks for is bounded by its one window (`window.rs`), and what it sends by the operator's
 //! rate limit (`rate_limiter.rs`).
 
+mod hurry;
+mod index_first;
+mod window;
+
 use std::time::Duration;
 
 use cluster::{LaneId, MonoTime};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
-use super::held::LaneRole;
-use super::hurry::RebuildHurrier;
-use super::index_first::decode_indexes;
-use super::io::NodeLaneIo;
+use self::hurry::RebuildHurrier;
+use self::index_first::decode_indexes;
+use self::window::{BackgroundWindow, LANES_AT_ONCE};
 use super::scrub::ScrubScheduler;
-use super::table::LaneTable;
-use super::txn::TxnOptions;
-use super::window::{BackgroundWindow, LANES_AT_ONCE};
+use crate::lanes::held::LaneRole;
+use crate::lanes::io::NodeLaneIo;
+use crate::lanes::table::LaneTable;
+use crate::lanes::txn::TxnOptions;
 
 /// A turn may send this many times `window_bytes` of pages.
 const WINDOWS_PER_TURN: usize = 4;

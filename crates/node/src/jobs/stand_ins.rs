@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use cluster::LaneId;
 
-use super::table::LaneTable;
+use crate::lanes::table::LaneTable;
 
 /// The caches give the node's room back once no read has added to them for this long. That is longer than a request is held.
 const IDLE_TICKS: u32 = 20;
@@ -104,7 +104,7 @@ mod tests {
 
     use super::*;
     use crate::lanes::reconcile::apply_map;
-    use crate::limits::NodeLimits;
+    use crate::memory::limits::NodeLimits;
 
     const HEIR: LaneId = LaneId { stripe: StripeId(0), place: 5 };
     const WHOLE: LaneId = LaneId { stripe: StripeId(1), place: 4 };

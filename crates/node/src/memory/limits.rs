@@ -9,12 +9,10 @@ use cluster::{
 };
 use stripe::Geometry;
 
-use crate::lanes::TrainingLimits;
-use crate::ledger::FixedCosts;
-use crate::rack_reserve::RackReserve;
+use crate::memory::rack_reserve::RackReserve;
 use crate::{NodeSettings, SizeProfile};
 
-/// The limits on queues and logs here are ceilings. The [ledger](crate::ledger) lowers them to what the
+/// The limits on queues and logs here are ceilings. The [ledger](crate::memory::ledger) lowers them to what the
 /// node's data can pay for.
 #[derive(Clone, Copy)]
 pub struct NodeLimits {
@@ -297,6 +295,61 @@ fn parity_share(map: &ClusterMap, node: NodeId, parities: usize, survivors: &[u6
         survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
     let choices = 1 + survivors.len().saturating_sub(map.code.width());
     (parities * choices) as f64 / stripes as f64 * nodes_per_host
+}
+
+/// What a node may take however little data it has.
+#[derive(Clone, Copy)]
+pub struct FixedCosts {
+    /// The program, its threads and its tables.
+    pub process_bytes: u64,
+    /// One client's connection, with its buffers full to their share.
+    pub connection_bytes: u64,
+    pub allowance_bytes: u64,
+}
+
+/// The sizes and times of training.
+#[derive(Clone, Copy)]
+pub struct TrainingLimits {
+    /// A dictionary takes at most one part in this many of a typical lane's raw data, and four times
+    /// that share of any lane's.
+    pub data_per_dictionary: u32,
+    pub min_dictionary_bytes: usize,
+    /// The size of the samples while there is no dictionary. Data that does not compress pays for
+    /// these again and again, so they are few.
+    pub first_sample_bytes: usize,
+    /// Drift is judged by this much of writes.
+    pub drift_window_bytes: u64,
+    /// The least time between rounds, and the longest that a round waits for samples.
+    pub min_interval: Duration,
+    /// The most time between rounds, with a dictionary and without one.
+    pub max_interval: Duration,
+    pub max_first_interval: Duration,
+    /// A dictionary of this age is replaced, even by a worse one, and at twice this age it is retired.
+    pub renewal_age: Duration,
+}
+
+impl TrainingLimits {
+    pub const REAL: Self = Self {
+        data_per_dictionary: 64,
+        min_dictionary_bytes: 1 << 10,
+        first_sample_bytes: 128 << 10,
+        drift_window_bytes: 1 << 20,
+        min_interval: Duration::from_secs(1),
+        max_interval: Duration::from_secs(256),
+        max_first_interval: Duration::from_secs(8),
+        renewal_age: Duration::from_secs(24 * 3600),
+    };
+
+    pub const MINIATURE: Self = Self {
+        data_per_dictionary: 4,
+        min_dictionary_bytes: 1,
+        first_sample_bytes: 1 << 10,
+        drift_window_bytes: 1 << 10,
+        min_interval: Duration::from_millis(200),
+        max_interval: Duration::from_millis(1600),
+        max_first_interval: Duration::from_millis(400),
+        renewal_age: Duration::from_secs(2),
+    };
 }
 
 #[cfg(test)]

@@ -20,13 +20,13 @@ use cluster::{
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{TxnError, VerifyPages};
 
-use super::data::DataLane;
-use super::held::LaneRole;
-use super::io::NodeLaneIo;
-use super::progress::{LaneWrite, RestoreStep};
-use super::table::LaneTable;
 use super::training;
-use super::txn::{TxnBuffers, TxnOptions};
+use crate::lanes::data::DataLane;
+use crate::lanes::held::LaneRole;
+use crate::lanes::io::NodeLaneIo;
+use crate::lanes::progress::{LaneWrite, RestoreStep};
+use crate::lanes::table::LaneTable;
+use crate::lanes::txn::{TxnBuffers, TxnOptions};
 
 /// How many lanes are being built or written at once, at most. Each takes memory for itself, and for
 /// the old lane that it is reading.

@@ -9,10 +9,10 @@ use cluster::{LaneId, MonoTime};
 use keyspace::{Keyspace, MaintenanceBacklog, TxnAbort};
 use stripe::VerifyPages;
 
-use super::data::DataLane;
 use super::duty_cycle::MaintenancePacer;
-use super::table::{GateState, LaneTable, ReplyGate};
-use super::txn::TxnOptions;
+use crate::lanes::data::DataLane;
+use crate::lanes::table::{GateState, LaneTable, ReplyGate};
+use crate::lanes::txn::TxnOptions;
 
 /// The most steps in one turn, however quick they are.
 const MAX_STEPS_PER_TURN: usize = 128;

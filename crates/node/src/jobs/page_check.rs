@@ -5,7 +5,7 @@
 //! Each turn of the loop checks the pages that have fallen due since the last, so the work neither
 //! yields to load nor comes in bursts. Two checks of one page are at most two passes apart.
 //!
-//! [`page_check_pass`]: crate::limits::NodeLimits::page_check_pass
+//! [`page_check_pass`]: crate::memory::limits::NodeLimits::page_check_pass
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::{LaneId, MonoTime};
 use probes::{Rule, follows_rule};
 
-use super::table::LaneTable;
+use crate::lanes::table::LaneTable;
 
 /// Between ticks, the check waits until this many pages are due (journal/043).
 const STEP_PAGES: f64 = 256.0;

@@ -4,9 +4,9 @@
 use cluster::LaneId;
 use stripe::{RepairScope, VerifyPages};
 
-use super::progress::IndexFirst;
-use super::table::LaneTable;
-use super::txn::TxnOptions;
+use crate::lanes::progress::IndexFirst;
+use crate::lanes::table::LaneTable;
+use crate::lanes::txn::TxnOptions;
 
 /// The most blocks that a node starts to decode in one turn.
 const BLOCKS_PER_TURN: usize = 64;

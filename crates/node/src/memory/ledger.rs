@@ -16,7 +16,7 @@
 
 use cluster::PROMISED_MEMORY_RATIO;
 
-use crate::limits::NodeLimits;
+use crate::memory::limits::{FixedCosts, NodeLimits};
 
 /// One byte for each so many of the lanes pays for their free maps and the room that they claim ahead.
 /// As much again is added to the allowance, so that a large node has large queues whatever its data.
@@ -30,16 +30,6 @@ const LINK_BYTES_PER_BACKLOG_BYTE: usize = 3;
 const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 3;
 /// Enough for a hundred logs to keep all their spare room.
 const MAX_LENDABLE_BYTES: u64 = 16 << 20;
-
-/// What a node may take however little data it has.
-#[derive(Clone, Copy)]
-pub struct FixedCosts {
-    /// The program, its threads and its tables.
-    pub process_bytes: u64,
-    /// One client's connection, with its buffers full to their share.
-    pub connection_bytes: u64,
-    pub allowance_bytes: u64,
-}
 
 /// What a node holds now.
 #[derive(Clone, Copy, Debug, Default)]

@@ -10,10 +10,10 @@ use cluster::LaneId;
 use keyspace::{ExpirySample, KeyspaceUsage};
 use stripe::VerifyPages;
 
-use super::data::DataLane;
-use super::maintenance::MAX_FREE_RATIO;
-use super::table::LaneTable;
-use super::txn::TxnOptions;
+use crate::jobs::maintenance::MAX_FREE_RATIO;
+use crate::lanes::data::DataLane;
+use crate::lanes::table::LaneTable;
+use crate::lanes::txn::TxnOptions;
 
 const LANES_AT_ONCE: usize = 2;
 /// What has expired is judged by at least this many keys.

@@ -10,6 +10,8 @@ use cluster::{ClockReading, CompressionMode, MonoTime};
 use compression::{Codec, Dictionary, MAX_DICTIONARY_BYTES, SampleScore, Samples};
 use keyspace::{TrainedDictionary, ValueCompressor};
 
+use crate::memory::limits::TrainingLimits;
+
 /// How many times as large as a dictionary its samples should be, and must be.
 const SAMPLES_PER_DICTIONARY: usize = 24;
 const MIN_SAMPLES_PER_DICTIONARY: usize = 8;
@@ -18,51 +20,6 @@ const ADOPTION_THRESHOLD: f64 = 0.97;
 /// A change by this factor in how writes compress brings the next round forward, by the next factor.
 const DRIFT_THRESHOLD: f64 = 1.05;
 const DRIFT_SPEEDUP: u32 = 16;
-
-/// The sizes and times of training.
-#[derive(Clone, Copy)]
-pub struct TrainingLimits {
-    /// A dictionary takes at most one part in this many of a typical lane's raw data, and four times
-    /// that share of any lane's.
-    pub data_per_dictionary: u32,
-    pub min_dictionary_bytes: usize,
-    /// The size of the samples while there is no dictionary. Data that does not compress pays for
-    /// these again and again, so they are few.
-    pub first_sample_bytes: usize,
-    /// Drift is judged by this much of writes.
-    pub drift_window_bytes: u64,
-    /// The least time between rounds, and the longest that a round waits for samples.
-    pub min_interval: Duration,
-    /// The most time between rounds, with a dictionary and without one.
-    pub max_interval: Duration,
-    pub max_first_interval: Duration,
-    /// A dictionary of this age is replaced, even by a worse one, and at twice this age it is retired.
-    pub renewal_age: Duration,
-}
-
-impl TrainingLimits {
-    pub const REAL: Self = Self {
-        data_per_dictionary: 64,
-        min_dictionary_bytes: 1 << 10,
-        first_sample_bytes: 128 << 10,
-        drift_window_bytes: 1 << 20,
-        min_interval: Duration::from_secs(1),
-        max_interval: Duration::from_secs(256),
-        max_first_interval: Duration::from_secs(8),
-        renewal_age: Duration::from_secs(24 * 3600),
-    };
-
-    pub const MINIATURE: Self = Self {
-        data_per_dictionary: 4,
-        min_dictionary_bytes: 1,
-        first_sample_bytes: 1 << 10,
-        drift_window_bytes: 1 << 10,
-        min_interval: Duration::from_millis(200),
-        max_interval: Duration::from_millis(1600),
-        max_first_interval: Duration::from_millis(400),
-        renewal_age: Duration::from_secs(2),
-    };
-}
 
 /// The work of one round, which takes up to about 0.2 s.
 pub struct TrainingJob {

@@ -6,7 +6,7 @@
 //! - `clock` dates them.
 //! - `requests` sends objects until they are stored.
 //!
-//! Each lane carries its own [`chain`](super::chain).
+//! Each lane carries its own [`chain`](crate::lanes::chain).
 //!
 //! Nothing here waits for the store. A write waits only while the log is full and the store is working.
 
@@ -32,8 +32,8 @@ use self::clock::BackupClock;
 use self::log::LogWriter;
 use self::requests::{BackupRequests, RequestPurpose};
 use self::survey::StoreSurveyor;
-use super::data::DataLane;
-use super::table::LaneTable;
+use crate::lanes::data::DataLane;
+use crate::lanes::table::LaneTable;
 
 /// An object is about this part of the node's data, within [`MAX_OBJECT_BYTES`] and the node's least
 /// size. So the few that are in memory at once cost a large node and a small one the same share.

@@ -3,7 +3,7 @@
 
 use cluster::{ClusterMap, LaneId, LaneSet};
 
-use crate::limits::GrowthLimits;
+use crate::memory::limits::GrowthLimits;
 
 /// A restore may go beyond the limits by one part in this many. A lane that is built anew can be a little
 /// longer than it was, and a backup must fit into the cluster that made it, however full that was.

@@ -189,7 +189,7 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
-    use crate::limits::tests::{SIX_TWO, first_map};
+    use crate::memory::limits::tests::{SIX_TWO, first_map};
 
     /// The same as [`Layout::inherited_slots`], by listing the takers of each stripe.
     fn counted_slots(layout: &Layout, lost: &[usize]) -> f64 {

@@ -1,0 +1,7 @@
+//! How a node divides its memory. This is arithmetic alone, and knows of no lane or connection.
+
+pub mod ledger;
+pub mod limits;
+pub mod rack_reserve;
+pub mod reservations;
+pub mod tmpfs;
