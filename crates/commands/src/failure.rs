@@ -60,6 +60,7 @@ impl CommandFailure {
             HostError::Wait => Self::Wait,
             HostError::Refused(error) => error.into(),
             // Redis writes IPv6 addresses without their brackets.
+            HostError::Ask(to) => format!("ASK {slot} {}", to.replace(['[', ']'], "")).into(),
             HostError::Moved(to) => format!("MOVED {slot} {}", to.replace(['[', ']'], "")).into(),
         }
     }
