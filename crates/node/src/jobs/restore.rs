@@ -303,7 +303,7 @@ impl RestoreScheduler {
         buffers: &mut TxnBuffers,
         io: &mut NodeLaneIo<'_>,
     ) -> RestoreStep {
-        if !data.is_writable() || !data.has_saved_everything() {
+        if !data.has_saved_everything() {
             return RestoreStep::Inspecting;
         }
         let size = data.owner.length().min(UNFINISHED_MARK.len() as u32);
