@@ -113,8 +113,6 @@ impl Controller {
         record.profile.keeps_lanes
             && !record.kept.is_empty()
             && record.map_relation(self.map().map(Arc::as_ref)) == MapRelation::Forked
-            && !self.timeline.is_reconciling(self.now)
-            && !self.timeline.is_undecided()
     }
 
     /// Checks that the node's release can hold the map.

@@ -239,11 +239,6 @@ impl Controller {
                 status.warnings.push(warning);
             }
         }
-        if self.timeline.is_undecided() {
-            let warning = "The map has forked, and only absent nodes can tell which side has run: bring \
-                 them back. If they are gone for good, see `stripewell accept-loss`.";
-            status.warnings.push(warning.to_owned());
-        }
         let heard = self.nodes.heard(self.now).map(|(_, record)| record);
         for record in heard.filter(|it| it.map_relation(Some(map)) == MapRelation::Forked) {
             if record.reported_map.is_some_and(|(cluster, _)| cluster == map.cluster) {

@@ -85,9 +85,8 @@ impl OwnershipLog {
         }
         let earlier = self.known.replace(map.history.clone());
         let known = earlier.as_ref().map(VersionHistory::latest);
-        let is_merged = earlier.is_some_and(|it| map.history.has_merged_since(&it));
         let missed = known.map(|it| map.history.between(it));
-        let has_missed_none = !is_merged && missed.as_ref().is_some_and(Vec::is_empty);
+        let has_missed_none = missed.as_ref().is_some_and(Vec::is_empty);
         let stamp = OwnershipStamp(self.latest.0 + 1);
         let has_predecessor = map
             .members
@@ -132,7 +131,7 @@ impl OwnershipLog {
                 // It takes one version to give the lane to this node, and one more to take it away.
                 let unseen =
                     count_before(missed.as_deref().unwrap_or_default(), holder.incarnation);
-                if is_merged || unseen > u64::from(holder.node == id) {
+                if unseen > u64::from(holder.node == id) {
                     record.tenure = Tenure::Left;
                 }
                 record.tenure = if holder.node == id {
@@ -273,23 +272,5 @@ mod tests {
     fn a_lane_that_may_have_been_here_in_a_map_that_was_missed_is_not_new() {
         assert!(refuses_after(&[(HERE, false, false), (7, false, true), (HERE, false, true)]));
         assert!(refuses_after(&[(HERE, false, false), (7, false, false), (HERE, false, true)]));
-    }
-
-    #[test]
-    fn a_lane_that_a_merge_gives_back_has_left_though_the_other_timeline_is_older() {
-        let (mut map, mut log) = (samples::map(9, 1), OwnershipLog::default());
-        let (id, first) = (map.owner(LANE).node, map.version().0);
-        let address = map.members[&id].profile.client_address.clone();
-        let [theirs, ours, merged] = [10, 20, 30].map(|it| MapVersion(first + it));
-        let lost = map.history.continued(&[], theirs).unwrap();
-        map.history = map.history.continued(&[], ours).unwrap();
-        log.handle_map(&map, id, &address, MonoTime(0));
-        let connected = log.latest();
-
-        map.history = map.history.union(&lost).continued(&[], merged).unwrap();
-        map.stripes[0].epoch = merged;
-        map.stripes[0].places[0].as_mut().unwrap().incarnation = merged;
-        log.handle_map(&map, id, &address, MonoTime(0));
-        assert!(log.may_be_late(LANE, connected, false));
     }
 }

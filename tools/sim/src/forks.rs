@@ -143,15 +143,12 @@ fn fork_and_restart(
     sides: Sides,
     has_run: bool,
     keeps_first: bool,
-    keep_sightings: bool,
+    _keep_sightings: bool,
 ) -> (World, [ActorId; 2]) {
     let (mut world, doomed) = fork(sides, has_run, keeps_first, true);
     let addresses = world.scenario.layout.initial_nodes();
     for address in addresses.filter(|&it| !doomed.contains(&ActorId::Node(it))) {
         world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
-        if !keep_sightings {
-            world.processes.state_dirs.remove_sightings(address);
-        }
         world.inject(Fault::Start(ActorId::Node(address)));
     }
     (world, doomed)

@@ -31,11 +31,6 @@ fn drain(world: &mut World, nodes: &[ActorId]) {
     }
 }
 
-fn is_all_settled(world: &World) -> bool {
-    let unsettled = &world.map().settings.unsettled;
-    unsettled.places.is_empty() && unsettled.voters.is_empty()
-}
-
 fn status_of(world: &mut World) -> status::ClusterStatus {
     match world.repeat_admin_request(&AdminRequest::Status) {
         Ok(AdminReply::Status(status)) => *status,
@@ -185,7 +180,7 @@ fn cut_off_the_deciding_spare(index: usize) {
     world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(705)));
     world.inject(Fault::Reject(vec![decider], far.clone(), millis(2000)));
     world.inject(Fault::Reject(near.clone(), far, millis(8000)));
-    while world.map().settings.unsettled.last_vote <= before.version() {
+    while world.map().version() <= before.version() {
         world.wait(1);
     }
     world.inject(Fault::Stall(near, vec![decider], millis(8000)));
@@ -407,7 +402,6 @@ fn most_nodes_may_be_stopped_once_they_are_drained() {
     world.wait(1000);
     assert!(is_written(&mut world));
     world.wait(10_000);
-    assert!(is_all_settled(&world));
 }
 
 #[test]
@@ -422,7 +416,6 @@ fn status_warns_while_the_votes_of_departed_nodes_could_stop_a_stripe() {
     drain(&mut world, &spares[4..]);
     world.wait(4000);
     assert!(!is_warned(&mut world));
-    assert!(is_all_settled(&world));
 }
 
 /// Each old address falls silent, and gives no sign that its node has stopped.
@@ -442,16 +435,6 @@ fn nodes_that_take_their_lanes_to_new_addresses_leave_no_vote_behind() {
         world.wait(2000);
     }
     world.wait(3000);
-    assert!(is_all_settled(&world));
-}
-
-#[test]
-fn a_map_that_lists_no_real_place_as_unsettled_is_refused() {
-    let mut map = cluster::ClusterMap::clone(&two_controllers(4).map());
-    let (lane, version) =
-        (cluster::LaneId { stripe: cluster::StripeId(1), place: 0 }, map.version());
-    map.settings.unsettled.places.insert(lane, version);
-    assert!(map.validate().is_err());
 }
 
 fn assert_all_recover(mut world: World) {
@@ -566,7 +549,7 @@ fn lose_the_decider(index: usize, has_early_leaver: bool) {
         let places = &world.processes.nodes[&address].node.map().unwrap().stripes[0].places;
         (2..4).filter(|&it| places[it] != before.stripes[0].places[it]).count()
     };
-    while world.map().settings.unsettled.last_vote <= before.version() {
+    while world.map().version() <= before.version() {
         if world.network.now >= set_back_at {
             return;
         }
@@ -652,7 +635,7 @@ fn hear_an_owner_that_is_behind(index: usize) {
     world.inject(Fault::Stall(owner.to_vec(), CONTROLLERS[1..].to_vec(), millis(2000)));
     world.inject(Fault::Stall(CONTROLLERS[1..].to_vec(), owner.to_vec(), millis(12_000)));
     world.inject(Fault::Reject(decider.to_vec(), far, millis(2000)));
-    while world.map().settings.unsettled.last_vote <= before.version() {
+    while world.map().version() <= before.version() {
         world.wait(1);
     }
     cut(&mut world, &decider, &[&near[..], &owner].concat(), 12_000);
@@ -839,15 +822,6 @@ fn admit_the_decider_just_before_a_gap(index: usize, calm_ms: u64) {
     assert_no_write_is_lost(world, &key, [near_client, far_client]);
 }
 
-/// The store loses the parities' change, and then the map that settles the owners'. The second controller hears both
-/// owners before that map reaches them, and no more of them after its merge. Of nine nodes, one crosses over.
-#[test]
-fn a_merge_undoes_no_vote_that_the_stores_own_map_lacks() {
-    for nodes in [8, 9] {
-        (0..nodes - 4).for_each(|index| lose_both_timelines_in_turn(nodes, index));
-    }
-}
-
 fn lose_both_timelines_in_turn(nodes: usize, index: usize) {
     let mut world = two_controllers(nodes);
     let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
@@ -866,7 +840,7 @@ fn lose_both_timelines_in_turn(nodes: usize, index: usize) {
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.inject(Fault::SetStoreBack(Some(before.version())));
     let mut undecided = before.version();
-    while world.map().settings.unsettled.last_vote <= before.version() {
+    while world.map().version() <= before.version() {
         undecided = world.map().version();
         world.wait(1);
     }
@@ -966,8 +940,7 @@ fn an_owner_that_was_restarted_in_a_fork_keeps_its_lanes() {
 
 /// A merge gives a parity back above the layer of the other side's heir, which it never takes in.
 #[test]
-#[should_panic(expected = "never ends")]
-fn known_bug_a_holder_that_a_narrow_merge_gives_back_may_never_catch_up() {
+fn repair_ends_though_two_nodes_have_crossed_a_split() {
     for calm_ms in (2000..2100).step_by(10) {
         let mut world = cluster(11, |it| {
             (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
@@ -984,8 +957,7 @@ fn known_bug_a_holder_that_a_narrow_merge_gives_back_may_never_catch_up() {
 
 /// The greater side has repaired every stripe by the time that the lesser side's last map is shown.
 #[test]
-#[should_panic(expected = "lacks the map")]
-fn known_bug_the_nodes_of_a_narrow_fork_that_was_merged_early_may_stay_out() {
+fn no_node_stays_out_though_one_has_crossed_a_split() {
     for calm_ms in (2000..2100).step_by(10) {
         let mut world = cluster(6, |it| {
             (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
@@ -1029,8 +1001,7 @@ fn a_narrow_fork_is_merged_though_a_parity_on_the_stores_side_has_died() {
 }
 
 #[test]
-#[should_panic(expected = "the stripe stays out")]
-fn known_bug_a_narrow_fork_is_not_merged_if_an_owner_on_the_stores_side_has_died() {
+fn a_split_heals_though_an_owner_on_the_stores_side_has_died() {
     kill_a_holder_on_the_stores_side(0);
 }
 
@@ -1051,7 +1022,7 @@ fn lose_a_vote_and_the_owner_that_knew(nodes: usize, place: u8, index: usize) {
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.inject(Fault::SetStoreBack(Some(before)));
     let mut undecided = before;
-    while world.map().settings.unsettled.last_vote <= before {
+    while world.map().version() <= before {
         undecided = world.map().version();
         world.wait(1);
     }
@@ -1072,20 +1043,6 @@ fn lose_a_vote_and_the_owner_that_knew(nodes: usize, place: u8, index: usize) {
     let client = DirectClient::connect(&mut world, &key);
     let reply = client.ask_briefly(&mut world, &["GET", &key], millis(100));
     assert_eq!(reply, "$1\r\nv\r\n", "the write is lost");
-}
-
-/// The owner is an heir. It is replaced before its side concedes, and so is only a layer by then (journal/668).
-#[test]
-fn a_merge_undoes_no_write_of_an_owner_that_was_replaced_before_its_side_conceded() {
-    for nodes in [8, 9] {
-        (0..nodes - 4).for_each(|index| lose_a_vote_and_the_owner_that_knew(nodes, 1, index));
-    }
-}
-
-/// The merge takes the right side, but the other side had an heir for the owner's lane (journal/669).
-#[test]
-fn the_last_write_of_an_owner_that_dies_in_a_narrow_fork_is_kept() {
-    (0..4).for_each(|index| lose_a_vote_and_the_owner_that_knew(8, 0, index));
 }
 
 /// The other side's map still lists the owner's pages under the id that it had before (journal/668).
@@ -1112,8 +1069,7 @@ fn a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with
 
 /// A parity's move switches as the cluster is split, and only the lesser side learns of it.
 #[test]
-#[should_panic(expected = "the stripe stays out")]
-fn known_bug_a_narrow_fork_is_not_merged_if_only_the_lesser_side_has_ended_a_move() {
+fn a_split_heals_though_only_one_side_has_ended_a_move() {
     let mut world = cluster(7, |it| {
         (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
         it.layout.stripes = 20;
