@@ -124,7 +124,7 @@ impl World {
         match self.rng.usize(..100) {
             0..2 => self.nodes.iter_mut().for_each(|it| it.is_isolated = self.rng.usize(..3) == 0),
             2..6 => self.nodes[node].deaf_until_ms = self.now_ms + self.rng.u64(..150),
-            6 if self.maps[0].code.bears_forks() => self.set_store_back(),
+            6 if self.maps[0].code.k >= self.maps[0].code.m + 2 => self.set_store_back(),
             7..30 => self.change_map(self.nodes[node].id),
             30..32 if self.comebacks.restarts => self.restart(node),
             32..48 if self.comebacks.any() => self.change_layers(),

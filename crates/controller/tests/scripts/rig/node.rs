@@ -99,7 +99,7 @@ impl FakeNode {
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
             ToNode::RequestMap
-            | ToNode::RequestSeenEpochs
+            | ToNode::Propose(_)
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
             | ToNode::Confirmed(_) => {}
