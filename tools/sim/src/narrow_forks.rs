@@ -822,47 +822,6 @@ fn admit_the_decider_just_before_a_gap(index: usize, calm_ms: u64) {
     assert_no_write_is_lost(world, &key, [near_client, far_client]);
 }
 
-fn lose_both_timelines_in_turn(nodes: usize, index: usize) {
-    let mut world = two_controllers(nodes);
-    let (before, key, mut spares) = (world.map(), key_of_first_lane(&world), spares(&world));
-    spares.rotate_left(index);
-    let (owners, decider) = ([world.holder(0), world.holder(1)], &spares[4..]);
-    let near = [&owners, &spares[..2]].concat();
-    let far = [&[world.holder(2), world.holder(3)], &spares[2..4]].concat();
-    let [first, second] = CONTROLLERS.map(|it| vec![it]);
-    let near_client = DirectClient::connect(&mut world, &key);
-    world.inject(Fault::Pause(first.clone(), millis(305)));
-    world.inject(Fault::Reject([&near[..], &first].concat(), far.clone(), millis(14_000)));
-    world.inject(Fault::Reject([&near, decider].concat(), second.clone(), millis(300)));
-    world.inject(Fault::Reject(decider.to_vec(), far, millis(700)));
-    world.wait(300);
-    let lost = world.map().version();
-    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
-    world.inject(Fault::SetStoreBack(Some(before.version())));
-    let mut undecided = before.version();
-    while world.map().version() <= before.version() {
-        undecided = world.map().version();
-        world.wait(1);
-    }
-    world.inject(Fault::Stall(first.clone(), near.clone(), millis(900)));
-    cut(&mut world, decider, &[&near[..], &first].concat(), 10_000);
-    world.wait(10);
-    world.inject(Fault::Pause(first, millis(10_000)));
-    world.inject(Fault::SetStoreBack(Some(undecided)));
-    if !decider.is_empty() {
-        cut(&mut world, &spares[..2], &second, 10_000);
-    }
-    world.inject(Fault::Start(CONTROLLERS[1]));
-    let arrival = world.network.now + millis(880);
-    while !world.map().history.includes(lost) && world.network.now < arrival {
-        world.wait(1);
-    }
-    cut(&mut world, &near, &second, 10_000);
-    world.wait(6000);
-    let far_client = DirectClient::connect(&mut world, &key);
-    assert_no_write_is_lost(world, &key, [near_client, far_client]);
-}
-
 /// Half of the nodes settle that three spares have left, so three of the other five can replace two holders. One of the
 /// half then brings the unsettled map to the other side, where the spares are back.
 #[test]
@@ -1003,46 +962,6 @@ fn a_narrow_fork_is_merged_though_a_parity_on_the_stores_side_has_died() {
 #[test]
 fn a_split_heals_though_an_owner_on_the_stores_side_has_died() {
     kill_a_holder_on_the_stores_side(0);
-}
-
-/// The store loses one side's change, and then the map in which the other side has won. That side has the first owner
-/// and the last parity. Only the owner of this `place` learns of the vote. It saves a write, and dies.
-fn lose_a_vote_and_the_owner_that_knew(nodes: usize, place: u8, index: usize) {
-    let mut world = two_controllers(nodes);
-    let (before, mut spares) = (world.map().version(), spares(&world));
-    spares.rotate_left(index);
-    let near = [&[world.holder(0), world.holder(3)], &spares[..2]].concat();
-    let far = [&[world.holder(1), world.holder(2)], &spares[2..4]].concat();
-    let (decider, [first, second]) = (&spares[4..], CONTROLLERS.map(|it| vec![it]));
-    world.inject(Fault::Pause(first.clone(), millis(305)));
-    world.inject(Fault::Reject([&near[..], &first].concat(), far.clone(), millis(14_000)));
-    world.inject(Fault::Reject([&near, decider].concat(), second.clone(), millis(300)));
-    world.inject(Fault::Reject(decider.to_vec(), far, millis(700)));
-    world.wait(300);
-    world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
-    world.inject(Fault::SetStoreBack(Some(before)));
-    let mut undecided = before;
-    while world.map().version() <= before {
-        undecided = world.map().version();
-        world.wait(1);
-    }
-    let owner = world.holder(place);
-    let others = near.iter().chain(decider).copied().filter(|&it| it != owner).collect();
-    world.inject(Fault::Stall(first.clone(), others, millis(12_000)));
-    world.wait(10);
-    world.inject(Fault::Pause(first, millis(10_000)));
-    let mut tags = DirectClient::tag_of_every_lane(&world).into_iter();
-    let key = tags.find(|it| world.map().lane_of(commands::slot_of(it.as_bytes())).place == place);
-    let key = key.unwrap();
-    let client = DirectClient::connect(&mut world, &key);
-    assert_eq!(client.ask_briefly(&mut world, &["SET", &key, "v"], millis(20)), "+OK\r\n");
-    world.inject(Fault::End(owner, MachineState::Stopped));
-    world.inject(Fault::SetStoreBack(Some(undecided)));
-    world.inject(Fault::Start(CONTROLLERS[1]));
-    world.wait(22_000);
-    let client = DirectClient::connect(&mut world, &key);
-    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(100));
-    assert_eq!(reply, "$1\r\nv\r\n", "the write is lost");
 }
 
 /// The other side's map still lists the owner's pages under the id that it had before (journal/668).
