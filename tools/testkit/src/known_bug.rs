@@ -1,4 +1,4 @@
-//! Tests of bugs that are still open, which the README lists under "Known issues".
+//! Tests of bugs that are still open, which `docs/known-issues.md` lists.
 //!
 //! Such a test is expected to show its bug. It fails only if it cannot set itself up, so a broken
 //! test is never mistaken for the bug.
