@@ -1,4 +1,8 @@
-# A heap that reads backwards
+# 006 A heap that reads backwards
+
+Subject: memory. State: replaced in part by 027.
+
+A block has only a trailer, so that compaction can find the topmost.
 
 > **Replaced in part by [027](027-a-chart-outside-the-lane.md):** the free lists.
 

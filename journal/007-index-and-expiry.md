@@ -1,4 +1,8 @@
-# The index, and finding what has expired
+# 007 The index, and finding what has expired
+
+Subject: memory. State: current.
+
+The index splits one bucket at a time, and expired keys are found by sampling.
 
 **Problem.** With a 133 B record for a 124 B pair, a ratio of 1.15 leaves the index 9.6 B a key. A lane may have
 five keys or thirty million, no step may take time in proportion to it, and a lookup should read few pages, since

@@ -1,4 +1,8 @@
-# Commands as transactions that may run twice
+# 008 Commands as transactions that may run twice
+
+Subject: clients. State: current.
+
+Every command is a transaction that may be rolled back and run again.
 
 **Problem.** A command can meet an absent page at any access, and be rolled back even after it ends. Redis's
 commands assume that they run once. Ours must give Redis's replies all the same, alone, in `EXEC` and in a script.

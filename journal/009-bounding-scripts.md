@@ -1,4 +1,8 @@
-# Bounding scripts
+# 009 Bounding scripts
+
+Subject: security. State: replaced by 039.
+
+Bound C's Lua with hooks and wrappers.
 
 > **Replaced by [039](039-an-interpreter-for-hostile-scripts.md).** Wrapping C's functions one by one did not hold.
 

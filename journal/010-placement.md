@@ -1,4 +1,8 @@
-# Placement: lightest first, ties by lot
+# 010 Placement: lightest first, ties by lot
+
+Subject: map. State: current.
+
+One rule places every lane: the lightest node that the failure domains allow.
 
 **Problem.** Lanes must stay within 10% of even through formation, failures, joins and drains, with one lane of a
 stripe to a host and at most m to a rack. A node's stripe-mates must be its whole pod, or its rebuild falls on a

@@ -1,4 +1,8 @@
-# A detector that is quick on proof and slow on doubt
+# 011 A detector that is quick on proof and slow on doubt
+
+Subject: failures. State: replaced in part by 030, 101.
+
+Proof of death replaces a node at once; silence needs witnesses and time.
 
 > **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
 

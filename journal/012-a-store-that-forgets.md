@@ -1,4 +1,8 @@
-# A store that forgets
+# 012 A store that forgets
+
+Subject: map. State: replaced in part by 045.
+
+Nodes are the map's backup, and forked maps are merged stripe by stripe.
 
 > **Replaced in part by [045](045-leases-from-the-stripe.md):** what concerns leases. [207](207-a-fork-cost-places.md) replaces the merge.
 

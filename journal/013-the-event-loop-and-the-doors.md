@@ -1,4 +1,8 @@
-# The event loop and the doors
+# 013 The event loop and the doors
+
+Subject: speed. State: replaced in part by 041.
+
+Read once for each connection in a turn, and give memory back after a flood.
 
 > **Replaced in part by [041](041-strangers.md):** unauthenticated connections.
 

@@ -1,4 +1,8 @@
-# The stores, and the controller's process
+# 014 The stores, and the controller's process
+
+Subject: map. State: replaced in part by 045.
+
+etcd gets changes and snapshots; a file gets the whole map.
 
 > **Replaced in part by [045](045-leases-from-the-stripe.md):** what concerns leases.
 

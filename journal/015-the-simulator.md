@@ -1,4 +1,8 @@
-# The simulator
+# 015 The simulator
+
+Subject: testing. State: replaced in part by 117.
+
+Simulate the real code from a seed, and plant bugs to test the simulator.
 
 > **Replaced in part by [117](117-an-oracle-that-asks-no-node.md):** which losses it excuses.
 

@@ -1,4 +1,8 @@
-# Torturing real processes
+# 016 Torturing real processes
+
+Subject: testing. State: current.
+
+Inject faults into real processes through proxies, without root.
 
 **Problem.** The simulator runs neither the event loop, nor the kernel's sockets, nor etcd. A harness for
 those must run for an hour in bounded memory, break single links without root, and fail when the store is wrong.

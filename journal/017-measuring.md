@@ -1,4 +1,8 @@
-# How to measure without flattering ourselves
+# 017 How to measure without flattering ourselves
+
+Subject: testing. State: current.
+
+The benchmark checks every answer, and hides no outage.
 
 **Problem.** Every published figure comes from our own load generator. It must check each answer at full speed,
 work on Redis too, and not hide an outage.

@@ -1,4 +1,8 @@
-# Where the built protocol departs from the modelled one
+# 018 Where the built protocol departs from the modelled one
+
+Subject: protocol. State: replaced in part by 045.
+
+Map gossip, one stream a peer, retraction and checksums close four holes that the model left.
 
 > **Replaced in part by [045](045-leases-from-the-stripe.md):** the wait after a halt.
 

@@ -1,4 +1,8 @@
-# The baseline
+# 019 The baseline
+
+Subject: testing. State: current.
+
+Compare speed with one fixed commit, `8b8ce71`.
 
 **Problem.** A later claim of speed needs a fixed point that anyone can build and measure again. The baseline is
 commit `8b8ce712c10b96c95380d4bd238f9204d24e76d8`: the whole system running end to end.

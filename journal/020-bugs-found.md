@@ -1,4 +1,8 @@
-# Bugs that the fault tests found
+# 020 Bugs that the fault tests found
+
+Subject: testing. State: current.
+
+Each bug that the fault tests found, with its test.
 
 **With `--confirm-reads`, a halted stripe answered no reads** (torture, seed 4, and the simulator). Three nodes were killed, both
 parities of a stripe among them. Its living owners had every page, but waited for those parities to confirm each

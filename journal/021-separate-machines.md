@@ -1,4 +1,8 @@
-# What separate machines showed that loopback had not
+# 021 What separate machines showed that loopback had not
+
+Subject: machines. State: replaced in part by 038, 052.
+
+12 machines, and what loopback had hidden.
 
 > **Replaced in part by [038](038-more-than-one-pod.md) and [052](052-240-machines-and-large-nodes.md):** the scale reached.
 

@@ -1,4 +1,8 @@
-# epoll against io_uring
+# 022 epoll against io_uring
+
+Subject: speed. State: current.
+
+Stay with epoll: io_uring saved system calls, but no CPU.
 
 **Problem.** Without pipelining, a node did about 0.6 of Redis's operations for each CPU second, and two thirds to three
 quarters of its time was in system calls. io_uring had saved 7-16% in an echo test. We guessed that the calls

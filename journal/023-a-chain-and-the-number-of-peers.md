@@ -1,4 +1,8 @@
-# A chain through the parities, and the number of peers
+# 023 A chain through the parities, and the number of peers
+
+Subject: speed. State: current.
+
+Send a delta to each parity, not through a chain; fewer peers are what pays.
 
 **Problem.** Segments are the cost ([022](022-epoll-against-io-uring.md)), and a write takes four between nodes: a delta
 to each parity, and an answer from each. A chain takes three: owner to P, P to Q, Q to owner. With 23% writes and nothing

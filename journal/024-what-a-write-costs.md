@@ -1,4 +1,8 @@
-# What a write costs
+# 024 What a write costs
+
+Subject: speed. State: replaced in part by 029.
+
+Batch replies, and let reads look back past unsaved writes.
 
 > **Replaced in part by [029](029-when-to-send.md):** holding deltas back.
 

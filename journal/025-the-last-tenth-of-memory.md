@@ -1,4 +1,8 @@
-# The last tenth of memory
+# 025 The last tenth of memory
+
+Subject: memory. State: current.
+
+Trade some speed for memory under rewrites, since memory is the promise.
 
 **Problem.** The keyspace alone predicted 1.59x at 4+2 under constant rewrites (`006`). Measured from outside, with 2 GB
 raw on eight nodes and every key rewritten as fast as they would take it, the peak at `2e2e35f` was 1.73x: over the promise.

@@ -1,4 +1,8 @@
-# Pacing a rebuild, and the width of a pod
+# 026 Pacing a rebuild, and the width of a pod
+
+Subject: rebuilding. State: replaced in part by 035.
+
+Pace a rebuild at its senders, and give a pod 24 hosts.
 
 > **Replaced in part by [035](035-windows-that-follow-the-path.md):** the fixed windows.
 

@@ -1,4 +1,8 @@
-# A chart of free bytes, outside the lane
+# 027 A chart of free bytes, outside the lane
+
+Subject: memory. State: current.
+
+Keep the map of free bytes outside the lane, where it costs no deltas.
 
 **Problem.** A rewrite at a new size cost 18 µs of CPU, 16 deep, and one at the same size 11.6. The difference was the
 heap's own bookkeeping. Its free lists were threaded through the holes, so taking one hole and leaving another wrote a few

@@ -1,4 +1,8 @@
-# Waiting for memory
+# 028 Waiting for memory
+
+Subject: speed. State: current.
+
+Prefetch in batches, and use huge pages only in large lanes.
 
 **Problem.** With the chart ([027](027-a-chart-outside-the-lane.md)), the top of the profile was still all waits: for a bucket,
 then its record, then the pages that a write checks. On this virtual machine one miss in 128 MB takes about 200 ns, and in 2 GB 390.

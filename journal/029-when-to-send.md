@@ -1,4 +1,8 @@
-# When to send a delta
+# 029 When to send a delta
+
+Subject: speed. State: current.
+
+A busy node holds its deltas until it is idle.
 
 **Problem.** Without pipelining, a saturated node put 2.4 to 2.5 segments on the wire for each operation, against Redis's 2.0, and a segment
 costs more than all else in a request ([022](022-epoll-against-io-uring.md)). [024](024-what-a-write-costs.md) had tried holding deltas

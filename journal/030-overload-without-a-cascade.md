@@ -1,4 +1,8 @@
-# Overload without a cascade
+# 030 Overload without a cascade
+
+Subject: overload. State: replaced in part by 101.
+
+Silence all over a pod is congestion, and is waited out.
 
 > **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
 

@@ -1,4 +1,8 @@
-# Short turns and even nodes
+# 031 Short turns and even nodes
+
+Subject: map. State: current.
+
+Keep the controller's turns short, and compare loads in whole lanes.
 
 The controller is passive, so both were measured on pretend nodes, by `crates/controller/tests/scripts/figures.rs`.
 

@@ -1,4 +1,8 @@
-# Room when there is no choice
+# 032 Room when there is no choice
+
+Subject: map. State: current.
+
+In a narrow pod, each node bounds its parities so that a lost host's lanes will fit.
 
 **Problem.** A full cluster of eight at 4+2, with a few big hash tags, lost two nodes. Three stripes then found no room, and refused
 writes for good. The pod had room enough. But with k+m hosts each must hold a lane of every stripe, so a lost lane has one

@@ -1,4 +1,8 @@
-# Closing a killed node's ports first
+# 033 Closing a killed node's ports first
+
+Subject: failures. State: current.
+
+A killed node's ports close before its memory is freed, so that it does not look frozen.
 
 **Problem.** Reads should be back within 250 ms of a crash, and took 0.6 to 0.7 s. For the first 0.4 s nothing happened at all.
 Linux ends a process by freeing its memory and only then closing its files, so a killed node of 1.5 GB looked frozen, and one of

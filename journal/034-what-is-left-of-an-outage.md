@@ -1,4 +1,8 @@
-# What is left of an outage: the lease and the queue
+# 034 What is left of an outage: the lease and the queue
+
+Subject: rebuilding. State: replaced in part by 045.
+
+Run waiting requests dry and read ahead, so that a cold lane's decodes overlap.
 
 > **Replaced in part by [045](045-leases-from-the-stripe.md):** the lease.
 

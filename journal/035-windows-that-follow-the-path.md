@@ -1,4 +1,8 @@
-# Windows that follow the path, and who goes first
+# 035 Windows that follow the path, and who goes first
+
+Subject: rebuilding. State: replaced in part by 136.
+
+Size a rebuild's windows by what the path delivers, and repair stripes with no slack first.
 
 > **Replaced in part by [136](136-one-window-steered-by-delay.md):** the windows, and the lower rate of a busy node.
 

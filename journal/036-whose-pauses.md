@@ -1,4 +1,8 @@
-# Whose pauses they were
+# 036 Whose pauses they were
+
+Subject: speed. State: current.
+
+Pace maintenance by time, and give pages back little by little.
 
 **Problem.** p99.9 was 19 ms during compaction and 26 ms in a mass expiry, against a goal of 5. Even a calm p99 was
 milliseconds, and rose and fell about three times a second. We had put most of that down to the host.

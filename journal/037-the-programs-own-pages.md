@@ -1,4 +1,8 @@
-# The program's own pages
+# 037 The program's own pages
+
+Subject: memory. State: replaced in part by 047.
+
+A linker script keeps cold code out of memory.
 
 > **Replaced in part by [047](047-the-layout.md):** the script.
 

@@ -1,4 +1,8 @@
-# More than one pod, and what a falling throughput means
+# 038 More than one pod, and what a falling throughput means
+
+Subject: machines. State: replaced in part by 052.
+
+48 and 96 machines: the tunnels limit throughput, for Redis too.
 
 > **Replaced in part by [052](052-240-machines-and-large-nodes.md):** the scale reached.
 

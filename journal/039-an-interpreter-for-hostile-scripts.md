@@ -1,4 +1,8 @@
-# An interpreter for hostile scripts
+# 039 An interpreter for hostile scripts
+
+Subject: security. State: current.
+
+Have our own Lua interpreter, which charges for every step.
 
 **Problem.** Scripts ran on Lua 5.1.5, with a hook and a wrapper around each C function known to be slow (009). An outside
 attack got past that in a dozen ways: a crash in `unpack`, endless loops in `gsub`, `sort` and `remove`, `a<a` on long strings,

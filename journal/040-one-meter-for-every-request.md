@@ -1,4 +1,8 @@
-# One meter for every request
+# 040 One meter for every request
+
+Subject: security. State: current.
+
+One limit on CPU time and bytes covers every request.
 
 **Problem.** A node has one thread, and one that is silent for half a second is evicted. Only scripts and `EXEC` had a limit on
 time, each its own, and bytes were counted wherever someone had thought of it. `KEYS *`, a long `CONFIG GET` or a `MULTI` of

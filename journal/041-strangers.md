@@ -1,4 +1,8 @@
-# Strangers
+# 041 Strangers
+
+Subject: security. State: current.
+
+One structure bounds the unauthenticated connections of every port.
 
 **Problem.** An attack from outside showed that anyone who could reach a port could shut others out. A connection
 became a client when it was accepted, and not when it gave the password, so it took a place and buffers from then on.

@@ -1,4 +1,8 @@
-# A relay at a dead node's address
+# 042 A relay at a dead node's address
+
+Subject: security. State: current.
+
+Processes that have a secret always speak TLS to each other.
 
 **Problem.** Without TLS, the handshake proved that its messages came from a holder of the secret, but not that the
 socket led to one. The documents said so of "someone on the path". An attack from outside showed how cheap that place

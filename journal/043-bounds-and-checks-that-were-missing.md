@@ -1,4 +1,8 @@
-# Three things that went unnoticed
+# 043 Three things that went unnoticed
+
+Subject: protocol. State: current.
+
+Bound what is in flight, try the store with writes, and check every page on a schedule.
 
 An attack from outside found a queue with no bound, a store that failed in silence, and flipped bits that were served for hours.
 

@@ -1,4 +1,8 @@
-# A fuzzer of hostile requests
+# 044 A fuzzer of hostile requests
+
+Subject: testing. State: current.
+
+Fuzz with well-formed requests, and time every turn.
 
 **Problem.** The older fuzzers send garbage, and the differential test sends modest requests. Every request that killed or evicted a
 node was well-formed and large, and each had been found by hand. `cargo xtask hostile` looks for the next one.

@@ -1,4 +1,8 @@
-# Leases from the stripe
+# 045 Leases from the stripe
+
+Subject: protocol. State: current.
+
+A stripe's own holders grant read leases, so reads need no controller.
 
 **Problem.** Reads rested on leases from the controllers ([004](004-control-plane-and-placement.md)). An attack from outside showed three faults of that:
 

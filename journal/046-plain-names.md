@@ -1,4 +1,8 @@
-# Plain names
+# 046 Plain names
+
+Subject: code. State: current.
+
+Use the field's own words; with a table of old and new names.
 
 **Problem.** The code had a house style of one short, everyday noun for each type. A review of `bcef162`, by a reader new to it, could
 find the right crate, but needed a dictionary inside `node` and the controller. The nouns had run out, so the code used odd ones (`Premises`,

@@ -1,4 +1,8 @@
-# The layout
+# 047 The layout
+
+Subject: code. State: current.
+
+Divide the crates at the line between sans-IO and real I/O.
 
 **Problem.** A review of `bcef162`, by a reader new to the code, found that the crates hid the design in three places.
 

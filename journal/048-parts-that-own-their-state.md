@@ -1,4 +1,8 @@
-# Parts that own their state
+# 048 Parts that own their state
+
+Subject: code. State: current.
+
+Parts own their state, and talk through an outbox.
 
 **Problem.** A reading of the code found that the parts of `Node` borrowed each other. The links were a parameter of 17 functions
 of the lanes. The node's id and CPU load lived in the links, and the prefetch queue in the rate limiter. The lane table was also four

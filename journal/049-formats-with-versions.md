@@ -1,4 +1,8 @@
-# Formats with versions that code acts on
+# 049 Formats with versions that code acts on
+
+Subject: code. State: current.
+
+Every codec acts on a protocol version, and its bytes are pinned.
 
 **Problem.** A review of `bcef162` found that the rolling upgrade in promises.md was not real. The handshake chose a version and both
 callers threw it away. The lease had gone from 300 to 200 ms under one version number. Swapping two variants of the peer message passed

@@ -1,4 +1,8 @@
-# Where the CPU goes, and what would win it back
+# 050 Where the CPU goes, and what would win it back
+
+Subject: speed. State: current.
+
+A floor for the CPU of a write, and what each prototype gained.
 
 **Problem.** Stripewell misses its goal of a plain cache's CPU ([024](024-what-a-write-costs.md)). Is the gap the price of parity, or of our code?
 

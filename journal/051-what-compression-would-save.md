@@ -1,4 +1,8 @@
-# What compression would save
+# 051 What compression would save
+
+Subject: memory. State: current.
+
+Compression with dictionaries would save more than any change of code.
 
 **Problem.** Parity cannot take memory below (k+m)/k of the raw data. Compressing values could. How far, and for how much CPU?
 

@@ -1,4 +1,8 @@
-# 240 machines, and nodes of a real size
+# 052 240 machines, and nodes of a real size
+
+Subject: machines. State: current.
+
+Kestrel's whole load on 240 machines, with living nodes replaced, and slow rebuilds at 20 GiB.
 
 **Problem.** Two things that Kestrel needs were only extrapolated ([038](038-more-than-one-pod.md)): its whole load on 240 machines, and nodes with tens of
 gigabytes each.

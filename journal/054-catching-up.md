@@ -1,4 +1,8 @@
-# Catching up: a replay of deltas, not a record of written pages
+# 054 Catching up: a replay of deltas, not a record of written pages
+
+Subject: failures. State: replaced by 093.
+
+A node that comes back is sent a replay of deltas, rather than the pages that changed.
 
 > **Replaced by [093](093-layers.md):** a holder that returns takes in its heirs' changed pages, and no log is kept.
 

@@ -1,4 +1,8 @@
-# Lanes that outlive their process
+# 055 Lanes that outlive their process
+
+Subject: failures. State: replaced in part by 093.
+
+Lanes live in files on a tmpfs, with an undo log.
 
 > **Replaced in part by [093](093-layers.md):** no stripe is reopened; each of its holders returns by itself.
 

@@ -1,4 +1,8 @@
-# Large nodes on separate machines: coming back, and a death
+# 056 Large nodes on separate machines: coming back, and a death
+
+Subject: machines. State: current.
+
+At 20 GiB a node, a pause or a restart heals in seconds.
 
 **Problem.** Catching up and state directories had been measured only on one machine, with 4 GiB a node ([059](059-the-price-of-a-state-directory.md)). The failure that they were built
 for was a pause of 5 s at 20 GiB, which cost over six minutes ([052](052-240-machines-and-large-nodes.md)).

@@ -1,4 +1,8 @@
-# Slow nodes and restarts on separate machines
+# 057 Slow nodes and restarts on separate machines
+
+Subject: machines. State: current.
+
+Restarts and slow nodes at 10 GiB a node, and a needless probation.
 
 **Problem.** Probation ([082](082-slow-nodes.md)), early eviction ([083](083-timeouts-that-follow-the-pod.md)) and resuming ([084](084-a-restart-with-no-takeover.md)) had been tuned on one machine.
 On separate ones, an earlier build had put saturated nodes on probation ([056](056-large-nodes-on-separate-machines.md)).

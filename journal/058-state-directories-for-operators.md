@@ -1,4 +1,8 @@
-# State directories, for operators
+# 058 State directories, for operators
+
+Subject: failures. State: current.
+
+Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.
 
 **Problem.** Lanes in files change what a node's memory is, and a restart is now routine, so a script must know when it may do the next.
 

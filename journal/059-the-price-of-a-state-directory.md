@@ -1,4 +1,8 @@
-# The price of a state directory
+# 059 The price of a state directory
+
+Subject: failures. State: replaced in part by 060.
+
+Three tunings of the undo log gained nothing.
 
 > **Replaced in part by [060](060-a-delta-written-once.md):** the log.
 

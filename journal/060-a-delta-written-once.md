@@ -1,4 +1,8 @@
-# A delta that is written once
+# 060 A delta that is written once
+
+Subject: failures. State: current.
+
+A lane's log is the only copy of its unsaved deltas.
 
 **Problem.** With a state directory, a holder kept each delta three times: in a pooled buffer for undoing it, as a record in the
 lane's write-ahead log, and again in every checkpoint that it outlived. The old bytes went into the same log, so it filled, was cut

@@ -1,4 +1,8 @@
-# Leases from the parities, and a hole that they uncovered
+# 061 Leases from the parities, and a hole that they uncovered
+
+Subject: protocol. State: current.
+
+An owner asks its parities for leases first, and the others only when it must.
 
 **Problem.** A busy node renewed its grants from every node that it shared a stripe with, fifty times a second. In a pod of 24 that is
 2,300 small packets a second each way, more than it writes to pipelining clients. Limiting deltas to eight peers had left those in place.

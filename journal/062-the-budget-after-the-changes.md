@@ -1,4 +1,8 @@
-# The budget after the changes
+# 062 The budget after the changes
+
+Subject: speed. State: current.
+
+Why a plain cache's CPU was still far off.
 
 **Problem.** The goal was Redis's operations a CPU second, or at least 1.35 times those of `bcef162` unpipelined and 1.8 times 16 deep. The prototypes of
 [050](050-where-the-cpu-goes.md) made that look near. After [060](060-a-delta-written-once.md), [061](061-leases-from-the-parities.md),

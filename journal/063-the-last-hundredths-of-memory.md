@@ -1,5 +1,9 @@
 # 063 The last hundredths of memory
 
+Subject: memory. State: replaced in part by 109.
+
+Fixed costs took a small cluster over 1.7x; a node's logs can share their spare room.
+
 > **Replaced in part by [109](109-one-ledger.md):** the savings are back, the peaks of 2x are explained, and a ledger sets the shared room.
 
 ## The problem

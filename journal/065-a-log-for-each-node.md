@@ -1,4 +1,8 @@
-# A backup with no fork: checkpoints, and a log for each node
+# 065 A backup with no fork: checkpoints, and a log for each node
+
+Subject: backups. State: current.
+
+Back up with checkpoints and a log for each node, and no fork.
 
 **Problem.** A power cut, three hosts of one pod or a mistaken `FLUSHALL` lost everything. Redis forks for a snapshot and has writes wait for its log, and neither suits a node that must answer in
 microseconds and may use most of its machine's memory.

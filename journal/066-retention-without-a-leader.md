@@ -1,4 +1,8 @@
-# Removing old backups with no lock and no trusted clock
+# 066 Removing old backups with no lock and no trusted clock
+
+Subject: backups. State: current.
+
+Any node may remove old objects, with no lock and no trusted clock.
 
 **Problem.** Old checkpoints and logs must go, but never one that a restore could need. Any node may be paused midway, and its clock may be wrong. A log holds many lanes, and outlives the node that wrote it.
 

@@ -1,4 +1,8 @@
-# A restore is a job in the map
+# 067 A restore is a job in the map
+
+Subject: backups. State: replaced in part by 104.
+
+A restore is a job in the map, which the nodes carry out.
 
 > **Replaced in part by [104](104-a-restore-that-fits.md):** a backup's values keep their dictionaries.
 

@@ -1,4 +1,8 @@
-# What a backup costs, and how fast it is restored
+# 068 What a backup costs, and how fast it is restored
+
+Subject: backups. State: current.
+
+What a backup and a restore cost, and a real power cut.
 
 **Goals.** With a backup, at most 10% more CPU, 0.02x more memory and 1.25 times the p99. A restore at 200 MB/s a node. `cargo xtask measure backup` measures each.
 None of the four has been seen to hold under that command.

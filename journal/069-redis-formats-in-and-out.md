@@ -1,4 +1,8 @@
-# Redis's formats, in and out
+# 069 Redis's formats, in and out
+
+Subject: backups. State: current.
+
+Import RDB files by staging them as a backup.
 
 **Problem.** No stock tool could get data out, and a Redis's files could not be brought in. `DUMP`, `RESTORE`, `restore` from RDB files and `export` all need Redis's serialization, and `RESTORE` takes it from any client.
 

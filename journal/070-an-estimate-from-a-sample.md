@@ -1,4 +1,8 @@
-# An estimate from a sample
+# 070 An estimate from a sample
+
+Subject: backups. State: current.
+
+`estimate` stores its sample in a real keyspace, rather than model one.
 
 **Problem.** With compression, the memory that data takes depends on the data. A new user cannot work it out from a ratio.
 

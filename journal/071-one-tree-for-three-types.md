@@ -1,4 +1,8 @@
-# One tree for three types
+# 071 One tree for three types
+
+Subject: clients. State: current.
+
+One tree stores large hashes, sets and sorted sets.
 
 **Problem.** A hash was one packed record. One `HSET` took 5 µs of CPU among 10 fields and 600 among 10,000, no hash could pass 1 MiB, and there were no sets
 or sorted sets. The goals were that a change among a million members costs at most three times one among ten, that members of 100 B stay under 1.7x at 6+2,

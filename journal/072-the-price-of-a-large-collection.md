@@ -1,4 +1,8 @@
-# The price of a large collection
+# 072 The price of a large collection
+
+Subject: clients. State: current.
+
+Small leaves keep a change's delta small.
 
 **Problem.** [071](071-one-tree-for-three-types.md) chose the structure. This entry has what it costs, and how it was tuned. Lane figures come from
 `cargo run --release -p stripewell-keyspace --example collections`, and those of clusters from `cargo xtask measure collections`.

@@ -1,4 +1,8 @@
-# Fields that expire
+# 073 Fields that expire
+
+Subject: clients. State: current.
+
+One small write saves the expiry of any number of fields.
 
 **Problem.** A field's expiry must be a write, like a key's: once a client has seen a field gone, an owner with a slower clock must not bring it back. But a million fields
 may fall due in one millisecond, and a request has 25 ms.

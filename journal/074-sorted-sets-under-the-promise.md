@@ -1,4 +1,8 @@
-# Sorted sets under the promise of memory
+# 074 Sorted sets under the promise of memory
+
+Subject: clients. State: current.
+
+Shorter entries and larger leaves bring sorted sets under 1.7x, for more CPU.
 
 **Problem.** With members of 100 B at 6+2, a sorted set took 1.70x with whole scores and 1.82x with fractions, and up to 1.99x once half was removed ([072](072-the-price-of-a-large-collection.md)).
 The promise is 1.7x, and had been given an exception.

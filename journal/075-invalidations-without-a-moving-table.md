@@ -1,4 +1,8 @@
-# Invalidations without a table that moves
+# 075 Invalidations without a table that moves
+
+Subject: clients. State: current.
+
+The table of tracked keys never moves: a change of owner invalidates everything.
 
 **Problem.** valkey-go and rueidis send `CLIENT TRACKING` as they connect, and give up if it fails. Accepting the command is easy. But a
 client then serves from its own memory until it is told otherwise, so one missed invalidation is a wrong answer for as long as the

@@ -1,4 +1,8 @@
-# Users, and credentials that change while serving
+# 076 Users, and credentials that change while serving
+
+Subject: security. State: current.
+
+Users and credentials come from files that are reloaded.
 
 **Problem.** There was one password, so every game server could `FLUSHALL`. Credentials were read at start, and the secret had to be the
 same everywhere, so a leaked one could be replaced only by stopping the cluster.

@@ -1,4 +1,8 @@
-# Counting for dashboards, without a clock
+# 077 Counting for dashboards, without a clock
+
+Subject: clients. State: current.
+
+Sample commands' times, rather than read the clock for each.
 
 **Problem.** redis_exporter's dashboards draw hits, misses, expired keys, CPU, traffic, and the calls and time of each command. Redis
 reads its clock twice for every command to get the last. Here that would cost as much as the rest of a `GET` in the engine.

@@ -1,4 +1,8 @@
-# A fast codec for records
+# 078 A fast codec for records
+
+Subject: memory. State: current.
+
+The default codec is our own, which packs ids as LZ4 cannot.
 
 **Problem.** [051](051-what-compression-would-save.md) chose LZ4 with a dictionary. The goal is 0.65x at 6+2 for JSON with random ids. Parity, holes, keys
 and the processes themselves leave room for that only if values shrink about 3 times. On generated inventories and sessions, in which every id and token is

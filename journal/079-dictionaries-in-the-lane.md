@@ -1,4 +1,8 @@
-# Dictionaries in the lane
+# 079 Dictionaries in the lane
+
+Subject: memory. State: current.
+
+A dictionary lives in the lane that uses it.
 
 **Problem.** A compressed record is worthless without its dictionary. So a dictionary must survive every cut, roll-back, rebuild, move, restart and backup that
 its records do, be right in a look back, and still go away in the end, since it is made of pieces of values.

@@ -1,4 +1,8 @@
-# Compacting once sizes settle
+# 081 Compacting once sizes settle
+
+Subject: memory. State: current.
+
+Compact further once a lane's sizes have settled.
 
 **Problem.** At 4+2, incompressible values had been seen at 1.69x after a drift in size, against a promise of 1.7x. With 2 GB on eight nodes, 20 s after every value had been
 rewritten at twice its size, `status` gave 1.66x, in one run:

@@ -1,4 +1,8 @@
-# Slow nodes: who is slow, and when to leave it alone
+# 082 Slow nodes: who is slow, and when to leave it alone
+
+Subject: failures. State: replaced in part by 100.
+
+Peers time each other, and a slow host is put on probation.
 
 > **Replaced in part by [100](100-the-plain-policy.md):** a slow node is never replaced, and all its lanes leave by planned moves.
 

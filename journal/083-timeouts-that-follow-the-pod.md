@@ -1,4 +1,8 @@
-# Timeouts that follow the pod
+# 083 Timeouts that follow the pod
+
+Subject: failures. State: replaced in part by 100, 101.
+
+The wait for a silent node follows the pod's recent hiccups.
 
 > **Replaced in part by [101](101-one-estimate-of-trouble.md):** one estimate of the pod's trouble now sets the wait for silence.
 

@@ -1,4 +1,8 @@
-# A restart with no takeover
+# 084 A restart with no takeover
+
+Subject: failures. State: replaced in part by 093.
+
+A stopped node that is back promptly resumes, with no takeover.
 
 > **Replaced in part by [093](093-layers.md):** a restart is a return with no heir to take in.
 

@@ -1,4 +1,8 @@
-# The benchmark's own queue
+# 085 The benchmark's own queue
+
+Subject: testing. State: current.
+
+An open loop sends when a request is due, whatever is in flight.
 
 **Problem.** On 240 machines, `bench`'s read p99 grew from 0.7 s to 3.5 s before any fault, while a stock client's was 139 ms ([052](052-240-machines-and-large-nodes.md)).
 

@@ -1,4 +1,8 @@
-# A cold key in one round trip
+# 086 A cold key in one round trip
+
+Subject: protocol. State: current.
+
+Decode the index first, and a cold page directly from any k holders.
 
 **Problem.** With 20 GiB a node, a kill took read p99 from 50 ms to 1.4 s for ten seconds ([052](052-240-machines-and-large-nodes.md)). A cold key took three or
 four decodes in a row: a directory block, a segment, perhaps an overflow block, and the record. Each decode took two round trips. The requests behind it

@@ -1,4 +1,8 @@
-# What a rebuild costs
+# 087 What a rebuild costs
+
+Subject: rebuilding. State: current.
+
+Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
 
 **Problem.** A rebuild took 6.6 CPU seconds for each GiB at 4+2, all on the threads that serve clients. The goal was 3.
 

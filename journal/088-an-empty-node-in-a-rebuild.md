@@ -1,4 +1,8 @@
-# An empty node in a rebuild
+# 088 An empty node in a rebuild
+
+Subject: rebuilding. State: replaced by 093.
+
+A node that joins in mid-rebuild takes parities that are still waiting.
 
 > **Replaced by [093](093-layers.md):** a node that joins takes no part in a rebuild.
 

@@ -1,4 +1,8 @@
-# Few peers, and a rebuild that stays wide
+# 089 Few peers, and a rebuild that stays wide
+
+Subject: map. State: replaced by 128.
+
+Form a ring, and prefer existing links, so that a node has eight peers.
 
 > **Replaced by [128](128-parity-nodes.md):** groups with parity nodes have taken the place of the ring.
 

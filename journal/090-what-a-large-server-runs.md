@@ -1,4 +1,8 @@
-# What a large server runs
+# 090 What a large server runs
+
+Subject: map. State: current.
+
+A server runs one node for every four cores.
 
 **Problem.** The documents disagreed. The sizing guide and the unit in `deploy/` said four nodes a machine, which the operator had to number, size and pin by hand.
 `docs/scale.md` said one, since four had given 57% of its throughput ([021](021-separate-machines.md)). That was the cost of 44 peers a node, which [089](089-few-peers.md) has removed.

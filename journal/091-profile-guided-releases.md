@@ -1,4 +1,8 @@
-# Profile-guided releases
+# 091 Profile-guided releases
+
+Subject: speed. State: current.
+
+Releases are profile-guided, on a training that is not the benchmark.
 
 **Problem.** A profile gained 5% to 16% in the prototypes ([050](050-where-the-cpu-goes.md)). But a figure from a build that nobody can repeat is worth nothing, and neither is a gain on the benchmark alone.
 

@@ -1,5 +1,9 @@
 # 092 Saved writes that were lost with two machines dead
 
+Subject: failures. State: replaced in part by 093.
+
+Each loss lay between two ways back, and the checks believed the nodes.
+
 > **Replaced in part by [093](093-layers.md):** the mechanisms that these fixes mended are gone. The scenarios remain as tests.
 
 **Problem.** A review of 75b45f2 aimed faults at restarts, on 8 real nodes at 4+2 under load. No answer was wrong, but keys were lost within the promise.

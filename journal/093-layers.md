@@ -1,4 +1,8 @@
-# 093 Layers: one way back, and suspicion spends no protection
+# 093 Layers
+
+Subject: failures. State: current.
+
+A replaced holder stays in the map, and comes back by taking in what its heirs changed.
 
 **Problem.** Who held a place was spread over 8 enums and 14 flags, seven passes of the planner, three ways back and 42 timers. [Every known loss](092-the-known-losses.md) lay between two of them.
 And a living node that had been replaced counted as a failure, so each mistake of the detector spent a parity, and each gain in failover time was paid for in protection.

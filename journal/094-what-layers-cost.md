@@ -1,4 +1,8 @@
-# 094 What layers cost: fills against folds, and the time to heal
+# 094 What layers cost
+
+Subject: rebuilding. State: current.
+
+Four lanes share a node's window of spans. Fills against folds, and the time to heal a pause or a restart.
 
 **Problem.** With [layers](093-layers.md), owners no longer push *folds* to a new parity. It asks for pages, and fills itself by the scrub's method. That was not to be slower or dearer than folds (75b45f2),
 and the first runs said that it was: 0.76, 0.46 and 0.69 s to rebuild a node, against 0.44, 0.48 and 0.53 s.

@@ -1,4 +1,8 @@
-# 095 Imports that run one way, and one meaning for a verb
+# 095 Imports that run one way
+
+Subject: code. State: current.
+
+A lane carries its schedulers' progress, in types that lie below both; each verb has one meaning.
 
 **Problem.** A data lane held its schedulers' types, and the schedulers imported the lane. In `stripe`, pages imported the state directory, which imported pages. So neither could be read from the bottom up.
 *Restore* meant three things, and *checkpoint* two.

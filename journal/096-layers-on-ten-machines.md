@@ -1,4 +1,8 @@
-# 096 Layers on ten machines, and how much to give back at once
+# 096 Layers on ten machines
+
+Subject: failures. State: current.
+
+A node is given back 8 MiB of changes at a time, which keeps waits short and heals a parity node in seconds.
 
 **Problem.** A lane takes no request while it catches up, so the controller gives a node back only so many bytes of changes at a time. That was set on one machine, where any amount takes milliseconds.
 

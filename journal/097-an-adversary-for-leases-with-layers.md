@@ -1,4 +1,8 @@
-# 097 Leases beside returns: an adversary that hurries
+# 097 Leases beside returns
+
+Subject: testing. State: current.
+
+The leases' adversary hurries, and a voter counts only while its pages hold the same place.
 
 **Problem.** [Layers](093-layers.md) let a holder become whole with no recognition, since the owners that would give it may be dead. Recognition was what made two lease quorums, counted on different maps,
 share a node. The rules that replace it had only been reasoned, and the simulator seldom tests them: while a lane has data, its rebuild waits for the same nodes.

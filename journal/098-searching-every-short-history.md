@@ -1,5 +1,9 @@
 # 098 Every short history, on the real code
 
+Subject: testing. State: current.
+
+Search one small stripe exhaustively, by playing each history from the start.
+
 **Problem.** [Every known loss](092-the-known-losses.md) lay between two mechanisms, in a window of a few messages. Seeds find such a window by luck. Our models had no luck in them, but were not the code:
 `studies/protocol_model.py` was from before moves, returns and today's leases, and nothing ran it.
 

@@ -1,4 +1,8 @@
-# The plain policy: half a second of silence, and planned moves for a slow node
+# 100 The plain policy
+
+Subject: failures. State: replaced in part by 093.
+
+Half a second of silence replaces a node, and slowness never does.
 
 > **Replaced in part by [093](093-layers.md):** a replacement spends no protection, so a slow node's parities are replaced at once, and no wait guards a stripe's last slack.
 

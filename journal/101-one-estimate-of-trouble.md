@@ -1,4 +1,8 @@
-# One estimate of a pod's trouble, one probation, and the timers in one file
+# 101 One estimate of a pod's trouble
+
+Subject: failures. State: current.
+
+One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
 
 **Problem.** Four mechanisms answered "is this pod troubled?", each added after a failure of the last, and each with its own memory:
 

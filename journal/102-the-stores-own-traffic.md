@@ -1,4 +1,8 @@
-# No host is blamed for the store's own traffic
+# 102 No host is blamed for the store's own traffic
+
+Subject: failures. State: current.
+
+Nobody is named as slow during a transfer; a long fill rests so that a suspect can be judged.
 
 **Problem.** A rebuild or a fill goes as fast as the links allow, so it fills some of them, and the hosts behind those answer late. On 10 and 19 virtual machines with 16 GiB each, healthy hosts were put on probation
 in three of five rebuilds, for answers of 27 to 46 ms. A new host was put on probation by its own fill every time, which cancelled the fill. The same queues counted as hiccups, so a silence soon after a failover took up to 1 s to find.

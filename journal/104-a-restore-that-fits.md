@@ -1,4 +1,8 @@
-# A restore that fits
+# 104 A restore that fits
+
+Subject: backups. State: current.
+
+A restored value keeps its dictionary, and a lane is built within a bound.
 
 **Problem.** A backup could be too large for the cluster that made it. [067](067-restoring-through-the-map.md) had each new lane train a dictionary on its first 2 MiB, and was tested with uniform JSON. Two other shapes of data broke it, on eight nodes at 4+2:
 

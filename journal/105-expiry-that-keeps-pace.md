@@ -1,4 +1,8 @@
-# Expiry that keeps pace
+# 105 Expiry that keeps pace
+
+Subject: clients. State: current.
+
+Inserts reclaim expired keys, and expired fields go a leaf at a time.
 
 ## Keys
 

@@ -1,4 +1,8 @@
-# What a client or another user could still do
+# 106 What a client or another user could still do
+
+Subject: security. State: current.
+
+A killed client runs nothing, prefixes are found by hash, and files are private.
 
 ## Logging out
 

@@ -1,5 +1,9 @@
 # 109 One ledger
 
+Subject: memory. State: current.
+
+Every queue and log gets its limit from one account of the node's memory.
+
 ## The problem
 
 At 4+2 with 2 GB on eight nodes, `75b45f2` peaked at 1.76x under rewrites, 1.84x in a rebuild, 1.95x while growing and 2.15x on crowded cores.

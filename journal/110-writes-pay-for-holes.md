@@ -1,5 +1,9 @@
 # 110 Writes pay for holes
 
+Subject: memory. State: current.
+
+A write to a lane with too many holes pays for compaction, so that shrinking values cannot outrun it.
+
 ## The problem
 
 The [ledger](109-one-ledger.md) bounds all but the lanes. When every value is rewritten at half its size, flat out, writes make holes faster than

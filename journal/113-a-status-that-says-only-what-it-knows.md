@@ -1,4 +1,8 @@
-# A status that says only what it knows
+# 113 A status that says only what it knows
+
+Subject: operating. State: current.
+
+A node is living, away or neither; the third makes the health `unknown`, and the simulator judges every claim.
 
 **Problem.** Tried from outside at 75b45f2, the program said false things about safety, at the moments when an operator would act on them.
 

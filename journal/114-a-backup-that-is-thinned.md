@@ -1,4 +1,8 @@
-# A backup that is thinned with age
+# 114 A backup that is thinned with age
+
+Subject: backups. State: current.
+
+Keep every moment for an hour, and exact restore points for a day.
 
 **Problem.** Nothing said how large a backup is. A write of about 1 KB added 2,110 B to it, log and checkpoints together, or 451 B for JSON. All was kept for a day, which at Kestrel's 1.2M writes a second is 219 TB, or 47 TB, for 6 TB of data.
 

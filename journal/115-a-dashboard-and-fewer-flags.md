@@ -1,4 +1,8 @@
-# A dashboard that is tested, and the flags that could go
+# 115 A dashboard that is tested, and the flags that could go
+
+Subject: operating. State: current.
+
+Each query is put to a real Prometheus through failures; few flags could be worked out.
 
 **The dashboard.** A query with a wrong name or label is no error to Prometheus: the panel is empty, and is found so during the first outage. Checking that the names exist would not catch a wrong label or a wrong sum either.
 So a test starts a real Prometheus beside a loaded cluster, and waits for each panel to show what is true: in calm, with every node paused, after a death, after the repair, and after a loss. It fails if nothing is expected of some query.

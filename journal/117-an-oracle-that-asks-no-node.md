@@ -1,4 +1,8 @@
-# An oracle that asks no node
+# 117 An oracle that asks no node
+
+Subject: testing. State: current.
+
+Judge losses by what the simulator destroyed, and by the maps.
 
 **Problem.** 75b45f2 passed 100,000 seeds. On real processes it lost 4% to 7% of the keys whenever two machines died while a third was being upgraded, and 17% after two crashes
 and one death. It could also erase a state directory with no machine dead. Four things hid that from the simulator:

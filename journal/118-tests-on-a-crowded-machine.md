@@ -1,4 +1,8 @@
-# Tests on a crowded machine
+# 118 Tests on a crowded machine
+
+Subject: testing. State: current.
+
+Mend the system or the judging, and lengthen no timeout.
 
 **Problem.** A test that fails by chance teaches people to run it again. To find such tests, the tests of real processes were run ten at a time on 32 cores with a load average of 100 to 200,
 where a controller stalled for 0.2 to 1.5 s about once a second.

@@ -1,4 +1,8 @@
-# 120 A guard on the cost of a request, with no clock
+# 120 A guard with no clock
+
+Subject: testing. State: current.
+
+CI counts a request's instructions, allocations and packets.
 
 **Problem.** Between `bcef162` and `75b45f2`, operations a CPU second fell from 0.77 of Redis's to 0.73, and from 0.65 to 0.57 at a depth of 16.
 Nobody saw it. There were 296 commits, each was timed against its parent, and noise hides a tenth. CI checked only that a few commands allocate nothing.

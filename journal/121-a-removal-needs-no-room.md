@@ -1,5 +1,9 @@
 # 121 A removal needs no room
 
+Subject: memory. State: current.
+
+A compressed collection has a bit for each member, so that a full cluster can shrink.
+
 **Problem.** A simulated seed had a full node refuse `HDEL` with `OOM`. The hash was compressed, and compression had since been turned off, so what was left was written out raw.
 With compression on it can happen too: members repeat each other, and the rest may compress to more than the whole. The documents excused it, and so did the model test.
 But a cluster whose data is in hashes must be able to get out of being full.

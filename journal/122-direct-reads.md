@@ -1,5 +1,9 @@
 # 122 Direct reads, and pipelines that stay together
 
+Subject: speed. State: current.
+
+Plain reads need no transaction; which prototypes were taken, and which were not.
+
 **Problem.** At `75b45f2` a `GET` took 6,339 instructions at 16 deep, and a `SET` 43,709 on its three nodes ([120](120-a-guard-with-no-clock.md)). Ten prototypes each shortened the path.
 
 | change | decision |

@@ -1,5 +1,9 @@
 # 123 The last fifth of a SET
 
+Subject: speed. State: current.
+
+No step is left that would pay for its removal. Speed in Kestrel's shape, and the budget of the miss.
+
 **Problem.** To be as fast as a plain cache, a `SET` had to lose another fifth after [122](122-direct-reads.md). Its profile is flat, so we looked for steps to remove. **We found none that pays, and the goals for CPU are missed.**
 
 ## Where it stands

@@ -1,4 +1,8 @@
-# Heirs, and the order of a fill
+# 126 Heirs, and the order of a fill
+
+Subject: rebuilding. State: current.
+
+A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 
 **Problem.** A lost lane went to the lightest node. A host that had just joined is by far the lightest, so it took 176 of the next failed host's 182 lanes.
 A rebuild, and every cold key, brings k times its size to the heir, and all of that now crossed one link. On 19 machines of 16 GiB, at 6+2 and under

@@ -1,4 +1,8 @@
-# Writes through two failures
+# 127 Writes through two failures
+
+Subject: map. State: current.
+
+The map remembers failed nodes for a week, so that a failure does not lower the limit on writes.
 
 **Problem.** Writes may fill (H − 2) / H of a node, so that two of a pod's H hosts can be rebuilt. But H was the number of hosts that were left. A failure
 so lowered the limit just as it filled the survivors: on ten machines that were 87% full by the guide, one death brought `OOM`. The refusals bought nothing, since they free no

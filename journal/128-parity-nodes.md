@@ -1,4 +1,8 @@
-# Parity nodes
+# 128 Parity nodes
+
+Subject: map. State: current.
+
+Cut a wide pod into groups of k data nodes and m parity nodes, so that a data node has two peers.
 
 **Problem.** In the ring of [089](089-few-peers.md) every node held both kinds of lane, and so had eight peers. Each peer costs a packet in each turn, and a read could queue behind other nodes' deltas.
 No layout of mixed nodes can do better than k peers, since a parity has k sources. But a data lane has only m parities, so a node that holds nothing else needs only m.

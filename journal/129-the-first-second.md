@@ -1,4 +1,8 @@
-# The first second of a failover: four changes that were not kept
+# 129 The first second of a failover
+
+Subject: rebuilding. State: replaced by 139.
+
+Four changes to cold keys were tried, and none was kept.
 
 > **Replaced by [139](139-what-a-cold-key-fetches.md),** which kept two of them once background pages no longer hid their gain.
 

@@ -1,4 +1,8 @@
-# Documents for their readers, and a release
+# 131 Documents for their readers, and a release
+
+Subject: code. State: current.
+
+A page for each reader, generated or tested wherever it repeats the code; one tree in two packages.
 
 **Problem.** Tried as a newcomer would, the demo convinced and the documents did not. In one stretch of work they had grown from 14,900 words to 38,700. They said "missed" 49 times, about goals
 that no reader had set, and quoted over a dozen commits. The README never said whom the store is for. One chart had over 100 bars, and another was 297 commits old. And there was nothing to install.

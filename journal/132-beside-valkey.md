@@ -1,4 +1,8 @@
-# A fair table beside Valkey
+# 132 A fair table beside Valkey
+
+Subject: testing. State: current.
+
+Compare with asynchronous replicas, and with their timeout tuned as well as at its default.
 
 **Problem.** The README compared Stripewell with a Valkey that protects nothing, and with a Redis that waits for two replicas. Someone who must not lose this data today runs neither: they run
 asynchronous replicas. And our best result was missing. After a kill, six default clients had recovered in 0.3 to 6 s, against 23 to 40 s on Valkey, but that was one run by hand, with little data, on Valkey's default timeout.

@@ -1,5 +1,9 @@
 # 133 Failures at real size, and a run on 240 machines that collapsed
 
+Subject: rebuilding. State: current.
+
+Ten hosts of 16 GiB miss most goals, and the guide's layout is still unproven on 240.
+
 **Problem.** [One window](136-one-window-steered-by-delay.md) and [smaller decodes](139-what-a-cold-key-fetches.md) were tuned behind thin links on one machine. And the layout that the guide gives Kestrel,
 four nodes a server with three controllers on etcd, had never run on separate machines.
 

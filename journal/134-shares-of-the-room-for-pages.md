@@ -1,5 +1,9 @@
 # 134 Each link's share of the room for background pages
 
+Subject: rebuilding. State: current.
+
+Equal shares stay, since larger ones rebuilt no sooner.
+
 **Problem.** Background pages may take half of what a node can have unacknowledged, and each link gets an equal share. On [24 machines](133-real-size-and-240-machines.md#the-rehearsals-on-24) a node had up to 90 peers, so a share was 19 KB:
 one span a round trip. A trace showed decodes from residuals waiting for seconds, and all of a group's residuals cross the two links to its parity nodes.
 

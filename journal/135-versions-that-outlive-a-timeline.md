@@ -1,5 +1,9 @@
 # 135 A backup that remembered versions which the cluster had forgotten
 
+Subject: map. State: current.
+
+Versions follow the clock in nanoseconds, so that they pass those of a timeline that nobody remembers.
+
 **Problem.** A sweep of 40,000 seeds at `ffe3a8f` had two failures. Neither lies in code that had changed since a sweep of 100,000 passed: other timing had dealt other histories.
 
 In seed 1894 every node was lost, the map's store was set back, and the loss was accepted. The backup then said that it was up to date, and **held a value from before the loss**.

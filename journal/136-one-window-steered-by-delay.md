@@ -1,5 +1,9 @@
 # 136 One window of background pages, steered by delay
 
+Subject: rebuilding. State: current.
+
+The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
+
 **Problem.** Each link had its own window of background pages ([035](035-windows-that-follow-the-path.md)), so their sum queued at the host's card, ahead of every cold read. The index walk added 512 decodes at once, in the very
 millisecond of a failover's backlog. On ten machines read p99 was 13 times calm in the first ten seconds ([096](096-layers-on-ten-machines.md)). We wanted one budget for a host, in and out, with no new message among its nodes.
 

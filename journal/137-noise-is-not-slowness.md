@@ -1,5 +1,9 @@
 # 137 Noise is not slowness
 
+Subject: failures. State: current.
+
+A short wait that other hosts have too names nobody. What one slow host costs the others.
+
 **Problem.** On ten noisy virtual machines, healthy nodes were put on probation twice ([096](096-layers-on-ten-machines.md)). One answered in 37 ms, where the calm read p99 was 35 to 55 ms. The other was in the run with a death.
 
 We imitated the hypervisor on one machine. Nine nodes were each stopped at random for 8 ms in every 68, on average, and the tenth for 14 ms in every 26. Calm read p99 was 31 ms.

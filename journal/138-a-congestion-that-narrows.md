@@ -1,5 +1,9 @@
 # 138 A congestion that narrows
 
+Subject: failures. State: current.
+
+Two links keep a congestion going, since all of a group's links end at two parity nodes.
+
 **Problem.** Writes in closed loop filled the links of 16 to 20 hosts at 6+2, which `tbf` held to 30 Mbit/s. The pod was called congested, and seconds later calm, though nothing had changed. Living parity nodes were then
 replaced as cut off, or put on probation, in 2 of 6 trials. With two hosts already dead, that halted 114 stripes again and again, and the rebuild had not ended after 150 s.
 

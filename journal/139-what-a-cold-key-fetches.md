@@ -1,4 +1,8 @@
-# What a cold key fetches
+# 139 What a cold key fetches
+
+Subject: rebuilding. State: current.
+
+No read-ahead in the stripe, and no wait for a hole or for expired keys.
 
 **Problem.** After a pause or a silent death the longest wait was 1.4 to 1.6 s on ten machines, of which detection has 0.5. Every page that is decoded crosses the heir's link k times,
 and a cold key of 1.1 KB fetched far more than it read. At 21,667 requests a second, a dead host's cold keys came to over 1.5 GB/s by arithmetic, against links of 104 to 435 MiB/s.

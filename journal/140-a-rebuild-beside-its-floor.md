@@ -1,4 +1,8 @@
-# A rebuild's CPU beside its floor
+# 140 A rebuild's CPU beside its floor
+
+Subject: rebuilding. State: current.
+
+The benchmark measures the floor too; larger writes through TLS.
 
 **Problem.** A GiB rebuilt at 6+2 cost 20 CPU seconds on virtual machines, where a small program that only sent, added and stored the bytes took 6.5 to 9. The goal is 1.5 times the floor.
 

@@ -1,4 +1,8 @@
-# Why a return keeps keys out
+# 141 Why a return keeps keys out
+
+Subject: rebuilding. State: current.
+
+The wait is the time to fetch the changed pages; nothing was changed.
 
 **Problem.** Giving lanes back to a node that had been away for 5 s kept keys out for 0.3 to 1.5 s with replay logs, and the cause was not found. With layers, writes waited 0.2 to 0.4 s on ten machines ([096](096-layers-on-ten-machines.md)).
 

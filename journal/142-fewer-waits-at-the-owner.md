@@ -1,5 +1,9 @@
 # 142 Fewer waits at the owner
 
+Subject: speed. State: current.
+
+Direct reads that hold their reply, spare room that throttles nobody, and a free map with fewer cache misses. How to measure one per cent.
+
 **Problem.** After [123](123-the-last-fifth-of-a-set.md) a `SET` still cost its owner 25,600 instructions at 16 deep, and the store did 0.67 of Redis's operations a CPU second.
 We looked again for whole steps to remove, this time in a profile of the real load in Kestrel's shape, with call stacks. The machine has no counters of cache misses, so each hot instruction was read by hand.
 

@@ -1,5 +1,9 @@
 # 143 The owner's budget, and why `up` gains little
 
+Subject: speed. State: current.
+
+The goals for CPU are still missed, and would be even if a write's transaction were free.
+
 **Problem.** [142](142-fewer-waits-at-the-owner.md) and [144](144-a-write-beyond-its-commit.md) removed what they found. **The goals for CPU are still missed.** This is where the rest goes.
 
 ## What 142 gained

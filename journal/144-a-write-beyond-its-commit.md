@@ -1,5 +1,9 @@
 # 144 What a write costs beyond its commit
 
+Subject: speed. State: current.
+
+The kernel does little more than for a bare server; parity nodes' logs keep their room. The budget of what is left.
+
 **Problem.** [123](123-the-last-fifth-of-a-set.md) blamed most of the unpipelined gap to Redis on the kernel: more segments, and waking the parities.
 So we counted what the kernel does for a request, beside a *bare server*: a hundred lines of C that send each value to two peers, add it to a parity there, and wait for the answers. It checks nothing, and survives nothing.
 

@@ -1,4 +1,8 @@
-# A long pause counted as a failure
+# 201 A long pause counted as a failure
+
+Subject: failures. State: current.
+
+Witnesses keep what cannot be saved, and no timer drops a layer.
 
 **How it showed.** On eight hosts at 6+2, two paused for 14 s and one died: 2 to 4% of the keys were lost. With four racks, no number of hosts
 helped. For the first 10 s of any absence, expired keys were unreadable, and so were the last writes of a dead owner beside an absent parity.

@@ -1,5 +1,9 @@
 # 202 A late write undid later ones
 
+Subject: clients. State: current.
+
+A connection writes to no lane that has come back since it was made.
+
 **How it showed.** A host froze for 5 s. A client timed out, sent its `SET` again to the heir, and went on to later values. The host woke and took its lanes back,
 and then ran the first request, which had waited in the network. Stock redis-py lost 14 of 20 keys so. Requests in the listen queue did the same after a pause of 2 s, as did
 delayed ones after a drain was cancelled.

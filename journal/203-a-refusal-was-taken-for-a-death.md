@@ -1,4 +1,8 @@
-# A refused connection was taken as proof of death
+# 203 A refused connection was taken as proof of death
+
+Subject: failures. State: current.
+
+It hastens a replacement, and drops no layer.
 
 **How it showed.** Two nodes with no state directory were behind a firewall that rejects, and one other died: 5 to 10% of the keys were lost, though both kept running.
 So it was if a new node advertised the address of one that was paused.

@@ -1,5 +1,9 @@
 # 204 A full tmpfs cost lanes
 
+Subject: files. State: current.
+
+No change begins without its room; writes get `OOM` instead.
+
 **How it showed.** The store filled its tmpfs until writes got `OOM`, and overwrites went on. After a restart of every process, most keys were gone. With a death instead, the dead node's keys stayed out for good.
 
 **Cause.** Only a lane's growth asked for room. A log, the undo file or an heir took what it needed in the middle of a change, and if there was none the lane spilled into private memory and its files were abandoned.

@@ -1,5 +1,9 @@
 # 205 A start on a tight tmpfs deleted a layer
 
+Subject: files. State: current.
+
+The holes of a sparse file stay holes.
+
 **How it showed.** An owner paused, and its heir took writes and restarted with 2 MiB free. After two deaths the paused owner had no way back.
 
 **Cause.** A start filled out the holes of a layer's sparse file, and took "no room" for "incomplete".

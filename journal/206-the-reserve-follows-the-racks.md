@@ -1,5 +1,9 @@
 # 206 The reserve follows the racks
 
+Subject: map. State: current.
+
+A full cluster in four racks was never repaired.
+
 **How it showed.** A cluster in four racks at 6+2 that was filled to the guide's size was never repaired after one death. Its stripes refused writes
 and deletes while the other racks had a fifth free, and `status` had given no warning.
 

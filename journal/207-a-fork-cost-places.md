@@ -1,4 +1,8 @@
-# A fork of the map cost places, or whole nodes
+# 207 A fork of the map cost places, or whole nodes
+
+Subject: map. State: current.
+
+The side that never ran yields, and has freed nothing. The living speak for the dead.
 
 **How it showed.** A controller was cut off with three nodes, and lost with its store. Once the partition had healed, every node was running and a tenth of the keys were
 refused for good. And a store that was set back while lanes moved cost a place, so that two deaths lost keys.

@@ -1,4 +1,8 @@
-# A damaged page did not call back the layer that would repair it
+# 208 A damaged page did not call back the layer that would repair it
+
+Subject: failures. State: current.
+
+A stripe is short if one page is.
 
 **How it showed.** A parity was replaced in a pause, and stayed a layer since it had missed too much. Then one node died and a bit flipped in another.
 That page's keys were refused for good, and `accept-loss` emptied two lanes for it.

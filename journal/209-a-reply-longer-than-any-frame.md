@@ -1,5 +1,9 @@
 # 209 A layer's reply was longer than any frame
 
+Subject: protocol. State: current.
+
+Long messages are sent in parts.
+
 **How it showed.** Both parities paused with large writes in flight, two machines died, and the parities woke. Their return never ended, and the dead lanes' keys stayed out.
 
 **Cause.** A layer sends the seams and tails of all k lanes in one message. The receiver refuses a frame of over 64 MiB, and the sender sent it again on every connection.

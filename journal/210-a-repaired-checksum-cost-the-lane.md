@@ -1,5 +1,9 @@
 # 210 A repaired checksum cost the lane
 
+Subject: protocol. State: current.
+
+The digest of the checksums is counted again.
+
 **How it showed.** A bit flipped in a checksum, and a scrub repaired it. The next start deleted that lane as damaged.
 
 **Cause.** The digest that ties a log to its checksums is kept by differences. It took in the repair and not the flip.

@@ -1,5 +1,9 @@
 # 211 A flip in a log's header was never found
 
+Subject: files. State: current.
+
+Each tick checks the header, and mends it.
+
 **How it showed.** A bit flipped in the label of three running lanes, with a clean scrub after each. A restart lost the stripe.
 
 **Cause.** Only a start read the header, and few commits write all of it.

@@ -1,5 +1,9 @@
 # 212 A drain that ended by itself
 
+Subject: operating. State: current.
+
+Drains are kept by address until they are cancelled.
+
 **How it showed.** Three nodes were drained, and said to be free to stop. They were cut off for 36 s, came back, and took a full share. Stopping them lost a fifth of the keys.
 
 **Cause.** The flag belonged to the member. A node that restarts, or is dropped after 30 s of silence, joins as a new member.

@@ -1,5 +1,9 @@
 # 213 Protected, with three lanes on a host
 
+Subject: operating. State: current.
+
+Slack counts hosts, and a crowded stripe is degraded.
+
 **How it showed.** Two nodes were restarted on their state directories with the `--host` of a third. `status` said that any two hosts could fail, and that one host's death lost 38% of the keys.
 
 **Cause.** A lane is given back whatever its node's labels, which is right. But the status counted places, and looked at no label.

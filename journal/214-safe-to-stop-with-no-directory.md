@@ -1,5 +1,9 @@
 # 214 `safe-to-stop` said yes with no state directory
 
+Subject: operating. State: current.
+
+A node looks for its files as a start would.
+
 **How it showed.** A node's directory, or one of its files, was removed. `safe-to-stop` still said yes, and the restart was a failure.
 
 **Cause.** A lane counted as kept if it had not spilled. Heirs and dormant layers were not counted at all.

@@ -1,5 +1,9 @@
 # 215 A flush or a scan missed a lane that moved
 
+Subject: clients. State: current.
+
+After any move, each connection's next sweep fails.
+
 **How it showed.** Every master said OK to `FLUSHALL`, and a tenth of the keys were left. A full `SCAN` missed as many, with no error. A pause of a second or a join was enough.
 
 **Cause.** Clients ask one master after another. A lane that goes from one that has yet to be asked to one that has answered, or that the client does not know, is seen by neither.

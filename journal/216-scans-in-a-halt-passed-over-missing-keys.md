@@ -1,5 +1,9 @@
 # 216 Scans and counts in a halt passed over the missing keys
 
+Subject: clients. State: current.
+
+The node that shows lost slots says `CLUSTERDOWN`.
+
 **How it showed.** With three of eight nodes paused, `SCAN`, `KEYS` and `DBSIZE` over all masters gave 6,500 of 8,000 keys with no error. A lost slot's count was 0, and a flush said OK.
 
 **Cause.** Lost slots are shown at a living node, so that clients can start. That node's sweeps covered only the lanes that it served.

@@ -1,5 +1,9 @@
 # 217 A limit on size left a script or a transaction half applied
 
+Subject: clients. State: current.
+
+Every limit rolls the request back.
+
 **How it showed.** A script took gold, and then appended beyond 1 MiB. It got an error that named the limit, and the gold was gone. A `MULTI` did the same.
 
 **Cause.** Only the meter's limits rolled a request back. The others were ordinary errors, after which earlier writes stand.

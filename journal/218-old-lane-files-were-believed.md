@@ -1,5 +1,9 @@
 # 218 Old lane files were believed
 
+Subject: files. State: current.
+
+The directory counts every commit of every lane.
+
 **How it showed.** A node restarted on lane files that had been copied back in place, while its parities were paused. It served the old values for good.
 
 **Cause.** Such files keep their inodes and agree with each other. Only a parity could show that they were old.

@@ -1,5 +1,9 @@
 # 219 A cluster in the place of another
 
+Subject: map. State: current.
+
+A new cluster needs `init`, and a node's map needs half of its members.
+
 **How it showed.** The store was emptied while the members were paused, and eight fresh nodes called. They formed a new cluster, which answered "not found" for every saved key.
 In another run one node of an earlier cluster called first, its map was stored, and nothing was repaired from then on. Both times `status` said to restart the nodes that had the data.
 

@@ -1,5 +1,9 @@
 # 220 A node that went back to a snapshot gave old values
 
+Subject: failures. State: current.
+
+A peer or a controller that has heard a later state makes it give up its lanes.
+
 **How it showed.** A parity was set back to a snapshot of its memory, while its owner died and the other parity was paused. The heir took its word, and the old values stayed for good.
 An owner that was set back halted its stripe.
 

@@ -1,5 +1,9 @@
 # 221 After a fast clock, expired keys came back and a new field was dropped
 
+Subject: clients. State: current.
+
+A scan deletes what it hides.
+
 **How it showed.** An owner's clock was 60 s ahead. `KEYS` showed 20 keys gone, and after a failover all were there again. The heir then acknowledged a field with 30 s to live, and never had it.
 
 **Cause.** A scan hid expired keys without deleting them. And a large hash marks the time before which its fields are gone, and dropped a new field whose expiry lay below the earlier owner's mark.

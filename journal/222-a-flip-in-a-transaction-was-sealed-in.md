@@ -1,5 +1,9 @@
 # 222 A flip during a transaction was sealed in
 
+Subject: protocol. State: current.
+
+The commit verifies its pages once more.
+
 **How it showed.** A bit flipped in a page while a script that had written there was still running. The wrong value passed every check, and the scrub changed the parities to match.
 
 **Cause.** A page was verified at its first touch, and hashed anew at the commit.

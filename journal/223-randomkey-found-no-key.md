@@ -1,5 +1,9 @@
 # 223 `RANDOMKEY` found no key where there was one
 
+Subject: clients. State: current.
+
+It goes on as a scan.
+
 **How it showed.** Just after 300,000 keys had expired, a node with one more said that it had none.
 
 **Cause.** The search gave up after 4,096 buckets of a lane.

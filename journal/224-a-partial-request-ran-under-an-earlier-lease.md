@@ -1,5 +1,9 @@
 # 224 A request that had partly arrived ran under an earlier lease
 
+Subject: protocol. State: current.
+
+A request arrives with its last byte.
+
 **How it showed.** A client sent a `GET` and the first byte of another. The owner was cut off and replaced, the key was written, and the rest of the second `GET` read the old value.
 
 **Cause.** When a request waits, all the input behind it counts as having arrived by then. That included a request of which only the start had.

@@ -1,5 +1,9 @@
 # 225 A loss that went beyond its list
 
+Subject: operating. State: current.
+
+The controller gives up only listed lanes, of nodes that are known or said to have stopped.
+
 **How it showed.** Three nodes were dead, and `accept-loss` listed one lane. A healthy node paused for a second as `--yes` ran, and its lane was emptied too (seed 145054).
 Owners that were only cut off, by a growing partition or a firewall that rejects, went on serving values that had since been overwritten.
 

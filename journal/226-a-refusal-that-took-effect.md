@@ -1,5 +1,9 @@
 # 226 A refusal that took effect
 
+Subject: operating. State: current.
+
+A request is not refused while a swap that carries it may land.
+
 **How it showed.** The map's disk stalled during `accept-loss --yes`, and a missing node was heard again. The command was refused, the write then landed, and that node's keys were gone.
 
 **Cause.** Each plan overwrote the request's reply, and a plan with no change answered at once, though an earlier swap was undecided.

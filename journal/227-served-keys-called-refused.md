@@ -1,5 +1,9 @@
 # 227 Served keys that were called refused
 
+Subject: operating. State: current.
+
+Slots with an undecodable page are listed apart, and given up only on request.
+
 **How it showed.** After two deaths and one flipped bit, `status` called 10,003 keys refused, of which 9,994 were served. `accept-loss` deleted them all.
 
 **Cause.** One undecodable page put its whole lane among the lost ones.

@@ -1,5 +1,9 @@
 # 228 A backup that was outranked, and said that it was current
 
+Subject: backups. State: current.
+
+An owner lists the backup, and ranks above what it finds.
+
 **How it showed.** `stripewell backup` said that every write was stored, and a restore gave every key an earlier value. It took a recovery on an older map with a controller's clock behind,
 a controller that slept through a lost timeline, or only a recovery that was rehearsed on a copy of the map.
 

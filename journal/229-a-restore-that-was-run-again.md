@@ -1,5 +1,9 @@
 # 229 A restore that was run again
 
+Subject: backups. State: current.
+
+The job in the map says what it covers, what was given up since, and what it skipped.
+
 **How it showed.** Run again as a controller came back, a finished `--replace` was repeated over newer writes. Run again after `accept-loss`, as advised, it exited with 0 and a third of the keys missing.
 After an interrupted `--lost`, a `--replace` to the same moment did nothing. After the nodes had restarted, the slots that `--skip-damaged` had left empty went unnamed.
 

@@ -1,5 +1,9 @@
 # 230 A backup that was dated by one clock
 
+Subject: backups. State: current.
+
+Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
+
 **How it showed.** After one node's clock had been an hour ahead for 3 s, `--until` left out writes from before its moment. After one had started an hour behind, it kept a later mistake.
 One that was two days ahead while it pruned removed every lane's history.
 

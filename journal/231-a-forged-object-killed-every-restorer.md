@@ -1,5 +1,9 @@
 # 231 A forged object killed every node that restored it
 
+Subject: security. State: current.
+
+Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
+
 **How it showed.** A part of 64 bytes said that its lane was 4 GiB long, with its checksums put right. The node that read it aborted, and so did each heir, until the other slots' keys were lost too.
 
 **Cause.** The reader trusted an object once its checksum was right, any panic stops a node, and a closed lane was loaded by whoever owned it next.

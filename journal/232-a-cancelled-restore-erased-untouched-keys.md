@@ -1,5 +1,9 @@
 # 232 A cancelled restore erased keys that it had not touched
 
+Subject: backups. State: current.
+
+A half-written lane says so in its first bytes, and only such a lane is emptied.
+
 **How it showed.** `restore --replace` named a directory that the nodes did not have. Every slot closed with its keys intact, and `--cancel`, the only way out, erased them all.
 
 **Cause.** Nobody knew whether a closed lane had been written to, least of all the heir of its owner, so each was taken to be half written.

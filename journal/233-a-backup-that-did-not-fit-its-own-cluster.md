@@ -1,5 +1,9 @@
 # 233 A backup that did not fit into the cluster that made it
 
+Subject: backups. State: current.
+
+A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
+
 **How it showed.** A cluster that was three quarters full was flushed, and no slot could be restored: "their nodes have no memory left". One that had reached `OOM` left a tenth of its keys closed.
 
 **Cause.** A claim asks for twice a step's growth. If the owner's own node granted less, the lane was called full before its followers had answered, though the grant would have done.

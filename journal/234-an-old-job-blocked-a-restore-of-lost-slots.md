@@ -1,5 +1,9 @@
 # 234 An old job blocked `restore --lost`
 
+Subject: backups. State: current.
+
+A finished job says nothing of a new loss.
+
 **How it showed.** A `restore --until` was interrupted, and finished by itself. When every machine was later lost, `restore --lost` failed each time with "this controller hears only 0 of 6 nodes".
 
 **Cause.** The command took itself for a second run with a later moment, and first asked to end the old job. A controller with no quorum takes no such request.

@@ -1,5 +1,9 @@
 # 235 `status` claimed more than a restore gave
 
+Subject: backups. State: current.
+
+A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
+
 **How it showed.** A node restarted without the backup's file system, and wrote into the empty mount point. `backup` succeeded, and a restore gave that node's keys as they had been before.
 In another case the controller and the store were out of reach during 12 s of writes, and `status` then said that `restore --lost` would lose at most 1.4 s.
 

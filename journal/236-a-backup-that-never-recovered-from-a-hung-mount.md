@@ -1,5 +1,9 @@
 # 236 A backup that never recovered from a hung mount
 
+Subject: backups. State: current.
+
+A task whose call on a directory hangs is run again beside it.
+
 **How it showed.** The backup's mount hung, and was detached with `umount -l`. The directory worked again, but the backup stayed behind until the nodes were restarted.
 
 **Cause.** A call on a directory has no time limit, and a node sends no segment until the one before is stored. The thread that hands out the tasks could hang too, since it opened the store.

@@ -1,5 +1,9 @@
 # 237 A maze of certificates
 
+Subject: security. State: current.
+
+Every verifier refuses a chain with many paths before it searches.
+
 **How it showed.** A stranger sent a node 20 KB of certificates that nobody had signed, and one turn took 3.5 to 15 s of CPU time. It needed only the client port with `--tls-client-ca`, or the address of a controller that was down.
 
 **Cause.** The search for a path to an authority tries each intermediate that has the issuer's name. Six layers of six with shared names give it its whole budget of 200,000 paths, before any signature is checked.

@@ -1,5 +1,9 @@
 # 238 Keys that share a bucket
 
+Subject: security. State: current.
+
+A crowded bucket makes the index grow, and no step is tried again as it was.
+
 **How it showed.** A user with narrow rights sifted keys with `SCAN` until 14,000 shared a bucket, and gave each a field that expired at one moment. The owner then took turns of a second without end, and so did each heir.
 
 **Cause.** Nothing bounded a chain, yet maintenance took a bucket as one step. The step outgrew a delta, was rolled back, and was tried again as it was.

@@ -1,4 +1,8 @@
-# A slow controller that never decided
+# 239 A slow controller that never decided
+
+Subject: failures. State: current.
+
+A stall is left out of each wait, and restarts none.
 
 **How it showed.** On 960 nodes in four racks, a rack died, and up to a fifth of all keys stayed out for good. In uneven racks, one host that lost power was never replaced.
 Nor was a frozen host in a congested pod, while the controller stalled for 0.25 s every 5 s.

@@ -1,4 +1,8 @@
-# Links that never reconnected on a slow path
+# 240 Links that never reconnected on a slow path
+
+Subject: failures. State: current.
+
+A dial ends by itself, and the old connection serves until the new one is open.
 
 **How it showed.** With round trips of 0.3 s, all links stopped for 1.5 s. Two thirds of the keys then took no writes for good, and a rebuild of 1 MB never ended.
 With round trips of 20 ms, ten nodes went on dialling each other 30 to 50 times a second. Nodes that had lost their connections to a controller 0.75 s away never got them back.

@@ -1,4 +1,8 @@
-# Two racks that replaced each other for ever
+# 241 Two racks that replaced each other for ever
+
+Subject: failures. State: current.
+
+A stall keeps a node away whoever hears its other end.
 
 **How it showed.** Two racks each had two hosts and a controller, and lost the path between them. They were replaced in turn four times a second, and the cluster was never protected.
 

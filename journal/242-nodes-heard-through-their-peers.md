@@ -1,4 +1,8 @@
-# Nodes that only the controller could not hear
+# 242 Nodes that only the controller could not hear
+
+Subject: failures. State: current.
+
+Peers relay their reports, and pass them the map.
 
 **How it showed.** Two hosts reached their peers and clients, but not the controller. A third died, and its keys in stripes with those two were never served.
 

@@ -1,4 +1,8 @@
-# Hosts that were cut off together in a congestion
+# 243 Hosts that were cut off together in a congestion
+
+Subject: failures. State: current.
+
+They are not each other's excuse, and `status` tells of long stalls.
 
 **How it showed.** With 6% of packets lost, two hosts lost their peers but not the controller. After 40 s a fifth of the keys could not be read, and `status` said `protected`.
 

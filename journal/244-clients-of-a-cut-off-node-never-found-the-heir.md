@@ -1,5 +1,9 @@
 # 244 The clients of a node that was cut off never found its heirs
 
+Subject: clients. State: current.
+
+It says `CLUSTERDOWN`, and hides its map.
+
 **How it showed.** A node that reached its clients and nobody else was replaced, and answered `TRYAGAIN` for as long as that lasted. redis-py does not refresh its map after that error.
 
 **Cause.** A node gave one error for every long wait, and went on showing its old map.

@@ -1,4 +1,8 @@
-# Blame that halted healthy stripes
+# 245 Blame that halted healthy stripes
+
+Subject: failures. State: current.
+
+Blame newcomers first, and as few hosts as will do.
 
 **How it showed.** Twelve new nodes reached the controller and each other, but not the eight members. Every key got `CLUSTERDOWN`, though no member had failed.
 Scripts then showed the same from one host that lost its links one by one, and from two hosts that lost some of theirs.

@@ -1,5 +1,9 @@
 # 246 A stand-in needs no room
 
+Subject: rebuilding. State: current.
+
+It decodes on demand, into a bounded cache.
+
 **How it showed.** After two drains of a full cluster, or two repaired deaths, the next failure left half of that node's keys unreadable for good.
 Clients were sent to the dead address, and `status` had said that any two hosts could fail.
 

@@ -1,5 +1,9 @@
 # 247 An heir aborted when its tmpfs filled
 
+Subject: files. State: current.
+
+It caches what it has no room for, within a bound.
+
 **How it showed.** An heir had decoded tens of thousands of scattered pages when its tmpfs filled. The next one ended the process.
 
 **Cause.** To spill made a mapping for each gap in the file, and passed the kernel's limit on mappings.

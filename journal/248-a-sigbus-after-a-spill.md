@@ -1,5 +1,9 @@
 # 248 A `SIGBUS` after a log had spilled
 
+Subject: files. State: current.
+
+Pages of zeros are allocated whether or not the lane is kept.
+
 **How it showed.** An owner whose log had spilled took its lane back with a new value of zeros in it. To read that value killed the node.
 
 **Cause.** A commit gave up on a spilled lane before it had allocated the pages that stayed zero.

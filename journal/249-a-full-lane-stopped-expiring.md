@@ -1,5 +1,9 @@
 # 249 A full lane stopped expiring
 
+Subject: memory. State: current.
+
+Maintenance never waits for room.
+
 **How it showed.** A parity refused to let a lane grow, and some fields of a large hash in it expired. Nothing in the lane was reclaimed from then on, and writes got `OOM` for good.
 
 **Cause.** Removing the fields merged two leaves, which asked for room. The step was rolled back to wait for the claim, and tried again at the next tick. That tick forgot the refusal, so the step claimed and waited again.

@@ -1,4 +1,8 @@
-# One expired field made a living node's hash unreadable
+# 250 One expired field made a living node's hash unreadable
+
+Subject: protocol. State: current.
+
+A stalled lane has the time witnessed, with no controller.
 
 **How it showed.** With the controller down and one parity dead, `HGET` of a field with no expiry got `TRYAGAIN` once another field had expired.
 So did `GET` of an expired key.

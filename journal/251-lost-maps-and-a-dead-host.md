@@ -1,5 +1,9 @@
 # 251 With their maps lost, nodes waited for a dead host
 
+Subject: files. State: current.
+
+A node with no map reports the version that its lanes followed.
+
 **How it showed.** Every process but one host's restarted, and most state directories had lost the file `map`. No key was served, and `status` said to restart nodes that were running.
 
 **Cause.** A restarted node counted towards the controller's majority only if it had a map, which shows that it was not on another timeline.

@@ -1,5 +1,9 @@
 # 252 Lanes took every file descriptor
 
+Subject: files. State: current.
+
+Beyond a quarter of the limit, files are opened only for a moment.
+
 **How it showed.** With a limit of 1,024 open files and 380 stripes, two deaths left each node able to serve one client, and its last lanes with no files.
 
 **Cause.** A lane kept its three files open, and nothing counted them.

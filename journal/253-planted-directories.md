@@ -1,5 +1,9 @@
 # 253 Planted directories
 
+Subject: security. State: current.
+
+The backup's directory and the controller's are checked for their owner.
+
 **How it showed.** Another user of the machine made the backup's directory first, and could then read every value. In a controller's `--dir`, that user's link named `lock` had the controller empty any of its files.
 
 **Cause.** Only state directories were checked for their owner. A node that ran as root even gave its folder to the directory's owner, as `restore` does on purpose when it stages keys.

@@ -1,5 +1,9 @@
 # 254 An RDB file that expands
 
+Subject: security. State: current.
+
+Limits apply to each piece as it is read.
+
 **How it showed.** `restore --dry-run` took 1 GiB for a file of 11 MiB, and over 3 GiB for one of 2 MB.
 
 **Cause.** A value's pieces were all joined before any limit was applied to it, and compression lets a byte stand for 88.

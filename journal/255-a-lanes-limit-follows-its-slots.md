@@ -1,5 +1,9 @@
 # 255 A lane's limit follows from its slots
 
+Subject: memory. State: current.
+
+Lanes with two slots refused writes at 5 TB.
+
 **How it showed.** On 240 servers at 6+2, evenly spread keys got `OOM` in eight slots from 5.05 TB, though the guide's size is 7.8 TB.
 At 6 TB, no slot could take a key of 250 MB.
 

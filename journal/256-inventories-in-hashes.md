@@ -1,5 +1,9 @@
 # 256 Inventories in hashes
 
+Subject: memory. State: current.
+
+Ids and counts took 2.2x, and were counted wrongly.
+
 **How it showed.** Hashes of 40 to 500 ids and counts took 2.2x at 6+2. For hashes of 60 fields, `status` said 1.38x where it was 1.83x, and gave no warning.
 
 **Cause.** Each member had two bytes of lengths, beside about seven of data. Beyond 128 members a tree added three more. And a packed collection's encoding was

@@ -1,5 +1,9 @@
 # 257 Dead data goes in time
 
+Subject: memory. State: current.
+
+Expiry, compaction and rebuilds now hurry by the bytes that are dead.
+
 **How it showed.** Memory stayed over 1.7x for far longer than the promised 20 s: 1.8x after a few large keys had expired, 3.06x after half of all keys had while
 one client read, and 2.4x after deletes in a slow rebuild. Plain overwrites in such a rebuild reached 1.76x.
 

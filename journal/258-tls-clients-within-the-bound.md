@@ -1,5 +1,9 @@
 # 258 TLS clients within the bound
 
+Subject: memory. State: current.
+
+Their unread replies lay outside the ledger.
+
 **How it showed.** 4,000 TLS clients each left 60 KB of replies unread. An empty node with `--memory 128MiB` stayed at 244 MiB, and closed none.
 
 **Cause.** TLS took 64 KiB of each connection's output, which the node counted as sent. Each session takes another 10 KB, and `--max-clients` did not follow from `--memory`.

@@ -1,5 +1,9 @@
 # 259 Large writes take turns
 
+Subject: memory. State: current.
+
+Many owners took their parity nodes beyond the bound.
+
 **How it showed.** Scripts that rewrote 2.7 MB at every data node took all four parity nodes of a pod at 10+2 to between 131 and 143 MiB, of 128.
 A hard limit would have killed both parities of a group at once.
 

@@ -1,5 +1,9 @@
 # 260 Pods that a restart dissolved
 
+Subject: map. State: current.
+
+A pod is not merged while its nodes may be restarting.
+
 **How it showed.** Every process of two pods was killed, and was back within a second with all its lanes. Over two thirds of the lanes were then copied to other nodes. The death of one rack in four did the same.
 
 **Cause.** Dead members do not count in a pod. So each pod was too small while its first hosts came back, and was merged at once, even into one that was no better off. The result was then split along other lines.

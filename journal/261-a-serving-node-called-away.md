@@ -1,5 +1,9 @@
 # 261 A serving node that was called away
 
+Subject: operating. State: current.
+
+A mark of silence counts only while the detector agrees.
+
 **How it showed.** In seed 93731 a node was marked silent, and the store then took no change. The node served again, though the controller still could not hear it. `status` called its keys refused, and mentioned `accept-loss`.
 
 **Cause.** For a node that it did not hear, the status trusted the mark in the map.

@@ -1,5 +1,9 @@
 # 262 `RESTORE` could not take a large `DUMP`
 
+Subject: clients. State: current.
+
+It builds the collection outside the lane, in steps.
+
 **How it showed.** The reference said 100,000 members. A sorted set of 50,000 always passed the 25 ms of a request, so `MIGRATE` could not bring it in.
 
 **Cause.** One transaction sorted every member into both trees.

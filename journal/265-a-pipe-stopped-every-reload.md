@@ -1,5 +1,9 @@
 # 265 A pipe stopped every reload
 
+Subject: security. State: current.
+
+What a pipe gave is kept.
+
 **How it showed.** If one credential came through a pipe, a user who was removed from the ACL file kept its rights until the node was restarted. Nothing was logged.
 
 **Cause.** A pipe can be read only once, and a reload reads every file, so none was started.

@@ -1,5 +1,9 @@
 # 266 An overdue crowd passed the fair queue
 
+Subject: overload. State: current.
+
+Costly requests are deferred however long they have waited.
+
 **How it showed.** On a busy machine, `a_crowd_that_has_waited_for_a_lease_goes_back_to_the_fair_queue` failed now and then: a `GET` waited for 127 scripts of 25 ms each.
 
 **Cause.** When a lease arrives, each request that waited for it runs on trial, and goes to the fair queue if it proves costly. One that had become overdue by its turn ran in full instead, and cheap requests queued behind those.

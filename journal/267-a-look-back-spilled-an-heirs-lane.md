@@ -1,5 +1,9 @@
 # 267 A look back spilled an heir's lane
 
+Subject: files. State: current.
+
+A lane that does not grow takes no room.
+
 **How it showed.** One seed in 15,000. An heir's tmpfs was full, and its reserve was gone. A read looked back, the node was restarted, and its layer was lost, with the writes that it had taken.
 
 **Cause.** A look back grows the lane to its earlier length, and room was reserved only if that was longer. But growing to the same length still allocated the rest of the last page, which at an heir may be absent. With no room for that, the lane spilled out of its files.

@@ -1,4 +1,8 @@
-# A refusal was never checked again
+# 270 A refusal was never checked again
+
+Subject: failures. State: current.
+
+An idle link that was refused is dialled again.
 
 **How it showed.** Once the simulator could refuse dials, a node stayed dead in the map long after the firewall was lifted, though the controller heard it.
 

@@ -1,5 +1,9 @@
 # 275 A read returned a flipped bit
 
+Subject: protocol. State: current.
+
+Reads check their pages by default.
+
 **How it showed.** The recorded check flipped bits in lanes, and with the default flags `GET` returned damaged values.
 
 **Cause.** Only `--verify-reads` had a read check its pages. Otherwise a flip was served until the page check came to it, for up to ten minutes.

@@ -1,5 +1,9 @@
 # 285 Layouts that depended on the cluster's id
 
+Subject: map. State: current.
+
+A new pod takes the best of several rosters.
+
 **How it showed.** Two scripts of `groups.rs` passed only for the cluster id that they drew, and a special case in `next_version` kept that id ([135](135-versions-that-outlive-a-timeline.md)). With eight other ids, one failed five times and the other six.
 
 **Cause.** One was a bug. Roles are given out greedily, in an order that follows from the id. In about every other order the last hosts were left with roles of one kind, so one served 1.33 times its share of the slots.

@@ -1,5 +1,9 @@
 # 290 A test of the backup's lag that could not fail
 
+Subject: testing. State: current.
+
+The test judges calm by its own probes, and every calm moment counts.
+
 **How it showed.** The test of promise 7 passed with a log that was stored every 5 s.
 
 **Cause.** It paused the cluster, and if the backup was over 2 s behind, resumed it and tried again, for three minutes.

@@ -1,4 +1,8 @@
-# Writes that queued for a minute on an overloaded network
+# 295 Writes that queued for a minute on an overloaded network
+
+Subject: overload. State: current.
+
+A slow lane keeps in flight only what it can save in time.
 
 **How it showed.** On 240 machines writes collapsed. On one machine it takes 16 hosts in namespaces, each behind 15 Mbit/s with a queue of 0.5 s, 2% loss, and `bench --rate 12000 --read-share 0.5 --zipf 0` for 75 s. One node is killed after 10 s.
 A second client writes and reads 200 keys in turn, and checks every answer.

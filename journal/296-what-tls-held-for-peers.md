@@ -1,4 +1,8 @@
-# What TLS held for peers, outside the ledger
+# 296 What TLS held for peers, outside the ledger
+
+Subject: memory. State: current.
+
+Only four long writes may be unsent at once.
 
 **How it showed.** In a test, 64 peers stopped reading, and TLS kept 28 MB of encrypted bytes for them. The ledger does not see those, so a congestion in a wide pod could take a node beyond its bound.
 

@@ -1,4 +1,8 @@
-# A link that was begun again, taken for proof of a snapshot
+# 297 A link that was begun again, taken for proof of a snapshot
+
+Subject: failures. State: current.
+
+A peer that the map has dropped gets no second link.
 
 **How it showed.** In the simulator, a healthy node gave up its lanes as if its memory had been set back.
 

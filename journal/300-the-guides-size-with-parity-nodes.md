@@ -1,5 +1,9 @@
 # 300 The guide's size with parity nodes
 
+Subject: memory. State: current.
+
+The narrowest pods hold an eighth less than the formula, not a tenth.
+
 **How it showed.** When pods got [parity nodes](128-parity-nodes.md), a test's twelve small nodes had to take 100 values of 1 MB, where they had taken 200. It was not known whether the guide's sizing still held.
 
 **What we measured.** Values of 4 KB were written until the first `OOM`, with one node a host.

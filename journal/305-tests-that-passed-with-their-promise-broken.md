@@ -1,5 +1,9 @@
 # 305 Tests that passed with their promise broken
 
+Subject: testing. State: current.
+
+Promises 1 to 4 now name tests that fail under a breach of one line.
+
 **How it showed.** Each promise was broken in one line of the product, and the tests that [promises.md](../docs/promises.md) names for it were run. Some passed.
 
 |promise|the breach|why its test passed|what fails now|

@@ -1,5 +1,9 @@
 # 306 Tests that failed by chance
 
+Subject: testing. State: current.
+
+A starved node, an ignored signal, and a planted bug that was caught in other words.
+
 **Crowds on a starved machine.** `a_pipeline_of_slow_scripts_replaces_nobody` and `cheap_requests_go_ahead_of_a_crowd_that_only_looks_cheap` failed now and then at a load average of over 700: the busy node was found silent, and replaced.
 A turn is bounded in CPU time, and silence in real time, so a node with a twentieth of a core is silent for half a second in one turn. To replace it is right.
 Made to share one core with 8 or 20 spinning processes, the node gave the same two failures in 4 of 4 runs, and the kernel's count of its wait for a core explained each.

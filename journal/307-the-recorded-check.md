@@ -1,5 +1,9 @@
 # 307 The recorded check
 
+Subject: testing. State: current.
+
+The promises, judged from outside with no excuses: its faults, and its verdicts.
+
 **Problem.** The simulator and torture excused what the documents excused, so they could not show that an exception was itself a bug.
 [The recorded check](../tools/promises/README.md) judges from outside, against the promises as they stood at d1f111d, and excuses no exception that could be avoided.
 

@@ -1,5 +1,9 @@
 # 308 Verdicts of the recorded check
 
+Subject: testing. State: current.
+
+Each run's counts, and each breach with its cause.
+
 Each run is of the release build, with fresh seeds and two or three episodes at once, on 32 cores that other work kept at a load of 70 to 1,000. Fixes were landing between the runs. Only the first played every kind of episode.
 
 |commit|first seed|episodes|requests|saved writes|episodes with a breach|

@@ -1,5 +1,9 @@
 # 309 A floor that stayed in the future
 
+Subject: clients. State: current.
+
+After several clocks were fast in a stall, new keys expired early. The floor is now released.
+
 **How it showed.** In the recorded check's episode `clocks`, on `6+2/8x2` with seed 830012, every host's clock was 60 s fast for 3 s, while one host was paused and none was spare.
 The clocks were then put right. Yet for the remaining 20 s, some lanes acknowledged writes that had an expiry, and at once said "not found". Some fields of a large hash also outlived their expiry.
 

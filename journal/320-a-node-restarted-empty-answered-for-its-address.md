@@ -1,5 +1,9 @@
 # 320 A node that was restarted empty answered for its address
 
+Subject: clients. State: current.
+
+It flushes and counts nothing while its predecessor still has lanes.
+
 **How it showed.** A node with no state directory is started again, and joins while the map still gives lanes to the process before it. It said OK to `FLUSHALL`, and 0 to `DBSIZE`, with none of those lanes.
 Their keys then came back at the heirs. In a halt it did the same for its lost lanes, so a client whose older map lacked the node at which those are shown got no error.
 

@@ -1,5 +1,9 @@
 # 325 Drained, with the only copy
 
+Subject: operating. State: current.
+
+Kept lanes count before a drain is over.
+
 **How it showed.** In a script, a node was restarted on its state directory during its drain, while its stripes were halted. The status called it drained, which is also when `drain` says that it can be stopped.
 
 **Cause.** A halted stripe goes on naming the former process, so the new one held nothing by the map. Since [212](212-a-drain-that-ended-by-itself.md) it inherits the drain, where the command used to fail.

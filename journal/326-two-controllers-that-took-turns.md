@@ -1,5 +1,9 @@
 # 326 Two controllers that took turns
 
+Subject: failures. State: current.
+
+A death that another controller has refuted is not declared again.
+
 **How it showed.** A firewall that rejects cut one controller and a few nodes off from the rest, and the controller still reached the store. It called every other node dead and halted their stripes, and another controller undid that, about four times a second.
 Its `status` said all along that their keys were refused, and mentioned `accept-loss`. A seed of the simulator found it.
 

@@ -1,5 +1,9 @@
 # 330 Reads that needed room in a tmpfs
 
+Subject: files. State: current.
+
+A holder with no room is treated like one that is away.
+
 **How it showed.** In the simulator, with a full tmpfs:
 
 - A `GET` of an expired key got `OOM`, at an heir with no room, and at any owner whose parity held a delta back.

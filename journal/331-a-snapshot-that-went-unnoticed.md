@@ -1,5 +1,9 @@
 # 331 A snapshot that a controller could have told, and did not
 
+Subject: failures. State: current.
+
+Only a controller that was listening confirms, and the map is a proof too.
+
 **How it showed.** In the simulator, a node that was set back gave old values in two cases that [220](220-a-node-that-went-back-to-a-snapshot.md) had missed.
 
 - A controller that had just started answered first. The parity took that for confirmation, and answered a fence before the other controller was heard.

@@ -1,5 +1,9 @@
 # 332 Old files under a living node
 
+Subject: files. State: current.
+
+Headers are compared at each tick and commit, and a process believes only its own copy of the checksums.
+
 **How it showed.** In the simulator, a lane's old files were copied back in place while its owner was paused, or running. It served the old values.
 
 **Cause.** The files are the lane's memory, and only a start counted their commits ([218](218-old-lane-files-were-believed.md)). The next tick even took the old header for damage, and mended it ([211](211-a-flip-in-a-logs-header.md)).

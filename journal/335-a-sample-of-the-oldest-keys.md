@@ -1,5 +1,9 @@
 # 335 A sample of the oldest keys
 
+Subject: memory. State: current.
+
+A rebuild's expiry is judged by keys from all over the lane.
+
 **How it showed.** A lane had lasting keys, and then as many that expire. In a slow rebuild those expired, and were not freed.
 In another lane a few old values had expired, and the rebuild passed `repair-rate` for no cause.
 

@@ -1,5 +1,9 @@
 # 336 A large write that ran in every turn
 
+Subject: overload. State: current.
+
+A stalled lane's write asks for permits once a tick.
+
 **How it showed.** In a reading of the code. While a lane's follower was unreachable, a large write on it would run and be rolled back in every turn, for the 1.5 s that it is held.
 
 **Cause.** A lane that takes no writes asks for no [permits](259-large-writes-take-turns.md). Its write was woken at once instead, and wanted them again.

@@ -1,5 +1,9 @@
 # 340 The announced moment repeated a restore
 
+Subject: backups. State: current.
+
+It differed from the job's by some microseconds.
+
 **How it showed.** data.md says to run an interrupted restore again with the moment that it announced. That restored every slot again, over the writes that clients had made since.
 
 **Cause.** A second run was known by its `--until`, to the microsecond ([229](229-a-restore-that-was-run-again.md)). The announced moment is cut to a millisecond, and is earlier if the backup goes no further. So it named a new restore.

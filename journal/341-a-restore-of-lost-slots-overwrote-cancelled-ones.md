@@ -1,5 +1,9 @@
 # 341 `restore --lost` overwrote the slots of a cancelled restore
 
+Subject: backups. State: current.
+
+The job now knows which closed lanes only wait to be opened.
+
 **How it showed.** A restore had closed every slot and loaded none when a stripe was lost. It was cancelled, and `restore --lost` was run. The stripe's surviving lanes got the backup's keys in place of their own, with no `--replace`.
 
 **Cause.** Lanes of a halted stripe cannot be opened, so the cancelled job still had them. A new job took over all closed lanes as lanes to load.

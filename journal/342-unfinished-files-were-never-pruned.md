@@ -1,5 +1,9 @@
 # 342 Unfinished files were never pruned
 
+Subject: backups. State: current.
+
+No listing showed them.
+
 **How it showed.** By reading: a node that is killed while it writes to a backup's directory leaves a file `NAME#1`, with keys in the clear, beyond any retention.
 
 **Cause.** The library lists no such file, and pruning goes by listings.

@@ -1,5 +1,9 @@
 # 343 A node with no good time to go on from misdated its backup
 
+Subject: backups. State: current.
+
+It now takes the other nodes' dates.
+
 **How it showed.** Every host's clock was an hour slow for 3 s while a node restarted. A restore to an earlier moment then kept 1,292 later values ([308](308-verdicts-of-the-recorded-check.md)).
 By reading, a node whose pause a hypervisor had hidden did the same, though every clock was right.
 

@@ -1,4 +1,8 @@
-# The reserve for racks starved a large pod
+# 345 The reserve for racks starved a large pod
+
+Subject: map. State: current.
+
+A stripe's racks are counted once for each map.
 
 **How it showed.** 960 nodes shared one machine, as 30 hosts in uneven racks, and one host lost power. Most keys went unanswered for over a minute ([239](239-a-controller-that-stalls.md)).
 Over half of the nodes' time went to working out their reserves ([206](206-the-reserve-follows-the-racks.md)).

@@ -1,5 +1,9 @@
 # 350 A predecessor that was taken for a successor
 
+Subject: failures. State: current.
+
+With no record of its earlier ids, a node takes no map for proof of a snapshot.
+
 **How it showed.** In the simulator, the store was set back, and every holder of a stripe was restarted without its saved map and its file `tenancy`, as a node's rejection advises.
 They took their places. Then a node came back with the lost map, and after the merge a holder threw away a lane that the map counted on, though nobody had gone back to a snapshot. Every holder was open to the same.
 

@@ -1,5 +1,9 @@
 # 360 A restore that was run again across a fork
 
+Subject: backups. State: current.
+
+The merge spares the lanes that the other side has opened.
+
 **How it showed.** In a script, one side of a forked map opened lanes of a restore, and on the other the restore was run again. The merged map had those lanes loaded again, over whatever clients had written.
 And if each side had begun a job, the merge opened the lanes of one of them, half written or not.
 

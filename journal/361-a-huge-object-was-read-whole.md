@@ -1,5 +1,9 @@
 # 361 A huge object was read whole
 
+Subject: security. State: current.
+
+Manifests, parts and headers have a bound, and logs are read in pieces.
+
 **How it showed.** A forged manifest, part or segment header of 40 MiB was read into memory by a reader that had room for 1 MiB. Nothing bounded it, and a sparse file costs its forger nothing.
 
 **Cause.** [231](231-a-forged-object-killed-every-restorer.md) bounded what is made of an object, but not the object.

@@ -1,5 +1,9 @@
 # 365 Keys called refused on a dead node's word
 
+Subject: operating. State: current.
+
+Only a member that is up can witness a closed port.
+
 **How it showed.** In seeds 310915 and 315098 a controller on the lesser side of a partition said for seconds that served keys were refused. It named running nodes to be restarted, and mentioned `accept-loss`.
 
 **Cause.** It heard a node that had been behind a firewall that rejects, and that the map called dead. That node had found every port closed, so the controller took all the others for dead, and itself for no minority.

@@ -1,5 +1,9 @@
 # 367 A scrub beside a stand-in that is only a cache
 
+Subject: rebuilding. State: current.
+
+The stand-in decodes what the scrub asks for.
+
 **How it showed.** Seeds of the simulator ended with "the scrub does not end". On a real cluster, `stripewell scrub` would have waited for good, and a damaged parity page would have stayed.
 
 **Cause.** A parity checks a span only once every data lane has sent its pages, and tries again if one lacks some. It counted on the rebuild to bring them.

@@ -1,5 +1,9 @@
 # 368 Stand-ins in each other's racks
 
+Subject: rebuilding. State: current.
+
+A provisional stand-in keeps no heir out of its rack.
+
 **How it showed.** In the simulator two owners in different racks lost their memory, and were restarted empty. Their stripe kept two stand-ins and refused writes for good, though both hosts were free.
 
 **Cause.** A provisional place counted against two racks: its layer's and its stand-in's. Each stand-in was in the rack that the other's heir needed, and neither could be promoted there.

@@ -1,5 +1,9 @@
 # 370 What the fixes cost
 
+Subject: testing. State: current.
+
+CPU, memory and the time to fail over, beside d1f111d.
+
 Each bug's entry has its own cost. This is their sum, from d1f111d to 5c183b82, on a quiet machine of 32 cores.
 
 Ten nodes at 6+2 under `stripewell up`, with two million keys of `stripewell bench` and default flags. Each cell is the median of three runs, with their range. The two commits took turns.

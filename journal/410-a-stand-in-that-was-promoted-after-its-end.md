@@ -1,5 +1,9 @@
 # 410 A stand-in that was promoted after its end
 
+Subject: failures. State: current.
+
+Its lane, which nobody had, kept the owner from coming back.
+
 **How it showed.** In the simulator a stripe stayed halted for good, though k of its places were on running machines that had never failed. Only `accept-loss` would have reopened it.
 
 **Cause.** A node was made a stand-in, and was restarted before it heard of that. Its next process began no lane, since a provisional stand-in is no layer.

@@ -1,5 +1,9 @@
 # 411 An heir that keeps crashing
 
+Subject: failures. State: current.
+
+Its layers are harmless, unless they fill the only spare.
+
 **How it showed.** By reasoning, and then in a script. While a place's last whole holder is away, each restart of its heir adds a layer, and the rebuild begins again. Nothing bounds their number.
 
 **What is harmless.** The map grows by one entry for each crash, and by no member, since layers follow their node's restarts. An owner came back through 41 layers with every key.

@@ -1,5 +1,9 @@
 # 412 A probation with nothing to compare
 
+Subject: failures. State: current.
+
+A node with one peer calls none slow.
+
 **How it showed.** In the simulator a node that had recovered stayed on probation for good, and so held no lanes.
 
 **Cause.** Every node of its pod probes such a node. Two spares held no lanes, and had no other peer. A lone peer was late whenever it took 15 ms, and on this network every round trip did.

@@ -1,5 +1,9 @@
 # 413 A lane whose files could not be made
 
+Subject: files. State: current.
+
+It counts as a failure.
+
 **How it showed.** By reasoning, and then in a script. With no inode or file descriptor to be had, a new lane is made in private memory, and stays there when the shortage is over.
 `status` warned of it and `safe-to-stop` refused, so no planned restart lost it. But `status` also said `protected`, and a crash of that process would have been a failure.
 

@@ -1,5 +1,9 @@
 # 414 Layers that kept idle hosts from a narrow stripe
 
+Subject: failures. State: current.
+
+Those of ended processes give way.
+
 **How it showed.** In the simulator a 2+3 stripe served nothing for good, beside two running hosts that held nothing of it.
 
 **Cause.** An owner and its first heir had ended with no state directory, and were restarted empty. Their layers stayed in the map, and kept their hosts from every other place.

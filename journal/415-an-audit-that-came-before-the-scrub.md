@@ -1,5 +1,9 @@
 # 415 An audit that came before the scrub
 
+Subject: testing. State: current.
+
+The simulator took a bit that it had flipped for a torn stripe.
+
 **How it showed.** A seed of the simulator reported a torn stripe, in a parity in which it had itself flipped bits.
 
 **Cause.** The checker was wrong. While a stripe is halted or has no quorum, a calm begins with an extra audit, before the stopped nodes are started and the scrub is run. Only a scrub mends a parity.

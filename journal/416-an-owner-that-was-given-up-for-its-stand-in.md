@@ -1,5 +1,9 @@
 # 416 An owner that was given up for its stand-in
 
+Subject: operating. State: current.
+
+`accept-loss` spares a place that has a way back.
+
 **How it showed.** In the simulator, `accept-loss` dropped the intact lane of a running node. No key was lost, but the place stayed with a stand-in, which shares a host and takes no write.
 
 **Cause.** A halted stripe can go on from stand-ins that have finished, once the operator gives up the layers below them. The command did that for every such place, even one whose owner had come back in the halt.

@@ -1,5 +1,9 @@
 # 420 A store that was swapped for a copy
 
+Subject: backups. State: current.
+
+Owners must see each other's new marks, and their own new segments.
+
 **How it showed.** One node's backup directory was swapped for a copy of itself. `backup` succeeded, and a restore lacked that node's later writes.
 If the right directory was then put back, or the store was set back under every node, the log had a gap, and `status` still called it current.
 

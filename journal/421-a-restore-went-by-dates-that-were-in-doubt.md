@@ -1,5 +1,9 @@
 # 421 A restore went by dates that were in doubt
 
+Subject: backups. State: current.
+
+Nodes record each step of the clocks, and `--until` is then refused.
+
 **How it showed.** Most clocks were 30 s ahead for over a minute, and `restore --until` missed a write from before the moment that it announced. If every node had started while most clocks were behind, it kept later ones.
 
 **Cause.** The dates follow most clocks ([230](230-a-backup-dated-by-one-clock.md), [343](343-a-node-with-no-good-time-to-go-on-from.md)), and no rule could date both cases rightly.

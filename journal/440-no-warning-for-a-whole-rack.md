@@ -1,5 +1,9 @@
 # 440 No warning for a whole rack
 
+Subject: operating. State: current.
+
+`status` tries the loss of the fullest rack too.
+
 **How it showed.** In a reading of the code. In four racks at 6+2, the loss of a rack leaves every stripe with no spare host, and writes are refused until it is back. `status` said nothing of that beforehand.
 
 **Cause.** It tried the loss of one host and of two, which is what the reserve of memory is for.

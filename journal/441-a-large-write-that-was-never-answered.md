@@ -1,5 +1,9 @@
 # 441 A large write that was never answered
 
+Subject: overload. State: current.
+
+A write that waits for room no longer goes back to the fair queue.
+
 **How it showed.** Eight clients ran scripts of 25 ms at a node, and another set a key to 1 MB. It had no answer after 20 s, with or without `--memory`.
 We were looking for harm from a [permit](259-large-writes-take-turns.md) that is returned after 200 ms unused.
 

@@ -1,5 +1,9 @@
 # 442 A node that stalls most of the time
 
+Subject: failures. State: current.
+
+It is never blamed, but it is found slow.
+
 **Suspicion.** Heartbeats that come 0.3 to 0.5 s apart never make a node silent, and each gap is left out of the age of its stalls. So it might never be blamed.
 
 **Finding.** It is not blamed, but it is found [slow](082-slow-nodes.md). One of nine real nodes was stopped for 330, 360 or 420 ms at a time, and ran for 5 to 100 ms in between, under writes.

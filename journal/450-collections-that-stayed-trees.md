@@ -1,5 +1,9 @@
 # 450 Collections that stayed trees
 
+Subject: memory. State: current.
+
+What has shrunk is packed again, and one field's expiry costs the others nothing.
+
 **How it showed.** After [256](256-inventories-in-hashes.md), these still passed 1.7x at 6+2, though each was under 4 KB: an inventory that had once had over 1,024 fields,
 one in which a single item expires, and a set or sorted set of over 128 short ids. A set of 200 ids took 1.55 times its size in its lane, where 1.27 is all that 6+2 allows.
 

@@ -1,5 +1,9 @@
 # 451 Bulky keys
 
+Subject: memory. State: current.
+
+A few huge keys that expire or are deleted go in time, also in a rebuild.
+
 **How it showed.** A huge key among 100,000 small ones stayed for up to 102 s after it had expired. In a slow rebuild, memory stayed at 2.2x for as long as the rebuild took,
 after 1,500 hashes of 200 KB were deleted, or as many strings had expired. Fields that expired in a rebuild were not counted either.
 

@@ -1,5 +1,9 @@
 # 452 Millions of keys that expire at once
 
+Subject: memory. State: open.
+
+Open: what each costs, and why no schedule makes 20 s hold.
+
 **How it shows.** Eight nodes hold 12 million values of 100 B, and half expire at one moment. Memory is 3.06x until each node has spent 5 s of CPU, which is 6.6 µs for each dead key.
 So a node with a core to itself keeps the 20 s for up to 3 million dead keys. One that holds 6 GB of such values, half of them dead, needs over two minutes.
 

@@ -1,5 +1,9 @@
 # 453 Two sizes that were misjudged
 
+Subject: memory. State: current.
+
+`estimate` missed the expiries of fields, and a short score counted as 8 B.
+
 **How it showed.** For inventories in which every item expires, `estimate` gave lanes of 62 MB where they took 129 MB. For sorted sets with scores of four digits, it and `status` counted 37% more raw data than clients had written, and so showed too low a ratio.
 
 **Cause.** `estimate` never asked for the expiries of fields. Every score counted as 8 B.

@@ -1,4 +1,8 @@
-# A review of the changed tests and promises
+# 465 A review of the changed tests and promises
+
+Subject: testing. State: current.
+
+One check had been loosened without need, and is back.
 
 Someone who wrote none of the fixes read every line that had been taken out of a test, the simulator or torture between d1f111d and cb5d34dd, and every change to promises.md.
 The programs in `clients/` are unchanged, and no test has been set to be ignored but one new measurement.

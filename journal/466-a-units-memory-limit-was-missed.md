@@ -1,4 +1,8 @@
-# A unit's memory limit was missed
+# 466 A unit's memory limit was missed
+
+Subject: operating. State: current.
+
+`server` reads the limits of all its control groups.
 
 **How it showed.** By reading. Under `MemoryMax=`, or in a container with cgroups v1, `stripewell server` would size its nodes for the whole machine, and the kernel would kill them as they filled.
 

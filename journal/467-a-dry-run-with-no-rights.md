@@ -1,4 +1,8 @@
-# A dry run with no rights
+# 467 A dry run with no rights
+
+Subject: security. State: current.
+
+A forbidden write only has its keys looked up.
 
 **How it showed.** By reading. A write that was queued behind a cold request got its dry run, though its user might not make it. It was rolled back, but its value could be sampled for a dictionary.
 

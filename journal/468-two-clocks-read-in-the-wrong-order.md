@@ -1,4 +1,8 @@
-# Two clocks that were read in the wrong order
+# 468 Two clocks that were read in the wrong order
+
+Subject: backups. State: current.
+
+A pause between them can only date a backup too early.
 
 **How it showed.** By reading. A node that was held up between reading its two clocks dated a lease too late, so a backup could announce a moment for which it lacked a write.
 

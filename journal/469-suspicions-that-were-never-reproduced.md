@@ -1,4 +1,8 @@
-# Suspicions that were never reproduced
+# 469 Suspicions that were never reproduced
+
+Subject: testing. State: current.
+
+What is left of them, and three failures that were seen once.
 
 The reviews of d1f111d reasoned some faults that they did not show. Most have had a fix since, and an entry above. These have not. None is known to lose data or answer wrongly.
 

@@ -1,5 +1,9 @@
 # 470 `protected`, with a lost state directory
 
+Subject: operating. State: current.
+
+It is `degraded` until the node is drained.
+
 **How it showed.** In the recorded check, a running node's directory was replaced by a copy. `status` went on saying `protected`, with a warning. Then two hosts failed and every process was restarted, and all slots were lost.
 
 **Cause.** A lost directory is a failure, which counts until `status` says `protected`. But the node ran on in its unlinked files, and health looked only at parity. [214](214-safe-to-stop-with-no-directory.md) had mended only `safe-to-stop`.

@@ -1,5 +1,9 @@
 # 475 redis-py hid the warning of a move
 
+Subject: clients. State: current.
+
+It is shown an error first, and how many tries each client needs.
+
 **How it showed.** One master of eight was paused for 2 s, or killed, while redis-py 8.2.1 went from master to master. `keys` missed 346 of 4,000 keys, and `flushall` left 75. Neither showed an error.
 
 **Cause.** [215](215-a-flush-or-a-scan-missed-a-lane-that-moved.md) warned redis-py with `CLUSTERDOWN`, taking it to start again at every master. It does refresh its map, but it keeps the answers that it has, and asks only the other masters.

@@ -1,5 +1,9 @@
 # 480 The first clock to return set the time
 
+Subject: backups. State: current.
+
+A median takes most of the hosts that have lanes, up or not.
+
 **How it showed.** Every node was restarted, and the first to return had a clock that was an hour out. All six then dated the backup by it, and every `--until` was refused ([421](421-a-restore-went-by-dates-that-were-in-doubt.md)).
 
 **Cause.** The median was of the hosts that were up, which at first was that one. Each later node started from the dates of the earlier ones ([343](343-a-node-with-no-good-time-to-go-on-from.md)).

@@ -1,5 +1,9 @@
 # 481 A script that never got past a power cut
 
+Subject: testing. State: current.
+
+A refusal shows the nodes that accept no connection.
+
 **How it showed.** Three hosts of eight lost power, and a script ran `restore --lost --silent-nodes-are-stopped` until it should succeed. It never did. The refusal asked for the flag that had been given, and for a list without saying how to get one.
 
 **Cause.** The flag covers a silent node only once a list has named it ([225](225-a-loss-beyond-its-list.md)), and the refusal showed one only if every holder was silent. That was to spare a paused node.

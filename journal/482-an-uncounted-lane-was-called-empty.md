@@ -1,5 +1,9 @@
 # 482 An uncounted lane was called empty
 
+Subject: backups. State: current.
+
+A restore no longer advises `--until` for it.
+
 **How it showed.** For some seconds after a takeover, the backup gave the heir's lane no keys. A restore brought them all back, but said that none had been counted, and advised `--until`.
 
 **Cause.** A node counts a lane's keys once a second, and the first segment did not wait for that. Nothing else is decided by the count.

@@ -1,5 +1,9 @@
 # 485 A controller that deferred for ever
 
+Subject: failures. State: current.
+
+One that cannot call the roll stops waiting after 30 s.
+
 **How it showed.** In a reading of the [roll call](326-two-controllers-that-took-turns.md), and then in a script. A controller deferred to another, and lost sight of the store for a while. The other side then vanished. `accept-loss` was refused until the controller was restarted.
 
 **Cause.** Only an unanswered roll call ended the wait, and a controller that is unsure of its map may write none. With most nodes gone it never becomes sure.

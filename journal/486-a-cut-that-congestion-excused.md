@@ -1,5 +1,9 @@
 # 486 A cut that congestion excused
 
+Subject: failures. State: current.
+
+A stall that is older than the congestion still keeps a node out.
+
 **How it showed.** On an overloaded machine, a host that was cut from one peer was replaced. A second later the pod was called congested, and the host was let back in, though the cut stood. Its keys were out for 6 s.
 
 **Cause.** In a congestion, no stall under 10 s old kept a node away, since some link is always stalled then. That included the stall for which it had been put out.

@@ -1,5 +1,9 @@
 # 487 Strangers on the recorded ports
 
+Subject: map. State: current.
+
+`up` removes the members file with the map.
+
 **How it showed.** In a reading of the [members file](219-a-cluster-in-the-place-of-another.md), and then in a test. `up` was run again in the same `--dir`, while other programs listened on the first run's peer ports. No cluster formed, and the log that `up` pointed to did not say why.
 
 **Cause.** `up` removed the earlier map, and left the record of its members. The system chooses their ports, and gives them out again.

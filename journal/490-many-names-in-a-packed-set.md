@@ -1,5 +1,9 @@
 # 490 Many names in a packed set
 
+Subject: clients. State: current.
+
+They are searched for in sorted order, so `SINTER` has time again.
+
 **How it showed.** After [450](450-collections-that-stayed-trees.md), requests that had been answered got "needed over 25 ms": `SINTER` of twelve sets of 1,000 ids, `SDIFF` of 10,000 ids and such a set,
 and `SMISMEMBER`, `SREM` or `ZMSCORE` with 10,000 names.
 

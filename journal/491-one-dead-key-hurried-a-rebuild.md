@@ -1,5 +1,9 @@
 # 491 One dead key hurried a rebuild
 
+Subject: memory. State: current.
+
+Bulky keys count once a hundredth of the lane is due.
+
 **How it showed.** A lane had 800 values of 50 KB with expiries, and one was due. Its rebuild ignored `repair-rate`. In a cache of large values, nearly every rebuild would.
 
 **Cause.** An heir counts all [bulky keys](451-bulky-keys.md) as dead from the time in the header, which was that of the first.

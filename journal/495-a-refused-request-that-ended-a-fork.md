@@ -1,5 +1,9 @@
 # 495 A refused request that ended a fork
 
+Subject: map. State: current.
+
+The list names what the merge would drop, and only a request for all of it ends the wait.
+
 **How it showed.** While [a fork](207-a-fork-cost-places.md) was undecided, `accept-loss` was refused, to be listed again. But the wait was over, and lanes that were on no list were beyond recall, even if the absent nodes came back.
 
 **Cause.** Any request that named the absent nodes had the sides merged, which drops the pages on which they differ. Only then was its list checked.

@@ -1,5 +1,9 @@
 # 500 Living layers above an ended one
 
+Subject: failures. State: current.
+
+They give way too, in a stripe with no quorum.
+
 **How it showed.** In seed 500297 a 2+3 stripe served nothing for good, though all five of its hosts ran and two held nothing of use.
 
 **Cause.** It was taken for [the cost of a narrow code](201-a-long-pause-counted-as-a-failure.md), but was a circular wait. An owner had ended, and two of its heirs had been paused, so their hosts had layers.

@@ -1,5 +1,9 @@
 # 501 Keys called refused on a blamed node
 
+Subject: operating. State: current.
+
+It serves until the map has a halt.
+
 **How it showed.** In seed 1003079 `status` said for seconds that a lane's keys were refused, while clients read them.
 
 **Cause.** The owner had been put out for its links, and not yet replaced, when the store stopped taking writes. Two more holders then died, and `status` counted all three as away.

@@ -1,5 +1,9 @@
 # 502 A halt that waited for a silent node
 
+Subject: failures. State: current.
+
+A link to it keeps no other node out.
+
 **How it showed.** In seed 1018695 a stripe stayed halted after the network had healed, and `status` asked for a running node to be restarted.
 
 **Cause.** That node had been put out for its links, and one of them led to a host that then lost power. In a congestion a silent node is given up only after 10 s.

@@ -1,5 +1,9 @@
 # 503 A date beyond every clock
 
+Subject: backups. State: current.
+
+The error in a step's size now points towards the node's own clock.
+
 **How it showed.** In seed 1055378 a restore to a moment had a write that was made 27 ms later than the worst clock could explain. That is within the second that `--until` allows.
 
 **Cause.** A node [leaves the steps of its clock out of its dates](230-a-backup-dated-by-one-clock.md). It measures them against its steady clock, so it knows each only to within 10 ms and an eighth of the time since its last turn.

@@ -1,5 +1,9 @@
 # 505 A page that changed during a read
 
+Subject: protocol. State: current.
+
+A read verifies its pages again before it is answered.
+
 **How it showed.** In a reading of [332](332-old-files-under-a-living-node.md), and then in the simulator. Old pages were copied under a node while a script was reading, and it answered with the old value.
 A bit that flipped then, or while the node was paused in the middle of any read, would have been served too.
 

@@ -1,5 +1,9 @@
 # 506 A restart ended a hurried scrub
 
+Subject: protocol. State: current.
+
+The state directory says that one is due.
+
 **How it showed.** In the simulator, old pages and checksums were copied under a parity ([332](332-old-files-under-a-living-node.md)). Its node found that, began to scrub at full speed, and was restarted.
 Two other holders died 8 s later, and some pages could not be decoded.
 

@@ -1,5 +1,9 @@
 # 510 Training took a quarter of the bound
 
+Subject: memory. State: current.
+
+The trainer of dictionaries has fewer buckets.
+
 **How it showed.** `torture --duration 60s --state-dirs --seed 37004` found a node at 68.8 MiB, against its bound of 65.9. Other runs of the seed came to 97% to 100% of the bound.
 No answer was wrong, and the node's buffers were only 2 to 4 MiB.
 

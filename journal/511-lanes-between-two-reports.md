@@ -1,5 +1,9 @@
 # 511 Lanes between two reports
 
+Subject: testing. State: current.
+
+Torture took them for overhead, so nodes now publish their peak.
+
 **How it showed.** After 11 minutes, `torture --state-dirs --seed 146551` found a node at 61.1 MiB, against a bound of 59.4. That was with [510](510-training-took-a-quarter-of-the-bound.md) fixed.
 
 **Cause.** The check's own, as far as the logs show. Eight nodes had been killed, and two survivors stood in for 120 data lanes each, for 0.93 s. The node in question was one of those that could.

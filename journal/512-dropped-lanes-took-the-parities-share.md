@@ -1,5 +1,9 @@
 # 512 Dropped lanes took the parities' share
 
+Subject: memory. State: current.
+
+They count against no limit on growth, but only against the node's memory.
+
 **How it showed.** On a starved machine, both tests of a parity node that returns to a nearly full cluster got `OOM` at 80% of its capacity. Their node had been away for a minute, in which heirs had finished two fifths of its lanes.
 With a sleep of 45 s before the return, five runs of seven failed, each for a moment only.
 

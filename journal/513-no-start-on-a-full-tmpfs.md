@@ -1,5 +1,9 @@
 # 513 No start on a full tmpfs
 
+Subject: files. State: current.
+
+A node with no directory yet waits for room.
+
 **How it showed.** In [three episodes](308-verdicts-of-the-recorded-check.md#the-last-runs) a wiped host was started while another program filled its tmpfs. Its nodes exited with `No space left on device` until there was room, and twice their `server` ended too. They had no lanes, so no key was lost.
 
 **Cause.** A new state directory needs a few small files, and a node refuses to run without the directory that it was told to use.

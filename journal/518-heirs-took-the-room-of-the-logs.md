@@ -1,5 +1,9 @@
 # 518 Heirs took the room of the logs
 
+Subject: files. State: current.
+
+A node's room lacks its files and what is yet to be stored in them.
+
 **How it showed.** `the_keys_of_a_dead_node_are_read_though_no_node_has_room_for_their_lanes` failed now and then, in 2 runs of 30 on a loaded machine. After a fourth death, a node and its files took over 100% of its `--memory`. The runs that passed took 97% to 99%.
 
 **Cause.** A node counted the larger of two sums: what its lanes had reserved, and what its files took. The files hold logs, checksums and a reserve too, 5.5 MiB of this node's 96.

@@ -1,5 +1,9 @@
 # 519 Room was given twice
 
+Subject: rebuilding. State: current.
+
+An heir that awaits its length keeps its room.
+
 **How it showed.** With [518](518-heirs-took-the-room-of-the-logs.md) fixed, some nodes of its test still got 5 MiB more lanes than they had room for, and reached 98% of their `--memory`.
 
 **Cause.** An heir learns its length only in the takeover, and takes no room until then. A report from that moment listed such lanes as empty, beside all the room.

@@ -1,5 +1,9 @@
 # 520 A flip in unused bytes counted as a failure
 
+Subject: testing. State: current.
+
+The simulator knows which lane a damaged file costs, if any.
+
 **How it showed.** Seed 1082140 failed with `false status: Bears(StripeId(1), 2)`.
 
 **Cause.** The status was true, and the simulator's record of failures was not. It took any damage to one file for the loss of the whole directory.

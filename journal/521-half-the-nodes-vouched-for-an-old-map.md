@@ -1,5 +1,9 @@
 # 521 Half the nodes vouched for an old map
 
+Subject: operating. State: current.
+
+With no store, a status needs over half.
+
 **How it showed.** In seed 2011441 a partition left a controller with six nodes of twelve, and no store. For seconds it said that a 2+3 stripe could bear another failure.
 On the other side that stripe had been given to heirs, had lost them, and was halted.
 

@@ -1,5 +1,9 @@
 # 522 A forgotten move and a narrow code
 
+Subject: map. State: current.
+
+A stripe goes on without k of its holders only once half of the nodes know.
+
 **How it showed.** In seed 2104607 a 2+2 stripe gave stale reads. A parity's move ended just after a partition began, and only the owners and the copy learnt of it. The store was then set back.
 The other side was a majority, cancelled the move, and replaced both owners from the two old parities.
 

@@ -1,5 +1,9 @@
 # 523 A node that was back was called unheard
 
+Subject: operating. State: current.
+
+`status` says that the map has yet to follow.
+
 **How it showed.** In a sweep of forks alone, `status` said for seconds that the controller did not hear a node, and to start it again. The node ran, and was heard. Without a state directory, a restart would have cost its lanes.
 
 **Cause.** The sentence named every holder that was neither living nor away, and *living* also needs the map to call it up. The controller could not change the map, since a node that had died had claimed a later one. A store that takes no change does the same.

@@ -1,5 +1,9 @@
 # 530 A restart just after a parity was mended
 
+Subject: protocol. State: current.
+
+The directory is marked before the checksums are mended.
+
 **How it showed.** In the simulator, old pages and checksums were copied under a parity. It took one write and was restarted. Two other holders died 8 s later, and some pages could not be decoded.
 
 **Cause.** The write made it mend the file of checksums, which was the only sign of damage. The file `scrub` ([506](506-a-restart-ended-a-hurried-scrub.md)) was made only with the next statistics, up to a second later.

@@ -1,5 +1,9 @@
 # 531 A flip in a read can stop its node
 
+Subject: protocol. State: open.
+
+Open. No answer is wrong.
+
 **How it showed.** In the simulator, one bit of each of a lane's first 500 bytes was flipped in turn, while a script was reading and after the page had been verified. No answer was wrong ([505](505-a-page-that-changed-during-a-read.md)).
 But three of the flips made the node panic, and those in the superblock gave `TRYAGAIN`.
 

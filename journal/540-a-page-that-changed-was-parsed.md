@@ -1,5 +1,9 @@
 # 540 A page that changed was parsed
 
+Subject: protocol. State: open.
+
+Open: the node stops, and nothing wrong is shown or kept.
+
 **This is open.**
 
 **How it showed.** The check of the promises, in `old-pages` at 6+2 with seed 1100073. A busy node was paused, had old pages copied under it, and aborted on waking, in an `HSET`: "a run is well formed".

@@ -1,5 +1,9 @@
 # 550 Spares made a majority
 
+Subject: operating. State: current.
+
+With no store, a status counts only the holders that it hears.
+
 **How it showed.** In a script, a partition left a controller with seven nodes of twelve, and no store. Four of them held no lane. For as long as that lasted, it said that a 2+3 stripe could bear another failure.
 The other side had given that stripe to heirs, and lost them.
 

@@ -1,5 +1,9 @@
 # 560 The other side gained nodes
 
+Subject: operating. State: current.
+
+With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
+
 **How it showed.** In two scripts, a partition left a controller with three holders of a 2+3 stripe, four spares, and no store. For as long as that lasted, it said that any host could fail with no loss.
 The other side had given that stripe to heirs, and lost them.
 

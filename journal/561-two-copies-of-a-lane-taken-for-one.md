@@ -1,5 +1,9 @@
 # 561 Two copies of a lane were taken for one
 
+Subject: testing. State: current.
+
+The simulator's oracle follows each origin.
+
 **How it showed.** Seed 7033588 failed with `needless rebuild: node5 has dropped lane 0.1`.
 
 **Cause.** The node was right, and the simulator's oracle was not. The node was the target of a move, with a copy of one origin. The next map made it the heir, with another, and it was stopped before it saw that map.

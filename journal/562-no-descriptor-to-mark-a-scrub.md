@@ -1,5 +1,9 @@
 # 562 No descriptor to mark a scrub with
 
+Subject: protocol. State: current.
+
+The mark is a rename.
+
 **How it showed.** By reading [530](530-a-restart-just-after-a-parity-was-mended.md), and then in a test: a process with no descriptor left could not make the file `scrub`, and said nothing.
 Its parity mended the checksums all the same. A restart would then leave old pages to the slow scrub, and two more failures could cost keys.
 

@@ -1,5 +1,9 @@
 # 563 A dead holder came back on the other side
 
+Subject: operating. State: current.
+
+With no store, a status reckons with the dead, with layers and with moves.
+
 **How it showed.** In scripts of the cases that [560](560-the-other-side-gained-nodes.md) had left, with 2+2 and 2+3. A controller with no store went on saying that nothing was lost, or that hosts could fail, after the other side of a partition had given the stripe to heirs and lost them.
 
 **Cause.** It counted fewer than k holders on the other side. In one script a holder had been stopped before the partition, and was restarted there on its lanes. In another a move ended as the partition began, and its target was there.

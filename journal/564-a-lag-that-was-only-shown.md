@@ -1,5 +1,9 @@
 # 564 A lag that was only shown
 
+Subject: backups. State: current.
+
+After a move, the former owner's report aged until the new owner's next. A node now reports once it has copied a lane.
+
 **How it showed.** Seed 8109594 fails with "it was 818ms behind in a calm", where the limit is 465 ms.
 
 | Time | Lane 0.0 |

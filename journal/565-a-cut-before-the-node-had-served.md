@@ -1,5 +1,9 @@
 # 565 A cut before the node had served
 
+Subject: testing. State: current.
+
+A test failed by chance, and could pass by chance.
+
 **How it showed.** `an_owner_that_is_cut_off_has_its_clients_drop_their_caches` now and then waited a minute for its invalidation: in 25 runs of 800, with a hundred at once.
 
 **Cause.** The test's own. A new cluster is `protected` once its map is written, and the test cut its node off at that moment. If none of the node's lanes was serving yet, it had nothing to invalidate.

@@ -1,5 +1,9 @@
 # 566 A restore waits for a lost stripe
 
+Subject: backups. State: current.
+
+Every slot stayed closed. The restore is now refused.
+
 **How it showed.** In seed 8143566 a restore had just closed every slot, to check that the cluster was empty, when every node was stopped. Four of six hosts then lost their memory, and one of two stripes was lost. The other was repaired, and its slots stayed closed.
 
 **Cause.** The check ended once any lane was found to have keys, or all were found empty. The lanes of a halted stripe were found to be neither. Nothing was lost by that, and `restore --cancel` opened the slots.

@@ -1,5 +1,9 @@
 # 575 No inode for the last file
 
+Subject: files. State: current.
+
+A new node waits for that one too.
+
 **How it showed.** A new node was started on a tmpfs with one inode, then with two, and so on. With up to six it waited, as [513](513-no-start-on-a-full-tmpfs.md) meant it to. With seven it exited with `No space left on device`.
 
 **Cause.** The file `crashes` is made after the directory has been opened, and that step did not wait.

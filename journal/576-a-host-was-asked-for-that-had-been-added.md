@@ -1,5 +1,9 @@
 # 576 A host was asked for that had been added
 
+Subject: operating. State: current.
+
+With no store, a status says nothing of spare hosts.
+
 **How it showed.** In a script of the case that [563](563-a-dead-holder-came-back-on-the-other-side.md) had left. A 2+2 stripe lost a holder and had no spare. One controller was then cut off from the store, and a node joined on the other side.
 That controller went on saying `add a node`, and the simulator failed it with `NeedsNode`. It said the same while the new node was waiting for a store that took no change.
 

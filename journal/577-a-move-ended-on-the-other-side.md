@@ -1,5 +1,9 @@
 # 577 A move ended on the other side
 
+Subject: operating. State: current.
+
+With no store, a status claims nothing while it misses the target of a move.
+
 **How it showed.** Scripts split one stripe at random, after stops, pauses and drains, and then killed nodes on the side with the store. Two of about 1,950 failed.
 A controller with no store heard all five holders of a 2+3 stripe, and said that any three hosts could fail. The other side had ended a move, and its target had then died.
 

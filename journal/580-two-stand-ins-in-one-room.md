@@ -1,5 +1,9 @@
 # 580 Room was still given twice
 
+Subject: rebuilding. State: current.
+
+The controller keeps room for every stand-in that a node may choose.
+
 **How it showed.** One more version of the map shifted the simulator's timing, and the test of [519](519-room-was-given-twice.md) found a node with more lanes than its memory.
 The bug was older: of 160 other latencies and delays, 3 passed the bound before that change and 5 after it, by up to 2%. There were two causes here, and a third in [582](582-a-moved-lane-took-no-room.md).
 

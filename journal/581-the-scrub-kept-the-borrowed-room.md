@@ -1,5 +1,9 @@
 # 581 The scrub kept the borrowed room
 
+Subject: rebuilding. State: current.
+
+Only reads prolong what a cache borrows.
+
 **How it showed.** After a shift in timing, `a_read_that_is_larger_than_a_stand_ins_cache_borrows_its_nodes_room` said that the room was not given back.
 In that run it had been. But a trace of further reads, with either timing, showed a cache that kept its borrowed room, and grew while no client read.
 

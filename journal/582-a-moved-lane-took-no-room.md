@@ -1,5 +1,9 @@
 # 582 A moved lane took no room
 
+Subject: rebuilding. State: current.
+
+A lane counts before its takeover ends.
+
 **How it showed.** With [580](580-two-stand-ins-in-one-room.md) fixed, 4 of 320 timings still left a node with more lanes than its memory. In each, a move to that node had ended just as two others died.
 
 **Cause.** An owner has no length until its takeover ends, which the deaths held up. A lane that was moved has all its pages by then, and the map calls it whole.

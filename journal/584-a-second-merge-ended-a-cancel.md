@@ -1,5 +1,9 @@
 # 584 A second merge ended a cancel
 
+Subject: backups. State: current.
+
+The cancelling job begins at the merge.
+
 **How it showed.** In a review of [566](566-a-restore-waits-for-a-lost-stripe.md), and then in a script. One side of a fork had refused a restore, the other was loading it, and the merge cancelled it.
 A node then showed a later map of the loading side. The second merge left no job at all, which would open half-written lanes.
 

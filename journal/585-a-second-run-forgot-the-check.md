@@ -1,5 +1,9 @@
 # 585 A second run forgot the check
 
+Subject: backups. State: current.
+
+It is cancelled as the first would be.
+
 **How it showed.** In the same review as [584](584-a-second-merge-ended-a-cancel.md). If the restore had been run again on the loading side, as a new job, the merge did not cancel it.
 The lanes that the refusing side had opened would then count as restored, with nothing loaded into them, and the command would succeed.
 

@@ -1,5 +1,9 @@
 # 588 A narrow fork that was never merged
 
+Subject: map. State: current.
+
+A side that has won no vote yields.
+
 **How it showed.** The recorded check split a 2+2 cluster unevenly, let the lesser side act, and set the store back. Once the firewall was gone every node ran, but thousands of slots stayed refused, in nine runs of nine.
 `status` said to restart the lesser side's nodes, which then could not join.
 

@@ -1,5 +1,9 @@
 # 589 A node that a merge lists again
 
+Subject: map. State: current.
+
+A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
+
 **How it showed.** In random forks, a running node stayed silent for good after the merge. It and its peers called each other's frames malformed.
 
 **Cause.** One side had dropped the node, and its members had forgotten their streams to it. The merge lists it again under the same id, and it has forgotten nothing.

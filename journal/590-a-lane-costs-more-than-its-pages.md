@@ -1,5 +1,9 @@
 # 590 A lane costs more than its pages
 
+Subject: memory. State: open.
+
+Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
+
 **How it showed.** In the recorded check, a 2+2 cluster of ten hosts shrank to four, with state directories and a backup. Each node then had 409 small lanes.
 The four took 234 MiB for 22 MiB of data, where the check allowed about 210. Older builds take as much.
 

@@ -1,5 +1,9 @@
 # 591 The lesser side's map was written back
 
+Subject: map. State: current.
+
+One that has won a vote stays.
+
 **How it showed.** In `uneven-reject` at 2+2 on nine hosts of two nodes, seed 1820008, a controller was restarted on the lesser side of the partition. Afterwards every process ran, and half of the keys stayed refused.
 
 **Cause.** It could not merge the two maps, and heard only the lesser side's nodes. Their map called the others dead, so they were most of its living members, and it was written over the map that had run.

@@ -1,5 +1,9 @@
 # 592 A stand-in that was never rebuilt
 
+Subject: rebuilding. State: current.
+
+A new parity's retries took the bandwidth of the rebuild that it waited for.
+
 **How it showed.** Seed 9503686 ended with a 2+3 stripe that was never repaired. It had a stand-in and a new parity, and neither was ever whole. Three whole lanes remained, so nothing was lost.
 A script shows the same at 4+2 and 6+2, with no spare host, a parity's node restarted empty, and a low `repair-rate`.
 

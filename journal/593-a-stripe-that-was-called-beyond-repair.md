@@ -1,5 +1,9 @@
 # 593 A stripe that was called beyond repair
 
+Subject: operating. State: current.
+
+It only waited for a lane to catch up.
+
 **How it showed.** In seed 9580476 a 3+1 stripe had halted, and one of its hosts had lost its memory. The other three lanes were on running nodes, one of them on its way back from its layers.
 `status` said to bring the fourth back, or else to run `accept-loss`, which listed its slots as lost.
 

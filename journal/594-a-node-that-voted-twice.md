@@ -1,5 +1,9 @@
 # 594 A node that voted twice
 
+Subject: map. State: current.
+
+After a gap in the store's reads, a restarted node counts against.
+
 **How it showed.** At 2+2 on nine nodes, five settled [a change](522-a-forgotten-move-and-a-narrow-code.md), and the store was set back before the second controller had read it. One of the five was restarted empty on the other side, and settled that side's change. **Both sides saved writes.**
 
 **Cause.** A process takes the vote of the last at its address, and cannot know how that one voted.

@@ -1,5 +1,9 @@
 # 595 A merge that undid a vote
 
+Subject: map. State: current.
+
+A node's map shows nothing of a later vote.
+
 **How it showed.** The owners of a 2+2 stripe won [a vote](522-a-forgotten-move-and-a-narrow-code.md), and the store was set back. The other side heard one owner and the deciding node, which had both missed the map that settled it. The merge undid the change, the decider voted again, and **both sides saved writes**.
 
 **Cause.** [The merge](588-a-narrow-fork-that-was-never-merged.md) took a side for idle if fewer than k of its holders were unheard. But a vote begins no epoch, so one owner that learns of it runs with holders that have not.

@@ -1,5 +1,9 @@
 # 596 Keys called refused on the lesser side
 
+Subject: operating. State: current.
+
+Under a narrow code, k unheard holders may serve.
+
 **How it showed.** At 2+2, behind a rejecting firewall and after the store was set back, a new controller's `status` called a stripe's keys refused, and offered `accept-loss`. The other side was serving them.
 
 **Cause.** A controller that is unsure of its map doubts closed ports only if m+1 of a stripe's holders are unheard, enough for a lease. Under a narrow code k are enough, since the other nodes [can vote](522-a-forgotten-move-and-a-narrow-code.md) to replace the rest.

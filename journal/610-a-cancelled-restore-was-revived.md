@@ -1,5 +1,9 @@
 # 610 A cancelled restore was revived
 
+Subject: backups. State: current.
+
+A later run is cancelled too, after a second fork.
+
 **How it showed.** In scripts written to break [566](566-a-restore-waits-for-a-lost-stripe.md), [584](584-a-second-merge-ended-a-cancel.md) and [585](585-a-second-run-forgot-the-check.md).
 One side of a fork had refused a restore, the other was loading it, and the merge cancelled it. The store was then set back to the loading side, where the restore was run again.
 The next merge took the second run, which would load over what clients had written on the refusing side. If the cancel had finished, the run would succeed with nothing loaded.

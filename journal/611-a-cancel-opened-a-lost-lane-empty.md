@@ -1,5 +1,9 @@
 # 611 A cancel opened a lost lane empty
 
+Subject: backups. State: current.
+
+The job that fills it prevails.
+
 **How it showed.** In the same review as [610](610-a-cancelled-restore-was-revived.md). One side of a fork was cancelling a restore, and on the other `restore --lost` had given a lane up, to fill it from the backup.
 If the store had the first side, the merge opened that lane empty.
 

@@ -1,5 +1,9 @@
 # 615 A discarded lane was still awaited
 
+Subject: operating. State: current.
+
+`status` goes by what the node has kept.
+
 **How it showed.** In a review of [593](593-a-stripe-that-was-called-beyond-repair.md), three holders of a 4+2 stripe were down, and one came back on old lane files with old counts of commits.
 A minute later `status` still said that the node was catching up, and to make room on its tmpfs. It named neither the two nodes that would have ended the halt nor `accept-loss`, and counted 8,192 slots where three lanes were gone.
 

@@ -1,5 +1,9 @@
 # 620 A second run overwrote lanes that were closed again
 
+Subject: backups. State: current.
+
+They are spared as open ones are.
+
 **How it showed.** In scripts written to break [610](610-a-cancelled-restore-was-revived.md), with `--replace` in place of a checked restore. One side of a fork ran the restore again.
 The other had finished it and was checking for a new one, or had spared its lanes in an earlier merge. The second run would load over what clients had written there.
 

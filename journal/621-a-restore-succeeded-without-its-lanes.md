@@ -1,5 +1,9 @@
 # 621 A restore succeeded without its lanes
 
+Subject: backups. State: current.
+
+The merge gives the job a new id.
+
 **How it showed.** In the same review as [620](620-a-second-run-overwrote-lanes-that-were-closed-again.md). One side of a fork cancelled a `--replace`, and the other ran it again.
 The merge spared the lanes that the cancel had opened, so the second run would succeed with their old keys in them.
 So would a command for every slot that was following a job which a merge had kept only for its lost lanes.

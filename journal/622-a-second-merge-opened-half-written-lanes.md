@@ -1,5 +1,9 @@
 # 622 A second merge opened half-written lanes
 
+Subject: backups. State: current.
+
+A job that takes lanes over begins at the merge.
+
 **How it showed.** In a script written to break [611](611-a-cancel-opened-a-lost-lane-empty.md). The lost side's `--lost` had prevailed over a cancel, and taken over its lanes.
 A node then showed a later map of that side. The second merge opened those lanes without a look at whether they were half written.
 

@@ -1,5 +1,9 @@
 # 626 A lock that outlived its node
 
+Subject: files. State: current.
+
+It is released before its file is closed.
+
 **How it showed.** `every_short_history_keeps_its_writes_and_ends_protected` failed once on a busy machine: a simulated node that was restarted found its state directory in use. The same histories passed in a replay.
 
 **Cause.** The lock was released by closing its file, and so only with the last reference to that. A program that reads `/proc/PID/fd`, such as `lsof`, has one for a moment.

@@ -1,5 +1,9 @@
 # 627 A timeline that nothing remembered
 
+Subject: map. State: open.
+
+Open: no rule can tell it from a blackout.
+
 **How it showed.** Seed 10916354 ends with a stale read at 2+3, and f99dd13b fails it too. A script shows the same at 4+2.
 
 1. An owner is cut off and replaced, and its heir saves writes.

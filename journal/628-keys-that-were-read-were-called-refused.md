@@ -1,5 +1,9 @@
 # 628 Keys that were read were called refused
 
+Subject: operating. State: current.
+
+An owner says whether it has a lease while a vote is awaited.
+
 **How it showed.** In seed 10931316 a 2+2 stripe waited for [a vote](522-a-forgotten-move-and-a-narrow-code.md). `status` called all its keys refused, while one owner answered reads.
 
 **Cause.** It took an unconfirmed epoch for no lease. But an owner keeps its lease while it has a quorum of the last epoch that it confirmed, which only the owner knows.

@@ -1,5 +1,9 @@
 # 629 A place went back to an ended process
 
+Subject: failures. State: open.
+
+Open: a narrow stripe can have two places on a host.
+
 **How it showed.** In seed 11109983 the map gave two places of a 2+2 stripe to one host. Nothing was lost by it.
 
 **Cause.** The host had lost its power, and its next process had been given another place, as [414](414-layers-that-kept-idle-hosts-from-a-narrow-stripe.md) allows. A controller that had not yet missed the old process called it up again, and gave it its parity back.

@@ -1,5 +1,9 @@
 # 635 One rule for merging restores
 
+Subject: backups. State: current.
+
+A lane is loaded only while a request for it stands, and a model checks that.
+
 **How it showed.** Three rounds of review had each found more wrong merges of a restore by hand ([584](584-a-second-merge-ended-a-cancel.md), [610](610-a-cancelled-restore-was-revived.md), [620](620-a-second-run-overwrote-lanes-that-were-closed-again.md)).
 So a model now draws histories of commands, reports, failovers, forks and merges, and judges by what has happened to each lane. In 50,000 it found four kinds of fault, the shortest being these:
 

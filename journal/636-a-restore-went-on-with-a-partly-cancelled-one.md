@@ -1,5 +1,9 @@
 # 636 A restore went on with a partly cancelled one
 
+Subject: backups. State: current.
+
+Only `--lost` does so now.
+
 **How it showed.** In the review that led to [635](635-one-rule-for-merging-restores.md). A restore had been cancelled, by the operator or by a merge, and `--lost` was still filling some lanes.
 A plain `restore` took that job for its own. It counted every closed slot as one that it was restoring, and succeeded, though the cancelled ones were opened as they were.
 

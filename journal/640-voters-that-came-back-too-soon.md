@@ -1,5 +1,9 @@
 # 640 Voters that came back too soon
 
+Subject: map. State: current.
+
+To undo a change of the voters is a change too.
+
 **How it showed.** At 2+2 on eight nodes, four [settled](522-a-forgotten-move-and-a-narrow-code.md) that three spares had left. Three of the five voters that remained then replaced two holders.
 The store was set back, and the fourth node took its map to the other side, where the spares were back. Five of eight settled a change there, and **both sides saved writes**.
 

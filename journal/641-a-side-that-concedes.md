@@ -1,5 +1,9 @@
 # 641 A side that concedes
 
+Subject: map. State: current.
+
+The store's side gives up its votes before it yields.
+
 **How it showed.** At 2+2 the store lost one side's change, and then the map in which the other side had won its vote. A controller heard both owners just before that map reached them, and [merged](595-a-merge-that-undid-a-vote.md) as if they had never run. **Both sides saved writes.**
 
 **Cause.** The store's map was taken for the last of its timeline, if its holders were heard.

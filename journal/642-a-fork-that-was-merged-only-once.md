@@ -1,5 +1,9 @@
 # 642 A fork that was merged only once
 
+Subject: map. State: current.
+
+An unsettled place goes by its lowest layer.
+
 **How it showed.** A node crossed a partition with an early map of the lesser side, which was merged. That side's last map then never was, in about one random fork in 200 of those in which a node crosses.
 Its nodes stayed out, and the stripes that only they had stayed refused. `status` said to bring them back, and to leave them running.
 

@@ -1,5 +1,9 @@
 # 643 A merge hid that a lane had left
 
+Subject: map. State: current.
+
+A node looks for missed versions below its own too.
+
 **How it showed.** An heir saved a write on one side of a fork, and the merge gave the lane back to its first owner. That ran a write from a connection older than the fork, which [it must refuse](202-a-late-write-undid-later-ones.md). That was at 2+3, but the rule is the same for any code.
 
 **Cause.** A node looked for versions that it had missed only above its own. The other timeline's were all below.

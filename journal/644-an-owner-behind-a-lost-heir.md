@@ -1,5 +1,9 @@
 # 644 An owner behind a lost heir
 
+Subject: map. State: current.
+
+It keeps its pages, even if it was restarted in the fork.
+
 **How it showed.** After a merge, a living owner said that its pages were restored from a copy, and its node gave up every lane, to be rebuilt. That took about one random fork in 1,000, once [642](642-a-fork-that-was-merged-only-once.md) and [641](641-a-side-that-concedes.md) had more of them merged.
 
 **Cause.** An heir on the side that yielded had sent a write to a parity, and never saved it. The merge left no layer of that heir. The owner took itself to have all that any parity has.

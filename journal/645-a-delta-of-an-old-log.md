@@ -1,5 +1,9 @@
 # 645 A delta of an old log
 
+Subject: files. State: current.
+
+A delta is checked after each use. The node still exits.
+
 **How it showed.** The check of the promises, in `old-files` at 4+2 with seed 1950024. A node was paused for 40 ms, had old lane files copied under it, and aborted on waking as it parsed a delta: "mid > len". Nothing was lost.
 The simulator then showed worse, where the old log had a well-formed delta in the same place:
 

@@ -1,5 +1,9 @@
 # 646 A commit hid an old log from the next start
 
+Subject: files. State: current.
+
+A header that was found old keeps its old count.
+
 **How it showed.** In a review of [645](645-a-delta-of-an-old-log.md), and then in a test of one parity. Its log was copied while it held a write that was later cut. Another write took the same position, and the same place in the file.
 The copy was put back, the parity committed one more delta, and its process ended before the next tick. The next start accepted the lane, with the cut write in its tail where the pages had the other.
 A tail is what an heir aligns the stripe with. No client has been seen to get a wrong answer from it.

@@ -1,5 +1,9 @@
 # 650 An heir missed a step of a restore
 
+Subject: backups. State: current.
+
+To close or open a lane begins a new epoch.
+
 **How it showed.** Simulated nodes were put through a restore, with clients writing to each lane as it opened, while the store was set back and up to two nodes died. In 28 of 2,500 runs, saved writes were lost.
 The least that it takes is this. Only a lane's owner hears that the lane is open, and saves writes. It dies, and the store forgets that version. Its heir loads the lane again.
 Likewise, if only the owner had heard of the restore, its heir opened a half-written lane.

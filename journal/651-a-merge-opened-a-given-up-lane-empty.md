@@ -1,5 +1,9 @@
 # 651 A merge opened a given-up lane empty
 
+Subject: backups. State: current.
+
+To give it up asks for it anew.
+
 **How it showed.** In a review of [635](635-one-rule-for-merging-restores.md), whose model has no `accept-loss`. One side of a fork had restored and opened a lane. The other gave the lane up while it was still to be loaded.
 The merge kept the empty lane and did not load it, and the restore succeeded.
 

@@ -1,5 +1,9 @@
 # 652 A cancelled restore looked finished
 
+Subject: backups. State: current.
+
+`status` goes on hiding its source.
+
 **How it showed.** In a review of [635](635-one-rule-for-merging-restores.md). A job that a merge has cancelled keeps its source, which `status` hid only while some lane was closed.
 Once all were open, a second run of `restore --lost` would take the job for its own, and report that it had finished.
 

@@ -1,5 +1,9 @@
 # 655 A snapshot that passed for a merge
 
+Subject: failures. State: current.
+
+An owner aligns with a parity only if it knows of every saved write.
+
 **How it showed.** At 4+2 an owner was cut off with a write that it had not sent. An heir saved another at that position, and the owner got its lane back and saved one more.
 Then every other process was restarted, and the owner was set back to a snapshot from when it was cut off. **It served the write that was never saved**, in place of the heir's.
 

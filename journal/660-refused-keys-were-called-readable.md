@@ -1,5 +1,9 @@
 # 660 Refused keys were called readable
 
+Subject: operating. State: current.
+
+`status` doubts the owner while a holder is unheard, or its link stalled.
+
 **How it showed.** In a review of [628](628-keys-that-were-read-were-called-refused.md). A 2+2 stripe waited for a vote, while an owner answered reads. The store then stopped, and another holder died.
 The owner answered no more, but `status` went on saying that only writes were refused.
 

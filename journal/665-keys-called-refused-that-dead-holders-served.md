@@ -1,5 +1,9 @@
 # 665 Keys called refused that dead holders served
 
+Subject: operating. State: current.
+
+Those that the map calls dead count towards a lease.
+
 **How it showed.** At 2+2 and 3+2 a firewall cut off m+1 holders of a stripe. A controller had written the deaths of all but one when the store was set back, and it became unsure of its map.
 Its `status` called the stripe's keys refused, and offered `accept-loss`. The owner was serving them.
 

@@ -1,5 +1,9 @@
 # 667 A dead holder cannot concede
 
+Subject: map. State: open.
+
+A parity need not. Open if it is an owner.
+
 **How it showed.** At 3+3 on eight nodes, the store was set back in a partition, and neither side saved a write. One parity on the store's side then died, and the partition healed.
 Five of the six lanes were intact, but the sides were never merged, and the keys of two lanes stayed refused.
 

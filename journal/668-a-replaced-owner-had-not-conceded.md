@@ -1,5 +1,9 @@
 # 668 A replaced owner had not conceded
 
+Subject: map. State: current.
+
+An owner's layer must report too.
+
 **How it showed.** At 2+2 the store lost one side's change, and then the map in which the other side had won its vote. One owner had that map, saved a write, and died.
 A controller replaced it, [conceded](641-a-side-that-concedes.md), and merged as if that side had never run. **The write was lost.**
 

@@ -1,5 +1,9 @@
 # 669 A witness of the side that yielded
 
+Subject: map. State: current.
+
+No cut is chosen while a fork may run.
+
 **How it showed.** At 2+2 the store was set back twice in a partition. An owner on the side that had won saved a write, and died at once. The merge took that side, rightly, but **the write was lost**.
 Of 1,200 random forks that were aimed at this moment, three lost a write.
 

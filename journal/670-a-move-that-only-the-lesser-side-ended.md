@@ -1,5 +1,9 @@
 # 670 A move that only the lesser side ended
 
+Subject: map. State: open.
+
+Open: a narrow fork is then never merged.
+
 **How it showed.** In the recorded check, `uneven-drop` 2100005 at 2+2 on seven hosts. No machine was destroyed, but 676 of 22,152 keys stayed refused after the partition had healed. A script shows the same at 6baf8e0e.
 
 **Cause.** A parity's move ends just as the partition begins, only the lesser side learns of it, and the store is set back. The merge does not count that place against the lesser side, since the move's target is there.

@@ -1,7 +1,7 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry describes the code of its day, and says
-at its top if a later one replaced it. [The design](../docs/design.md) describes the present code. Entries before 046 use [older names](046-plain-names.md#reading-older-entries),
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry describes the code of its day, and this index
+marks those that a later entry has replaced. [The design](../docs/design.md) describes the present code. Entries before 046 use [older names](046-plain-names.md#reading-older-entries),
 and those before 092 say that a node is *evicted* where we now say *replaced*.
 
 ## Start with these
@@ -21,85 +21,209 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [records/](records) has the goals and misses as they stood before the first release: [memory and speed](records/performance.md), [scale](records/scale.md) and [operating](records/operating.md).
 - [studies/](studies) has the models that the first entries cite, and the scripts for separate machines.
 
+## Writing an entry
+
+Begin with the number and title, a line like the second below, and one sentence for the index. Then run `cargo xtask journal`, which writes the rest of this page.
+The state is `current`, or `open` while the problem stands. `Replaces` is optional.
+
+```
+# 712 A title in plain words
+
+Subject: map. State: current. Replaces: 207, 522.
+
+What was decided.
+```
+
+<!-- generated -->
+
 ## The idea, and the stripe's protocol
 
 - [001 The main job and the target](001-main-job-and-target.md). Optimise memory over raw data first, for small values behind stock clients.
 - [002 Code the keys and the index too](002-code-the-index-too.md). Code whole lanes, keys and index included, rather than values alone.
 - [003 Takeover and decode](003-takeover-and-decode.md). After a crash, fence the owner and undo to the lowest position; decode without locks. *Replaced in part by [086](086-a-cold-key-in-one-round-trip.md).*
 - [018 Where the built protocol departs from the modelled one](018-where-the-built-protocol-departs.md). Map gossip, one stream a peer, retraction and checksums close four holes that the model left. *Replaced in part by [045](045-leases-from-the-stripe.md).*
+- [043 Three things that went unnoticed](043-bounds-and-checks-that-were-missing.md). Bound what is in flight, try the store with writes, and check every page on a schedule.
 - [045 Leases from the stripe](045-leases-from-the-stripe.md). A stripe's own holders grant read leases, so reads need no controller.
 - [061 Leases from the parities, and a hole that they uncovered](061-leases-from-the-parities.md). An owner asks its parities for leases first, and the others only when it must.
 - [086 A cold key in one round trip](086-a-cold-key-in-one-round-trip.md). Decode the index first, and a cold page directly from any k holders.
-- [043 Three things that went unnoticed](043-bounds-and-checks-that-were-missing.md). Bound what is in flight, try the store with writes, and check every page on a schedule.
+- [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
+- [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.
+- [222 A flip during a transaction was sealed in](222-a-flip-in-a-transaction-was-sealed-in.md). The commit verifies its pages once more.
+- [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
+- [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
+- [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
+- [505 A page that changed during a read](505-a-page-that-changed-during-a-read.md). A read verifies its pages again before it is answered.
+- [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.
+- [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
+- [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong. *Open.*
+- [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept. *Open.*
+- [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
+- [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
 
 ## Nodes that fail, pause and come back
 
-- [093 Layers](093-layers.md). A replaced holder stays in the map, and comes back by taking in what its heirs changed.
-- [096 Layers on ten machines](096-layers-on-ten-machines.md). A node is given back 8 MiB of changes at a time, which keeps waits short and heals a parity node in seconds.
-- [092 Saved writes that were lost with two machines dead](092-the-known-losses.md). Each loss lay between two ways back, and the checks believed the nodes. *Replaced in part by [093](093-layers.md).*
 - [011 A detector that is quick on proof and slow on doubt](011-the-detector.md). Proof of death replaces a node at once; silence needs witnesses and time. *Replaced in part by [030](030-overload-without-a-cascade.md) and [101](101-one-estimate-of-trouble.md).*
-- [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out. *Replaced in part by [101](101-one-estimate-of-trouble.md).*
 - [033 Closing a killed node's ports first](033-closing-the-ports-first.md). A killed node's ports close before its memory is freed, so that it does not look frozen.
-- [082 Slow nodes: who is slow, and when to leave it alone](082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [100](100-the-plain-policy.md).*
-- [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](100-the-plain-policy.md) and [101](101-one-estimate-of-trouble.md).*
-- [100 The plain policy](100-the-plain-policy.md). Half a second of silence replaces a node, and slowness never does. *Replaced in part by [093](093-layers.md).*
-- [101 One estimate of a pod's trouble](101-one-estimate-of-trouble.md). One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
-- [102 No host is blamed for the store's own traffic](102-the-stores-own-traffic.md). Nobody is named as slow during a transfer; a long fill rests so that a suspect can be judged.
-- [137 Noise is not slowness](137-noise-is-not-slowness.md). A short wait that other hosts have too names nobody. What one slow host costs the others.
-- [138 A congestion that narrows](138-a-congestion-that-narrows.md). Two links keep a congestion going, since all of a group's links end at two parity nodes.
 - [054 Catching up: a replay of deltas, not a record of written pages](054-catching-up.md). A node that comes back is sent a replay of deltas, rather than the pages that changed. *Replaced by [093](093-layers.md).*
 - [055 Lanes that outlive their process](055-lanes-in-files.md). Lanes live in files on a tmpfs, with an undo log. *Replaced in part by [093](093-layers.md).*
 - [058 State directories, for operators](058-state-directories-for-operators.md). Count the files once, say when a node is safe to stop, and exit at once on `SIGTERM`.
 - [059 The price of a state directory](059-the-price-of-a-state-directory.md). Three tunings of the undo log gained nothing. *Replaced in part by [060](060-a-delta-written-once.md).*
 - [060 A delta that is written once](060-a-delta-written-once.md). A lane's log is the only copy of its unsaved deltas.
+- [082 Slow nodes: who is slow, and when to leave it alone](082-slow-nodes.md). Peers time each other, and a slow host is put on probation. *Replaced in part by [100](100-the-plain-policy.md).*
+- [083 Timeouts that follow the pod](083-timeouts-that-follow-the-pod.md). The wait for a silent node follows the pod's recent hiccups. *Replaced in part by [100](100-the-plain-policy.md) and [101](101-one-estimate-of-trouble.md).*
 - [084 A restart with no takeover](084-a-restart-with-no-takeover.md). A stopped node that is back promptly resumes, with no takeover. *Replaced in part by [093](093-layers.md).*
+- [092 Saved writes that were lost with two machines dead](092-the-known-losses.md). Each loss lay between two ways back, and the checks believed the nodes. *Replaced in part by [093](093-layers.md).*
+- [093 Layers](093-layers.md). A replaced holder stays in the map, and comes back by taking in what its heirs changed.
+- [096 Layers on ten machines](096-layers-on-ten-machines.md). A node is given back 8 MiB of changes at a time, which keeps waits short and heals a parity node in seconds.
+- [100 The plain policy](100-the-plain-policy.md). Half a second of silence replaces a node, and slowness never does. *Replaced in part by [093](093-layers.md).*
+- [101 One estimate of a pod's trouble](101-one-estimate-of-trouble.md). One record of hiccups sets the wait for silence, there is one probation, and the timers are in one file.
+- [102 No host is blamed for the store's own traffic](102-the-stores-own-traffic.md). Nobody is named as slow during a transfer; a long fill rests so that a suspect can be judged.
+- [137 Noise is not slowness](137-noise-is-not-slowness.md). A short wait that other hosts have too names nobody. What one slow host costs the others.
+- [138 A congestion that narrows](138-a-congestion-that-narrows.md). Two links keep a congestion going, since all of a group's links end at two parity nodes.
+- [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
+- [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
+- [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
+- [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
+- [239 A slow controller that never decided](239-a-controller-that-stalls.md). A stall is left out of each wait, and restarts none.
+- [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
+- [241 Two racks that replaced each other for ever](241-two-racks-that-took-turns.md). A stall keeps a node away whoever hears its other end.
+- [242 Nodes that only the controller could not hear](242-nodes-heard-through-their-peers.md). Peers relay their reports, and pass them the map.
+- [243 Hosts that were cut off together in a congestion](243-hosts-cut-off-in-a-congestion.md). They are not each other's excuse, and `status` tells of long stalls.
+- [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.
+- [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
+- [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped gets no second link.
+- [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
+- [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
+- [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
+- [410 A stand-in that was promoted after its end](410-a-stand-in-that-was-promoted-after-its-end.md). Its lane, which nobody had, kept the owner from coming back.
+- [411 An heir that keeps crashing](411-an-heir-that-keeps-crashing.md). Its layers are harmless, unless they fill the only spare.
+- [412 A probation with nothing to compare](412-a-probation-with-nothing-to-compare.md). A node with one peer calls none slow.
+- [414 Layers that kept idle hosts from a narrow stripe](414-layers-that-kept-idle-hosts-from-a-narrow-stripe.md). Those of ended processes give way.
+- [442 A node that stalls most of the time](442-a-node-that-stalls-most-of-the-time.md). It is never blamed, but it is found slow.
+- [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s.
+- [486 A cut that congestion excused](486-a-cut-that-congestion-excused.md). A stall that is older than the congestion still keeps a node out.
+- [500 Living layers above an ended one](500-living-layers-above-an-ended-one.md). They give way too, in a stripe with no quorum.
+- [502 A halt that waited for a silent node](502-a-halt-that-waited-for-a-silent-node.md). A link to it keeps no other node out.
+- [629 A place went back to an ended process](629-a-place-went-back-to-an-ended-process.md). Open: a narrow stripe can have two places on a host. *Open.*
+- [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write.
+- [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
+
+## State directories
+
+- [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
+- [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
+- [211 A flip in a log's header was never found](211-a-flip-in-a-logs-header.md). Each tick checks the header, and mends it.
+- [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.
+- [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
+- [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
+- [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
+- [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.
+- [267 A look back spilled an heir's lane](267-a-look-back-spilled-an-heirs-lane.md). A lane that does not grow takes no room.
+- [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
+- [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick and commit, and a process believes only its own copy of the checksums.
+- [413 A lane whose files could not be made](413-a-lane-whose-files-could-not-be-made.md). It counts as a failure.
+- [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet waits for room.
+- [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.
+- [575 No inode for the last file](575-no-inode-for-the-last-file.md). A new node waits for that one too.
+- [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
+- [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.
+- [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
 
 ## Rebuilding
 
 - [026 Pacing a rebuild, and the width of a pod](026-pacing-a-rebuild.md). Pace a rebuild at its senders, and give a pod 24 hosts. *Replaced in part by [035](035-windows-that-follow-the-path.md).*
-- [035 Windows that follow the path, and who goes first](035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first. *Replaced in part by [136](136-one-window-steered-by-delay.md).*
 - [034 What is left of an outage: the lease and the queue](034-what-is-left-of-an-outage.md). Run waiting requests dry and read ahead, so that a cold lane's decodes overlap. *Replaced in part by [045](045-leases-from-the-stripe.md).*
+- [035 Windows that follow the path, and who goes first](035-windows-that-follow-the-path.md). Size a rebuild's windows by what the path delivers, and repair stripes with no slack first. *Replaced in part by [136](136-one-window-steered-by-delay.md).*
 - [087 What a rebuild costs](087-what-a-rebuild-costs.md). Larger batches and fewer copies take a rebuild's CPU to 0.6 of what it was.
 - [088 An empty node in a rebuild](088-an-empty-node-in-a-rebuild.md). A node that joins in mid-rebuild takes parities that are still waiting. *Replaced by [093](093-layers.md).*
 - [094 What layers cost](094-what-layers-cost.md). Four lanes share a node's window of spans. Fills against folds, and the time to heal a pause or a restart.
 - [126 Heirs, and the order of a fill](126-heirs-and-fills.md). A lost host's lanes go to the nodes with the fewest to rebuild, and a new host gets its data lanes first.
 - [129 The first second of a failover](129-the-first-second.md). Four changes to cold keys were tried, and none was kept. *Replaced by [139](139-what-a-cold-key-fetches.md).*
-- [136 One window of background pages, steered by delay](136-one-window-steered-by-delay.md). The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
-- [134 Each link's share of the room for background pages](134-shares-of-the-room-for-pages.md). Equal shares stay, since larger ones rebuilt no sooner.
 - [133 Failures at real size, and a run on 240 machines that collapsed](133-real-size-and-240-machines.md). Ten hosts of 16 GiB miss most goals, and the guide's layout is still unproven on 240.
+- [134 Each link's share of the room for background pages](134-shares-of-the-room-for-pages.md). Equal shares stay, since larger ones rebuilt no sooner.
+- [136 One window of background pages, steered by delay](136-one-window-steered-by-delay.md). The node that asks for pages paces them by the delay of its pings, so nodes share a link with no message.
 - [139 What a cold key fetches](139-what-a-cold-key-fetches.md). No read-ahead in the stripe, and no wait for a hole or for expired keys.
 - [140 A rebuild's CPU beside its floor](140-a-rebuild-beside-its-floor.md). The benchmark measures the floor too; larger writes through TLS.
 - [141 Why a return keeps keys out](141-why-a-return-keeps-keys-out.md). The wait is the time to fetch the changed pages; nothing was changed.
+- [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.
+- [367 A scrub beside a stand-in that is only a cache](367-a-scrub-beside-a-cache.md). The stand-in decodes what the scrub asks for.
+- [368 Stand-ins in each other's racks](368-stand-ins-in-each-others-racks.md). A provisional stand-in keeps no heir out of its rack.
+- [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
+- [580 Room was still given twice](580-two-stand-ins-in-one-room.md). The controller keeps room for every stand-in that a node may choose.
+- [581 The scrub kept the borrowed room](581-the-scrub-kept-the-borrowed-room.md). Only reads prolong what a cache borrows.
+- [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
+- [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 
 ## The map and placement
 
 - [004 Leases, the control plane and placement](004-control-plane-and-placement.md). Controllers keep one map in a store, and stripes stay within pods. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [010 Placement: lightest first, ties by lot](010-placement.md). One rule places every lane: the lightest node that the failure domains allow.
 - [012 A store that forgets](012-a-store-that-forgets.md). Nodes are the map's backup, and forked maps are merged stripe by stripe. *Replaced in part by [045](045-leases-from-the-stripe.md).*
-- [135 A backup that remembered versions which the cluster had forgotten](135-versions-that-outlive-a-timeline.md). Versions follow the clock in nanoseconds, so that they pass those of a timeline that nobody remembers.
 - [014 The stores, and the controller's process](014-the-stores-and-the-controllers-process.md). etcd gets changes and snapshots; a file gets the whole map. *Replaced in part by [045](045-leases-from-the-stripe.md).*
 - [031 Short turns and even nodes](031-short-turns-and-even-nodes.md). Keep the controller's turns short, and compare loads in whole lanes.
 - [032 Room when there is no choice](032-room-when-there-is-no-choice.md). In a narrow pod, each node bounds its parities so that a lost host's lanes will fit.
-- [127 Writes through two failures](127-writes-through-two-failures.md). The map remembers failed nodes for a week, so that a failure does not lower the limit on writes.
 - [089 Few peers, and a rebuild that stays wide](089-few-peers.md). Form a ring, and prefer existing links, so that a node has eight peers. *Replaced by [128](128-parity-nodes.md).*
-- [128 Parity nodes](128-parity-nodes.md). Cut a wide pod into groups of k data nodes and m parity nodes, so that a data node has two peers.
 - [090 What a large server runs](090-what-a-large-server-runs.md). A server runs one node for every four cores.
+- [127 Writes through two failures](127-writes-through-two-failures.md). The map remembers failed nodes for a week, so that a failure does not lower the limit on writes.
+- [128 Parity nodes](128-parity-nodes.md). Cut a wide pod into groups of k data nodes and m parity nodes, so that a data node has two peers.
+- [135 A backup that remembered versions which the cluster had forgotten](135-versions-that-outlive-a-timeline.md). Versions follow the clock in nanoseconds, so that they pass those of a timeline that nobody remembers.
+- [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
+- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing. The living speak for the dead.
+- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
+- [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
+- [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.
+- [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
+- [487 Strangers on the recorded ports](487-strangers-on-the-recorded-ports.md). `up` removes the members file with the map.
+- [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait.
+- [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). A stripe goes on without k of its holders only once half of the nodes know.
+- [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields.
+- [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
+- [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
+- [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
+- [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
+- [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout. *Open.*
+- [640 Voters that came back too soon](640-voters-that-came-back-too-soon.md). To undo a change of the voters is a change too.
+- [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields.
+- [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer.
+- [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too.
+- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, even if it was restarted in the fork.
+- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner. *Open.*
+- [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
+- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run.
+- [670 A move that only the lesser side ended](670-a-move-that-only-the-lesser-side-ended.md). Open: a narrow fork is then never merged. *Open.*
 
 ## Memory
 
 - [006 A heap that reads backwards](006-a-heap-that-reads-backwards.md). A block has only a trailer, so that compaction can find the topmost. *Replaced in part by [027](027-a-chart-outside-the-lane.md).*
 - [007 The index, and finding what has expired](007-index-and-expiry.md). The index splits one bucket at a time, and expired keys are found by sampling.
-- [027 A chart of free bytes, outside the lane](027-a-chart-outside-the-lane.md). Keep the map of free bytes outside the lane, where it costs no deltas.
 - [025 The last tenth of memory](025-the-last-tenth-of-memory.md). Trade some speed for memory under rewrites, since memory is the promise.
+- [027 A chart of free bytes, outside the lane](027-a-chart-outside-the-lane.md). Keep the map of free bytes outside the lane, where it costs no deltas.
 - [037 The program's own pages](037-the-programs-own-pages.md). A linker script keeps cold code out of memory. *Replaced in part by [047](047-the-layout.md).*
-- [063 063 The last hundredths of memory](063-the-last-hundredths-of-memory.md). Fixed costs took a small cluster over 1.7x; a node's logs can share their spare room. *Replaced in part by [109](109-one-ledger.md).*
-- [109 One ledger](109-one-ledger.md). Every queue and log gets its limit from one account of the node's memory.
-- [110 Writes pay for holes](110-writes-pay-for-holes.md). A write to a lane with too many holes pays for compaction, so that shrinking values cannot outrun it.
-- [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md). Compact further once a lane's sizes have settled.
 - [051 What compression would save](051-what-compression-would-save.md). Compression with dictionaries would save more than any change of code.
+- [063 The last hundredths of memory](063-the-last-hundredths-of-memory.md). Fixed costs took a small cluster over 1.7x; a node's logs can share their spare room. *Replaced in part by [109](109-one-ledger.md).*
 - [078 A fast codec for records](078-a-fast-codec-for-records.md). The default codec is our own, which packs ids as LZ4 cannot.
 - [079 Dictionaries in the lane](079-dictionaries-in-the-lane.md). A dictionary lives in the lane that uses it.
+- [081 Compacting once sizes settle](081-compacting-once-sizes-settle.md). Compact further once a lane's sizes have settled.
+- [109 One ledger](109-one-ledger.md). Every queue and log gets its limit from one account of the node's memory.
+- [110 Writes pay for holes](110-writes-pay-for-holes.md). A write to a lane with too many holes pays for compaction, so that shrinking values cannot outrun it.
 - [121 A removal needs no room](121-a-removal-needs-no-room.md). A compressed collection has a bit for each member, so that a full cluster can shrink.
+- [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.
+- [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
+- [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
+- [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
+- [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
+- [259 Large writes take turns](259-large-writes-take-turns.md). Many owners took their parity nodes beyond the bound.
+- [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
+- [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.
+- [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
+- [450 Collections that stayed trees](450-collections-that-stayed-trees.md). What has shrunk is packed again, and one field's expiry costs the others nothing.
+- [451 Bulky keys](451-bulky-keys.md). A few huge keys that expire or are deleted go in time, also in a rebuild.
+- [452 Millions of keys that expire at once](452-millions-of-keys-that-expire-at-once.md). Open: what each costs, and why no schedule makes 20 s hold. *Open.*
+- [453 Two sizes that were misjudged](453-two-sizes-that-were-misjudged.md). `estimate` missed the expiries of fields, and a short score counted as 8 B.
+- [491 One dead key hurried a rebuild](491-one-dead-key-hurried-a-rebuild.md). Bulky keys count once a hundredth of the lane is due.
+- [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
+- [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count against no limit on growth, but only against the node's memory.
+- [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound. *Open.*
 
 ## Speed
 
@@ -119,6 +243,14 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [143 The owner's budget, and why `up` gains little](143-the-owners-budget.md). The goals for CPU are still missed, and would be even if a write's transaction were free.
 - [144 What a write costs beyond its commit](144-a-write-beyond-its-commit.md). The kernel does little more than for a bare server; parity nodes' logs keep their room. The budget of what is left.
 
+## Overload
+
+- [030 Overload without a cascade](030-overload-without-a-cascade.md). Silence all over a pod is congestion, and is waited out. *Replaced in part by [101](101-one-estimate-of-trouble.md).*
+- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
+- [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
+- [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
+- [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
+
 ## Commands and clients
 
 - [005 Speak Redis Cluster](005-stock-clients.md). Speak Redis Cluster, and set clients' timeouts rather than write clients.
@@ -126,12 +258,24 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [071 One tree for three types](071-one-tree-for-three-types.md). One tree stores large hashes, sets and sorted sets.
 - [072 The price of a large collection](072-the-price-of-a-large-collection.md). Small leaves keep a change's delta small.
 - [073 Fields that expire](073-fields-that-expire.md). One small write saves the expiry of any number of fields.
-- [105 Expiry that keeps pace](105-expiry-that-keeps-pace.md). Inserts reclaim expired keys, and expired fields go a leaf at a time.
 - [074 Sorted sets under the promise of memory](074-sorted-sets-under-the-promise.md). Shorter entries and larger leaves bring sorted sets under 1.7x, for more CPU.
 - [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md). The table of tracked keys never moves: a change of owner invalidates everything.
 - [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md). Sample commands' times, rather than read the clock for each.
+- [105 Expiry that keeps pace](105-expiry-that-keeps-pace.md). Inserts reclaim expired keys, and expired fields go a leaf at a time.
+- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
+- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each connection's next sweep fails.
+- [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
+- [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
+- [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
+- [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.
+- [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
+- [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
+- [309 A floor that stayed in the future](309-a-floor-that-stays-in-the-future.md). After several clocks were fast in a stall, new keys expired early. The floor is now released.
+- [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
+- [475 redis-py hid the warning of a move](475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.
+- [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
 
-## Hostile clients
+## Credentials and hostile input
 
 - [009 Bounding scripts](009-bounding-scripts.md). Bound C's Lua with hooks and wrappers. *Replaced by [039](039-an-interpreter-for-hostile-scripts.md).*
 - [039 An interpreter for hostile scripts](039-an-interpreter-for-hostile-scripts.md). Have our own Lua interpreter, which charges for every step.
@@ -140,38 +284,125 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [042 A relay at a dead node's address](042-a-relay-at-a-dead-nodes-address.md). Processes that have a secret always speak TLS to each other.
 - [076 Users, and credentials that change while serving](076-users-and-credentials-that-change.md). Users and credentials come from files that are reloaded.
 - [106 What a client or another user could still do](106-log-outs-prefixes-and-files.md). A killed client runs nothing, prefixes are found by hash, and files are private.
+- [231 A forged object killed every node that restored it](231-a-forged-object-killed-every-restorer.md). Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
+- [237 A maze of certificates](237-a-maze-of-certificates.md). Every verifier refuses a chain with many paths before it searches.
+- [238 Keys that share a bucket](238-keys-that-share-a-bucket.md). A crowded bucket makes the index grow, and no step is tried again as it was.
+- [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
+- [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
+- [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
+- [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
+- [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
 
 ## Backups, and moving in
 
 - [065 A backup with no fork: checkpoints, and a log for each node](065-a-log-for-each-node.md). Back up with checkpoints and a log for each node, and no fork.
 - [066 Removing old backups with no lock and no trusted clock](066-retention-without-a-leader.md). Any node may remove old objects, with no lock and no trusted clock.
 - [067 A restore is a job in the map](067-restoring-through-the-map.md). A restore is a job in the map, which the nodes carry out. *Replaced in part by [104](104-a-restore-that-fits.md).*
-- [104 A restore that fits](104-a-restore-that-fits.md). A restored value keeps its dictionary, and a lane is built within a bound.
 - [068 What a backup costs, and how fast it is restored](068-what-a-backup-costs.md). What a backup and a restore cost, and a real power cut.
-- [114 A backup that is thinned with age](114-a-backup-that-is-thinned.md). Keep every moment for an hour, and exact restore points for a day.
 - [069 Redis's formats, in and out](069-redis-formats-in-and-out.md). Import RDB files by staging them as a backup.
 - [070 An estimate from a sample](070-an-estimate-from-a-sample.md). `estimate` stores its sample in a real keyspace, rather than model one.
+- [104 A restore that fits](104-a-restore-that-fits.md). A restored value keeps its dictionary, and a lane is built within a bound.
+- [114 A backup that is thinned with age](114-a-backup-that-is-thinned.md). Keep every moment for an hour, and exact restore points for a day.
+- [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
+- [229 A restore that was run again](229-a-restore-that-was-run-again.md). The job in the map says what it covers, what was given up since, and what it skipped.
+- [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
+- [232 A cancelled restore erased keys that it had not touched](232-a-cancelled-restore-erased-untouched-keys.md). A half-written lane says so in its first bytes, and only such a lane is emptied.
+- [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
+- [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.
+- [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
+- [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.
+- [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.
+- [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
+- [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
+- [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
+- [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
+- [420 A store that was swapped for a copy](420-a-store-that-was-swapped-for-a-copy.md). Owners must see each other's new marks, and their own new segments.
+- [421 A restore went by dates that were in doubt](421-a-restore-went-by-dates-that-were-in-doubt.md). Nodes record each step of the clocks, and `--until` is then refused.
+- [468 Two clocks that were read in the wrong order](468-two-clocks-read-in-the-wrong-order.md). A pause between them can only date a backup too early.
+- [480 The first clock to return set the time](480-the-first-clock-to-return-set-the-time.md). A median takes most of the hosts that have lanes, up or not.
+- [482 An uncounted lane was called empty](482-an-uncounted-lane-was-called-empty.md). A restore no longer advises `--until` for it.
+- [503 A date beyond every clock](503-a-date-beyond-every-clock.md). The error in a step's size now points towards the node's own clock.
+- [564 A lag that was only shown](564-a-lag-that-was-only-shown.md). After a move, the former owner's report aged until the new owner's next. A node now reports once it has copied a lane.
+- [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stayed closed. The restore is now refused.
+- [584 A second merge ended a cancel](584-a-second-merge-ended-a-cancel.md). The cancelling job begins at the merge.
+- [585 A second run forgot the check](585-a-second-run-forgot-the-check.md). It is cancelled as the first would be.
+- [610 A cancelled restore was revived](610-a-cancelled-restore-was-revived.md). A later run is cancelled too, after a second fork.
+- [611 A cancel opened a lost lane empty](611-a-cancel-opened-a-lost-lane-empty.md). The job that fills it prevails.
+- [620 A second run overwrote lanes that were closed again](620-a-second-run-overwrote-lanes-that-were-closed-again.md). They are spared as open ones are.
+- [621 A restore succeeded without its lanes](621-a-restore-succeeded-without-its-lanes.md). The merge gives the job a new id.
+- [622 A second merge opened half-written lanes](622-a-second-merge-opened-half-written-lanes.md). A job that takes lanes over begins at the merge.
+- [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
+- [635 One rule for merging restores](635-one-rule-for-merging-restores.md). A lane is loaded only while a request for it stands, and a model checks that.
+- [636 A restore went on with a partly cancelled one](636-a-restore-went-on-with-a-partly-cancelled-one.md). Only `--lost` does so now.
+- [650 An heir missed a step of a restore](650-an-heir-missed-a-step-of-a-restore.md). To close or open a lane begins a new epoch.
+- [651 A merge opened a given-up lane empty](651-a-merge-opened-a-given-up-lane-empty.md). To give it up asks for it anew.
+- [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
+
+## Stored formats and upgrades
+
 
 ## Operating
 
 - [113 A status that says only what it knows](113-a-status-that-says-only-what-it-knows.md). A node is living, away or neither; the third makes the health `unknown`, and the simulator judges every claim.
 - [115 A dashboard that is tested, and the flags that could go](115-a-dashboard-and-fewer-flags.md). Each query is put to a real Prometheus through failures; few flags could be worked out.
+- [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
+- [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
+- [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
+- [225 A loss that went beyond its list](225-a-loss-beyond-its-list.md). The controller gives up only listed lanes, of nodes that are known or said to have stopped.
+- [226 A refusal that took effect](226-a-refusal-that-took-effect.md). A request is not refused while a swap that carries it may land.
+- [227 Served keys that were called refused](227-served-keys-called-refused.md). Slots with an undecodable page are listed apart, and given up only on request.
+- [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
+- [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.
+- [365 Keys called refused on a dead node's word](365-keys-called-refused-on-a-dead-nodes-word.md). Only a member that is up can witness a closed port.
+- [416 An owner that was given up for its stand-in](416-an-owner-that-was-given-up-for-its-stand-in.md). `accept-loss` spares a place that has a way back.
+- [440 No warning for a whole rack](440-no-warning-for-a-whole-rack.md). `status` tries the loss of the fullest rack too.
+- [466 A unit's memory limit was missed](466-a-units-memory-limit-was-missed.md). `server` reads the limits of all its control groups.
+- [470 `protected`, with a lost state directory](470-protected-with-a-lost-state-directory.md). It is `degraded` until the node is drained.
+- [501 Keys called refused on a blamed node](501-keys-called-refused-on-a-blamed-node.md). It serves until the map has a halt.
+- [521 Half the nodes vouched for an old map](521-half-the-nodes-vouched-for-an-old-map.md). With no store, a status needs over half.
+- [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
+- [550 Spares made a majority](550-spares-made-a-majority.md). With no store, a status counts only the holders that it hears.
+- [560 The other side gained nodes](560-the-other-side-gained-nodes.md). With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
+- [563 A dead holder came back on the other side](563-a-dead-holder-came-back-on-the-other-side.md). With no store, a status reckons with the dead, with layers and with moves.
+- [576 A host was asked for that had been added](576-a-host-was-asked-for-that-had-been-added.md). With no store, a status says nothing of spare hosts.
+- [577 A move ended on the other side](577-a-move-ended-on-the-other-side.md). With no store, a status claims nothing while it misses the target of a move.
+- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
+- [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
+- [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
+- [628 Keys that were read were called refused](628-keys-that-were-read-were-called-refused.md). An owner says whether it has a lease while a vote is awaited.
+- [660 Refused keys were called readable](660-refused-keys-were-called-readable.md). `status` doubts the owner while a holder is unheard, or its link stalled.
+- [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
 
 ## Testing and measuring
 
-- [098 Every short history, on the real code](098-searching-every-short-history.md). Search one small stripe exhaustively, by playing each history from the start.
-- [097 Leases beside returns](097-an-adversary-for-leases-with-layers.md). The leases' adversary hurries, and a voter counts only while its pages hold the same place.
 - [015 The simulator](015-the-simulator.md). Simulate the real code from a seed, and plant bugs to test the simulator. *Replaced in part by [117](117-an-oracle-that-asks-no-node.md).*
-- [117 An oracle that asks no node](117-an-oracle-that-asks-no-node.md). Judge losses by what the simulator destroyed, and by the maps.
-- [118 Tests on a crowded machine](118-tests-on-a-crowded-machine.md). Mend the system or the judging, and lengthen no timeout.
 - [016 Torturing real processes](016-torture.md). Inject faults into real processes through proxies, without root.
-- [020 Bugs that the fault tests found](020-bugs-found.md). Each bug that the fault tests found, with its test.
-- [044 A fuzzer of hostile requests](044-a-fuzzer-of-hostile-requests.md). Fuzz with well-formed requests, and time every turn.
 - [017 How to measure without flattering ourselves](017-measuring.md). The benchmark checks every answer, and hides no outage.
 - [019 The baseline](019-the-baseline.md). Compare speed with one fixed commit, `8b8ce71`.
+- [020 Bugs that the fault tests found](020-bugs-found.md). Each bug that the fault tests found, with its test.
+- [044 A fuzzer of hostile requests](044-a-fuzzer-of-hostile-requests.md). Fuzz with well-formed requests, and time every turn.
 - [085 The benchmark's own queue](085-the-benchmarks-own-queue.md). An open loop sends when a request is due, whatever is in flight.
-- [132 A fair table beside Valkey](132-beside-valkey.md). Compare with asynchronous replicas, and with their timeout tuned as well as at its default.
+- [097 Leases beside returns](097-an-adversary-for-leases-with-layers.md). The leases' adversary hurries, and a voter counts only while its pages hold the same place.
+- [098 Every short history, on the real code](098-searching-every-short-history.md). Search one small stripe exhaustively, by playing each history from the start.
+- [117 An oracle that asks no node](117-an-oracle-that-asks-no-node.md). Judge losses by what the simulator destroyed, and by the maps.
+- [118 Tests on a crowded machine](118-tests-on-a-crowded-machine.md). Mend the system or the judging, and lengthen no timeout.
 - [120 A guard with no clock](120-a-guard-with-no-clock.md). CI counts a request's instructions, allocations and packets.
+- [132 A fair table beside Valkey](132-beside-valkey.md). Compare with asynchronous replicas, and with their timeout tuned as well as at its default.
+- [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
+- [305 Tests that passed with their promise broken](305-tests-that-passed-with-their-promise-broken.md). Promises 1 to 4 now name tests that fail under a breach of one line.
+- [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.
+- [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
+- [308 Verdicts of the recorded check](308-verdicts-of-the-recorded-check.md). Each run's counts, and each breach with its cause.
+- [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.
+- [415 An audit that came before the scrub](415-an-audit-that-came-before-the-scrub.md). The simulator took a bit that it had flipped for a torn stripe.
+- [465 A review of the changed tests and promises](465-a-review-of-the-changed-tests.md). One check had been loosened without need, and is back.
+- [469 Suspicions that were never reproduced](469-suspicions-that-were-never-reproduced.md). What is left of them, and three failures that were seen once.
+- [481 A script that never got past a power cut](481-a-script-that-never-got-past-a-power-cut.md). A refusal shows the nodes that accept no connection.
+- [511 Lanes between two reports](511-lanes-between-two-reports.md). Torture took them for overhead, so nodes now publish their peak.
+- [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.
+- [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.
+- [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
+- [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.
 
 ## Runs on separate machines
 
@@ -189,215 +420,3 @@ and those before 092 say that a node is *evicted* where we now say *replaced*.
 - [049 Formats with versions that code acts on](049-formats-with-versions.md). Every codec acts on a protocol version, and its bytes are pinned.
 - [095 Imports that run one way](095-imports-that-run-one-way.md). A lane carries its schedulers' progress, in types that lie below both; each verb has one meaning.
 - [131 Documents for their readers, and a release](131-documents-for-readers.md). A page for each reader, generated or tested wherever it repeats the code; one tree in two packages.
-
-## Bugs
-
-Each tells how a bug showed, its cause, its fix and its test.
-
-- [201 A long pause counted as a failure](201-a-long-pause-counted-as-a-failure.md). Witnesses keep what cannot be saved, and no timer drops a layer.
-- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
-- [203 A refused connection was taken as proof of death](203-a-refusal-was-taken-for-a-death.md). It hastens a replacement, and drops no layer.
-- [204 A full tmpfs cost lanes](204-a-full-tmpfs-cost-lanes.md). No change begins without its room; writes get `OOM` instead.
-- [205 A start on a tight tmpfs deleted a layer](205-a-tight-tmpfs-deleted-a-layer.md). The holes of a sparse file stay holes.
-- [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
-- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing. The living speak for the dead.
-- [208 A damaged page did not call back the layer that would repair it](208-a-damaged-page-called-no-layer-back.md). A stripe is short if one page is.
-- [209 A layer's reply was longer than any frame](209-a-reply-longer-than-any-frame.md). Long messages are sent in parts.
-- [210 A repaired checksum cost the lane](210-a-repaired-checksum-cost-the-lane.md). The digest of the checksums is counted again.
-- [211 A flip in a log's header was never found](211-a-flip-in-a-logs-header.md). Each tick checks the header, and mends it.
-- [212 A drain that ended by itself](212-a-drain-that-ended-by-itself.md). Drains are kept by address until they are cancelled.
-- [213 Protected, with three lanes on a host](213-protected-with-three-lanes-on-a-host.md). Slack counts hosts, and a crowded stripe is degraded.
-- [214 `safe-to-stop` said yes with no state directory](214-safe-to-stop-with-no-directory.md). A node looks for its files as a start would.
-- [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each connection's next sweep fails.
-- [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
-- [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
-- [218 Old lane files were believed](218-old-lane-files-were-believed.md). The directory counts every commit of every lane.
-- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
-- [220 A node that went back to a snapshot gave old values](220-a-node-that-went-back-to-a-snapshot.md). A peer or a controller that has heard a later state makes it give up its lanes.
-- [221 After a fast clock, expired keys came back and a new field was dropped](221-two-holes-in-expiry-after-a-fast-clock.md). A scan deletes what it hides.
-- [222 A flip during a transaction was sealed in](222-a-flip-in-a-transaction-was-sealed-in.md). The commit verifies its pages once more.
-- [223 `RANDOMKEY` found no key where there was one](223-randomkey-found-no-key.md). It goes on as a scan.
-- [224 A request that had partly arrived ran under an earlier lease](224-a-partial-request-ran-under-an-earlier-lease.md). A request arrives with its last byte.
-- [225 A loss that went beyond its list](225-a-loss-beyond-its-list.md). The controller gives up only listed lanes, of nodes that are known or said to have stopped.
-- [226 A refusal that took effect](226-a-refusal-that-took-effect.md). A request is not refused while a swap that carries it may land.
-- [227 Served keys that were called refused](227-served-keys-called-refused.md). Slots with an undecodable page are listed apart, and given up only on request.
-- [228 A backup that was outranked, and said that it was current](228-a-backup-that-was-outranked.md). An owner lists the backup, and ranks above what it finds.
-- [229 A restore that was run again](229-a-restore-that-was-run-again.md). The job in the map says what it covers, what was given up since, and what it skipped.
-- [230 A backup that was dated by one clock](230-a-backup-dated-by-one-clock.md). Nodes date the backup by the median of the hosts' clocks, and leave their own clocks' steps out.
-- [231 A forged object killed every node that restored it](231-a-forged-object-killed-every-restorer.md). Every number is checked, a reader's panic stops only its thread, and no lane gets a third restorer unasked.
-- [232 A cancelled restore erased keys that it had not touched](232-a-cancelled-restore-erased-untouched-keys.md). A half-written lane says so in its first bytes, and only such a lane is emptied.
-- [233 A backup that did not fit into the cluster that made it](233-a-backup-that-did-not-fit-its-own-cluster.md). A claim that falls short may still be enough, and a restore may go a sixteenth beyond the limits.
-- [234 An old job blocked `restore --lost`](234-an-old-job-blocked-a-restore-of-lost-slots.md). A finished job says nothing of a new loss.
-- [235 `status` claimed more than a restore gave](235-status-claimed-more-than-a-restore-gave.md). A node's store must be the one that most owners write to, and an owner that is not heard may still be writing.
-- [236 A backup that never recovered from a hung mount](236-a-backup-that-never-recovered-from-a-hung-mount.md). A task whose call on a directory hangs is run again beside it.
-- [237 A maze of certificates](237-a-maze-of-certificates.md). Every verifier refuses a chain with many paths before it searches.
-- [238 Keys that share a bucket](238-keys-that-share-a-bucket.md). A crowded bucket makes the index grow, and no step is tried again as it was.
-- [239 A slow controller that never decided](239-a-controller-that-stalls.md). A stall is left out of each wait, and restarts none.
-- [240 Links that never reconnected on a slow path](240-links-on-a-slow-path.md). A dial ends by itself, and the old connection serves until the new one is open.
-- [241 Two racks that replaced each other for ever](241-two-racks-that-took-turns.md). A stall keeps a node away whoever hears its other end.
-- [242 Nodes that only the controller could not hear](242-nodes-heard-through-their-peers.md). Peers relay their reports, and pass them the map.
-- [243 Hosts that were cut off together in a congestion](243-hosts-cut-off-in-a-congestion.md). They are not each other's excuse, and `status` tells of long stalls.
-- [244 The clients of a node that was cut off never found its heirs](244-clients-of-a-cut-off-node-never-found-the-heir.md). It says `CLUSTERDOWN`, and hides its map.
-- [245 Blame that halted healthy stripes](245-blame-that-halted-stripes.md). Blame newcomers first, and as few hosts as will do.
-- [246 A stand-in needs no room](246-a-stand-in-needs-no-room.md). It decodes on demand, into a bounded cache.
-- [247 An heir aborted when its tmpfs filled](247-an-heir-aborted-when-its-tmpfs-filled.md). It caches what it has no room for, within a bound.
-- [248 A `SIGBUS` after a log had spilled](248-a-sigbus-after-a-spill.md). Pages of zeros are allocated whether or not the lane is kept.
-- [249 A full lane stopped expiring](249-a-full-lane-stopped-expiring.md). Maintenance never waits for room.
-- [250 One expired field made a living node's hash unreadable](250-an-expired-field-blocked-its-hash.md). A stalled lane has the time witnessed, with no controller.
-- [251 With their maps lost, nodes waited for a dead host](251-lost-maps-and-a-dead-host.md). A node with no map reports the version that its lanes followed.
-- [252 Lanes took every file descriptor](252-lanes-took-every-file-descriptor.md). Beyond a quarter of the limit, files are opened only for a moment.
-- [253 Planted directories](253-planted-directories.md). The backup's directory and the controller's are checked for their owner.
-- [254 An RDB file that expands](254-an-rdb-file-that-expands.md). Limits apply to each piece as it is read.
-- [255 A lane's limit follows from its slots](255-a-lanes-limit-follows-its-slots.md). Lanes with two slots refused writes at 5 TB.
-- [256 Inventories in hashes](256-inventories-in-hashes.md). Ids and counts took 2.2x, and were counted wrongly.
-- [257 Dead data goes in time](257-dead-data-goes-in-time.md). Expiry, compaction and rebuilds now hurry by the bytes that are dead.
-- [258 TLS clients within the bound](258-tls-clients-within-the-bound.md). Their unread replies lay outside the ledger.
-- [259 Large writes take turns](259-large-writes-take-turns.md). Many owners took their parity nodes beyond the bound.
-- [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
-- [261 A serving node that was called away](261-a-serving-node-called-away.md). A mark of silence counts only while the detector agrees.
-- [262 `RESTORE` could not take a large `DUMP`](262-restore-could-not-take-a-large-dump.md). It builds the collection outside the lane, in steps.
-- [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
-- [266 An overdue crowd passed the fair queue](266-an-overdue-crowd-passed-the-fair-queue.md). Costly requests are deferred however long they have waited.
-- [267 A look back spilled an heir's lane](267-a-look-back-spilled-an-heirs-lane.md). A lane that does not grow takes no room.
-- [270 A refusal was never checked again](270-a-refusal-was-never-checked-again.md). An idle link that was refused is dialled again.
-- [275 A read returned a flipped bit](275-a-read-returned-a-flipped-bit.md). Reads check their pages by default.
-- [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.
-- [290 A test of the backup's lag that could not fail](290-a-test-of-the-backups-lag-that-could-not-fail.md). The test judges calm by its own probes, and every calm moment counts.
-- [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
-- [296 What TLS held for peers, outside the ledger](296-what-tls-held-for-peers.md). Only four long writes may be unsent at once.
-- [297 A link that was begun again, taken for proof of a snapshot](297-a-link-begun-again.md). A peer that the map has dropped gets no second link.
-- [300 The guide's size with parity nodes](300-the-guides-size-with-parity-nodes.md). The narrowest pods hold an eighth less than the formula, not a tenth.
-- [305 Tests that passed with their promise broken](305-tests-that-passed-with-their-promise-broken.md). Promises 1 to 4 now name tests that fail under a breach of one line.
-- [306 Tests that failed by chance](306-tests-that-failed-by-chance.md). A starved node, an ignored signal, and a planted bug that was caught in other words.
-- [307 The recorded check](307-the-recorded-check.md). The promises, judged from outside with no excuses: its faults, and its verdicts.
-- [308 Verdicts of the recorded check](308-verdicts-of-the-recorded-check.md). Each run's counts, and each breach with its cause.
-- [309 A floor that stayed in the future](309-a-floor-that-stays-in-the-future.md). After several clocks were fast in a stall, new keys expired early. The floor is now released.
-- [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
-- [325 Drained, with the only copy](325-drained-with-the-only-copy.md). Kept lanes count before a drain is over.
-- [326 Two controllers that took turns](326-two-controllers-that-took-turns.md). A death that another controller has refuted is not declared again.
-- [330 Reads that needed room in a tmpfs](330-reads-that-needed-room.md). A holder with no room is treated like one that is away.
-- [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
-- [332 Old files under a living node](332-old-files-under-a-living-node.md). Headers are compared at each tick and commit, and a process believes only its own copy of the checksums.
-- [335 A sample of the oldest keys](335-a-sample-of-the-oldest-keys.md). A rebuild's expiry is judged by keys from all over the lane.
-- [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
-- [340 The announced moment repeated a restore](340-the-announced-moment-repeated-a-restore.md). It differed from the job's by some microseconds.
-- [341 `restore --lost` overwrote the slots of a cancelled restore](341-a-restore-of-lost-slots-overwrote-cancelled-ones.md). The job now knows which closed lanes only wait to be opened.
-- [342 Unfinished files were never pruned](342-unfinished-files-were-never-pruned.md). No listing showed them.
-- [343 A node with no good time to go on from misdated its backup](343-a-node-with-no-good-time-to-go-on-from.md). It now takes the other nodes' dates.
-- [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
-- [367 A scrub beside a stand-in that is only a cache](367-a-scrub-beside-a-cache.md). The stand-in decodes what the scrub asks for.
-- [368 Stand-ins in each other's racks](368-stand-ins-in-each-others-racks.md). A provisional stand-in keeps no heir out of its rack.
-- [365 Keys called refused on a dead node's word](365-keys-called-refused-on-a-dead-nodes-word.md). Only a member that is up can witness a closed port.
-- [410 A stand-in that was promoted after its end](410-a-stand-in-that-was-promoted-after-its-end.md). Its lane, which nobody had, kept the owner from coming back.
-- [411 An heir that keeps crashing](411-an-heir-that-keeps-crashing.md). Its layers are harmless, unless they fill the only spare.
-- [412 A probation with nothing to compare](412-a-probation-with-nothing-to-compare.md). A node with one peer calls none slow.
-- [413 A lane whose files could not be made](413-a-lane-whose-files-could-not-be-made.md). It counts as a failure.
-- [414 Layers that kept idle hosts from a narrow stripe](414-layers-that-kept-idle-hosts-from-a-narrow-stripe.md). Those of ended processes give way.
-- [415 An audit that came before the scrub](415-an-audit-that-came-before-the-scrub.md). The simulator took a bit that it had flipped for a torn stripe.
-- [416 An owner that was given up for its stand-in](416-an-owner-that-was-given-up-for-its-stand-in.md). `accept-loss` spares a place that has a way back.
-- [370 What the fixes cost](370-what-the-fixes-cost.md). CPU, memory and the time to fail over, beside d1f111d.
-- [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
-- [360 A restore that was run again across a fork](360-a-restore-across-a-fork.md). The merge spares the lanes that the other side has opened.
-- [420 A store that was swapped for a copy](420-a-store-that-was-swapped-for-a-copy.md). Owners must see each other's new marks, and their own new segments.
-- [421 A restore went by dates that were in doubt](421-a-restore-went-by-dates-that-were-in-doubt.md). Nodes record each step of the clocks, and `--until` is then refused.
-- [465 A review of the changed tests and promises](465-a-review-of-the-changed-tests.md). One check had been loosened without need, and is back.
-- [466 A unit's memory limit was missed](466-a-units-memory-limit-was-missed.md). `server` reads the limits of all its control groups.
-- [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
-- [468 Two clocks that were read in the wrong order](468-two-clocks-read-in-the-wrong-order.md). A pause between them can only date a backup too early.
-- [469 Suspicions that were never reproduced](469-suspicions-that-were-never-reproduced.md). What is left of them, and three failures that were seen once.
-- [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
-- [470 `protected`, with a lost state directory](470-protected-with-a-lost-state-directory.md). It is `degraded` until the node is drained.
-- [440 No warning for a whole rack](440-no-warning-for-a-whole-rack.md). `status` tries the loss of the fullest rack too.
-- [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
-- [442 A node that stalls most of the time](442-a-node-that-stalls-most-of-the-time.md). It is never blamed, but it is found slow.
-- [450 Collections that stayed trees](450-collections-that-stayed-trees.md). What has shrunk is packed again, and one field's expiry costs the others nothing.
-- [451 Bulky keys](451-bulky-keys.md). A few huge keys that expire or are deleted go in time, also in a rebuild.
-- [452 Millions of keys that expire at once](452-millions-of-keys-that-expire-at-once.md). Open: what each costs, and why no schedule makes 20 s hold.
-- [453 Two sizes that were misjudged](453-two-sizes-that-were-misjudged.md). `estimate` missed the expiries of fields, and a short score counted as 8 B.
-- [475 redis-py hid the warning of a move](475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.
-- [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s.
-- [486 A cut that congestion excused](486-a-cut-that-congestion-excused.md). A stall that is older than the congestion still keeps a node out.
-- [487 Strangers on the recorded ports](487-strangers-on-the-recorded-ports.md). `up` removes the members file with the map.
-- [480 The first clock to return set the time](480-the-first-clock-to-return-set-the-time.md). A median takes most of the hosts that have lanes, up or not.
-- [481 A script that never got past a power cut](481-a-script-that-never-got-past-a-power-cut.md). A refusal shows the nodes that accept no connection.
-- [482 An uncounted lane was called empty](482-an-uncounted-lane-was-called-empty.md). A restore no longer advises `--until` for it.
-- [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
-- [491 One dead key hurried a rebuild](491-one-dead-key-hurried-a-rebuild.md). Bulky keys count once a hundredth of the lane is due.
-- [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait.
-- [500 Living layers above an ended one](500-living-layers-above-an-ended-one.md). They give way too, in a stripe with no quorum.
-- [501 Keys called refused on a blamed node](501-keys-called-refused-on-a-blamed-node.md). It serves until the map has a halt.
-- [502 A halt that waited for a silent node](502-a-halt-that-waited-for-a-silent-node.md). A link to it keeps no other node out.
-- [505 A page that changed during a read](505-a-page-that-changed-during-a-read.md). A read verifies its pages again before it is answered.
-- [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.
-- [503 A date beyond every clock](503-a-date-beyond-every-clock.md). The error in a step's size now points towards the node's own clock.
-- [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
-- [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.
-- [521 Half the nodes vouched for an old map](521-half-the-nodes-vouched-for-an-old-map.md). With no store, a status needs over half.
-- [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept.
-- [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). A stripe goes on without k of its holders only once half of the nodes know.
-- [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields.
-- [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
-- [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound.
-- [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
-- [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
-- [625 A checkpoint set the lag back](625-a-checkpoint-set-the-lag-back.md). Only a chain's first one changes it.
-- [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
-- [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout.
-- [628 Keys that were read were called refused](628-keys-that-were-read-were-called-refused.md). An owner says whether it has a lease while a vote is awaited.
-- [660 Refused keys were called readable](660-refused-keys-were-called-readable.md). `status` doubts the owner while a holder is unheard, or its link stalled.
-- [629 A place went back to an ended process](629-a-place-went-back-to-an-ended-process.md). Open: a narrow stripe can have two places on a host.
-- [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
-- [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
-- [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
-- [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
-- [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
-- [640 Voters that came back too soon](640-voters-that-came-back-too-soon.md). To undo a change of the voters is a change too.
-- [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields.
-- [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer.
-- [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too.
-- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, even if it was restarted in the fork.
-- [523 A node that was back was called unheard](523-a-node-that-was-back-was-called-unheard.md). `status` says that the map has yet to follow.
-- [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
-- [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong.
-- [511 Lanes between two reports](511-lanes-between-two-reports.md). Torture took them for overhead, so nodes now publish their peak.
-- [550 Spares made a majority](550-spares-made-a-majority.md). With no store, a status counts only the holders that it hears.
-- [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count against no limit on growth, but only against the node's memory.
-- [560 The other side gained nodes](560-the-other-side-gained-nodes.md). With no store, a status claims nothing once a stripe is split in two that could each rebuild it.
-- [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
-- [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
-- [563 A dead holder came back on the other side](563-a-dead-holder-came-back-on-the-other-side.md). With no store, a status reckons with the dead, with layers and with moves.
-- [564 A lag that was only shown](564-a-lag-that-was-only-shown.md). After a move, the former owner's report aged until the new owner's next. A node now reports once it has copied a lane.
-- [513 No start on a full tmpfs](513-no-start-on-a-full-tmpfs.md). A node with no directory yet waits for room.
-- [514 A reply for the request before](514-a-reply-for-the-request-before.md). The tests' client ignored an interrupted read.
-- [518 Heirs took the room of the logs](518-heirs-took-the-room-of-the-logs.md). A node's room lacks its files and what is yet to be stored in them.
-- [519 Room was given twice](519-room-was-given-twice.md). An heir that awaits its length keeps its room.
-- [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.
-- [566 A restore waits for a lost stripe](566-a-restore-waits-for-a-lost-stripe.md). Every slot stayed closed. The restore is now refused.
-- [575 No inode for the last file](575-no-inode-for-the-last-file.md). A new node waits for that one too.
-- [576 A host was asked for that had been added](576-a-host-was-asked-for-that-had-been-added.md). With no store, a status says nothing of spare hosts.
-- [577 A move ended on the other side](577-a-move-ended-on-the-other-side.md). With no store, a status claims nothing while it misses the target of a move.
-- [580 Room was still given twice](580-two-stand-ins-in-one-room.md). The controller keeps room for every stand-in that a node may choose.
-- [581 The scrub kept the borrowed room](581-the-scrub-kept-the-borrowed-room.md). Only reads prolong what a cache borrows.
-- [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
-- [584 A second merge ended a cancel](584-a-second-merge-ended-a-cancel.md). The cancelling job begins at the merge.
-- [585 A second run forgot the check](585-a-second-run-forgot-the-check.md). It is cancelled as the first would be.
-- [610 A cancelled restore was revived](610-a-cancelled-restore-was-revived.md). A later run is cancelled too, after a second fork.
-- [611 A cancel opened a lost lane empty](611-a-cancel-opened-a-lost-lane-empty.md). The job that fills it prevails.
-- [620 A second run overwrote lanes that were closed again](620-a-second-run-overwrote-lanes-that-were-closed-again.md). They are spared as open ones are.
-- [621 A restore succeeded without its lanes](621-a-restore-succeeded-without-its-lanes.md). The merge gives the job a new id.
-- [622 A second merge opened half-written lanes](622-a-second-merge-opened-half-written-lanes.md). A job that takes lanes over begins at the merge.
-- [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
-- [635 One rule for merging restores](635-one-rule-for-merging-restores.md). A lane is loaded only while a request for it stands, and a model checks that.
-- [636 A restore went on with a partly cancelled one](636-a-restore-went-on-with-a-partly-cancelled-one.md). Only `--lost` does so now.
-- [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.
-- [650 An heir missed a step of a restore](650-an-heir-missed-a-step-of-a-restore.md). To close or open a lane begins a new epoch.
-- [651 A merge opened a given-up lane empty](651-a-merge-opened-a-given-up-lane-empty.md). To give it up asks for it anew.
-- [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
-- [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
-- [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write.
-- [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
-- [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
-- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner.
-- [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
-- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run.
-- [670 A move that only the lesser side ended](670-a-move-that-only-the-lesser-side-ended.md). Open: a narrow fork is then never merged.

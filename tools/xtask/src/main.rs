@@ -2,6 +2,7 @@
 
 mod clients;
 mod install;
+mod journal;
 mod promises;
 mod shell;
 
@@ -32,6 +33,8 @@ enum Task {
     },
     /// Rewrite docs/reference, after a change to a command, a flag or a metric
     Reference,
+    /// Rewrite the journal's index, after adding an entry
+    Journal,
     /// Install the programs and the clients that the tests need
     Install,
     /// Make a profile-guided build, a Debian package and a tarball, in target/dist
@@ -82,6 +85,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Golden => golden(),
         Task::Counts { words } => counts(&words),
         Task::Reference => reference(),
+        Task::Journal => journal::write_index(),
         Task::Install => install(),
         Task::Release => release(),
         Task::Measure { words } => measure(&words),

@@ -156,29 +156,6 @@ fn every_cited_source_path_exists() {
 }
 
 #[test]
-fn the_journals_index_lists_every_entry() {
-    let (index, entries) = (read("journal/README.md"), files("journal", "md"));
-    let entries = entries.iter().filter(|path| path.parent().unwrap().ends_with("journal"));
-    let names = entries.map(|path| path.file_name().unwrap().to_str().unwrap());
-    let missing: Vec<_> =
-        names.filter(|&name| name != "README.md" && !index.contains(name)).collect();
-    assert!(missing.is_empty(), "add a line to journal/README.md for each of {missing:#?}");
-}
-
-#[test]
-fn an_entry_that_the_index_calls_replaced_says_so_at_its_top() {
-    let index = read("journal/README.md");
-    let replaced: Vec<_> = index.lines().filter(|line| line.contains("*Replaced")).collect();
-    assert!(replaced.len() >= 16, "only {} were recognized", replaced.len());
-    for line in replaced {
-        let entry = line.split(['(', ')']).find(|it| it.ends_with(".md")).unwrap();
-        let is_marked =
-            read(format!("journal/{entry}")).lines().nth(2).unwrap().starts_with("> **Replaced");
-        assert!(is_marked, "{entry} needs a mark under its title");
-    }
-}
-
-#[test]
 fn the_runbook_has_every_alert_and_no_other() {
     let (rules, runbook) = (read("deploy/alerts.yml"), read("docs/runbook.md"));
     let alerts = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: Stripewell"));
