@@ -31,6 +31,7 @@ impl WaitCommand {
 /// What the next reply answers.
 enum AwaitedReply {
     Greeting,
+    Asking,
     Attempt(SentRequest),
     /// A write that counts only after the `WAIT` behind it.
     Unconfirmed(SentRequest),
@@ -99,6 +100,10 @@ impl BenchConn {
         }
         let mut owed_wait = None;
         for request in batch {
+            if request.needs_asking {
+                resp::encode_request(&mut self.output, &["ASKING"]);
+                self.awaited.push_back(AwaitedReply::Asking);
+            }
             let attempt = verifier.encode(request, now, &mut self.output);
             if wait.is_some() && matches!(attempt, SentRequest::Write(..)) {
                 owed_wait = wait;
@@ -124,7 +129,7 @@ impl BenchConn {
     pub fn abandon(self, cause: &str, verifier: &mut ReplyVerifier) {
         let sent = self.awaited.into_iter().filter_map(|awaited| match awaited {
             AwaitedReply::Attempt(attempt) | AwaitedReply::Unconfirmed(attempt) => Some(attempt),
-            AwaitedReply::Greeting | AwaitedReply::Wait { .. } => None,
+            AwaitedReply::Greeting | AwaitedReply::Asking | AwaitedReply::Wait { .. } => None,
         });
         let applied = self.unconfirmed.into_iter().map(|(attempt, _)| attempt);
         applied.chain(sent).for_each(|attempt| verifier.handle_timeout(attempt, cause));
@@ -169,6 +174,7 @@ impl BenchConn {
             self.silent_since = now;
             match (self.awaited.pop_front(), reply) {
                 (Some(AwaitedReply::Greeting), RespReply::Simple(_)) => {}
+                (Some(AwaitedReply::Asking), _) => {}
                 (Some(AwaitedReply::Greeting) | None, _) => {
                     return Err(ErrorKind::InvalidData.into());
                 }

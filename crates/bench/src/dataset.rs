@@ -9,7 +9,6 @@
 use std::hash::BuildHasher;
 
 use anyhow::ensure;
-use rand::Rng;
 use rustc_hash::FxBuildHasher;
 
 use crate::args::DataArgs;
@@ -93,14 +92,15 @@ impl Dataset {
         &self,
         key: KeyRank,
         version: WriteVersion,
-        rng: &mut impl Rng,
         value: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         let stamp = u64::from(self.writer) | u64::from(version.0) << 32;
         if let Some(records) = &self.records {
             return records.value(self.salted_hash(key), stamp, value);
         }
-        let draw = if self.keep_size { fraction(self.salted_hash(key)) } else { rng.random() };
+        // The length follows from the version, so that a write can be sent again with the same bytes.
+        let key_hash = self.salted_hash(key);
+        let draw = fraction(if self.keep_size { key_hash } else { mix(key_hash ^ stamp) });
         let length = (self.min_bytes as f64 * (draw * self.log_length_span).exp()).round() as usize;
 
         value.resize(length.next_multiple_of(8), 0);
@@ -180,7 +180,7 @@ mod tests {
     }
 
     fn value(dataset: &Dataset, key: KeyRank) -> Vec<u8> {
-        dataset.value(key, WriteVersion(5), &mut rand::rng(), &mut Vec::new()).to_vec()
+        dataset.value(key, WriteVersion(5), &mut Vec::new()).to_vec()
     }
 
     #[test]

@@ -2,8 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 use resp::{RespReply, encode_request};
 
 use crate::dataset::KeyRank;
@@ -32,6 +30,10 @@ pub(crate) struct BenchRequest {
     /// When the request should have been sent. Its latency counts from here.
     pub due: Instant,
     pub failures: u32,
+    /// Whether the last attempt was answered with `ASK`, so that the next must follow `ASKING`.
+    pub needs_asking: bool,
+    /// The write of that attempt. It stays in flight, since the server expects the same bytes again.
+    asked_write: Option<PendingWrite>,
 }
 
 /// A request on the wire.
@@ -53,7 +55,6 @@ pub(crate) struct ReplyVerifier<'a> {
     /// Requests that are neither answered nor given up.
     pub open: usize,
     pub has_given_up: bool,
-    rng: SmallRng,
     name: Vec<u8>,
     value: Vec<u8>,
 }
@@ -66,7 +67,6 @@ impl<'a> ReplyVerifier<'a> {
             retries: Vec::new(),
             open: 0,
             has_given_up: false,
-            rng: SmallRng::from_os_rng(),
             name: Vec::new(),
             value: Vec::new(),
         }
@@ -75,7 +75,15 @@ impl<'a> ReplyVerifier<'a> {
     pub fn open(&mut self, operation: Operation, key: KeyRank, due: Instant) -> BenchRequest {
         self.open += 1;
         let slot = Slot::of(self.workload.dataset.name(key, &mut self.name));
-        BenchRequest { operation, key, slot, due, failures: 0 }
+        BenchRequest {
+            operation,
+            key,
+            slot,
+            due,
+            failures: 0,
+            needs_asking: false,
+            asked_write: None,
+        }
     }
 
     pub fn encode(
@@ -91,14 +99,15 @@ impl<'a> ReplyVerifier<'a> {
         }
         let key = request.key;
         let name = dataset.name(key, &mut self.name);
+        let begin_write = |until| request.asked_write.unwrap_or_else(|| oracle.begin(key, until));
         match request.operation {
             Operation::Get => {
                 encode_request(out, &[b"GET", name]);
                 SentRequest::Read(request, oracle.min_version(key))
             }
             Operation::Set => {
-                let write = oracle.begin(key, self.workload.present_until(now));
-                let value = dataset.value(key, write.version, &mut self.rng, &mut self.value);
+                let write = begin_write(self.workload.present_until(now));
+                let value = dataset.value(key, write.version, &mut self.value);
                 match expiry.words() {
                     None => encode_request(out, &[b"SET", name, value]),
                     Some([unit, time]) => encode_request(out, &[b"SET", name, value, unit, time]),
@@ -107,7 +116,7 @@ impl<'a> ReplyVerifier<'a> {
             }
             Operation::Delete => {
                 encode_request(out, &[b"DEL", name]);
-                SentRequest::Write(request, oracle.begin(key, Millis::START))
+                SentRequest::Write(request, begin_write(Millis::START))
             }
         }
     }
@@ -144,6 +153,9 @@ impl<'a> ReplyVerifier<'a> {
     }
 
     pub fn give_up(&mut self, request: BenchRequest, now: Instant) {
+        if let Some(write) = request.asked_write {
+            self.workload.oracle.settle(request.key, write, WriteOutcome::Refused);
+        }
         self.stats.unanswered += 1;
         self.has_given_up = true;
         self.close(request, now);
@@ -173,8 +185,16 @@ impl<'a> ReplyVerifier<'a> {
         moved_to: Option<NodeAddress>,
     ) {
         let (SentRequest::Read(mut request, _) | SentRequest::Write(mut request, _)) = attempt;
-        if let SentRequest::Write(_, write) = attempt {
-            self.workload.oracle.settle(request.key, write, outcome);
+        request.needs_asking = kind == "ASK";
+        request.asked_write = None;
+        match attempt {
+            SentRequest::Write(_, write) if request.needs_asking => {
+                request.asked_write = Some(write)
+            }
+            SentRequest::Write(_, write) => {
+                self.workload.oracle.settle(request.key, write, outcome)
+            }
+            SentRequest::Read(..) => {}
         }
         self.stats.count_errors(kind, 1);
         request.failures += 1;

@@ -1,4 +1,4 @@
-//! A cluster client that never sends anything twice.
+//! A cluster client that sends nothing twice, unless a node has refused it with `ASK`.
 //!
 //! The connections come from the stock `redis` crate. The routing is done here, because a history
 //! must record whether a request may have arrived, and because some clients must keep using an old
@@ -13,8 +13,8 @@ use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResul
 use crate::{Slot, SlotSet};
 
 /// The errors that guarantee that a request was not applied.
-const NOT_APPLIED: [&str; 7] =
-    ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
+const NOT_APPLIED: [&str; 8] =
+    ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]
@@ -203,7 +203,38 @@ impl ClusterClient {
     }
 }
 
+/// Follows `ASK`, which always names the node that says it, for one command or transaction at a time.
 fn exchange(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Value>> {
+    let mut replies = exchange_once(connection, commands)?;
+    if !replies.iter().any(is_ask) {
+        return Ok(replies);
+    }
+    let mut start = 0;
+    while start < commands.len() {
+        let request = start..start + request_length(&commands[start..]);
+        start = request.end;
+        if replies[request.clone()].iter().any(is_ask) {
+            let again = [&[cmd("ASKING")], &commands[request.clone()]].concat();
+            replies.splice(request, exchange_once(connection, &again)?.into_iter().skip(1));
+        }
+    }
+    Ok(replies)
+}
+
+fn is_ask(reply: &Value) -> bool {
+    matches!(reply, Value::ServerError(error) if error.code() == "ASK")
+}
+
+/// How many of `commands` make up the first request: one, or all from `MULTI` to `EXEC`.
+fn request_length(commands: &[Cmd]) -> usize {
+    let is = |command: &Cmd, name| command.get_packed_command() == cmd(name).get_packed_command();
+    if !is(&commands[0], "MULTI") {
+        return 1;
+    }
+    commands.iter().position(|it| is(it, "EXEC")).map_or(commands.len(), |last| last + 1)
+}
+
+fn exchange_once(connection: &mut Connection, commands: &[Cmd]) -> RedisResult<Vec<Value>> {
     let bytes: Vec<_> = commands.iter().flat_map(Cmd::get_packed_command).collect();
     connection.send_packed_command(&bytes)?;
     commands.iter().map(|_| connection.recv_response()).collect()

@@ -138,6 +138,7 @@ impl KeyOracle {
             let reply = reply.inspect_err(|_| drop(self.clients.remove(&address)))?;
             match reply.strip_prefix("-MOVED ").and_then(|it| it.split_once(' ')) {
                 Some((_slot, owner)) => address = owner.to_owned(),
+                None if reply.starts_with("-ASK ") => _ = self.client(&address)?.call(&["ASKING"]),
                 None => return Ok(reply),
             }
         }

@@ -1,4 +1,4 @@
-//! A simulated cluster client. It pipelines, and never resends.
+//! A simulated cluster client. It pipelines, and resends only what a node has refused with `ASK`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -91,6 +91,8 @@ struct PendingRequest {
     sent: TrueTime,
     replies_to_come: usize,
     watch: WatchState,
+    /// Whether one of its replies was `ASK`.
+    is_asked_again: bool,
 }
 
 /// A request's role in a transaction. A connection has at most one transaction under way.
@@ -245,8 +247,10 @@ impl SimClient {
         key.end(request.call, outcome.clone());
         debug!("{} at {node_address:?}: {:?}", key.name, key.calls[request.call]);
         let slot = key.slot;
+        let op = key.calls[request.call].op.clone();
+        let is_transaction = key.kind == KeyKind::Vault && matches!(op, Op::SetIf(..));
         if let CallOutcome::Refused(error) = &outcome
-            && error.starts_with("MOVED")
+            && (error.starts_with("MOVED") || error.starts_with("ASK"))
             && error.ends_with(&ActorId::Node(node_address).address(PortKind::Client))
         {
             workload.self_redirects += 1;
@@ -259,6 +263,11 @@ impl SimClient {
                     traded(vault.as_ref(), self.rng.pick(&[VaultSide::Left, VaultSide::Right]));
                 let conn = self.conns.get_mut(&node_address).expect("it has just answered");
                 conn.send(request.key, Op::SetIf(vault, after), WatchState::None, workload, now);
+            }
+            // A transaction has lost its watch, which was its condition.
+            CallOutcome::Refused(_) if request.is_asked_again && !is_transaction => {
+                let conn = self.conns.get_mut(&node_address).expect("it has just answered");
+                conn.send_after_asking(request.key, op, workload, now);
             }
             CallOutcome::Refused(_)
                 if self.behaviour.routing == RoutingPolicy::Sticky && self.rng.chance(0.7) => {}
@@ -321,8 +330,32 @@ impl NodeConn {
         }
         commands.op(key, &op);
         let (replies_to_come, call) = (commands.count, key.begin(op, self.stream.socket.0, now));
-        self.waiting.push_back(PendingRequest { key: id, call, sent: now, replies_to_come, watch });
+        self.waiting.push_back(PendingRequest {
+            key: id,
+            call,
+            sent: now,
+            replies_to_come,
+            watch,
+            is_asked_again: false,
+        });
         call
+    }
+
+    fn send_after_asking(&mut self, id: KeyId, op: Op, workload: &mut Workload, now: TrueTime) {
+        let has_large_collections = workload.has_large_collections;
+        let key = &mut workload.keys[id.0];
+        let mut commands =
+            CommandWriter { output: &mut self.stream.output, count: 0, has_large_collections };
+        commands.write(&[b"ASKING"]);
+        commands.op(key, &op);
+        self.waiting.push_back(PendingRequest {
+            key: id,
+            replies_to_come: commands.count,
+            call: key.begin(op, self.stream.socket.0, now),
+            sent: now,
+            watch: WatchState::None,
+            is_asked_again: false,
+        });
     }
 
     /// The oldest request and its outcome, once all its replies have arrived. The error quotes a
@@ -340,6 +373,8 @@ impl NodeConn {
             };
             let request = self.waiting.front_mut().ok_or_else(quote)?;
             request.replies_to_come -= 1;
+            request.is_asked_again |=
+                matches!(reply, RespReply::Error(error) if error.starts_with(b"ASK "));
             if request.replies_to_come == 0 {
                 let key = &workload.keys[request.key.0];
                 let op = &key.calls[request.call].op;
