@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
     Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
-    NodeStats, PeerFailure, ToNode,
+    NodeStats, PeerFailure, Proposal, ToNode, Vote,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub struct FakeNode {
     pub profile: NodeProfile,
     pub state: ProcessState,
     pub log: MapLog,
+    pub vote: Vote,
     pub joined_in: Option<MapVersion>,
     pub stats: NodeStats,
     /// Whether the node finishes its rebuilds.
@@ -56,9 +57,10 @@ impl FakeNode {
     pub fn new(id: NodeId, profile: NodeProfile) -> Self {
         Self {
             id,
-            profile,
+            profile: NodeProfile { vote_id: id.0, ..profile },
             state: ProcessState::Running,
             log: MapLog::default(),
+            vote: Vote::default(),
             joined_in: None,
             stats: NodeStats::default(),
             rebuilds: true,
@@ -104,6 +106,15 @@ impl FakeNode {
             | ToNode::Time(_)
             | ToNode::Confirmed(_) => {}
         }
+    }
+
+    /// Answers a proposal, unless the node has another version of the map than the proposal's base.
+    pub fn answer(&mut self, proposal: Proposal) -> Option<Vote> {
+        let own = self.log.map().map(|map| (map.cluster, map.version()));
+        own.is_none_or(|it| it == proposal.base).then(|| {
+            self.vote.handle(proposal);
+            self.vote.clone()
+        })
     }
 
     pub fn send_to(&mut self, peer: NodeId, now: MonoTime) {
