@@ -1,4 +1,4 @@
-//! Which replies leave the owner, and when, while its parities have yet to answer.
+//! The nodes' settings, and which replies leave the owner while its parities have yet to answer.
 
 use super::*;
 
@@ -65,4 +65,9 @@ fn a_pipelines_replies_wait_for_its_write_but_not_for_long() {
     assert_eq!(nodes.run_owner(nodes.client, &[]), "");
     nodes.advance(Duration::from_millis(21));
     assert_eq!(nodes.run_owner(nodes.client, &[]), "$3 old ");
+}
+
+#[test]
+fn the_counted_nodes_verify_their_reads_as_any_with_a_state_directory_does() {
+    assert!(settings(OWNER, Path::new("lanes")).verify_reads);
 }
