@@ -256,6 +256,6 @@ mod tests {
         ];
         let line =
             |it: &NewObject| format!("{}\n{}\n", it.name, golden::hex(&it.encode().concat()));
-        golden::check_text("backup-objects", |_| objects.iter().map(line).collect());
+        golden::check_stored("backup-objects", &objects.iter().map(line).collect::<String>());
     }
 }

@@ -23,7 +23,7 @@ pub fn with_version<T>(version: ProtocolVersion, codec: impl FnOnce() -> T) -> T
     result
 }
 
-/// Marks a field that exists from version `SINCE` on: `#[serde(with = "AddedField::<2>")]`.
+/// Marks a field that exists from version `SINCE` on: `#[serde(with = "AddedField::<3>")]`.
 ///
 /// In an earlier version the field takes no bytes, and reads as its default.
 pub struct AddedField<const SINCE: u16>;
@@ -43,7 +43,7 @@ impl<const SINCE: u16> AddedField<SINCE> {
     }
 }
 
-/// Marks a variant that exists from version `SINCE` on: `#[serde(with = "AddedVariant::<2>")]`. The
+/// Marks a variant that exists from version `SINCE` on: `#[serde(with = "AddedVariant::<3>")]`. The
 /// variant must wrap one value, and come after all older variants.
 ///
 /// In an earlier version, a message that contains the variant can be neither encoded nor decoded.

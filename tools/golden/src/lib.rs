@@ -41,6 +41,17 @@ pub fn check_text(name: &str, text_in: impl Fn(ProtocolVersion) -> String) {
     }
 }
 
+/// Checks a format that outlives the protocol, because it is stored, against `versions/1/NAME.txt`.
+/// `cargo xtask golden` does not rewrite that file: other bytes need a new format and a file of their own.
+pub fn check_stored(name: &str, text: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("versions/1/{name}.txt"));
+    assert!(
+        fs::read_to_string(&path).is_ok_and(|golden| golden == text),
+        "the format no longer matches {}, so what users have stored would not open: see docs/testing.md",
+        path.display()
+    );
+}
+
 /// Bytes in hexadecimal.
 pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
