@@ -66,7 +66,7 @@ fn every_size_is_even_and_spread_over_its_racks() {
 #[test]
 fn every_code_is_even_with_and_without_spare_nodes() {
     for (k, m, spare) in
-        (2..=10).flat_map(|k| (1..=3).flat_map(move |m| [0, 2].map(|it| (k, m, it))))
+        (2..=10_u8).flat_map(|k| (1..k.min(4)).flat_map(move |m| [0, 2].map(|it| (k, m, it))))
     {
         let code = ErasureCode { k, m };
         println!("{code} with {spare} spare");
@@ -76,7 +76,7 @@ fn every_code_is_even_with_and_without_spare_nodes() {
 
 #[test]
 fn every_code_is_even_in_the_narrowest_pods_with_groups() {
-    for (k, m) in (2..=10).flat_map(|k| (1..=3).map(move |m| (k, m))) {
+    for (k, m) in (2..=10_u8).flat_map(|k| (1..k.min(4)).map(move |m| (k, m))) {
         let code = ErasureCode { k, m };
         for (extra, per_host) in [(0, 1), (1, 1), (0, 2), (1, 2)] {
             println!("{code} with {extra} extra, {per_host} to a host");

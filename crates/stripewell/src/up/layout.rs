@@ -3,8 +3,8 @@
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Context, ensure};
-use cluster::ErasureCode;
+use anyhow::{Context, anyhow, ensure};
+use cluster::{CodeAdvice, ErasureCode, TooFewDataLanes};
 use socket2::Socket;
 
 use super::work_dir::{WorkDir, node_state_dir};
@@ -131,12 +131,15 @@ fn check_stripes(args: &UpArgs) -> anyhow::Result<()> {
 fn check_domains(args: &UpArgs) -> anyhow::Result<()> {
     let (code @ ErasureCode { k, m }, hosts) =
         (args.code, args.nodes.div_ceil(args.nodes_per_host));
+    code.check_allowed(Some(hosts))
+        .map_err(|error| anyhow!("{error}. {}", TooFewDataLanes::HOW_TO_MOVE_DATA))?;
     let width = usize::from(k + m);
     ensure!(
         hosts >= width,
         "a {code} stripe needs {width} hosts, and there would be {hosts}: \
-         raise --nodes to {}, or choose a narrower --code",
-        width.saturating_mul(args.nodes_per_host)
+         raise --nodes to {}, or {}",
+        width.saturating_mul(args.nodes_per_host),
+        CodeAdvice { hosts: Some(hosts) }
     );
     let fewest = width.div_ceil(usize::from(m));
     ensure!(

@@ -73,7 +73,7 @@ fn an_owner_that_is_cut_off_has_its_clients_drop_their_caches() -> Result<()> {
 
 #[test]
 fn the_heirs_of_a_frozen_owner_speak_for_it_and_it_speaks_first_when_it_resumes() -> Result<()> {
-    let mut cluster = TestCluster::start(ClusterPlan { k: 2, m: 2, nodes: 5, ..small_plan() })?;
+    let mut cluster = TestCluster::start(ClusterPlan { k: 3, m: 2, nodes: 6, ..small_plan() })?;
     let mut clients: Vec<_> =
         cluster.nodes().map(|node| tracking(&cluster, node, &[])).collect::<Result<_>>()?;
     cluster.pause(ProcessId::Node(0));

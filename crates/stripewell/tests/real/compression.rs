@@ -12,8 +12,8 @@ use crate::program::{BINARY, stripewell};
 /// Few lanes, so that a few megabytes make each worth a dictionary.
 fn plan(flags: &str) -> ClusterPlan {
     let controller_flags =
-        format!("--stripes 3 {flags}").split_whitespace().map(String::from).collect();
-    ClusterPlan { nodes: 6, k: 2, m: 2, controller_flags, ..ClusterPlan::new(BINARY) }
+        format!("--stripes 2 {flags}").split_whitespace().map(String::from).collect();
+    ClusterPlan { nodes: 7, k: 3, m: 2, controller_flags, ..ClusterPlan::new(BINARY) }
 }
 
 fn bench(cluster: &TestCluster, flags: &str) -> Result<()> {
@@ -46,12 +46,12 @@ fn records_are_compressed_follow_a_new_schema_and_survive_deaths_and_a_restart()
     await_status(&cluster, "the new writes to be counted", |it| it.memory.raw != first.memory.raw)?;
     await_share(&cluster, 12_000, |share| share < 0.37)?;
 
-    cluster.kill_machine(4)?;
     cluster.kill_machine(5)?;
+    cluster.kill_machine(6)?;
     bench(&cluster, "--phases verify --values json --loaded")?;
     cluster.wait_until("protected")?;
 
-    let survivors = [0, 1, 2, 3].map(ProcessId::Node);
+    let survivors = [0, 1, 2, 3, 4].map(ProcessId::Node);
     cluster.kill_at_once(&survivors);
     survivors.into_iter().try_for_each(|node| cluster.restart(node))?;
     cluster.wait_until("protected")?;
@@ -132,8 +132,8 @@ fn noise_gets_no_dictionary_and_a_change_to_noise_is_warned_of() -> Result<()> {
     );
     bench(&cluster, "--phases delete --delete-share 1 --prefix noise:")?;
 
-    // About 100 MB of records fit here only because they compress.
-    for batch in 1..=8 {
+    // About 135 MB of records fit here only because they compress.
+    for batch in 1..=11 {
         bench(&cluster, &format!("--phases load --values json --prefix {batch}:"))?;
         await_share(&cluster, batch * 12_000, |share| share < 0.4)?;
     }

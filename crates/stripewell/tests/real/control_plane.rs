@@ -17,7 +17,7 @@ const ETCD: [ProcessId; 3] = [ProcessId::Etcd(0), ProcessId::Etcd(1), ProcessId:
 
 /// Room to lose three nodes, one after another.
 fn plan(store: StoreKind) -> ClusterPlan {
-    ClusterPlan { nodes: 7, k: 2, m: 2, store, ..ClusterPlan::new(BINARY) }
+    ClusterPlan { nodes: 8, k: 3, m: 2, store, ..ClusterPlan::new(BINARY) }
 }
 
 fn on_etcd(controllers: usize) -> ClusterPlan {
@@ -225,19 +225,19 @@ fn a_directory_that_is_restored_or_emptied_takes_no_node_backwards() {
 /// The controller has `--nodes`, and as many fresh nodes call.
 #[test]
 fn no_cluster_forms_beside_paused_members_though_the_whole_directory_is_lost() {
-    with_cluster(ClusterPlan { nodes: 4, ..plan(StoreKind::File) }, |cluster, _| {
+    with_cluster(ClusterPlan { nodes: 5, ..plan(StoreKind::File) }, |cluster, _| {
         let before = await_status(cluster, "the status", |_| true)?;
         cluster.watch("the members to be recorded", testkit::TEST_TIMEOUT, |cluster| {
             Ok(fs::metadata(cluster.dir().join("map.members"))?)
         })?;
-        (0..4).for_each(|node| cluster.pause(ProcessId::Node(node)));
+        (0..5).for_each(|node| cluster.pause(ProcessId::Node(node)));
         tamper(cluster, empty)?;
-        (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
-        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 4)?;
+        (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
+        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 5)?;
         std::thread::sleep(4 * cluster::timeouts::BOOTSTRAP_DELAY);
-        (0..4).for_each(|node| cluster.resume(ProcessId::Node(node)));
+        (0..5).for_each(|node| cluster.resume(ProcessId::Node(node)));
         await_status(cluster, "all to be in the first cluster", |status| {
-            status.cluster == before.cluster && status.nodes.len() == 8
+            status.cluster == before.cluster && status.nodes.len() == 10
         })
         .map(drop)
     });
@@ -245,11 +245,11 @@ fn no_cluster_forms_beside_paused_members_though_the_whole_directory_is_lost() {
 
 #[test]
 fn a_cluster_forms_afresh_once_the_recorded_members_have_ended() -> Result<()> {
-    let mut cluster = TestCluster::start(ClusterPlan { nodes: 4, ..plan(StoreKind::File) })?;
+    let mut cluster = TestCluster::start(ClusterPlan { nodes: 5, ..plan(StoreKind::File) })?;
     let before = await_status(&cluster, "the status", |_| true)?;
-    (0..4).for_each(|node| cluster.kill(ProcessId::Node(node)));
+    (0..5).for_each(|node| cluster.kill(ProcessId::Node(node)));
     tamper(&mut cluster, empty)?;
-    (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
+    (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
     await_status(&cluster, "another cluster", |status| {
         status.health == Health::Protected && status.cluster != before.cluster
     })
@@ -258,19 +258,19 @@ fn a_cluster_forms_afresh_once_the_recorded_members_have_ended() -> Result<()> {
 
 #[test]
 fn stopped_members_get_their_cluster_back_though_the_store_is_lost_and_fresh_nodes_call() {
-    let plan = ClusterPlan { nodes: 4, keeps_lanes: true, ..plan(StoreKind::File) };
+    let plan = ClusterPlan { nodes: 5, keeps_lanes: true, ..plan(StoreKind::File) };
     with_cluster(plan, |cluster, _| {
         let before = await_status(cluster, "the status", |_| true)?;
         cluster.watch("the members to be recorded", testkit::TEST_TIMEOUT, |cluster| {
             Ok(fs::metadata(cluster.dir().join("map.members"))?)
         })?;
         cluster.pause(ProcessId::Controller(0));
-        (0..4).for_each(|node| cluster.kill(ProcessId::Node(node)));
+        (0..5).for_each(|node| cluster.kill(ProcessId::Node(node)));
         tamper(cluster, empty)?;
-        (0..4).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
-        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 4)?;
+        (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
+        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 5)?;
         std::thread::sleep(4 * cluster::timeouts::BOOTSTRAP_DELAY);
-        (0..4).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
+        (0..5).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
         await_status(cluster, "the first cluster", |status| {
             status.cluster == before.cluster && status.health == Health::Protected
         })

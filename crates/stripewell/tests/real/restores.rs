@@ -345,7 +345,7 @@ fn a_backup_is_restored_into_the_cluster_that_made_it_however_full_that_was() ->
         let (_dir, url) = backup_dir();
         let node_flags = vec!["--memory".into(), "64MiB".into()];
         let controller_flags = vec!["--backup".into(), url];
-        let cluster = start(ClusterPlan { node_flags, controller_flags, ..plan(6, (2, 2), &[]) });
+        let cluster = start(ClusterPlan { node_flags, controller_flags, ..plan(7, (3, 2), &[]) });
         let (mut client, mut keys, mut refusals) = (client_of(&cluster), 0, 0);
         for number in 0.. {
             let key = format!("{tag}{number}");

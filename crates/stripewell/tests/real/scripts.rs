@@ -21,14 +21,19 @@ fn colliding_word(number: usize) -> String {
 fn survives(attack: impl FnOnce(&mut RawClient) -> Result<()>) {
     let node_flags = vec!["--memory".into(), "128MiB".into()];
     // Brief silence replaces only where a stripe has slack to spare.
-    with_cluster(ClusterPlan { nodes: 5, m: 2, node_flags, ..small_plan() }, |cluster, oracle| {
-        let version = cluster.status()?["version"].take();
-        let mut client = RawClient::connect(cluster.address(0))?;
-        oracle.during(|| attack(&mut client))?;
-        ensure!(RawClient::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1");
-        ensure!(cluster.status()?["version"] == version, "the map has changed");
-        Ok(())
-    });
+    with_cluster(
+        ClusterPlan { nodes: 6, k: 3, m: 2, node_flags, ..small_plan() },
+        |cluster, oracle| {
+            let version = cluster.status()?["version"].take();
+            let mut client = RawClient::connect(cluster.address(0))?;
+            oracle.during(|| attack(&mut client))?;
+            ensure!(
+                RawClient::connect(cluster.address(0))?.call(&["EVAL", "return 1", "0"])? == "1"
+            );
+            ensure!(cluster.status()?["version"] == version, "the map has changed");
+            Ok(())
+        },
+    );
 }
 
 fn eval(client: &mut RawClient, script: &str) -> Result<String> {

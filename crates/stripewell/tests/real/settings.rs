@@ -97,6 +97,20 @@ fn a_mistake_in_the_flags_is_named_with_its_remedy() -> Result<()> {
 }
 
 #[test]
+fn a_code_with_no_more_data_than_parity_is_refused_with_one_to_use() -> Result<()> {
+    expect_failure(stripewell("up --nodes 4 --code 2+2"), "on 4 hosts, use --code 3+1")?;
+    expect_failure(stripewell("up --nodes 10 --nodes-per-host 2 --code 2+3"), "use --code 3+2")?;
+    let scratch = tempfile::tempdir()?;
+    let dir = scratch.path().join("map");
+    let words = format!("controller --listen 127.0.0.1:0 --dir {} --code 3+3", dir.display());
+    for advice in ["4+2 from 6 hosts", "`stripewell restore`"] {
+        expect_failure(stripewell(&words), advice)?;
+    }
+    ensure!(!dir.exists(), "the controller has made a store");
+    Ok(())
+}
+
+#[test]
 fn the_example_file_suits_every_command() -> Result<()> {
     let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/stripewell.toml");
     let dir = TempDir::new()?;

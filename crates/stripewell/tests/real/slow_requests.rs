@@ -50,7 +50,7 @@ fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<
 /// Has a client `hog` one node, while others write. No node may be replaced.
 fn replaces_nobody(hog: impl Fn(&mut RawClient, &str) -> Result<()>) -> Result<()> {
     // Brief silence replaces only where a stripe has slack to spare.
-    unless_starved(ClusterPlan { nodes: 5, m: 2, ..small_plan() }, |cluster| {
+    unless_starved(ClusterPlan { nodes: 6, k: 3, m: 2, ..small_plan() }, |cluster| {
         let mut oracle = KeyOracle::fill(cluster)?;
         let version = cluster.status()?["version"].take();
         let (mut client, key) = connect(cluster)?;

@@ -31,10 +31,10 @@ pub fn suite() -> Suite {
                held to a core. The figure is the highest rate, in open loop, at which p99 stays \
                within 1 ms for reads and 2 ms for writes. The data and the mix are as for speed. \
                The nodes hold each other's parities, so the machine does as much parity work as it \
-               causes, as it would in a fleet. Four nodes cannot hold a wider code, but a write \
+               causes, as it would in a fleet. Five nodes cannot hold a wider code, but a write \
                costs the same at any k.",
         pinning: CorePinning::Pinned,
-        experiments: vec![with(4, "2+2"), with(8, "6+2"), with(16, "6+2")],
+        experiments: vec![with(5, "3+2"), with(8, "6+2"), with(16, "6+2")],
     }
 }
 
