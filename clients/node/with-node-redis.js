@@ -30,7 +30,7 @@ async function main() {
         cluster.destroy();
         cluster = await connect();
       }
-      console.log(`ERROR ${error.message}`);
+      console.log(`ERROR ${error instanceof Error ? error.message : error}`);
     }
   }
   cluster.destroy();

@@ -1,6 +1,8 @@
 """redis-py, asking every master. It tries again after an error, and never refreshes its map by hand."""
 
 import sys
+from collections.abc import Callable
+from typing import cast
 
 from redis.cluster import RedisCluster
 from redis.exceptions import RedisError
@@ -9,12 +11,12 @@ host, port = sys.argv[1].rsplit(":", 1)
 cluster = RedisCluster(host=host, port=int(port), socket_timeout=2)
 
 
-def keys_with_a_stop(left):
+def keys_with_a_stop(left: int) -> int:
     """Stops when `left` masters have yet to be asked, prints the next one, and goes on after a line of input."""
     last_asked, following = cluster.get_primaries()[-left - 1 :][:2]
     stops = [following.name]
 
-    def stop(reply, **_):
+    def stop(reply: object, **_: object) -> object:
         if stops:
             print(stops.pop(), flush=True)
             sys.stdin.readline()
@@ -24,13 +26,13 @@ def keys_with_a_stop(left):
     return actions["keys"]()
 
 
-actions = {
-    "fill": lambda: sum(cluster.set(f"key{key}", "v") for key in range(1000)),
+actions: dict[str, Callable[[], int]] = {
+    "fill": lambda: sum(cluster.set(f"key{key}", "v") is True for key in range(1000)),
     "keys": lambda: len(cluster.keys(target_nodes=RedisCluster.PRIMARIES)),
     "keys up to the last": lambda: keys_with_a_stop(1),
     "keys up to the last two": lambda: keys_with_a_stop(2),
     "scan": lambda: len(set(cluster.scan_iter(count=1000))),
-    "flush": lambda: all(cluster.flushall().values()),
+    "flush": lambda: all(cast(dict[str, bool], cluster.flushall()).values()),
 }
 
 for line in sys.stdin:

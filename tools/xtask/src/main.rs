@@ -3,6 +3,8 @@
 mod clients;
 mod install;
 mod journal;
+mod lint;
+mod pinned;
 mod promises;
 mod shell;
 
@@ -11,8 +13,9 @@ use std::path::Path;
 use std::process::{Command, ExitCode};
 
 use anyhow::ensure;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 
+use crate::lint::{Formatting, Language};
 use crate::shell::cargo;
 
 /// The project's development tasks.
@@ -21,8 +24,14 @@ use crate::shell::cargo;
 enum Task {
     /// Install what is missing, then run every check and every test
     Test,
-    /// Check the formatting, and run clippy
-    Lint,
+    /// Check the formatting, lint, and check the types
+    Lint {
+        /// Only the code in these languages
+        languages: Vec<Language>,
+        /// Format the files, rather than fail on their formatting
+        #[arg(long)]
+        format: bool,
+    },
     /// Rewrite the golden files that pin every message, after a deliberate change of format
     Golden,
     /// Count the instructions, allocations and packets of a request, and compare them with their pins
@@ -81,7 +90,9 @@ fn run(task: Task) -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
     match task {
         Task::Test => test(),
-        Task::Lint => lint(),
+        Task::Lint { languages, format } => {
+            lint(&languages, if format { Formatting::Rewrite } else { Formatting::Check })
+        }
         Task::Golden => golden(),
         Task::Counts { words } => counts(&words),
         Task::Reference => reference(),
@@ -103,7 +114,7 @@ fn install() -> anyhow::Result<()> {
 
 fn test() -> anyhow::Result<()> {
     install()?;
-    lint()?;
+    lint(&[], Formatting::Check)?;
     counts(&[])?;
     promises::test()?;
     // The tests would build these themselves, but while other tests are timing real processes.
@@ -133,10 +144,10 @@ fn reference() -> anyhow::Result<()> {
     shell::run(Command::new("cargo").args(words.split(' ')).env("UPDATE_DOCS", "1"))
 }
 
-fn lint() -> anyhow::Result<()> {
-    install::components()?;
-    cargo("fmt --all --check")?;
-    cargo("clippy --workspace --all-targets --locked -- --deny warnings")
+/// Checks every language, if none is named.
+fn lint(languages: &[Language], formatting: Formatting) -> anyhow::Result<()> {
+    let languages = if languages.is_empty() { Language::value_variants() } else { languages };
+    languages.iter().try_for_each(|&language| lint::check(language, formatting))
 }
 
 fn release() -> anyhow::Result<()> {
@@ -149,7 +160,7 @@ fn release() -> anyhow::Result<()> {
 /// build.
 fn measure(words: &[String]) -> anyhow::Result<()> {
     install::programs_named(&["redis-server", "pip"])?;
-    clients::install_valkey()?;
+    clients::install_named(&["valkey"])?;
     let run = ["run", "--quiet", "--package", "stripewell-measure", "--"];
     ensure!(Command::new("cargo").args(run).args(words).status()?.success(), "measuring failed");
     Ok(())

@@ -18,10 +18,9 @@ pub fn run(words: &[String]) -> anyhow::Result<()> {
     shell::run(Command::new(program).args(words))
 }
 
-/// Vets the check and tests its judge. Episodes are left out, since they need root.
+/// Tests the judge. Episodes are left out, since they need root.
 pub fn test() -> anyhow::Result<()> {
     let program = build()?;
-    shell::run(go("vet").arg("."))?;
     shell::run(Command::new(program).args(["-self-test", "-seed", "1"]))
 }
 

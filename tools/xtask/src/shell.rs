@@ -10,6 +10,14 @@ pub fn cargo(words: &str) -> anyhow::Result<()> {
     run(Command::new("cargo").args(words.split(' ')))
 }
 
+/// Makes a command of a line, which is split at spaces.
+pub fn command(line: &str) -> Command {
+    let mut words = line.split(' ');
+    let mut command = Command::new(words.next().unwrap_or_default());
+    command.args(words);
+    command
+}
+
 /// Shows a command and runs it. It must succeed.
 pub fn run(command: &mut Command) -> anyhow::Result<()> {
     let words = std::iter::once(command.get_program()).chain(command.get_args());
