@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cluster::ErasureCode;
 use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
@@ -10,8 +9,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::{MachineState, NetworkProfile};
-use crate::rng::SimRng;
-use crate::scenario::{ClusterLayout, Scenario};
+use crate::scripts::unstarted_cluster;
 use crate::time::millis;
 use crate::world::World;
 
@@ -39,23 +37,15 @@ impl ColdLane {
 
     /// The same, with the keys that `write_more` adds after the others.
     fn after(write_more: impl FnOnce(&mut World, DirectClient)) -> Self {
-        let mut rng = SimRng::new(0);
-        let mut world = World::new(
-            Scenario {
-                layout: ClusterLayout::of_one_stripe(ErasureCode { k: 3, m: 2 }, 6),
-                network: NetworkProfile {
-                    latency: HOP,
-                    reaction: Duration::from_micros(10),
-                    buffer_bytes: 1 << 20,
-                    fragmentation: 0.0,
-                },
-                memory_bytes: None,
-                confirm_reads: false,
-                keeps_lanes: false,
-                ..Scenario::new(&mut rng)
-            },
-            rng,
-        );
+        let mut world = unstarted_cluster("3+2", 6, |it| {
+            it.keys = 64;
+            it.network = NetworkProfile {
+                latency: HOP,
+                reaction: Duration::from_micros(10),
+                buffer_bytes: 1 << 20,
+                fragmentation: 0.0,
+            };
+        });
         world.bootstrap().unwrap();
         world.set_load_level(LoadLevel::Idle);
         let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);

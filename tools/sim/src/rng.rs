@@ -57,6 +57,12 @@ impl SimRng {
         choices[self.between(0, choices.len() - 1)]
     }
 
+    /// One of `choices`, each as likely as its weight says.
+    pub fn weighted<T: Copy>(&mut self, choices: &[(T, usize)]) -> T {
+        let tickets = choices.iter().flat_map(|&(it, weight)| std::iter::repeat_n(it, weight));
+        self.any(tickets).expect("some choice has weight")
+    }
+
     /// One of `choices`, if there is any.
     pub fn any<T: Copy>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
         let choices: Vec<T> = choices.into_iter().collect();

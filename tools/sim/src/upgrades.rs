@@ -1,6 +1,6 @@
 //! Rolling upgrades and rollbacks, as docs/runbook.md describes them.
 
-use cluster::{ErasureCode, ProtocolVersion};
+use cluster::ProtocolVersion;
 use controller::{AdminReply, AdminRequest};
 use probes::RarePath;
 
@@ -8,28 +8,21 @@ use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::rng::SimRng;
-use crate::scenario::{ClusterLayout, ReleaseMix, Scenario};
+use crate::scenario::ReleaseMix;
+use crate::scripts::unstarted_cluster;
 use crate::time::millis;
 use crate::world::World;
 
-const NODES: usize = 5;
+const NODES: usize = 6;
 const CONTROLLERS: [ActorId; 2] = [ActorId::Controller(0), ActorId::Controller(1)];
 const THIS: ProtocolVersion = ProtocolVersion::NEWEST;
 const NEXT: ProtocolVersion = ProtocolVersion(THIS.0 + 1);
 
 fn cluster(keeps_lanes: bool) -> World {
-    let mut rng = SimRng::new(0);
-    let scenario = Scenario {
-        layout: ClusterLayout::of_one_stripe(ErasureCode { k: 2, m: 2 }, NODES),
-        controllers: CONTROLLERS.len(),
-        keys: 20,
-        memory_bytes: None,
-        merciless: true,
-        keeps_lanes,
-        ..Scenario::new(&mut rng)
-    };
-    let mut world = World::new(scenario, rng);
+    let mut world = unstarted_cluster("3+2", NODES, |it| {
+        it.controllers = CONTROLLERS.len();
+        it.keeps_lanes = keeps_lanes;
+    });
     world.bootstrap().unwrap();
     world
 }

@@ -18,12 +18,13 @@ use tracing::info;
 use super::bounds::{Bounds, FaultKind, Moments, Step};
 use super::record::RecordingClient;
 use crate::actor::{ActorId, NodeAddress, PortKind};
-use crate::checks::{Violation, check_parity, is_short, is_too_narrow, quiescent_lanes};
+use crate::checks::{Violation, check_parity, is_short, quiescent_lanes};
 use crate::fleet::ProcessTable;
+use crate::layout::ClusterLayout;
 use crate::network::{MachineState, NetworkProfile, SimNetwork};
 use crate::process::SimStore;
 use crate::rng::SimRng;
-use crate::scenario::{ClusterLayout, Scenario};
+use crate::scenario::Scenario;
 use crate::state_dirs::Tampering;
 use crate::time::{TrueTime, millis};
 use crate::trace;
@@ -159,7 +160,7 @@ impl Trial {
             self.settle(None)?;
         }
         self.ask(AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 });
-        self.read_unless_narrow()?;
+        self.sweep(false)?;
         std::mem::take(&mut self.killed).into_iter().for_each(|node| self.start(node));
         self.run_to(Self::check_protected)?;
         self.sweep(true)?;
@@ -188,8 +189,7 @@ impl Trial {
                 _ => return Ok(()),
             };
         }
-        let code = self.map().code;
-        if away.len() > code.m.into() || code.k <= code.m {
+        if away.len() > self.map().code.m.into() {
             return Ok(());
         }
         // A sweep would wait for the probes that former owners still hold.
@@ -203,11 +203,6 @@ impl Trial {
             return Err(Violation::Stuck("some key is read too late".into()));
         }
         Ok(())
-    }
-
-    fn read_unless_narrow(&mut self) -> Result<(), Violation> {
-        let map = self.map();
-        if is_too_narrow(map.stripe(STRIPE), &map) { Ok(()) } else { self.sweep(false) }
     }
 
     pub fn run_until(&mut self, time: TrueTime) -> Result<(), Violation> {
@@ -371,7 +366,6 @@ fn client_address(node: NodeAddress) -> String {
 fn scenario(&Bounds { code, spares, .. }: &Bounds) -> Scenario {
     let (latency, reaction) = (ROUND, Duration::ZERO);
     Scenario {
-        layout: ClusterLayout::of_one_stripe(code, code.width() + spares),
         network: NetworkProfile { latency, reaction, buffer_bytes: 1 << 20, fragmentation: 0.0 },
         controllers: 1,
         keeps_lanes: true,
@@ -381,6 +375,6 @@ fn scenario(&Bounds { code, spares, .. }: &Bounds) -> Scenario {
         drift: false,
         skew: Duration::ZERO,
         compression: CompressionMode::None,
-        ..Scenario::new(&mut SimRng::new(0))
+        ..Scenario::plain(ClusterLayout::of_one_stripe(code, code.width() + spares))
     }
 }

@@ -1,0 +1,81 @@
+//! The machines of a run, and the shape of the cluster on them.
+
+use cluster::ErasureCode;
+
+use crate::actor::NodeAddress;
+use crate::rng::SimRng;
+
+/// Each code as (k, m), with the percentage of random layouts that have it.
+const CODE_SHARES: &[((u8, u8), usize)] = &[
+    // The codes that docs/deploy.md recommends.
+    ((6, 2), 38),
+    ((4, 2), 18),
+    ((10, 2), 6),
+    ((8, 2), 2),
+    ((8, 3), 3),
+    // The smallest codes. They leave the fewest holders and voters after m failures.
+    ((2, 1), 10),
+    ((3, 1), 6),
+    ((3, 2), 12),
+    ((4, 3), 5),
+];
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterLayout {
+    pub code: ErasureCode,
+    pub stripes: u16,
+    pub pods: usize,
+    pub pod_hosts: usize,
+    pub nodes_per_host: usize,
+    pub racks: Option<usize>,
+    /// How many hosts are absent at first, and may join later.
+    pub late_hosts: usize,
+}
+
+impl ClusterLayout {
+    pub fn random(rng: &mut SimRng) -> Self {
+        let (k, m) = rng.weighted(CODE_SHARES);
+        let code = ErasureCode { k, m };
+        let pod_hosts = code.width() + rng.pick(&[0, 1, 1, 2, 2, 2, 3, 4]);
+        // A run costs about the square of its nodes, so only the smaller pods are doubled.
+        let pods = if pod_hosts <= 10 && rng.chance(0.1) { 2 } else { 1 };
+        // A second node on each host gives a pod the 2(k+m) nodes from which it has parity nodes.
+        let nodes_per_host = match pods * pod_hosts {
+            ..=8 => rng.weighted(&[(1, 70), (2, 25), (3, 3), (4, 2)]),
+            9..=14 => rng.weighted(&[(1, 70), (2, 30)]),
+            _ => 1,
+        };
+        let fewest_racks = code.width().div_ceil(m.into());
+        let any_racks = rng.between(fewest_racks, pod_hosts);
+        Self {
+            code,
+            stripes: (pods * rng.pick(&[1, 1, 1, 2, 2, 3, 5])) as u16,
+            pods,
+            pod_hosts,
+            nodes_per_host,
+            racks: rng.chance(0.35).then(|| rng.pick(&[fewest_racks, fewest_racks + 1, any_racks])),
+            late_hosts: rng.pick(&[0, 1, 2]),
+        }
+    }
+
+    pub fn of_one_stripe(code: ErasureCode, pod_hosts: usize) -> Self {
+        Self { code, stripes: 1, pods: 1, pod_hosts, nodes_per_host: 1, racks: None, late_hosts: 1 }
+    }
+
+    /// The addresses of the nodes that form the cluster.
+    pub fn initial_nodes(self) -> impl Iterator<Item = NodeAddress> {
+        (0..self.pods * self.pod_hosts * self.nodes_per_host).map(NodeAddress)
+    }
+
+    pub fn node_addresses(self) -> impl Iterator<Item = NodeAddress> {
+        (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(NodeAddress)
+    }
+
+    pub fn host(self, node_address: NodeAddress) -> usize {
+        node_address.0 / self.nodes_per_host
+    }
+
+    pub fn rack(self, node_address: NodeAddress) -> Option<usize> {
+        self.racks.map(|racks| self.host(node_address) % racks)
+    }
+}
