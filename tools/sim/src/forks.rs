@@ -10,7 +10,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::state_dirs::Tampering;
 use crate::time::millis;
 use crate::world::World;
@@ -53,9 +53,11 @@ fn fork(
     keeps_first: bool,
     keeps_lanes: bool,
 ) -> (World, [ActorId; 2]) {
-    let mut world = cluster(12, |it| {
-        (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 2, keeps_lanes);
-        (it.network.latency, it.store_latency) = (millis(1), millis(1));
+    let mut world = cluster("4+2", 12, |it| {
+        it.controllers = 2;
+        it.keeps_lanes = keeps_lanes;
+        it.network.latency = millis(1);
+        it.store_latency = millis(1);
     });
     world.set_load_level(LoadLevel::Idle);
     DirectClient::fill_every_lane(&mut world, 600, &"v".repeat(50));
@@ -264,7 +266,9 @@ fn known_bug_a_fork_stays_undecided_if_two_holders_die_unseen_and_the_others_res
 /// before that, its heir has saved a later value, and the store is set back. Returns what the controller lists
 /// as lost, and what the key reads once that is accepted.
 fn outlive_every_other_node(was_replaced: bool) -> (Vec<cluster::SlotRange>, String) {
-    let mut world = cluster(8, |it| (it.layout.code.k, it.controllers) = (4, 1));
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 1;
+    });
     world.stop_clients().unwrap();
     let key = DirectClient::tag_of_every_lane(&world)[0].clone();
     let set = |world: &mut World, value| {

@@ -7,7 +7,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::time::millis;
 use crate::world::World;
 
@@ -82,7 +82,10 @@ fn assert_one_side_serves(
 }
 
 fn two_controllers(nodes: usize) -> World {
-    let mut world = cluster(nodes, |it| (it.controllers, it.store_latency) = (2, millis(5)));
+    let mut world = cluster("3+2", nodes, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+    });
     world.wait(2000);
     world
 }
@@ -208,9 +211,10 @@ fn a_narrow_merge_waits_for_the_holders_that_are_about_to_call() {
 }
 
 fn heal_after_an_early_merge(split_ms: u64) {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency) = (2, millis(5));
-        (it.layout.code.k, it.layout.stripes) = (3, 4);
+    let mut world = cluster("3+2", 8, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.layout.stripes = 4;
     });
     world.wait(2000);
     let tags = DirectClient::tag_of_every_lane(&world);
@@ -372,7 +376,10 @@ fn nodes_that_have_been_replaced_have_no_vote_on_later_failures() {
 /// Two owners and two parities are on opposite sides in some stripes, and one side has three holders in others.
 #[test]
 fn every_narrow_stripe_is_merged_once_an_uneven_partition_heals() {
-    let mut world = cluster(9, |it| (it.controllers, it.layout.stripes) = (2, 36));
+    let mut world = cluster("3+2", 10, |it| {
+        it.controllers = 2;
+        it.layout.stripes = 36;
+    });
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
@@ -421,7 +428,10 @@ fn status_warns_while_the_votes_of_departed_nodes_could_stop_a_stripe() {
 /// Each old address falls silent, and gives no sign that its node has stopped.
 #[test]
 fn nodes_that_take_their_lanes_to_new_addresses_leave_no_vote_behind() {
-    let mut world = cluster(5, |it| (it.keeps_lanes, it.layout.late_hosts) = (true, 5));
+    let mut world = cluster("3+2", 6, |it| {
+        it.keeps_lanes = true;
+        it.layout.late_hosts = 5;
+    });
     world.wait(2000);
     for (old, new) in (0..5).map(|it| (NodeAddress(it), NodeAddress(it + 5))) {
         let node = ActorId::Node(old);
@@ -448,7 +458,10 @@ fn assert_all_recover(mut world: World) {
 /// again, which has forgotten nothing.
 #[test]
 fn a_node_that_a_merge_lists_again_reaches_its_peers() {
-    let mut world = cluster(10, |it| (it.controllers, it.layout.stripes) = (2, 4));
+    let mut world = cluster("3+2", 11, |it| {
+        it.controllers = 2;
+        it.layout.stripes = 4;
+    });
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
     let nodes = |list: &[_]| Vec::from_iter(list.iter().map(|&it| ActorId::Node(NodeAddress(it))));
@@ -468,8 +481,11 @@ fn a_node_that_a_merge_lists_again_reaches_its_peers() {
 #[test]
 fn a_node_of_a_wide_code_that_a_merge_lists_again_keeps_its_pages_under_a_new_id() {
     let code = cluster::ErasureCode { k: 4, m: 2 };
-    let mut world =
-        cluster(12, |it| (it.controllers, it.layout.stripes, it.layout.code) = (2, 4, code));
+    let mut world = cluster("4+2", 12, |it| {
+        it.controllers = 2;
+        it.layout.stripes = 4;
+        it.layout.code = code;
+    });
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
     let before = world.map();
@@ -593,7 +609,10 @@ fn a_merge_passes_for_no_vote_in_the_next_merge_of_a_narrow_fork() {
 /// A controller on the lesser side hears only nodes of the timeline that the store has lost.
 #[test]
 fn the_lesser_sides_map_does_not_displace_one_that_has_won_a_vote() {
-    let mut world = cluster(9, |it| (it.controllers, it.layout.stripes) = (2, 36));
+    let mut world = cluster("3+2", 10, |it| {
+        it.controllers = 2;
+        it.layout.stripes = 36;
+    });
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
     world.wait(2000);
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
@@ -688,8 +707,10 @@ fn split_with_a_crosser(
 /// seem to be, behind the firewall. The simulator judges each status.
 #[test]
 fn status_calls_no_keys_refused_that_the_unheard_nodes_may_have_voted_to_serve() {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("3+2", 9, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
     });
     world.wait(2000);
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
@@ -706,8 +727,10 @@ fn status_calls_no_keys_refused_that_the_unheard_nodes_may_have_voted_to_serve()
 #[test]
 fn status_calls_no_keys_refused_that_holders_which_the_map_calls_dead_may_serve() {
     for alone_ms in [20, 30, 40] {
-        let mut world = cluster(6, |it| {
-            (it.controllers, it.store_latency, it.layout.stripes) = (2, millis(5), 4);
+        let mut world = cluster("3+2", 7, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.layout.stripes = 4;
         });
         world.wait(2000);
         world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(alone_ms + 5)));
@@ -721,8 +744,10 @@ fn status_calls_no_keys_refused_that_holders_which_the_map_calls_dead_may_serve(
 #[test]
 fn a_far_node_is_admitted_though_the_store_is_slow() {
     for store_ms in [700, 1100] {
-        let mut world = cluster(5, |it| {
-            (it.controllers, it.store_latency, it.layout.late_hosts) = (2, millis(5), 1);
+        let mut world = cluster("3+2", 6, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.layout.late_hosts = 1;
         });
         world.stop_clients().unwrap();
         world.wait(1000);
@@ -744,8 +769,10 @@ fn a_merge_of_two_sides_that_have_won_no_vote_keeps_neither_from_yielding() {
 }
 
 fn merge_early_with_no_vote(calm_ms: u64) {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("3+2", 9, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
         it.layout.stripes = 9;
     });
     world.wait(calm_ms);
@@ -763,9 +790,10 @@ fn merge_early_with_no_vote(calm_ms: u64) {
 #[test]
 fn a_narrow_fork_that_was_merged_early_is_merged_again() {
     for calm_ms in (2000..2100).step_by(20) {
-        let mut world = cluster(11, |it| {
-            (it.controllers, it.store_latency) = (2, millis(5));
-            (it.layout.code.m, it.layout.stripes) = (3, 9);
+        let mut world = cluster("4+3", 13, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.layout.stripes = 9;
         });
         world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
         world.wait(calm_ms);
@@ -826,8 +854,10 @@ fn admit_the_decider_just_before_a_gap(index: usize, calm_ms: u64) {
 /// half then brings the unsettled map to the other side, where the spares are back.
 #[test]
 fn nodes_whose_leaving_may_have_been_settled_do_not_vote_as_soon_as_they_are_back() {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("3+2", 9, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
     });
     world.wait(2000);
     let key = key_of_first_lane(&world);
@@ -843,8 +873,10 @@ fn nodes_whose_leaving_may_have_been_settled_do_not_vote_as_soon_as_they_are_bac
 /// Two nodes were replaced long ago, and are started on their old lanes beside the owners. Those are two of five.
 #[test]
 fn nodes_that_return_with_needless_lanes_do_not_make_the_lesser_side_the_greater() {
-    let mut world = cluster(7, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("3+2", 8, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
     });
     world.wait(2000);
     let replaced = kill_parities_and_spares(&mut world, 0);
@@ -863,8 +895,10 @@ fn nodes_that_return_with_needless_lanes_do_not_make_the_lesser_side_the_greater
 #[test]
 fn an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded() {
     for calm_ms in (2000..2100).step_by(20) {
-        let mut world = cluster(11, |it| {
-            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+        let mut world = cluster("4+2", 11, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.keeps_lanes = true;
             it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
         });
         world.wait(calm_ms);
@@ -882,9 +916,10 @@ fn an_owner_keeps_its_lanes_though_a_parity_has_a_delta_of_the_side_that_yielded
 #[test]
 fn an_owner_that_was_restarted_in_a_fork_keeps_its_lanes() {
     for calm_ms in (2000..2100).step_by(10) {
-        let mut world = cluster(9, |it| {
-            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
-            it.layout.code.m = 3;
+        let mut world = cluster("4+3", 11, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.keeps_lanes = true;
         });
         world.wait(calm_ms);
         world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));
@@ -901,9 +936,12 @@ fn an_owner_that_was_restarted_in_a_fork_keeps_its_lanes() {
 #[test]
 fn repair_ends_though_two_nodes_have_crossed_a_split() {
     for calm_ms in (2000..2100).step_by(10) {
-        let mut world = cluster(11, |it| {
-            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
-            (it.layout.code, it.layout.stripes) = (cluster::ErasureCode { k: 3, m: 3 }, 3);
+        let mut world = cluster("4+2", 11, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.keeps_lanes = true;
+            it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
+            it.layout.stripes = 3;
         });
         world.wait(calm_ms);
         world.inject(Fault::Pause(vec![CONTROLLERS[1]], millis(514)));
@@ -918,8 +956,10 @@ fn repair_ends_though_two_nodes_have_crossed_a_split() {
 #[test]
 fn no_node_stays_out_though_one_has_crossed_a_split() {
     for calm_ms in (2000..2100).step_by(10) {
-        let mut world = cluster(6, |it| {
-            (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+        let mut world = cluster("3+2", 7, |it| {
+            it.controllers = 2;
+            it.store_latency = millis(5);
+            it.keeps_lanes = true;
             it.layout.stripes = 4;
         });
         world.wait(calm_ms);
@@ -935,8 +975,9 @@ fn no_node_stays_out_though_one_has_crossed_a_split() {
 
 /// The store's side concedes, but one of its holders can never report that it has (journal/667).
 fn kill_a_holder_on_the_stores_side(place: u8) -> World {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency) = (2, millis(5));
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
         it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
     });
     world.wait(2000);
@@ -967,8 +1008,10 @@ fn a_split_heals_though_an_owner_on_the_stores_side_has_died() {
 /// The other side's map still lists the owner's pages under the id that it had before (journal/668).
 #[test]
 fn a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with_its_lanes() {
-    let mut world = cluster(8, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
         it.layout.code = cluster::ErasureCode { k: 3, m: 3 };
     });
     world.wait(2000);
@@ -989,8 +1032,10 @@ fn a_narrow_fork_is_merged_though_an_owner_on_the_stores_side_was_restarted_with
 /// A parity's move switches as the cluster is split, and only the lesser side learns of it.
 #[test]
 fn a_split_heals_though_only_one_side_has_ended_a_move() {
-    let mut world = cluster(7, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), true);
+    let mut world = cluster("3+2", 8, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = true;
         it.layout.stripes = 20;
     });
     world.wait(2000);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cluster::{CompressionMode, ErasureCode, Holder, MemberState};
+use cluster::{ErasureCode, Holder, MemberState};
 use controller::AdminRequest;
 
 use crate::actor::{ActorId, NodeAddress};
@@ -25,20 +25,21 @@ const VALUE: &str = "a value that fills most of a page, with its key";
 const SLOW_REPAIR_BYTES_PER_S: u64 = 1200;
 const ABSENCE: Duration = millis(2000);
 
-pub fn filled_cluster(seed: u64, hosts: usize, keeps_lanes: bool) -> World {
-    let mut rng = SimRng::new(seed);
-    let random = Scenario::new(&mut rng);
+/// Each `variant` has other controllers, another latency and other draws. Some confirm their reads.
+pub fn filled_cluster(variant: u64, hosts: usize, keeps_lanes: bool) -> World {
+    let plain = Scenario::plain(ClusterLayout::of_one_stripe(CODE, hosts));
+    let latency = plain.network.latency * (1 << variant);
     let scenario = Scenario {
-        layout: ClusterLayout::of_one_stripe(CODE, hosts),
-        network: NetworkProfile { buffer_bytes: 1 << 16, ..random.network },
-        compression: CompressionMode::None,
-        memory_bytes: None,
+        network: NetworkProfile { latency, buffer_bytes: 1 << 16, ..plain.network },
+        controllers: [2, 1, 3][variant as usize % 3],
+        confirm_reads: variant == 3,
+        skew: millis(300),
         keys: 8,
         largest_value: 16,
         keeps_lanes,
-        ..random
+        ..plain
     };
-    let mut world = World::new(scenario, rng);
+    let mut world = World::new(scenario, SimRng::new(variant));
     // A scan would have the whole lane decoded, at the speed of a client.
     world.workload.has_scans = false;
     world.bootstrap().unwrap();

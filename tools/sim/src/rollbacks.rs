@@ -10,9 +10,9 @@ use crate::actor::{ActorId, NodeAddress};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
 use crate::run::catch_panic;
 use crate::scenario::Scenario;
+use crate::scripts::cluster;
 use crate::state_dirs::Tampering;
 use crate::time::millis;
 use crate::world::World;
@@ -25,10 +25,12 @@ const LOG_HEADER_BYTES: usize = 1792;
 
 /// An idle cluster, and a key of its first lane that has the value `old`.
 fn cluster_with_a_key(adjust: fn(&mut Scenario)) -> (World, String) {
-    let mut world = cluster(9, |it| {
-        (it.layout.code.k, it.controllers, it.drift) = (4, 1, false);
+    let mut world = cluster("4+2", 9, |it| {
+        it.controllers = 1;
+        it.drift = false;
         adjust(it);
-        (it.network.latency, it.store_latency) = (millis(1), millis(1));
+        it.network.latency = millis(1);
+        it.store_latency = millis(1);
     });
     world.stop_clients().unwrap();
     let is_first = |key: &String| world.map().lane_of(commands::slot_of(key.as_bytes())).place == 0;
@@ -227,8 +229,10 @@ fn an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle() {
 #[test]
 fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
     let start = || {
-        let mut world =
-            cluster(16, |it| (it.layout.code.k, it.controllers, it.keeps_lanes) = (4, 1, true));
+        let mut world = cluster("4+2", 16, |it| {
+            it.controllers = 1;
+            it.keeps_lanes = true;
+        });
         world.stop_clients().unwrap();
         world
     };
@@ -320,8 +324,10 @@ fn cluster_with_old_files(place: u8, tampering: Tampering) -> (World, String) {
 /// The last checksum that has changed is then the same in the copy.
 #[test]
 fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
-    let (mut world, key) =
-        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let (mut world, key) = cluster_with_a_key(|it| {
+        it.keeps_lanes = true;
+        it.verify_reads = true;
+    });
     let (ActorId::Node(address), other) = (world.holder(0), format!("{{{key}}}other")) else {
         unreachable!()
     };
@@ -353,8 +359,10 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
     const SCRIPT: &str = "for _ = 1, 50 do redis.call('GET', KEYS[1]) end \
         return redis.call('GET', KEYS[1])";
     for readings in 0..40 {
-        let (mut world, key) =
-            cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+        let (mut world, key) = cluster_with_a_key(|it| {
+            it.keeps_lanes = true;
+            it.verify_reads = true;
+        });
         let ActorId::Node(address) = world.holder(0) else { unreachable!() };
         let restorer = world.processes.state_dirs.page_restorer(address);
         set(&mut world, &key, "new");
@@ -385,7 +393,9 @@ fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value(
     let value = "marker".repeat(50);
     for bits_before in 1..=16 {
         let (mut world, key) = cluster_with_a_key(|it| {
-            (it.keeps_lanes, it.verify_reads, it.compression) = (true, true, CompressionMode::Fast);
+            it.keeps_lanes = true;
+            it.verify_reads = true;
+            it.compression = CompressionMode::Fast;
         });
         set(&mut world, &key, &value);
         let client = DirectClient::connect(&mut world, &key);
@@ -404,8 +414,10 @@ fn flip_a_bit_in_a_hash(bits_before: usize) -> Option<String> {
         local value = redis.call('HGET', KEYS[1], 'marker') \
         redis.call('HSET', KEYS[1], 'copy', value) return value";
     const VALUE: &str = "$5\r\nvalue\r\n";
-    let (mut world, key) =
-        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let (mut world, key) = cluster_with_a_key(|it| {
+        it.keeps_lanes = true;
+        it.verify_reads = true;
+    });
     let key = format!("{{{key}}}hash");
     let client = DirectClient::connect(&mut world, &key);
     assert_eq!(client.ask(&mut world, &["HSET", &key, "marker", "value"]), ":1\r\n");
@@ -447,8 +459,10 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value() 
     const SCRIPT: &str = "for _ = 1, 16 do redis.call('GET', KEYS[1]) end \
         return redis.call('GET', KEYS[1])";
     for readings in 0..160 {
-        let (mut world, key) =
-            cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+        let (mut world, key) = cluster_with_a_key(|it| {
+            it.keeps_lanes = true;
+            it.verify_reads = true;
+        });
         let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
         let restorer = world.processes.state_dirs.page_restorer(address);
         set(&mut world, &key, "new");
@@ -473,8 +487,10 @@ fn cluster_with_an_old_log(
     from: &str,
     start: usize,
 ) -> (World, String, Box<dyn FnOnce()>) {
-    let (mut world, key) =
-        cluster_with_a_key(|it| (it.keeps_lanes, it.verify_reads) = (true, true));
+    let (mut world, key) = cluster_with_a_key(|it| {
+        it.keeps_lanes = true;
+        it.verify_reads = true;
+    });
     let ActorId::Node(address) = world.holder(place) else { unreachable!() };
     [from, "1"].into_iter().for_each(|it| set(&mut world, &key, it));
     let restorer = world.processes.state_dirs.log_restorer(address, start);
@@ -586,8 +602,10 @@ fn a_parity_that_finds_old_checksums_in_its_file_is_scrubbed_before_it_is_needed
 
 /// The slow scrub would take far longer over so many pages.
 fn put_old_pages_under_a_large_parity(meanwhile: impl FnOnce(&mut World, NodeAddress)) {
-    let (mut world, _) =
-        cluster_with_a_key(|it| (it.keeps_lanes, it.compression) = (true, CompressionMode::None));
+    let (mut world, _) = cluster_with_a_key(|it| {
+        it.keeps_lanes = true;
+        it.compression = CompressionMode::None;
+    });
     let ActorId::Node(address) = world.holder(4) else { unreachable!() };
     DirectClient::fill_every_lane(&mut world, 600, &"a".repeat(50));
     world.wait(400);

@@ -11,8 +11,8 @@ use crate::actor::{ActorId, NodeAddress, PortKind};
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
 use crate::rng::SimRng;
+use crate::scripts::cluster;
 use crate::time::millis;
 use crate::world::World;
 
@@ -31,9 +31,12 @@ fn cut(world: &mut World, rejects: bool, ones: &[ActorId], others: &[ActorId], m
 fn play(code: ErasureCode, seed: u64, has_forked: &mut bool) {
     let mut rng = SimRng::new(seed);
     let (count, keeps_lanes) = (code.width() + rng.between(2, 5), rng.chance(0.5));
-    let mut world = cluster(count, |it| {
-        (it.controllers, it.store_latency, it.keeps_lanes) = (2, millis(5), keeps_lanes);
-        (it.layout.code, it.layout.stripes) = (code, rng.between(1, 4) as u16);
+    let mut world = cluster("4+2", count, |it| {
+        it.controllers = 2;
+        it.store_latency = millis(5);
+        it.keeps_lanes = keeps_lanes;
+        it.layout.code = code;
+        it.layout.stripes = rng.between(1, 4) as u16;
     });
     world.set_load_level(LoadLevel::Trickle);
     world.inject(Fault::End(CONTROLLERS[1], MachineState::Stopped));

@@ -3,6 +3,16 @@
 //! Most are bugs that seeds have found. The seed itself would stop showing its bug at the next change to
 //! the code. The world's checks judge every turn of a script, as they do a seed's.
 
+mod checkpoints;
+mod damage;
+mod expiry;
+mod fewest_holders;
+mod forgetful_store;
+mod halts;
+mod repair;
+mod restarts;
+mod slowness;
+
 use crate::actor::{ActorId, NodeAddress};
 use crate::faults::Fault;
 use crate::layout::ClusterLayout;

@@ -5,16 +5,19 @@ use crate::actor::ActorId;
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::state_dirs::Tampering;
 
 /// The two were written apart, so each checks the other.
 #[test]
 fn recovery_drops_the_lane_that_is_called_damaged_and_no_other() {
     let (mut harmless, mut harmful) = (0, 0);
-    for round in 0..200 {
-        let mut world = cluster(4, |it| (it.keeps_lanes, it.keys) = (true, 1 + round % 5));
-        let actor @ ActorId::Node(address) = world.holder(round as u8 % 4) else { unreachable!() };
+    for round in 0..250 {
+        let mut world = cluster("3+2", 5, |it| {
+            it.keeps_lanes = true;
+            it.keys = 1 + round % 9;
+        });
+        let actor @ ActorId::Node(address) = world.holder(round as u8 % 5) else { unreachable!() };
         world.set_load_level(LoadLevel::Steady);
         world.wait(round as u64);
         world.inject(Fault::End(actor, MachineState::Stopped));
@@ -42,7 +45,11 @@ fn recovery_drops_the_lane_that_is_called_damaged_and_no_other() {
 
 #[test]
 fn old_files_fail_the_lanes_that_they_change_and_no_other() {
-    let mut world = cluster(4, |it| (it.keeps_lanes, it.layout.stripes, it.keys) = (true, 8, 1));
+    let mut world = cluster("3+2", 5, |it| {
+        it.keeps_lanes = true;
+        it.layout.stripes = 8;
+        it.keys = 1;
+    });
     let map = world.map();
     let written = map.lane_of(world.workload.keys[0].slot);
     let address = crate::actor::NodeAddress::of(map.owner(written).node, &map);

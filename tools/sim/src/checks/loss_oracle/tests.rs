@@ -10,7 +10,7 @@ use crate::checks::FileDamage;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::time::millis;
 use crate::world::World;
 
@@ -27,14 +27,17 @@ fn run_while(world: &mut World, condition: impl Fn(&World) -> bool) {
 /// The only spare is the target of a move, whose owner then stops. Returns just as the map has made the
 /// spare the heir, before it can know that, with the origins of its copy and of the heir's pages.
 fn make_a_target_the_heir() -> (World, NodeAddress, [MapVersion; 2]) {
-    let mut world = cluster(5, |it| (it.keeps_lanes, it.controllers) = (true, 1));
+    let mut world = cluster("3+2", 6, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+    });
     world.stop_clients().unwrap();
     DirectClient::fill_every_lane(&mut world, 200, &"v".repeat(50));
     world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
     let owner = world.holder(0);
     let address = owner.address(PortKind::Client);
     world.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
-    run_while(&mut world, |world| world.processes.living().flat_map(|it| it.1.lanes()).count() < 5);
+    run_while(&mut world, |world| world.processes.living().flat_map(|it| it.1.lanes()).count() < 6);
     let copy = world.map().stripes[0].incoming.unwrap().holder;
     world.kill(&[0]);
     run_while(&mut world, |world| world.holder(0) == owner);

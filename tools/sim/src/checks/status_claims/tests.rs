@@ -5,12 +5,12 @@ use crate::actor::ActorId;
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 
 /// Runs `scene` on a 2+2 stripe twice, and returns the claim that fails it once the status lies.
 fn caught(nodes: usize, scene: fn(&mut World), lie: fn(&mut ClusterStatus)) -> String {
     let [honest, lying] = [None, Some(lie)].map(|lie| {
-        let mut world = cluster(nodes, |it| it.controllers = 1);
+        let mut world = cluster("3+2", nodes, |it| it.controllers = 1);
         world.set_load_level(LoadLevel::Trickle);
         world.status_claims.lie = lie;
         scene(&mut world);
@@ -60,7 +60,7 @@ fn advice_that_is_not_needed_is_caught() {
 
 #[test]
 fn refused_slots_that_are_not_named_are_caught() {
-    let mut world = cluster(4, |_| {});
+    let mut world = cluster("3+2", 5, |_| {});
     world.kill(&[1, 2, 3]);
     world.await_recovery().unwrap();
     world.audit().unwrap();
@@ -71,7 +71,7 @@ fn refused_slots_that_are_not_named_are_caught() {
 /// No request to the store fails, since none is answered.
 #[test]
 fn a_controller_whose_store_hangs_does_not_judge_by_its_old_map() {
-    let mut world = cluster(6, |it| it.controllers = 2);
+    let mut world = cluster("3+2", 7, |it| it.controllers = 2);
     world.network.stall(ActorId::Store, ActorId::Controller(0), world.network.now + millis(9000));
     world.kill(&[0]);
     world.run_until(world.network.now + millis(3000)).unwrap();
@@ -81,7 +81,10 @@ fn a_controller_whose_store_hangs_does_not_judge_by_its_old_map() {
 /// The node is kept from joining for a while, so that clients are sure to reach it first.
 #[test]
 fn a_node_that_is_restarted_refuses_no_client_and_sends_none_to_itself() {
-    let mut world = cluster(6, |it| (it.keeps_lanes, it.controllers) = (true, 1));
+    let mut world = cluster("3+2", 7, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+    });
     let actor @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
     world.set_load_level(LoadLevel::Steady);
     world.inject(Fault::StopForRestart(address));
@@ -99,7 +102,9 @@ fn a_node_that_is_restarted_refuses_no_client_and_sends_none_to_itself() {
 /// The other half has the store and a controller, which is no minority either, and so replaces this half.
 #[test]
 fn a_controller_with_half_the_nodes_and_no_store_does_not_judge_by_its_old_map() {
-    let mut world = cluster(6, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut world = cluster("4+3", 8, |it| {
+        it.controllers = 2;
+    });
     let mut near = vec![world.holder(0), world.holder(2), world.holder(4)];
     let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
     let mut far = Vec::from_iter(nodes.filter(|it| !near.contains(it)));
@@ -115,7 +120,7 @@ fn a_controller_with_half_the_nodes_and_no_store_does_not_judge_by_its_old_map()
 
 #[test]
 fn nodes_that_are_back_before_the_map_can_say_so_are_not_called_unheard() {
-    let mut world = cluster(7, |it| it.controllers = 1);
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
     world.inject(Fault::Pause([1, 2, 3].map(|it| world.holder(it)).to_vec(), millis(2500)));
     world.wait(2000);
     world.inject(Fault::FreezeStore(millis(5000)));
@@ -129,7 +134,9 @@ fn nodes_that_are_back_before_the_map_can_say_so_are_not_called_unheard() {
 /// The other side calls this side's spares silent, and then no longer counts them.
 #[test]
 fn a_controller_with_no_store_does_not_take_nodes_without_lanes_for_a_majority() {
-    let mut world = cluster(12, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut world = cluster("4+3", 14, |it| {
+        it.controllers = 2;
+    });
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
     let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
     let spares = nodes.iter().filter(|it| !holders.contains(it));
@@ -151,7 +158,9 @@ fn split_with_spares_that_return(
     leave: fn(&mut World, &[ActorId]),
     rejoin: fn(ActorId) -> Option<Fault>,
 ) {
-    let mut world = cluster(12, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut world = cluster("4+3", 14, |it| {
+        it.controllers = 2;
+    });
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
     let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
     let spares = Vec::from_iter(nodes.iter().filter(|it| !holders.contains(it)).take(3).copied());
@@ -192,8 +201,10 @@ fn a_controller_with_no_store_reckons_with_nodes_that_join_the_other_side() {
 /// Splits a stripe of k = 2 that has no spare on this side. Its last two holders are on the other, with the
 /// store and five spares. Those and the `ended` places were stopped before, and are started again there.
 fn split_with_holders_that_restart(m: u8, ended: &[u8]) -> World {
-    let mut world = cluster(usize::from(m) + 7, |it| {
-        (it.layout.code.m, it.controllers, it.keeps_lanes) = (m, 2, true);
+    let mut world = cluster("4+2", usize::from(m) + 7, |it| {
+        it.layout.code.m = m;
+        it.controllers = 2;
+        it.keeps_lanes = true;
     });
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
     let holders = Vec::from_iter((0..2 + m).map(|place| world.holder(place)));
@@ -231,7 +242,9 @@ fn a_controller_with_no_store_reckons_with_holders_that_restart_on_the_other_sid
 /// The move ends just as the partition begins, so only the other side knows that its target is a holder.
 #[test]
 fn a_controller_with_no_store_reckons_with_the_target_of_a_move() {
-    let mut world = cluster(11, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut world = cluster("4+3", 13, |it| {
+        it.controllers = 2;
+    });
     let nodes = Vec::from_iter(world.scenario.layout.initial_nodes().map(ActorId::Node));
     let holders = Vec::from_iter((0..5).map(|place| world.holder(place)));
     for &spare in nodes.iter().filter(|it| !holders.contains(it)).skip(1) {
@@ -265,8 +278,10 @@ fn a_controller_with_no_store_reckons_with_the_target_of_a_move() {
 #[test]
 fn a_controller_with_no_store_calls_no_keys_refused_that_restarted_holders_may_serve() {
     for (k, near_holders) in [(2, 1), (4, 1), (4, 2)] {
-        let mut world = cluster(usize::from(k) + 5, |it| {
-            (it.layout.code.k, it.controllers, it.keeps_lanes) = (k, 2, true);
+        let mut world = cluster("4+2", usize::from(k) + 5, |it| {
+            it.layout.code.k = k;
+            it.controllers = 2;
+            it.keeps_lanes = true;
         });
         world.set_load_level(LoadLevel::Trickle);
         let places = Vec::from_iter(near_holders..k + 2);
@@ -291,7 +306,7 @@ fn a_controller_with_no_store_calls_no_keys_refused_that_restarted_holders_may_s
 /// Starts the only spare of a 2+2 stripe once one controller has lost the store, and returns that one's advice.
 /// If the spare `is_far`, it joins beyond a partition. Otherwise the store takes no change.
 fn advice_with_a_spare_unseen(ended: &[u8], is_far: bool) -> String {
-    let mut world = cluster(5, |it| it.controllers = 2);
+    let mut world = cluster("3+2", 6, |it| it.controllers = 2);
     let holders = Vec::from_iter((0..4).map(|place| world.holder(place)));
     let mut nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
     let spare = nodes.find(|it| !holders.contains(it)).unwrap();
@@ -328,7 +343,9 @@ fn a_controller_with_no_store_asks_for_no_host_since_one_may_have_been_added() {
 /// The move ends just as the partition begins, and its target is the only node on the other side.
 #[test]
 fn a_controller_with_no_store_counts_on_no_holder_that_a_move_may_have_replaced() {
-    let mut world = cluster(11, |it| (it.layout.code.m, it.controllers) = (3, 2));
+    let mut world = cluster("4+3", 13, |it| {
+        it.controllers = 2;
+    });
     let former = world.holder(3);
     let address = former.address(crate::actor::PortKind::Client);
     world.inject(Fault::AdminRequest(controller::AdminRequest::Drain { address }));
@@ -353,7 +370,7 @@ fn a_controller_with_no_store_counts_on_no_holder_that_a_move_may_have_replaced(
 /// A firewall that rejects has the map call them dead, not silent (journal/523).
 #[test]
 fn nodes_that_are_back_from_a_seeming_death_are_not_called_away() {
-    let mut world = cluster(7, |it| it.controllers = 1);
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
     let cut = [1, 2, 3].map(|it| world.holder(it)).to_vec();
     let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
     let others = nodes.filter(|it| !cut.contains(it)).chain([ActorId::Controller(0)]).collect();

@@ -1,0 +1,114 @@
+//! Nodes that are restarted on their state directories.
+
+use cluster::{LaneId, StripeId};
+use controller::AdminRequest;
+
+use super::cluster;
+use crate::actor::{ActorId, NodeAddress};
+use crate::clients::LoadLevel;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::scenario::Scenario;
+use crate::time::millis;
+
+#[test]
+fn restarted_nodes_bring_the_map_back_to_a_store_that_was_emptied_while_all_were_down() {
+    let mut world = cluster("3+2", 7, |it| it.keeps_lanes = true);
+    let (before, nodes) = (world.map().cluster, (0..7).map(NodeAddress).map(ActorId::Node));
+    let controllers = (0..world.scenario.controllers).map(ActorId::Controller);
+    let all = Vec::from_iter(controllers.chain(nodes));
+    all.iter().for_each(|&actor| world.inject(Fault::End(actor, MachineState::Stopped)));
+    world.inject(Fault::EmptyStore);
+    all.iter().for_each(|&actor| world.inject(Fault::Start(actor)));
+    world.wait(5000);
+    assert_eq!(world.map().cluster, before);
+    assert!(!world.map().stripes[0].halted);
+    world.audit().unwrap();
+}
+
+/// Restarts every process, with each node's saved map lost. Returns whether any lane is resumed.
+fn resumes_without_saved_maps(is_store_set_back: bool) -> bool {
+    let mut world = cluster("3+2", 5, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+    });
+    let earlier = world.map().version();
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    world.wait(300);
+    let actors = || (0..5).map(NodeAddress).map(ActorId::Node).chain([ActorId::Controller(0)]);
+    actors().for_each(|actor| world.inject(Fault::End(actor, MachineState::Stopped)));
+    (0..5).for_each(|node| world.processes.state_dirs.remove_map(NodeAddress(node)));
+    if is_store_set_back {
+        world.inject(Fault::SetStoreBack(Some(earlier)));
+    }
+    actors().for_each(|actor| world.inject(Fault::Start(actor)));
+    world.wait(3000);
+    world.processes.living().any(|(_, node)| !node.lanes().is_empty())
+}
+
+/// Such a node could otherwise vouch for both sides of a fork, and each would establish an owner.
+#[test]
+fn a_node_that_has_lost_its_map_takes_up_no_lane_on_a_timeline_that_it_may_have_left() {
+    assert!(resumes_without_saved_maps(false));
+    assert!(!resumes_without_saved_maps(true));
+}
+
+#[test]
+fn nodes_that_have_lost_their_maps_do_not_wait_for_a_dead_host() {
+    let adjust = |it: &mut Scenario| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+        it.layout.stripes = 8;
+    };
+    let mut world = cluster("4+2", 8, adjust);
+    let dead = world.holder(0);
+    let actors = || (0..8).map(NodeAddress).map(ActorId::Node).chain([ActorId::Controller(0)]);
+    world.inject(Fault::End(dead, MachineState::PoweredOff));
+    let living = || actors().filter(|&actor| actor != dead);
+    living().for_each(|actor| world.inject(Fault::End(actor, MachineState::Stopped)));
+    (0..8).for_each(|node| world.processes.state_dirs.remove_map(NodeAddress(node)));
+    living().for_each(|actor| world.inject(Fault::Start(actor)));
+    world.await_recovery().unwrap();
+    assert!(!world.map().stripes[0].halted);
+    world.audit().unwrap();
+}
+
+#[test]
+fn each_holder_in_turn_is_stopped_and_resumes_with_no_rebuild_and_no_uncertain_write() {
+    let mut world = cluster("3+2", 7, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+        it.network.latency = millis(1);
+        it.store_latency = millis(1);
+    });
+    world.set_load_level(LoadLevel::Steady);
+    for place in 0..5 {
+        let actor @ ActorId::Node(address) = world.holder(place) else { unreachable!() };
+        world.inject(Fault::LoadBurst(millis(40)));
+        world.wait(20);
+        world.inject(Fault::StopForRestart(address));
+        world.inject(Fault::Start(actor));
+        for _ in 0..200 {
+            world.wait(5);
+            assert!(world.map().stripes[0].placed().all(|(_, holder)| holder.whole));
+        }
+        world.await_recovery().unwrap();
+        assert_eq!(world.holder(place), actor);
+    }
+    assert_eq!(world.reached[probes::RarePath::WriteUncertain as usize], 0);
+    world.audit().unwrap();
+}
+
+#[test]
+fn files_that_are_overwritten_with_their_own_bytes_are_no_failure() {
+    let mut world = cluster("3+2", 5, |it| it.keeps_lanes = true);
+    let ActorId::Node(owner) = world.holder(0) else { unreachable!("a holder is a node") };
+    world.kill(&[0]);
+    world.inject(Fault::Tamper(owner, crate::state_dirs::Tampering::OverwriteLanesWithCopy));
+    let lane = LaneId { stripe: StripeId(0), place: 0 };
+    assert_eq!(world.processes.failures.machines(lane), Some(vec![owner]));
+    let origin = world.map().owner(lane).origin;
+    world.inject(Fault::Start(ActorId::Node(owner)));
+    world.audit().unwrap();
+    assert_eq!(world.map().owner(lane).origin, origin, "the lane has been rebuilt");
+}
