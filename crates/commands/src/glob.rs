@@ -1,7 +1,10 @@
 //! The patterns of `KEYS`, `SCAN` and `CONFIG GET`.
 
+use cluster::HashSlot;
+
 use crate::failure::{CommandResult, exceed};
 use crate::meter::RequestMeter;
+use crate::slot::{hash_tag, slot_of};
 
 /// Matching takes up to the pattern's length times the text's. With this bound, any one key is
 /// matched in a few milliseconds.
@@ -20,6 +23,13 @@ impl<'a> GlobPattern<'a> {
             return exceed(format!("ERR a pattern may take at most {MAX_PATTERN_BYTES} bytes"));
         }
         Ok(Self(pattern))
+    }
+
+    /// The slot of all keys that match, if the pattern has no wildcard, or has a hash tag before the first.
+    pub fn only_slot(self) -> Option<HashSlot> {
+        let literal = self.0.split(|byte| b"*?[\\".contains(byte)).next()?;
+        let is_one_key = !literal.is_empty() && literal == self.0;
+        (is_one_key || hash_tag(literal).is_some()).then(|| slot_of(literal))
     }
 
     pub fn matches(self, mut text: &[u8], meter: &RequestMeter) -> CommandResult<bool> {

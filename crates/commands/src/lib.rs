@@ -12,8 +12,8 @@
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `watch`, `slowlog`, `cost`, `topology`, `glob`, `score` and `long_double`: state and
-//!    algorithms that know of no command.
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
 //!    `random`: the basic types.
@@ -23,6 +23,7 @@ mod acl_file;
 mod arg;
 mod category;
 mod client_id;
+mod cluster_cursor;
 mod cost;
 mod dispatch;
 mod dry_run;

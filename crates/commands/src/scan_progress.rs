@@ -4,6 +4,8 @@ use cluster::{LaneId, StripeId};
 use keyspace::{StagedCollection, Value};
 use resp::{OwnedArgs, ReplyWriter};
 
+use crate::cluster_cursor::ClusterCursor;
+
 /// How far a request has got, and what it has gathered.
 #[derive(Default)]
 pub struct ScanProgress {
@@ -17,13 +19,24 @@ pub struct ScanProgress {
     /// How many keys of `batch` have been matched against the pattern.
     pub matched: usize,
     pub visited: usize,
-    /// Whether the first stage is over: `RANDOMKEY`'s try at each lane, or `RESTORE`'s look at its payload.
+    /// Whether the first stage is over: `RANDOMKEY`'s try at each lane, `RESTORE`'s look at its payload,
+    /// or the parsing of `CLUSTERSCAN`'s cursor.
     pub is_past_first_stage: bool,
     /// The keys that were found, or whatever else the command counts.
     pub count: usize,
     /// The reply so far, without its header.
     pub found: Vec<u8>,
     pub restore: Option<StagedRestore>,
+    pub cluster_scan: ClusterScanProgress,
+}
+
+/// How far one request of a `CLUSTERSCAN` has got.
+#[derive(Default)]
+pub struct ClusterScanProgress {
+    /// What has been read, or `None` once that is everything.
+    pub cursor: Option<ClusterCursor>,
+    /// The lanes before this one, in order of slot, have been read by this request or are on other nodes.
+    pub next_lane: usize,
 }
 
 /// The collection of a large `RESTORE`, and the pieces that have yet to be added to it, the next one last.
@@ -39,6 +52,11 @@ impl ScanProgress {
     pub fn held_bytes(&self) -> usize {
         let staged = self.restore.as_ref().map(|it| it.piece_bytes + it.collection.held_bytes());
         self.batch.held_bytes() + self.found.capacity() + staged.unwrap_or(0)
+    }
+
+    pub fn set_batch(&mut self, keys: OwnedArgs) {
+        self.batch = keys;
+        self.matched = 0;
     }
 
     pub fn write_found(&mut self, reply: &mut ReplyWriter) {

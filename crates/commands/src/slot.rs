@@ -1,5 +1,7 @@
 //! Which slot a key belongs to.
 
+use std::sync::LazyLock;
+
 use cluster::HashSlot;
 
 /// `TABLES[n][byte]` is the CRC-16/XMODEM of `byte` and `n` zeros. With eight of them, the look-ups
@@ -26,7 +28,31 @@ pub fn slot_of(key: &[u8]) -> HashSlot {
     HashSlot(crc16(hash_tag(key).unwrap_or(key)) % HashSlot::COUNT)
 }
 
-fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+/// The shortest hash tag of letters and digits that belongs to `slot`. Valkey chooses the same.
+pub fn tag_of(slot: HashSlot) -> String {
+    const ALPHABET: &[u8] = b"0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+    /// Each slot's tag, padded with zeros. Three characters reach every slot.
+    static TAGS: LazyLock<Vec<[u8; 3]>> = LazyLock::new(|| {
+        let mut tags = vec![[0; 3]; HashSlot::COUNT.into()];
+        for length in 1..=3 {
+            for mut number in 0..ALPHABET.len().pow(length as u32) {
+                let mut tag = [0; 3];
+                for character in tag[..length].iter_mut().rev() {
+                    *character = ALPHABET[number % ALPHABET.len()];
+                    number /= ALPHABET.len();
+                }
+                let known = &mut tags[usize::from(crc16(&tag[..length]) % HashSlot::COUNT)];
+                if known[0] == 0 {
+                    *known = tag;
+                }
+            }
+        }
+        tags
+    });
+    TAGS[usize::from(slot.0)].into_iter().take_while(|&byte| byte != 0).map(char::from).collect()
+}
+
+pub fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     let rest = &key[memchr::memchr(b'{', key)? + 1..];
     let tag = &rest[..memchr::memchr(b'}', rest)?];
     (!tag.is_empty()).then_some(tag)

@@ -127,7 +127,7 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
     let movable = command.keys.count_index().map(|_| "movablekeys");
     write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
-    key_range(command.keys).into_iter().for_each(|number| reply.integer(number));
+    key_range(command).into_iter().for_each(|number| reply.integer(number));
     reply.set(command.categories.names().count());
     command.categories.names().for_each(|name| reply.simple(format!("@{name}")));
     reply.set(command.tips.len());
@@ -143,8 +143,9 @@ fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
 }
 
 /// The first key, the last, and the step between them.
-fn key_range(keys: KeySpec) -> [i64; 3] {
-    match keys {
+fn key_range(command: &CommandSpec) -> [i64; 3] {
+    match command.keys {
+        KeySpec::None if command.has_flag(CommandFlag::RoutedByCursor) => [1, 1, 1],
         KeySpec::None | KeySpec::Counted(_) => [0, 0, 0],
         KeySpec::OneAndCounted => [1, 1, 1],
         KeySpec::At(index) => [index.into(), index.into(), 1],
@@ -155,9 +156,11 @@ fn key_range(keys: KeySpec) -> [i64; 3] {
 }
 
 fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
-    let ([first, last, step], count_index) = (key_range(command.keys), command.keys.count_index());
+    let ([first, last, step], count_index) = (key_range(command), command.keys.count_index());
     reply.set(usize::from(first > 0) + usize::from(count_index.is_some()));
-    let access: &[_] = if command.has_flag(CommandFlag::Read) {
+    let access: &[_] = if command.has_flag(CommandFlag::RoutedByCursor) {
+        &["not_key"]
+    } else if command.has_flag(CommandFlag::Read) {
         &["RO", "access"]
     } else {
         &["RW", "access", "update"]

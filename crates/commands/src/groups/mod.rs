@@ -5,6 +5,7 @@ mod bitfield;
 mod bits;
 mod client;
 mod cluster;
+mod cluster_scan;
 mod collections;
 mod connection;
 mod counters;
@@ -53,7 +54,13 @@ static GROUPS: &[CommandGroup] = &[
     CommandGroup {
         title: "Keys",
         group: "generic",
-        parts: &[keys::COMMANDS, scan::COMMANDS, dump::COMMANDS, object::COMMANDS],
+        parts: &[
+            keys::COMMANDS,
+            scan::COMMANDS,
+            cluster_scan::COMMANDS,
+            dump::COMMANDS,
+            object::COMMANDS,
+        ],
     },
     CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
     CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },

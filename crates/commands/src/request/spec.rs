@@ -92,6 +92,8 @@ pub enum CommandFlag {
     NoMulti,
     /// The command runs at once, even after `MULTI`.
     Unqueued,
+    /// Clients route the command by its first argument as if that were a key, though it names none.
+    RoutedByCursor,
 }
 
 /// Which words are keys.

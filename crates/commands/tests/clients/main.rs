@@ -4,6 +4,7 @@ mod acl;
 mod arbitrary_input;
 mod bits;
 mod clocks;
+mod cluster_scan;
 mod collections;
 mod differential;
 mod dry_runs;

@@ -1,5 +1,8 @@
 //! A tool that copies a live Redis acts as its replica, and passes on what it is sent. That is not what
 //! the clients sent: times become absolute, `SPOP` becomes `SREM`, and a script becomes its writes.
+//!
+//! These tests show only that each such command means the same here. They replay it at once, whereas a
+//! real copy lags, and so corrupts keys that expire (docs/data.md).
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Command;

@@ -8,6 +8,7 @@ use cluster::{ClusterMap, MapVersion, MemberState, NodeId, VersionHistory};
 use resp::encode_request;
 use stripewell_commands::{CommandSettings, LaneMoves, StepResult};
 
+use crate::cluster_scan::scan_cluster;
 use crate::fixture::{TestClients, assert_contains};
 use crate::host::{HostFault, SETTINGS};
 
@@ -387,23 +388,23 @@ fn redis_py_is_shown_a_recent_move_before_it_is_made_to_refresh_its_map() {
     }
 }
 
-/// The second client's request is the same as the first one's next try, which must succeed (journal/215).
+/// No guard on `KEYS` can tell the second client's request from the first one's next try, which must
+/// succeed (journal/215).
 #[test]
-#[should_panic(expected = "expected \"slots have moved\" in OK")]
-fn known_bug_a_client_that_connects_after_its_twin_has_closed_is_told_of_a_move() {
+fn clusterscan_misses_no_key_for_a_client_that_connects_after_its_twin_was_told_of_a_move() {
     let mut clients = filled(100);
+    give_away(&mut clients, 0, NodeId(2));
     note_move(&mut clients, SWEEP_BLACKOUT, false);
-    assert_contains(clients.ask("flushall"), "UNCERTAIN");
+    assert_contains(clients.ask("keys *"), "slots have moved");
     reconnect(&mut clients, "10.1.1.1:51");
-    assert_contains(clients.ask("flushall"), "slots have moved");
+    assert_eq!(scan_cluster(&mut clients, "").len(), 100);
 }
 
-/// Its request is the same as that of a client which begins in a calm cluster (journal/215).
+/// No guard on `KEYS` can tell its request from that of a client which begins in a calm cluster (journal/215).
 #[test]
-#[should_panic(expected = "expected \"slots have moved\" in OK")]
-fn known_bug_a_client_that_connects_long_after_a_move_is_told_of_it() {
+fn clusterscan_misses_no_key_for_a_client_that_connects_long_after_a_move() {
     let mut clients = filled(100);
     give_away(&mut clients, 0, NodeId(2));
     note_move(&mut clients, SWEEP_WARNING_PERIOD, false);
-    assert_contains(clients.ask("flushall"), "slots have moved");
+    assert_eq!(scan_cluster(&mut clients, "").len(), 100);
 }

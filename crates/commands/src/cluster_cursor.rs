@@ -1,0 +1,104 @@
+//! The cursor of `CLUSTERSCAN`. It has Valkey's form, `STATE-{TAG}-POSITION`, so that clients route it as
+//! a key of the tag's slot.
+//!
+//! A cursor names lanes and hashes, and never a node. A cluster's lanes keep their slots and the seed of
+//! their hash for life, so the cursor means the same to every later owner of a lane.
+//!
+//! `STATE` is a checksum, and then a bit for each later lane that has been read ahead of its turn. The
+//! checksum covers the cluster's id. A cursor that has been altered, or is from another cluster, therefore
+//! starts again at its slot, as in Valkey. That may repeat keys, and cannot miss any.
+
+use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
+use cluster::{ClusterId, HashSlot};
+use twox_hash::XxHash3_64;
+
+use crate::slot::{slot_of, tag_of};
+
+/// The cursor that begins a scan, and that ends it.
+pub const START_AND_END: &[u8] = b"0";
+
+/// Longer than the state of any cursor that a node gives out, which has at most a bit for each slot.
+const MAX_STATE_CHARACTERS: usize = 4096;
+
+/// What a scan of the cluster has read. Lanes are numbered in the order of their slots.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterCursor {
+    /// Every earlier slot has been read.
+    pub slot: HashSlot,
+    /// How far the lane of `slot` has been read.
+    pub position: u32,
+    /// A bit for each lane after that of `slot`, which is set if the whole lane has been read. The last
+    /// byte is never zero.
+    lanes_ahead: Vec<u8>,
+}
+
+impl ClusterCursor {
+    /// The cursor that has read nothing of `slot`, or of any later one.
+    pub fn at(slot: HashSlot) -> Self {
+        Self { slot, position: 0, lanes_ahead: Vec::new() }
+    }
+
+    /// Reads a client's cursor, unless it has the wrong form.
+    pub fn parse(word: &[u8], cluster: ClusterId) -> Option<Self> {
+        let mut parts = word.splitn(3, |&byte| byte == b'-');
+        let (state, tag, position) = (parts.next()?, parts.next()?, parts.next()?);
+        let position: u64 = str::from_utf8(position).ok()?.trim_ascii_start().parse().ok()?;
+        let slot = slot_of(tag);
+        Some(Self::verify(state, slot, position, cluster).unwrap_or(Self::at(slot)))
+    }
+
+    /// The cursor with these parts, if a node of `cluster` has given it out.
+    fn verify(state: &[u8], slot: HashSlot, position: u64, cluster: ClusterId) -> Option<Self> {
+        if state.len() > MAX_STATE_CHARACTERS {
+            return None;
+        }
+        let state = BASE64.decode(state).ok()?;
+        let (checksum, lanes_ahead) = state.split_first_chunk()?;
+        let cursor =
+            Self { slot, position: position.try_into().ok()?, lanes_ahead: lanes_ahead.to_vec() };
+        (cursor.checksum(cluster) == *checksum).then_some(cursor)
+    }
+
+    pub fn encode(&self, cluster: ClusterId) -> String {
+        let state = match *self == Self::at(self.slot) {
+            true => "0".to_owned(),
+            false => BASE64.encode([&self.checksum(cluster), &self.lanes_ahead[..]].concat()),
+        };
+        format!("{state}-{{{}}}-{}", tag_of(self.slot), self.position)
+    }
+
+    fn checksum(&self, cluster: ClusterId) -> [u8; 6] {
+        let fields =
+            [&self.slot.0.to_le_bytes()[..], &self.position.to_le_bytes(), &self.lanes_ahead];
+        let [checksum @ .., _, _] =
+            XxHash3_64::oneshot_with_seed(cluster.0, &fields.concat()).to_le_bytes();
+        checksum
+    }
+
+    /// Whether the lane has been read that is `distance` lanes after the cursor's own.
+    pub fn has_read_ahead(&self, distance: usize) -> bool {
+        self.lanes_ahead.get(distance / 8).is_some_and(|byte| byte & (1 << (distance % 8)) != 0)
+    }
+
+    /// Records that the lane has been read that is `distance` lanes after the cursor's own.
+    pub fn note_read_ahead(&mut self, distance: usize) {
+        assert!(distance > 0, "the cursor's own lane is read in its turn");
+        self.lanes_ahead.resize(self.lanes_ahead.len().max(distance / 8 + 1), 0);
+        self.lanes_ahead[distance / 8] |= 1 << (distance % 8);
+    }
+
+    /// How many lanes after the cursor's own the next unread one is.
+    pub fn distance_to_unread(&self) -> usize {
+        (1..).find(|&distance| !self.has_read_ahead(distance)).expect("the bits have an end")
+    }
+
+    /// The cursor at the start of the next unread lane, whose first slot is `slot`.
+    pub fn at_next_lane(&self, slot: HashSlot) -> Self {
+        let (mut next, skipped) = (Self::at(slot), self.distance_to_unread());
+        for distance in (skipped..8 * self.lanes_ahead.len()).filter(|&it| self.has_read_ahead(it))
+        {
+            next.note_read_ahead(distance - skipped);
+        }
+        next
+    }
+}
