@@ -314,6 +314,9 @@ impl NodeConn {
         workload: &mut Workload,
         now: TrueTime,
     ) -> usize {
+        if watch == WatchState::Reading {
+            workload.record_proof(self.stream.socket.0, Some(workload.keys[id.0].slot), now);
+        }
         let (has_large_collections, key) =
             (workload.has_large_collections, &mut workload.keys[id.0]);
         let mut commands =
@@ -342,6 +345,7 @@ impl NodeConn {
     }
 
     fn send_after_asking(&mut self, id: KeyId, op: Op, workload: &mut Workload, now: TrueTime) {
+        workload.record_proof(self.stream.socket.0, None, now);
         let has_large_collections = workload.has_large_collections;
         let key = &mut workload.keys[id.0];
         let mut commands =

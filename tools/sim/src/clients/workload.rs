@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId};
+use cluster::{ClusterMap, HashSlot, LaneId};
 
 use super::key::{KeyId, KeyKind, KeyUnderTest};
 use super::members::PRESENT;
@@ -58,6 +58,8 @@ pub struct Workload {
     pub former_owners: BTreeMap<LaneId, NodeAddress>,
     /// How often a node has redirected a client to that node's own address.
     pub self_redirects: usize,
+    /// When each connection first sent what can prove it recent: `ASKING` for every slot, or `WATCH` for one.
+    first_proofs: BTreeMap<(usize, Option<HashSlot>), TrueTime>,
     /// The keys that are still written, the hottest first.
     current: Vec<KeyId>,
     /// The indexes in `current` of the few keys that get most requests for now.
@@ -90,6 +92,7 @@ impl Workload {
             focused: Vec::new(),
             former_owners: BTreeMap::new(),
             self_redirects: 0,
+            first_proofs: BTreeMap::new(),
             latency: scenario.network.latency,
             largest_value: scenario.largest_value,
             has_large_collections: scenario.has_large_collections,
@@ -97,6 +100,16 @@ impl Workload {
             phrases: std::array::from_fn(|_| rng.letters(PHRASE_LETTERS)),
             rng,
         }
+    }
+
+    pub fn record_proof(&mut self, socket: usize, only_slot: Option<HashSlot>, now: TrueTime) {
+        self.first_proofs.entry((socket, only_slot)).or_insert(now);
+    }
+
+    /// From when a connection's requests for `slot` may count as younger than the connection.
+    pub fn first_proof(&self, socket: usize, slot: HashSlot) -> Option<TrueTime> {
+        let times = [None, Some(slot)].map(|scope| self.first_proofs.get(&(socket, scope)));
+        times.into_iter().flatten().min().copied()
     }
 
     /// How long a client waits before its next requests, or `None` if clients are idle.
