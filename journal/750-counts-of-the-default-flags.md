@@ -31,7 +31,8 @@ So the tool parses `node --controller ... --state-dir ...` with the product's ow
 
 Allocations, packets and bytes are as they were pinned, and a parity's instructions are within 0.2%. So the higher pins are no slowdown: compare later work with the third column.
 
-**What the counts still cannot see.** Valgrind shows a program no AVX-512, so the checksums may take fewer instructions on a newer processor than they do here.
-Lanes are of 8 MiB, since valgrind has too little address space for real ones, and the sockets are left out.
+Of the 7,279 instructions that verification adds to a pipelined GET, the hash's inner function takes about 3,400.
+
+**What the counts still cannot see.** Lanes are of 8 MiB, since valgrind has too little address space for real ones, and the sockets are left out.
 
 **Test.** `the_counted_nodes_verify_their_reads_as_any_with_a_state_directory_does`, and the pins themselves.

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use cluster::timeouts::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT};
+use cluster::timeouts::STOP_CONFIRMATION_PERIOD;
 use runtime::settings::values;
 use status::{ClusterStatus, NodeStatus};
 use tokio::time::sleep;
@@ -16,9 +16,6 @@ use tokio::time::sleep;
 use crate::controller_client::ControllerClient;
 use crate::{TargetArgs, print_line};
 
-/// A node that died before this period began is no longer heard by its end.
-const CONFIRMATION_PERIOD: Duration =
-    HEARTBEAT_TIMEOUT.saturating_add(HEARTBEAT_INTERVAL.saturating_mul(2));
 /// How long to wait for new stats, which nodes send every second.
 const STATS_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,7 +77,7 @@ async fn confirm(
         }
         let stale = (0..nodes.len()).find(|&node| stamps[node] <= first_stamps[node]);
         match stale {
-            None if asked_after >= CONFIRMATION_PERIOD => return Ok(()),
+            None if asked_after >= STOP_CONFIRMATION_PERIOD => return Ok(()),
             Some(node) if asked_after >= STATS_TIMEOUT => bail!("{} sends no stats", nodes[node]),
             _ => {}
         }

@@ -45,11 +45,12 @@ impl ClusterStatus {
         self.nodes.iter().filter(move |node| node.keeps_lanes && !taken.contains(&node.address))
     }
 
-    /// The nodes at these client addresses, if by this status they can be restarted together with no
-    /// rebuild and at the cost of one lane of any stripe. Otherwise, the reason why not.
+    /// Checks that by this status the cluster has got over every earlier stop, so that one more host may go.
+    /// Both `safe-to-stop` and `/readyz` ask this.
     ///
-    /// A status does not show a failure at once, so a single one is no proof.
-    pub fn check_safe_to_stop(&self, targets: &[String]) -> Result<Vec<&NodeStatus>, String> {
+    /// A status does not show a failure at once. The answer must stay the same for
+    /// [`STOP_CONFIRMATION_PERIOD`](cluster::timeouts::STOP_CONFIRMATION_PERIOD).
+    pub fn check_may_lose_a_host(&self) -> Result<(), String> {
         if !self.has_all_parity() {
             return Err(format!("the cluster is {}. {}", self.health, self.summary));
         }
@@ -67,6 +68,13 @@ impl ClusterStatus {
         if let Some(node) = self.awaited_nodes().find(|node| !node.draining) {
             return Err(format!("{} has just stopped, and may be restarting", node.address));
         }
+        Ok(())
+    }
+
+    /// The nodes at these client addresses, if by this status they can be restarted together with no
+    /// rebuild and at the cost of one lane of any stripe. Otherwise, the reason why not.
+    pub fn check_safe_to_stop(&self, targets: &[String]) -> Result<Vec<&NodeStatus>, String> {
+        self.check_may_lose_a_host()?;
         for stripe in &self.stripes {
             let mut lanes =
                 stripe.places.iter().flatten().filter(|it| targets.contains(&it.address));

@@ -73,6 +73,8 @@ pub enum AdminRequest {
         /// The job.
         id: u64,
     },
+    /// Says that an operator is waiting for nodes, to form a new cluster of them. It holds for a few seconds.
+    ExpectNewCluster,
 }
 
 /// What accepting a loss would give up, or in a request, the most that it may.

@@ -1,6 +1,7 @@
 //! A cluster with keys in it, seen as its operator sees it.
 
 use std::io::Write;
+use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
 use status::{ClusterStatus, Health, NodeStatus};
@@ -66,7 +67,11 @@ pub fn lose(cluster: &mut TestCluster, node: usize) -> Result<ClusterStatus> {
 
 /// The whole response to a GET of `path`.
 pub fn fetch(cluster: &TestCluster, part: ProcessId, path: &str) -> Result<String> {
-    let mut socket = raw_client::connect(cluster.supervised(part).http.address())?;
+    fetch_from(cluster.supervised(part).http.address(), path)
+}
+
+pub fn fetch_from(address: SocketAddr, path: &str) -> Result<String> {
+    let mut socket = raw_client::connect(address)?;
     socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())?;
     Ok(String::from_utf8(raw_client::read_until_closed(socket)?)?)
 }

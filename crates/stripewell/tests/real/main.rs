@@ -25,6 +25,7 @@ mod operator;
 mod package;
 mod parity_nodes;
 mod program;
+mod readiness;
 mod real_memory;
 mod restores;
 mod returns;

@@ -104,6 +104,7 @@ impl FakeNode {
             | ToNode::Propose(_)
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
+            | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
         }
     }
