@@ -123,13 +123,60 @@ fn the_slow_scrub_keeps_none_of_the_room_that_a_read_has_borrowed() {
     assert!(decoded_bytes(&mut world) - before > CACHE_BYTES, "no scrub has filled the cache");
 }
 
-/// Its first pages are dropped before its last have come (journal/246).
+/// A long read would otherwise meet a stall, and be rolled back for its time.
+fn stop_stalling(world: &mut World) {
+    let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
+    stopwatches.for_each(|it| it.stop_stalling());
+}
+
 #[test]
-#[should_panic(expected = "the read has not finished")]
-fn known_bug_a_read_that_is_larger_than_a_stand_ins_cache_and_room_never_finishes() {
+fn a_read_that_is_larger_than_a_stand_ins_cache_and_its_tmpfs_finishes() {
     let (mut world, _) = cluster_without_room();
+    stop_stalling(&mut world);
     assert!(reads_at_once(&mut world, 1), "no key is served");
     assert!(reads_at_once(&mut world, KEYS / 2), "the read has not finished");
+    world.wait(3000);
+    assert!(cached_bytes(&world) <= CACHE_BYTES, "the memory was not given back");
+}
+
+/// Two repairs use up the reserve of a full cluster, so that the third death's lanes fit in no node's memory.
+#[test]
+fn a_read_that_cannot_fit_a_stand_ins_memory_is_refused_and_its_keys_are_read_in_parts() {
+    const KEYS_PER_LANE: usize = 64;
+    let mut world = cluster(7, |it| {
+        it.layout.code = ErasureCode { k: 3, m: 2 };
+        (it.memory_bytes, it.layout.stripes, it.keys) = (Some(512 << 10), 7, 1);
+        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+        it.compression = CompressionMode::None;
+    });
+    world.set_load_level(LoadLevel::Idle);
+    stop_stalling(&mut world);
+    let tags = DirectClient::tag_of_every_lane(&world);
+    for tag in &tags {
+        let client = DirectClient::connect(&mut world, tag);
+        client.fill(&mut world, KEYS_PER_LANE, |index| format!("{tag}{index}"), &value(0));
+    }
+    for victim in 0..3 {
+        world.inject(Fault::End(ActorId::Node(NodeAddress(victim)), MachineState::Stopped));
+        world.wait(15_000);
+    }
+    let is_cached = |tag: &&String| {
+        let owner = world.map().owner(world.map().lane_of(commands::slot_of(tag.as_bytes())));
+        owner.stand_in && !owner.whole
+    };
+    let tag = tags.iter().find(is_cached).expect("every lane has found room");
+    let keys = Vec::from_iter((0..KEYS_PER_LANE).map(|index| format!("{tag}{index}")));
+    let client = DirectClient::connect(&mut world, tag);
+    let mut read = |keys: &[String]| {
+        let mget = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
+        let mut replies = (0..5).map(|_| client.ask_briefly(&mut world, &mget, millis(2000)));
+        replies.find(|reply| !reply.starts_with("-TRYAGAIN")).expect("the read has not finished")
+    };
+    let refusal = read(&keys);
+    assert!(refusal.starts_with("-OOM") && refusal.contains("ask for less"), "{refusal:.80}");
+    for part in keys.chunks(10) {
+        assert_eq!(read(part).matches(&value(0)).count(), part.len());
+    }
 }
 
 /// Writes to every lane in turn, well beyond what a node takes.

@@ -5,16 +5,36 @@
 //! (`journal/246`).
 //!
 //! A read needs all its pages at once. So while reads fill the caches, they may also take the room that the node has.
-//! Scrubs fill them too, but never end, and so must not prolong that (`journal/581`).
+//! Scrubs fill them too, but never end, and so must not prolong that (`journal/581`). A read that needs still more
+//! is refused. The cache that a large read waits for is the last to be dropped (`journal/780`).
 
 use std::cmp::Reverse;
 
 use cluster::LaneId;
+use stripe::{CacheAllowance, LASTING_CACHE_BYTES};
 
 use crate::lanes::table::LaneTable;
 
 /// The caches give the node's room back once no read has added to them for this long. That is longer than a request is held.
 const IDLE_TICKS: u32 = 20;
+/// A read that waits runs again whenever some of its pages have come. After this long with no run, it has ended.
+const WAITING_TICKS: u32 = 5;
+/// How long it is remembered that a read has lost its pages.
+const SETBACK_TICKS: u32 = 100;
+
+/// A large read, and how much memory its pages took so many ticks ago.
+#[derive(Clone, Copy)]
+struct LargeRead {
+    lane: LaneId,
+    bytes: u64,
+    ticks: u32,
+}
+
+impl LargeRead {
+    fn aged(self, most_ticks: u32) -> Option<Self> {
+        (self.ticks < most_ticks).then_some(Self { ticks: self.ticks + 1, ..self })
+    }
+}
 
 #[derive(Default)]
 pub struct StandInCaches {
@@ -23,6 +43,12 @@ pub struct StandInCaches {
     /// How many pages they had for reads at the last trim, and for how many ticks that has not grown.
     read_pages: u64,
     idle_ticks: u32,
+    /// The largest read that waits for pages.
+    waiting: Option<LargeRead>,
+    /// The last read whose pages were dropped while it waited.
+    set_back: Option<LargeRead>,
+    /// Whether the one before was of the same lane. That read then had an empty cache, and still did not fit.
+    is_set_back_again: bool,
 }
 
 impl StandInCaches {
@@ -34,6 +60,8 @@ impl StandInCaches {
             return;
         }
         self.idle_ticks = self.idle_ticks.saturating_add(1);
+        self.waiting = self.waiting.and_then(|read| read.aged(WAITING_TICKS));
+        self.set_back = self.set_back.and_then(|read| read.aged(SETBACK_TICKS));
         self.lanes.sort_unstable();
         let mut room_bytes =
             table.room_bytes().unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
@@ -48,45 +76,94 @@ impl StandInCaches {
             !fits
         });
         table.recount_reservations();
+        self.renew_allowance(table);
     }
 
-    /// Drops the largest caches once all together take too much, until they take half of that.
+    /// Drops the largest caches once all together take too much, until they take half of their usual share.
     #[inline]
     pub fn trim(&mut self, table: &mut LaneTable) {
-        let cached =
-            |table: &LaneTable, id| table.data(id).map_or(0, |it| it.owner.on_demand_bytes());
-        let mut bytes: u64 = self.lanes.iter().map(|&id| cached(table, id)).sum();
+        if !self.lanes.is_empty() {
+            self.trim_caches(table);
+        }
+    }
+
+    #[cold]
+    fn trim_caches(&mut self, table: &mut LaneTable) {
+        let mut bytes: u64 = self.lanes.iter().map(|&id| cached_bytes(table, id)).sum();
         let read_pages = self.count_read_pages(table);
         if std::mem::replace(&mut self.read_pages, read_pages) < read_pages {
             self.idle_ticks = 0;
         }
-        let Some(excess_bytes @ 1..) = bytes.checked_sub(table.limits.stand_in_cache_bytes) else {
+        let share_bytes = table.limits.stand_in_cache_bytes;
+        if bytes <= share_bytes {
             return;
-        };
-        // The room in a tmpfs already lacks what they have taken. They leave a fifth of it for other lanes.
-        let [in_memory, in_files] = table.rooms();
-        let has_room = in_memory.is_none_or(|room| excess_bytes <= room)
-            && in_files.is_none_or(|room| excess_bytes / 4 <= room);
+        }
+        let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(table);
+        // Private memory is scarce, so the caches outgrow the files only for a large read.
+        let has_room = bytes <= most_bytes && (!spares_files || self.waiting.is_some());
         if self.idle_ticks < IDLE_TICKS && has_room {
             return;
         }
-        self.lanes.sort_by_key(|&id| Reverse(cached(table, id)));
+        let awaited = self.waiting.map(|read| read.lane);
+        self.lanes.sort_by_key(|&id| (Some(id) == awaited, Reverse(cached_bytes(table, id))));
         for &id in &self.lanes {
-            if bytes > table.limits.stand_in_cache_bytes / 2
+            let kept_bytes = if Some(id) == awaited { most_bytes } else { share_bytes / 2 };
+            if bytes > kept_bytes
                 && let Some((data, _)) = table.data_mut(id)
             {
                 bytes -= data.owner.on_demand_bytes();
                 data.owner.drop_on_demand_pages();
                 bytes += data.owner.on_demand_bytes();
+                if let Some(read) = self.waiting.take_if(|read| read.lane == id) {
+                    self.is_set_back_again = self.set_back.is_some_and(|last| last.lane == id);
+                    self.set_back = Some(read);
+                }
             }
         }
+        self.renew_allowance(table);
         self.read_pages = self.count_read_pages(table);
+    }
+
+    /// Tells the caches what they may take, and learns what their reads wait for. It costs a system call.
+    fn renew_allowance(&mut self, table: &mut LaneTable) -> CacheAllowance {
+        let caches = self.lanes.iter().filter_map(|&id| table.data(id));
+        let stored_bytes: u64 = caches.map(|it| it.owner.stored_bytes()).sum();
+        let share_bytes = table.limits.stand_in_cache_bytes;
+        let [in_memory, in_files] = table.rooms();
+        // The room in a tmpfs already lacks what the caches have taken. They leave a fifth for other lanes.
+        let file_bytes = in_files.map(|room| (stored_bytes + room) / 5 * 4);
+        let bounds = [
+            in_memory.map(|room| share_bytes + room),
+            file_bytes.map(|bytes| bytes + LASTING_CACHE_BYTES),
+        ];
+        let allowance = CacheAllowance {
+            most_bytes: bounds.into_iter().flatten().min().unwrap_or(u64::MAX),
+            spares_files: file_bytes.is_some_and(|bytes| stored_bytes >= bytes),
+        };
+        // Other readers and the scrub fill a cache too, so a read can fit alone and yet never finish.
+        let unreached = self.set_back.filter(|_| self.is_set_back_again);
+        let read_bytes = unreached.map_or(u64::MAX, |read| read.bytes / 4 * 3);
+        let for_reads =
+            CacheAllowance { most_bytes: allowance.most_bytes.min(read_bytes), ..allowance };
+        for &lane in &self.lanes {
+            let Some((data, _)) = table.data_mut(lane) else { continue };
+            let bytes = data.owner.renew_cache_allowance(for_reads);
+            // A small read finishes between two trims, and would only keep others' pages from being dropped.
+            if bytes >= self.waiting.map_or(share_bytes / 2, |read| read.bytes) {
+                self.waiting = Some(LargeRead { lane, bytes, ticks: 0 });
+            }
+        }
+        allowance
     }
 
     fn count_read_pages(&self, table: &LaneTable) -> u64 {
         let caches = self.lanes.iter().filter_map(|&id| table.data(id));
         caches.map(|it| it.owner.on_demand_read_pages()).sum()
     }
+}
+
+fn cached_bytes(table: &LaneTable, id: LaneId) -> u64 {
+    table.data(id).map_or(0, |it| it.owner.on_demand_bytes())
 }
 
 /// The room that the controllers have given to heirs which do not know their lengths yet. Each is taken to

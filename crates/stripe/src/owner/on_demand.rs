@@ -1,6 +1,8 @@
 //! A stand-in whose node has no room for the lane. It rebuilds nothing, decodes the pages that clients
 //! and scrubs ask for, and drops them all whenever its node says that they take too much.
 
+use std::ops::Range;
+
 use super::{Owner, PageRequest};
 use crate::LaneIo;
 use crate::message::PagePriority;
@@ -8,6 +10,22 @@ use crate::page_set::PageSet;
 
 /// Memory is taken in the system's pages, each of which has this many of a lane's.
 const PAGES_PER_CHUNK: u32 = 4;
+
+/// What a node can spare for its caches now.
+#[derive(Clone, Copy)]
+pub struct CacheAllowance {
+    /// A transaction that needs more memory than this is refused, since its first pages would be dropped
+    /// before its last had come.
+    pub most_bytes: u64,
+    /// Whether further pages must go to private memory, so that other lanes can still grow in the tmpfs.
+    pub spares_files: bool,
+}
+
+impl Default for CacheAllowance {
+    fn default() -> Self {
+        Self { most_bytes: u64::MAX, spares_files: false }
+    }
+}
 
 /// The chunks of a lane's memory that decodes have touched.
 #[derive(Default)]
@@ -17,6 +35,9 @@ pub struct OnDemandPages {
     scrubbed: PageSet,
     /// How many others have come.
     read_pages: u64,
+    allowance: CacheAllowance,
+    /// The most memory that a transaction has waited for, since the node last asked.
+    awaited_bytes: u64,
 }
 
 impl OnDemandPages {
@@ -53,6 +74,34 @@ impl Owner {
     /// How many of the cached pages were decoded for reads, rather than for scrubs.
     pub fn on_demand_read_pages(&self) -> u64 {
         self.on_demand.as_ref().map_or(0, |pages| pages.read_pages)
+    }
+
+    /// Sets what the cache may take, and returns the most memory that a transaction has waited for since the
+    /// last call.
+    pub fn renew_cache_allowance(&mut self, allowance: CacheAllowance) -> u64 {
+        let Some(cache) = &mut self.on_demand else { return 0 };
+        cache.allowance = allowance;
+        std::mem::take(&mut cache.awaited_bytes)
+    }
+
+    pub(super) fn spares_files(&self) -> bool {
+        self.on_demand.as_ref().is_some_and(|cache| cache.allowance.spares_files)
+    }
+
+    /// Whether the lane can keep the pages that a transaction has `touched`, together with the `absent` ones
+    /// that it asks for. Only a cache may be too small for that.
+    #[cold]
+    pub(super) fn can_keep(&mut self, touched: &[u32], absent: &[Range<u32>]) -> bool {
+        let Some(cache) = &mut self.on_demand else { return true };
+        let pages = touched.iter().copied().chain(absent.iter().cloned().flatten());
+        let mut chunks = PageSet::default();
+        pages.for_each(|page| chunks.insert(page / PAGES_PER_CHUNK));
+        let bytes = self.pages.geometry().bytes_of(chunks.count() * PAGES_PER_CHUNK);
+        let fits = bytes <= cache.allowance.most_bytes;
+        if fits {
+            cache.awaited_bytes = cache.awaited_bytes.max(bytes);
+        }
+        fits
     }
 
     /// Makes every page absent again, as after the takeover. Nothing is dropped while a write could yet be

@@ -105,7 +105,7 @@ impl Owner {
             count: span.count.min(self.pages.count().saturating_sub(span.first)),
             ..span
         };
-        if self.pages.reserve_span(within, Need::Growth) {
+        if !self.spares_files() && self.pages.reserve_span(within, Need::Growth) {
             self.pages.populate(span);
         }
         // With its old checksum a page stays absent after a kill, whatever its bytes are.
@@ -128,14 +128,16 @@ impl Owner {
             return false;
         }
         self.fetches.record_installed(page);
+        self.on_demand.iter_mut().for_each(|pages| pages.record_installed(page));
         if !self.pages.has_room_for(page) {
             self.cache_page(slice);
+            // An heir will decode the page again, and count it then.
+            self.repaired_pages += u32::from(self.is_on_demand());
             return true;
         }
         self.pages.overwrite(slice);
         self.absent.remove(page);
         self.cached.remove(&page);
-        self.on_demand.iter_mut().for_each(|pages| pages.record_installed(page));
         self.repaired_pages += 1;
         true
     }

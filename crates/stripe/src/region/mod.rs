@@ -8,7 +8,7 @@ use std::ops::Range;
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
 pub use self::file::{FileRegion, publish_word};
-pub use self::space::{DirSpace, Need, fallocate};
+pub use self::space::{DirSpace, LASTING_CACHE_BYTES, Need, fallocate};
 
 /// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
 const MAX_HEAP_BYTES: usize = 1 << 20;

@@ -18,6 +18,9 @@ use rustix::fs::{FallocateFlags, Mode, OFlags};
 /// Each cached chunk can split a mapping in three, and a process may have only about 65,000.
 const MAX_CACHED_CHUNKS: usize = 16 << 10;
 
+/// What the lanes of one directory can keep cached from one tick to the next, with chunks of the least size.
+pub const LASTING_CACHE_BYTES: u64 = (MAX_CACHED_CHUNKS as u64 / 2) << 12;
+
 /// How far an allocation may draw on the reserve.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {
