@@ -65,8 +65,8 @@ impl fmt::Display for VersionRange {
 /// A process has met a map in a format that it does not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the map is in the format of cluster version {cluster_version}, and this release supports \
-     versions {supported}: {}",
+    "another build of Stripewell wrote the map, in the format of cluster version \
+     {cluster_version}, and this build supports versions {supported}: {}",
     self.advice()
 )]
 pub struct UnsupportedClusterVersion {

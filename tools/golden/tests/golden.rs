@@ -1,9 +1,10 @@
 //! Pins the public formats. The private ones are pinned by tests named `golden_*` in their own crates.
 
+use cluster::stored::version_1;
 use cluster::{ClusterMap, FromNode, MapChange, ToNode};
 use controller::{AdminReply, AdminRequest};
 use serde::{Deserialize, Serialize};
-use stripewell_golden::{check_text, check_type, describe, hex};
+use stripewell_golden::{check_stored, check_text, check_type, describe, hex};
 use wire::{AddedField, AddedVariant, ProtocolVersion};
 
 #[test]
@@ -27,6 +28,12 @@ fn golden_admin_messages() {
 fn golden_map_and_change() {
     check_type::<ClusterMap>("map");
     check_type::<MapChange>("map-change");
+}
+
+#[test]
+fn golden_map_and_change_of_version_1_still_fit_the_frozen_types() {
+    check_stored("map", &describe::<version_1::ClusterMap>(version_1::VERSION));
+    check_stored("map-change", &describe::<version_1::MapChange>(version_1::VERSION));
 }
 
 /// The golden text, in `$version`, of a message that contains an enum with these variants.

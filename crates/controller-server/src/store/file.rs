@@ -141,7 +141,7 @@ fn load(dir: &Path) -> anyhow::Result<Option<Arc<ClusterMap>>> {
     // The last controller may have died between its rename and its sync.
     File::open(dir)?.sync_all()?;
     match fs::read(dir.join(MAP_FILE)) {
-        Ok(bytes) => record::unpack(&bytes).map(Some),
+        Ok(bytes) => Ok(Some(Arc::new(record::unpack_map(&bytes)?))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }

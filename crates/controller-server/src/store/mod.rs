@@ -10,6 +10,7 @@ mod write_probe;
 use std::mem;
 use std::sync::Arc;
 
+use cluster::stored::UnusableMap;
 use cluster::{ClusterId, ClusterMap, MapChange, MapVersion, MonoTime};
 use controller::{StoreReply, StoreRequest};
 pub use etcd::{EtcdArgs, EtcdStore};
@@ -83,9 +84,12 @@ impl StoreHandle {
         self.requests.try_send(request).expect("a controller has one request under way at a time");
     }
 
-    /// Waits for the next reply. This is cancel-safe.
-    pub async fn reply(&mut self) -> StoreReply {
+    /// Waits for the next reply. This is cancel-safe. After an error the controller must end.
+    pub async fn reply(&mut self) -> Result<StoreReply, UnusableMap> {
         let outcome = self.outcomes.recv().await.expect("the store outlives its handle");
+        if let Some(&unusable) = outcome.as_ref().err().and_then(|error| error.downcast_ref()) {
+            return Err(unusable);
+        }
         let now = clock::instant();
         let was_failing = mem::replace(&mut self.failing, outcome.is_err());
         if let Err(error) = &outcome
@@ -96,7 +100,7 @@ impl StoreHandle {
         }
         let reply = outcome.unwrap_or(StoreReply::Failed);
         self.stats.record(&reply, now - self.submitted_at, now);
-        reply
+        Ok(reply)
     }
 
     pub fn is_writable(&self, now: MonoTime) -> bool {
@@ -116,7 +120,10 @@ async fn execute(store: &mut impl MapStore, request: StoreRequest) -> anyhow::Re
             Ok(None) => {
                 store.former_cluster().await?.map_or(StoreReply::Empty, StoreReply::Emptied)
             }
-            Err(error) => StoreReply::Unsupported(error.downcast()?),
+            Err(error) => match error.downcast_ref() {
+                Some(&UnusableMap::Version(error)) => StoreReply::Unsupported(error),
+                _ => return Err(error),
+            },
         },
         StoreRequest::Swap { expected, map, change } => {
             if store.swap(expected, map, change).await? {

@@ -9,13 +9,13 @@
 use std::io::{Read, Write};
 
 use anyhow::Context;
-use cluster::{ProtocolVersion, UnsupportedClusterVersion, wire};
+use cluster::stored::{self, UnusableMap};
+use cluster::{ClusterMap, MapChange, ProtocolVersion, wire};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use runtime::process;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8] = b"stripewell";
 const MAX_UNPACKED_BYTES: u64 = 64 << 20;
@@ -29,18 +29,40 @@ pub fn pack(value: &impl Serialize, version: ProtocolVersion) -> Vec<u8> {
     packer.write_all(&plain).and_then(|()| packer.finish()).expect("a vector takes any bytes")
 }
 
-pub fn unpack<T: DeserializeOwned>(record: &[u8]) -> anyhow::Result<T> {
+/// The map in a record, converted if an earlier release wrote it.
+pub fn unpack_map(record: &[u8]) -> anyhow::Result<ClusterMap> {
+    let (version, plain) = unzip(record)?;
+    let versions = process::protocol_versions();
+    let map = stored::decode_map(&plain, version, versions)?;
+    // A controller must also be able to send the map to its members, and to write it back.
+    versions.check(map.settings.cluster_version).map_err(UnusableMap::Version)?;
+    Ok(map)
+}
+
+/// The change in a record, converted if an earlier release wrote it.
+pub fn unpack_change(record: &[u8]) -> anyhow::Result<MapChange> {
+    let (version, plain) = unzip(record)?;
+    Ok(stored::decode_change(&plain, version, process::protocol_versions())?)
+}
+
+/// The version that a record was written in, and the rest of the record.
+pub fn split_version(record: &[u8]) -> anyhow::Result<(ProtocolVersion, &[u8])> {
     let (version, packed) = (record.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
         .context("it was not written by Stripewell")?;
-    let version = ProtocolVersion(u16::from_le_bytes(*version));
-    process::protocol_versions().check(version)?;
+    Ok((ProtocolVersion(u16::from_le_bytes(*version)), packed))
+}
+
+fn unzip(record: &[u8]) -> anyhow::Result<(ProtocolVersion, Vec<u8>)> {
+    let (version, packed) = split_version(record)?;
+    // A later build may pack its records in another way, which must not pass for damage.
+    stored::check_version(version, process::protocol_versions())?;
     let mut plain = Vec::new();
     (GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain))
         .context("it is damaged")?;
-    wire::decode(&plain, version).context("it is damaged")
+    Ok((version, plain))
 }
 
-/// Adds `advice`, which tells how to discard the map, unless the map is sound but of another release.
+/// Adds `advice`, which tells how to discard the map, unless the map is sound but of another build.
 pub fn with_advice(error: anyhow::Error, advice: String) -> anyhow::Error {
-    if error.is::<UnsupportedClusterVersion>() { error } else { error.context(advice) }
+    if error.is::<UnusableMap>() { error } else { error.context(advice) }
 }

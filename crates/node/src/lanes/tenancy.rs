@@ -13,6 +13,12 @@ const MAX_TENANTS: usize = 31;
 /// After a thousand ids, one stranger in 450 passes for an earlier id.
 const FILTER_WORDS: usize = 256;
 
+/// The format of the record, which ends with this number. Release 0.1.0 wrote the same words with no number,
+/// and ignores a last word that is incomplete, so it still reads the record.
+const FORMAT: u16 = 2;
+/// The length of the record without its format.
+const WORDS_BYTES: usize = 8 * (2 + MAX_TENANTS + FILTER_WORDS);
+
 /// Invariant: every lane that a map up to `begun` gave to one of `nodes` has been begun here, and no
 /// later one has taken a message.
 #[derive(Clone, Copy)]
@@ -35,6 +41,11 @@ impl Tenancy {
     /// The present node.
     pub fn node(&self) -> NodeId {
         self.nodes[0]
+    }
+
+    /// Whether `node` is known to be this one, or one of its earlier ids.
+    pub fn includes(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node)
     }
 
     /// Whether `node` is known to be neither this one nor one of its earlier ids.
@@ -103,11 +114,22 @@ impl Tenancy {
 
     pub fn encode(&self) -> Vec<u8> {
         let words = [self.version.0, self.begun.0].into_iter().chain(self.nodes.map(|node| node.0));
-        words.chain(self.earliest).flat_map(u64::to_le_bytes).collect()
+        let bytes = words.chain(self.earliest).flat_map(u64::to_le_bytes);
+        bytes.chain(FORMAT.to_le_bytes()).collect()
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (versions, rest) = bytes.as_chunks().0.split_first_chunk()?;
+    /// Whether release 0.1.0 wrote this record.
+    pub fn is_unversioned(record: &[u8]) -> bool {
+        record.len() == WORDS_BYTES
+    }
+
+    /// Returns `None` if another build wrote the record.
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        let (words, format) = record.split_at_checked(WORDS_BYTES)?;
+        if format != FORMAT.to_le_bytes() && !Self::is_unversioned(record) {
+            return None;
+        }
+        let (versions, rest) = words.as_chunks().0.split_first_chunk()?;
         let [version, begun] = versions.map(u64::from_le_bytes).map(MapVersion);
         let (nodes, earliest) = rest.split_first_chunk()?;
         let earliest = <[_; FILTER_WORDS]>::try_from(earliest).ok()?.map(u64::from_le_bytes);

@@ -114,8 +114,8 @@ impl EtcdStore {
             return Ok(());
         };
         (snapshot.kvs().first().context("its snapshot is missing"))
-            .and_then(|snapshot| record::unpack(snapshot.value()))
-            .and_then(|map| self.replay(map, ChangeBacklog::default(), changes.kvs(), version))
+            .and_then(|snapshot| unpack_snapshot(snapshot.value()))
+            .and_then(|(map, backlog)| self.replay(map, backlog, changes.kvs(), version))
             .map_err(|error| {
                 let key = self.key("version");
                 let advice = format!(
@@ -133,7 +133,8 @@ impl EtcdStore {
         goal: MapVersion,
     ) -> anyhow::Result<()> {
         let records = records.iter().map(KeyValue::value);
-        let changes = records.clone().map(record::unpack).collect::<Result<_, _>>()?;
+        let changes = records.clone().map(|it| record::unpack_change(it).map(Arc::new));
+        let changes = changes.collect::<Result<_, _>>()?;
         let mut log = MapLog::default();
         log.apply(MapUpdate::Snapshot(base))?;
         log.apply(MapUpdate::Changes(changes))?;
@@ -234,6 +235,14 @@ impl MapStore for EtcdStore {
         let response = self.client.txn(txn, LOAD_TIMEOUT);
         async move { response.await.map(drop) }
     }
+}
+
+/// The map in a snapshot, and the backlog to count its changes from.
+fn unpack_snapshot(record: &[u8]) -> anyhow::Result<(Arc<ClusterMap>, ChangeBacklog)> {
+    let map = record::unpack_map(record)?;
+    // A full backlog makes the next swap replace a converted snapshot and all its changes at once.
+    let is_converted = record::split_version(record)?.0 != map.settings.cluster_version;
+    Ok((Arc::new(map), if is_converted { MAX_BACKLOG } else { ChangeBacklog::default() }))
 }
 
 fn version_in(found: &GetResponse) -> anyhow::Result<Option<MapVersion>> {

@@ -104,7 +104,6 @@ fn golden_store_record() {
         let record = record::pack(&"value", version);
         let (header, zipped) = record.split_at(12);
         let plain = io::read_to_string(flate2::read::GzDecoder::new(zipped)).unwrap();
-        assert_eq!(record::unpack::<String>(&record).unwrap(), "value");
         format!("{} then the gzip of {}\n", golden::hex(header), golden::hex(plain.as_bytes()))
     });
 }

@@ -1,0 +1,81 @@
+//! Reads a map that a store or a state directory has kept, whichever release wrote it (`journal/740`).
+//!
+//! The caller has already checked the record's checksum. So bytes that cannot be read here are not
+//! damaged: another build wrote them, and nothing may replace them.
+
+pub mod version_1;
+
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ClusterMap, MapChange, ProtocolVersion, TooFewDataLanes, UnsupportedClusterVersion,
+    VersionRange,
+};
+
+/// Why this build cannot use a stored map that is sound in itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnusableMap {
+    /// The record names a version that this build does not support.
+    #[error(transparent)]
+    Version(#[from] UnsupportedClusterVersion),
+    /// The record names this version, and lacks that version's layout.
+    #[error(
+        "another build of Stripewell wrote the map, in a layout of version {0} that this build does \
+         not know. Nothing was changed: start the build that wrote it"
+    )]
+    Layout(ProtocolVersion),
+    /// Release 0.1.0 formed the cluster with a code that is no longer allowed.
+    #[error(
+        "the map is of release 0.1.0, and {0}. Nothing was changed. {advice}",
+        advice = TooFewDataLanes::HOW_TO_MOVE_DATA
+    )]
+    Code(TooFewDataLanes),
+}
+
+/// Decodes a map that was stored in `version`, for a process that supports these `versions`.
+pub fn decode_map(
+    bytes: &[u8],
+    version: ProtocolVersion,
+    versions: VersionRange,
+) -> Result<ClusterMap, UnusableMap> {
+    if version == version_1::VERSION {
+        version_1::decode_map(bytes)
+    } else {
+        decode(bytes, version, versions)
+    }
+}
+
+/// Like [`decode_map`], for a change.
+pub fn decode_change(
+    bytes: &[u8],
+    version: ProtocolVersion,
+    versions: VersionRange,
+) -> Result<MapChange, UnusableMap> {
+    if version == version_1::VERSION {
+        version_1::decode_change(bytes)
+    } else {
+        decode(bytes, version, versions)
+    }
+}
+
+/// Refuses a record of a later build. Older versions are read for ever.
+pub fn check_version(version: ProtocolVersion, versions: VersionRange) -> Result<(), UnusableMap> {
+    if version > versions.newest {
+        versions.check(version)?;
+    }
+    Ok(())
+}
+
+/// Decodes a value that was stored in version 2 or later. Today's types describe all of those
+/// versions, including the ones that a process no longer speaks.
+pub fn decode<T: DeserializeOwned>(
+    bytes: &[u8],
+    version: ProtocolVersion,
+    versions: VersionRange,
+) -> Result<T, UnusableMap> {
+    check_version(version, versions)?;
+    if version <= version_1::VERSION {
+        return Err(UnusableMap::Layout(version));
+    }
+    wire::decode(bytes, version).map_err(|_| UnusableMap::Layout(version))
+}
