@@ -3,17 +3,31 @@
 //! Most are bugs that seeds have found. The seed itself would stop showing its bug at the next change to
 //! the code. The world's checks judge every turn of a script, as they do a seed's.
 
+mod blackouts;
 mod checkpoints;
+mod contested_key;
+mod crossings;
 mod damage;
 mod expiry;
 mod fewest_holders;
 mod forgetful_store;
 mod halts;
+mod quorum;
+mod random_splits;
 mod repair;
 mod restarts;
+mod rival_controllers;
 mod slowness;
+mod splits;
 
-use crate::actor::{ActorId, NodeAddress};
+use std::time::Duration;
+
+use cluster::{LaneId, MapVersion, StripeId};
+use controller::{AdminReply, AdminRequest};
+use status::{ClusterStatus, Health};
+
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::layout::ClusterLayout;
 use crate::network::MachineState;
@@ -21,6 +35,8 @@ use crate::rng::SimRng;
 use crate::scenario::Scenario;
 use crate::time::millis;
 use crate::world::World;
+
+pub const CONTROLLERS: [ActorId; 2] = [ActorId::Controller(0), ActorId::Controller(1)];
 
 /// A cluster of so many `hosts`, with one stripe that has keys in it. The `code` is written like `4+2`.
 pub fn cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
@@ -37,19 +53,131 @@ pub fn unstarted_cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scen
 }
 
 impl World {
+    /// The holder of a place of the first stripe.
     pub fn holder(&self, place: u8) -> ActorId {
         let map = self.map();
         let holder = map.stripes[0].places[usize::from(place)].expect("it is not vacant");
         ActorId::Node(NodeAddress::of(holder.node, &map))
     }
 
+    pub fn holders(&self, places: impl IntoIterator<Item = u8>) -> Vec<ActorId> {
+        places.into_iter().map(|place| self.holder(place)).collect()
+    }
+
+    /// The nodes that formed the cluster, but for those that are `left_out`.
+    pub fn nodes_except(&self, left_out: &[ActorId]) -> Vec<ActorId> {
+        let nodes = self.scenario.layout.initial_nodes().map(ActorId::Node);
+        nodes.filter(|it| !left_out.contains(it)).collect()
+    }
+
+    /// The nodes that hold no place of the first stripe.
+    pub fn spares(&self) -> Vec<ActorId> {
+        self.nodes_except(&self.holders(0..self.map().code.width() as u8))
+    }
+
+    /// A key in a data lane of the first stripe, which no simulated client uses.
+    pub fn key_at(&self, place: u8) -> String {
+        let (map, lane) = (self.map(), LaneId { stripe: StripeId(0), place });
+        let mut keys = (0..).map(|it| format!("key{it}"));
+        keys.find(|key| map.lane_of(commands::slot_of(key.as_bytes())) == lane).unwrap()
+    }
+
     pub fn wait(&mut self, ms: u64) {
         self.run_until(self.network.now + millis(ms)).unwrap();
     }
 
-    pub fn kill(&mut self, places: &[u8]) {
-        for actor in places.iter().map(|&place| self.holder(place)).collect::<Vec<_>>() {
-            self.inject(Fault::End(actor, MachineState::Stopped));
+    /// Runs in such short steps that a `goal` about the map is met before any node has been sent that map.
+    #[track_caller]
+    pub fn wait_until(&mut self, goal: impl Fn(&Self) -> bool) {
+        let deadline = self.network.now + millis(10_000);
+        while !goal(self) {
+            assert!(self.network.now < deadline, "the script waits in vain");
+            self.run_until(self.network.now + Duration::from_micros(10)).unwrap();
         }
+    }
+
+    pub fn kill(&mut self, places: &[u8]) {
+        self.end_all(&self.holders(places.iter().copied()), MachineState::Stopped);
+    }
+
+    pub fn end_all(&mut self, actors: &[ActorId], power: MachineState) {
+        actors.iter().for_each(|&it| self.inject(Fault::End(it, power)));
+    }
+
+    pub fn start_all(&mut self, actors: &[ActorId]) {
+        actors.iter().for_each(|&it| self.inject(Fault::Start(it)));
+    }
+
+    pub fn restart_all(&mut self, actors: &[ActorId]) {
+        self.end_all(actors, MachineState::Stopped);
+        self.start_all(actors);
+    }
+
+    /// Holds all packets between the two lists, both ways.
+    pub fn cut(&mut self, ones: &[ActorId], others: &[ActorId], ms: u64) {
+        self.inject(Fault::Stall(ones.to_vec(), others.to_vec(), millis(ms)));
+        self.inject(Fault::Stall(others.to_vec(), ones.to_vec(), millis(ms)));
+    }
+
+    /// Puts a firewall between the two lists that resets connections, so each takes the other for dead.
+    pub fn reject(&mut self, ones: &[ActorId], others: &[ActorId], ms: u64) {
+        self.inject(Fault::Reject(ones.to_vec(), others.to_vec(), millis(ms)));
+    }
+
+    /// Asks for a drain, and does not wait for the answer.
+    pub fn begin_drain(&mut self, node: ActorId) {
+        let address = node.address(PortKind::Client);
+        self.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
+    }
+
+    /// Moves a lane of the first stripe, and stops just as the store has the map that ends the move. Returns
+    /// the version before that map.
+    pub fn end_a_move(&mut self, place: u8) -> MapVersion {
+        let former = self.holder(place);
+        self.begin_drain(former);
+        loop {
+            let before = self.map();
+            self.wait_until(|it| it.map().version() != before.version());
+            if self.holder(place) != former {
+                assert!(before.stripes[0].incoming.is_some(), "the lane was not moved");
+                return before.version();
+            }
+        }
+    }
+
+    /// The status that some running controller gives.
+    pub fn ask_status(&mut self) -> ClusterStatus {
+        match self.repeat_admin_request(&AdminRequest::Status) {
+            Ok(AdminReply::Status(status)) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Whether the owner of the first lane saves a write.
+    pub fn saves_a_write(&mut self) -> bool {
+        let (key, value) = (self.key_at(0), self.network.now.as_micros().to_string());
+        DirectClient::connect(self, &key).ask(self, &["SET", &key, &value]) == "+OK\r\n"
+    }
+
+    #[track_caller]
+    pub fn assert_linearizable(&self) {
+        self.workload.keys.iter().try_for_each(|key| self.check_history(key)).unwrap();
+    }
+
+    /// Repair ends with no operator, every key is served, and no answer so far was wrong.
+    #[track_caller]
+    pub fn assert_heals(&mut self) {
+        self.await_recovery().unwrap();
+        assert!(self.map().stripes.iter().all(|it| !it.halted), "a stripe stays halted");
+        self.audit().unwrap();
+        self.assert_linearizable();
+    }
+
+    /// The same, and the cluster is protected already.
+    #[track_caller]
+    pub fn assert_has_healed(&mut self) {
+        let status = self.ask_status();
+        assert_eq!(status.health, Health::Protected, "{}", status.summary);
+        self.assert_heals();
     }
 }

@@ -1,0 +1,221 @@
+//! When the map may change and when it must stand still, as nodes die, leave and return.
+
+use cluster::{LaneId, StripeId};
+use controller::{AdminReply, AdminRequest, LossList};
+
+use super::splits::even_cluster;
+use super::{CONTROLLERS, cluster};
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::time::millis;
+use crate::world::World;
+
+pub fn list_loss(world: &mut World) -> LossList {
+    match world.repeat_admin_request(&AdminRequest::ListLoss).unwrap() {
+        AdminReply::LossListed { list, .. } => list,
+        reply => panic!("{reply:?}"),
+    }
+}
+
+/// Sends the request only once.
+fn accept_loss_once(world: &mut World, list: LossList) -> AdminReply {
+    let (index, id) = world.admin_request(AdminRequest::AcceptLoss(list)).unwrap();
+    world.wait(6000);
+    world.processes.controllers[&index].replies[&id].clone()
+}
+
+fn one_stripe(hosts: usize) -> World {
+    let mut world = cluster("3+2", hosts, |it| it.store_latency = millis(5));
+    world.wait(2000);
+    world
+}
+
+/// Kills both parities and so many spares, and returns those nodes.
+fn kill_parities_and_spares(world: &mut World, count: usize) -> Vec<ActorId> {
+    let dead = [&world.holders([3, 4]), &world.spares()[..count]].concat();
+    world.end_all(&dead, MachineState::Stopped);
+    dead
+}
+
+/// The stripe has only m failures, so the promises cover this.
+#[test]
+fn a_stripe_is_repaired_though_half_of_the_nodes_or_more_die_at_once() {
+    for (hosts, dead_spares) in [(10, 3), (11, 4)] {
+        let mut world = one_stripe(hosts);
+        kill_parities_and_spares(&mut world, dead_spares);
+        world.wait(3500);
+        assert!(world.saves_a_write(), "the stripe waits, of {hosts} hosts");
+        world.assert_has_healed();
+    }
+}
+
+#[test]
+fn a_stripe_is_repaired_though_most_nodes_die_or_are_restarted_while_the_store_is_slow() {
+    let mut world = one_stripe(7);
+    world.inject(Fault::Stall(CONTROLLERS.to_vec(), vec![ActorId::Store], millis(600)));
+    let dead = kill_parities_and_spares(&mut world, 2);
+    world.start_all(&dead[2..]);
+    world.wait(3500);
+    assert!(world.saves_a_write(), "the stripe waits");
+    world.assert_has_healed();
+}
+
+/// The map still lists those that lost their power less than 30 s ago.
+#[test]
+fn nodes_that_have_been_replaced_have_no_vote_on_later_failures() {
+    let mut world = one_stripe(11);
+    for _ in 0..3 {
+        world.end_all(&world.holders([3, 4]), MachineState::PoweredOff);
+        world.wait(3000);
+        assert!(world.saves_a_write());
+    }
+}
+
+#[test]
+fn most_nodes_may_be_stopped_once_they_are_drained() {
+    let mut world = even_cluster(15, false);
+    let leavers = world.spares().split_off(2);
+    for address in leavers.iter().map(|it| it.address(PortKind::Client)) {
+        world.repeat_admin_request(&AdminRequest::Drain { address }).unwrap();
+    }
+    world.await_recovery().unwrap();
+    world.end_all(&leavers, MachineState::Stopped);
+    world.wait(500);
+    world.kill(&[3, 4]);
+    world.wait(1000);
+    assert!(world.saves_a_write());
+    world.assert_heals();
+}
+
+#[test]
+fn spares_that_have_died_have_no_vote_on_later_failures() {
+    let mut world = one_stripe(15);
+    world.end_all(&world.spares()[2..], MachineState::Stopped);
+    world.wait(12_000);
+    assert!(world.saves_a_write());
+    world.kill(&[3, 4]);
+    world.wait(1000);
+    assert!(world.saves_a_write());
+}
+
+/// Each old address falls silent, and gives no sign that its node has stopped.
+#[test]
+fn nodes_that_take_their_lanes_to_new_addresses_leave_no_vote_behind() {
+    let mut world = cluster("3+2", 6, |it| {
+        it.keeps_lanes = true;
+        it.layout.late_hosts = 6;
+    });
+    world.wait(2000);
+    let nodes = world.scenario.layout.node_addresses().map(ActorId::Node);
+    let everyone = Vec::from_iter(nodes.chain(CONTROLLERS));
+    for (old, new) in (0..6).map(|it| (NodeAddress(it), NodeAddress(it + 6))) {
+        world.cut(&[ActorId::Node(old)], &everyone, 60_000);
+        world.inject(Fault::End(ActorId::Node(old), MachineState::Stopped));
+        world.processes.state_dirs.hand_over(old, new);
+        world.inject(Fault::Start(ActorId::Node(new)));
+        world.wait(2000);
+    }
+    world.kill(&[0]);
+    world.wait(3000);
+    assert!(world.saves_a_write());
+}
+
+/// Four nodes of seven die, of which two hold places of the first stripe. Its first owner still answers reads, while
+/// the map stands still. Then the store stops, and a `fault` between a holder and the owner ends the lease.
+fn assert_lapse_with_no_quorum_is_named(fault: impl FnOnce(ActorId, ActorId) -> Fault) {
+    let mut world = even_cluster(7, false);
+    let (before, key) = (world.map(), world.key_at(0));
+    let slots = *before
+        .slots
+        .iter()
+        .find(|it| it.lane == LaneId { stripe: StripeId(0), place: 0 })
+        .unwrap();
+    world.set_load_level(LoadLevel::Trickle);
+    kill_parities_and_spares(&mut world, 2);
+    world.wait(6000);
+    assert_eq!(world.map().version(), before.version());
+    let is_read = |world: &mut World| {
+        DirectClient::connect(world, &key).ask(world, &["GET", &key]).starts_with('$')
+    };
+    let is_named = |world: &mut World| world.ask_status().stranded_slots.contains(&slots);
+    assert!(is_read(&mut world) && !is_named(&mut world) && !world.saves_a_write());
+
+    world.inject(Fault::FreezeStore(millis(60_000)));
+    world.inject(fault(world.holder(2), world.holder(0)));
+    world.wait(2000);
+    assert!(!is_read(&mut world));
+    assert!(is_named(&mut world), "refused keys are not named");
+}
+
+#[test]
+fn status_names_keys_that_a_death_stops_while_a_vote_and_the_store_are_awaited() {
+    assert_lapse_with_no_quorum_is_named(|holder, _| Fault::End(holder, MachineState::Stopped));
+}
+
+#[test]
+fn status_names_keys_that_a_cut_link_stops_while_a_vote_and_the_store_are_awaited() {
+    assert_lapse_with_no_quorum_is_named(|holder, owner| {
+        Fault::Reject(vec![holder], vec![owner], millis(60_000))
+    });
+}
+
+/// Five nodes of nine have been down for `wait_ms`. The map has stood still, and the status names them.
+fn cluster_with_no_quorum(keeps_lanes: bool, wait_ms: u64) -> (World, Vec<ActorId>) {
+    let mut world = even_cluster(9, keeps_lanes);
+    let before = world.map().version();
+    let dead = kill_parities_and_spares(&mut world, 3);
+    world.wait(wait_ms);
+    assert!(!world.saves_a_write());
+    assert_eq!(world.map().version(), before);
+    let status = world.ask_status();
+    let text = format!("{} {}", status.summary, status.warnings.join(" "));
+    assert!(dead.iter().any(|it| text.contains(&it.address(PortKind::Client))), "{text}");
+    (world, dead)
+}
+
+#[test]
+fn the_map_stands_while_most_voters_are_down_and_moves_on_once_they_are_restarted() {
+    for wait_ms in [1000, 12_000] {
+        let (mut world, dead) = cluster_with_no_quorum(true, wait_ms);
+        world.start_all(&dead[2..]);
+        world.wait(3500);
+        assert!(world.saves_a_write(), "after {wait_ms} ms");
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn a_request_ends_the_wait_for_voters_only_with_all_lost_lanes_listed_and_is_then_not_refused() {
+    for wait_ms in [1000, 12_000] {
+        let (mut world, _) = cluster_with_no_quorum(false, wait_ms);
+        let before = world.map().version();
+        let list = LossList { slots: Vec::new(), ..list_loss(&mut world) };
+        assert!(matches!(accept_loss_once(&mut world, list), AdminReply::Refused(_)));
+        assert_eq!(world.map().version(), before, "a refused request has ended the wait");
+
+        let list = list_loss(&mut world);
+        let reply = accept_loss_once(&mut world, list.clone());
+        let AdminReply::LossAccepted(slots) = reply else { panic!("{reply:?}") };
+        assert!(slots.iter().all(|it| list.slots.contains(it)));
+        world.start_nodes(1.0);
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn only_a_successor_on_its_own_socket_proves_that_a_missing_voter_has_ended() {
+    for (socket_id, is_proof) in [(0, true), (1, false)] {
+        let (mut world, dead) = cluster_with_no_quorum(false, 1000);
+        let before = world.map().version();
+        world.processes.socket_id = socket_id;
+        world.start_all(&dead);
+        world.wait(5000);
+        let list = LossList { silent_nodes: Vec::new(), ..list_loss(&mut world) };
+        let reply = accept_loss_once(&mut world, list);
+        assert_eq!(matches!(reply, AdminReply::LossAccepted(_)), is_proof, "{reply:?}");
+        assert_eq!(world.map().version() > before, is_proof);
+    }
+}
