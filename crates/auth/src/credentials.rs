@@ -1,13 +1,12 @@
 //! Credentials. They come from files or the environment, since anyone can list a process's flags.
 
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use ring::{digest, hmac};
 
-use crate::reload::read_file;
+use crate::files::{read_secrets, read_users};
 use crate::tls::TlsConfig;
 
 /// The environment variable that may hold the cluster secret.
@@ -104,12 +103,9 @@ impl AuthArgs {
     /// Reads and checks the credentials.
     pub fn load(&self) -> anyhow::Result<Credentials> {
         let secrets =
-            credential_lines(self.caller.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
-        let passwords = credential_lines(
-            self.caller.password_file.as_deref(),
-            "--password-file",
-            PASSWORD_VAR,
-        )?;
+            read_secrets(self.caller.secret_file.as_deref(), "--secret-file", SECRET_VAR)?;
+        let passwords =
+            read_secrets(self.caller.password_file.as_deref(), "--password-file", PASSWORD_VAR)?;
         for secret in &secrets {
             ensure!(
                 secret.len() >= MIN_SECRET_BYTES,
@@ -127,11 +123,7 @@ impl AuthArgs {
         Ok(Credentials {
             secrets: secrets.iter().map(|secret| ClusterSecret::new(secret.as_bytes())).collect(),
             passwords,
-            acl_text: self
-                .acl_file
-                .as_deref()
-                .map(|file| read_private(file, "--acl-file"))
-                .transpose()?,
+            acl_text: self.acl_file.as_deref().map(read_users).transpose()?,
             tls: self.caller.tls_ca.as_deref().map(load_tls).transpose()?,
             insecure: self.insecure,
         })
@@ -149,42 +141,6 @@ impl AuthArgs {
             ("--tls-key", &self.caller.tls_key),
         ];
         files.into_iter().filter_map(|(flag, file)| Some((flag, file.as_deref()?)))
-    }
-}
-
-/// A credential has one line, or several while it is being changed.
-fn credential_lines(
-    file: Option<&Path>,
-    flag: &str,
-    variable: &str,
-) -> anyhow::Result<Vec<String>> {
-    let (text, source) = match (file, std::env::var_os(variable)) {
-        (Some(file), _) => (read_private(file, flag)?, format!("{flag} {}", file.display())),
-        (None, Some(text)) => {
-            let text = text.into_string().ok();
-            (text.with_context(|| format!("{variable} must be text"))?, variable.to_owned())
-        }
-        (None, None) => return Ok(Vec::new()),
-    };
-    let lines: Vec<_> =
-        text.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect();
-    ensure!(!lines.is_empty(), "{source} is empty: fill it, or leave it out");
-    Ok(lines)
-}
-
-fn read_private(file: &Path, flag: &str) -> anyhow::Result<String> {
-    warn_if_public(file);
-    let text = read_file(file).and_then(|bytes| std::io::read_to_string(&bytes[..]));
-    let text = text.with_context(|| format!("cannot read {flag} {} as text", file.display()))?;
-    ensure!(!text.is_empty(), "{flag} {} is empty: fill it, or leave it out", file.display());
-    Ok(text)
-}
-
-/// Warns if a file that holds a credential is open to every user of the machine.
-pub fn warn_if_public(file: &Path) {
-    if file.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o006 != 0) {
-        let file = file.display();
-        tracing::warn!("{file} is open to every user of this machine: run `chmod o-rw {file}`");
     }
 }
 

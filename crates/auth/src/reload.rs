@@ -5,12 +5,9 @@
 //! half written, or a certificate whose key has yet to arrive, is seldom tried. If the new files
 //! cannot be used, the process goes on with the old credentials.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::time::Duration;
-use std::{fs, io};
 
+use runtime::text_file::TextFile;
 use tokio::sync::watch;
 
 use crate::{AuthArgs, Credentials};
@@ -50,22 +47,8 @@ impl AuthArgs {
     }
 
     fn file_contents(&self) -> Vec<Option<Vec<u8>>> {
-        self.flags().map(|(_, file)| read_file(file).ok()).collect()
+        self.flags().map(|(_, file)| TextFile::read(file).ok().map(TextFile::into_bytes)).collect()
     }
-}
-
-/// Reads a credential's file. A pipe can be read only once, so what it gave is kept for the reloads that
-/// other files cause.
-pub fn read_file(file: &Path) -> io::Result<Vec<u8>> {
-    static PIPES: Mutex<BTreeMap<PathBuf, Vec<u8>>> = Mutex::new(BTreeMap::new());
-    if file.is_file() {
-        return fs::read(file);
-    }
-    let mut pipes = PIPES.lock().expect("nothing panics under this lock");
-    if !pipes.contains_key(file) {
-        pipes.insert(file.to_owned(), fs::read(file)?);
-    }
-    Ok(pipes[file].clone())
 }
 
 fn publish<T>(outcome: anyhow::Result<T>, sender: &watch::Sender<T>) {
@@ -82,6 +65,7 @@ fn publish<T>(outcome: anyhow::Result<T>, sender: &watch::Sender<T>) {
 mod tests {
     use std::io::Write;
     use std::os::fd::AsRawFd;
+    use std::{fs, io};
 
     use anyhow::Context;
 

@@ -5,10 +5,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use crate::args::ClientArgs;
 
@@ -40,19 +38,11 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn new(args: &ClientArgs) -> anyhow::Result<Self> {
-        let password = match &args.password_file {
-            Some(path) => Some(
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("cannot read {}", path.display()))?,
-            ),
-            None => std::env::var("STRIPEWELL_PASSWORD").ok(),
-        };
+        let file = args.password_file.as_deref();
+        let passwords = auth::read_secrets(file, "--password-file", auth::PASSWORD_VAR)?;
         let mut greeting = Vec::new();
-        match password {
-            Some(password) => resp::encode_request(
-                &mut greeting,
-                &["AUTH", password.lines().next().unwrap_or_default().trim()],
-            ),
+        match passwords.first() {
+            Some(password) => resp::encode_request(&mut greeting, &["AUTH", password]),
             None => resp::encode_request(&mut greeting, &["PING"]),
         }
         Ok(Self { tls: args.tls_ca.as_deref().map(trusting).transpose()?, greeting })
@@ -71,14 +61,8 @@ impl Dialer {
 }
 
 fn trusting(path: &Path) -> anyhow::Result<Arc<ClientConfig>> {
-    let unreadable = || format!("cannot read certificates from {}", path.display());
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(path).with_context(unreadable)? {
-        roots.add(certificate.with_context(unreadable)?)?;
-    }
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder = ClientConfig::builder_with_provider(provider);
+    let roots = auth::authorities(path, "--tls-ca")?;
+    let builder = ClientConfig::builder_with_provider(auth::provider());
     let builder = builder.with_safe_default_protocol_versions()?;
     Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
 }

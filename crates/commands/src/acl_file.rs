@@ -7,11 +7,13 @@
 //! Rules apply from left to right. One about something that Stripewell lacks, such as a channel or a
 //! list command, is accepted and has no effect, so that a file written for Redis can be loaded.
 
-use crate::acl::{AclUser, DEFAULT_USER, KeyPattern, UserTable, hash_password};
+use crate::acl::{
+    AclRights, AclUser, DEFAULT_USER, KeyAccess, KeyPattern, UserTable, hash_password,
+    is_foreign_category, is_foreign_command,
+};
 use crate::category::Category;
 use crate::glob::GlobPattern;
 use crate::groups::COMMAND_TABLE;
-use crate::unsupported;
 
 /// Why a file cannot be used. It never quotes a rule, since a mistyped one may be a password.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,9 +41,17 @@ impl UserTable {
         }
         for (index, line) in file.unwrap_or_default().lines().enumerate() {
             let error = |word, advice| AclFileError { line: index + 1, word, advice };
+            // An editor may show this as two lines, of which a comment would silently hide the second.
+            if let Some((before, _)) = line.trim().split_once('\r') {
+                let word = before.split_whitespace().count();
+                return Err(error(word, "a line must end with LF or CRLF, and not with CR alone"));
+            }
             match &line.split_whitespace().collect::<Vec<_>>()[..] {
                 [] => {}
                 [comment, ..] if comment.starts_with('#') => {}
+                words if let Some((index, advice)) = find_ambiguous_word(words) => {
+                    return Err(error(index + 1, advice));
+                }
                 ["user", DEFAULT_USER, ..] if !passwords.is_empty() => {
                     return Err(error(2, "`default` is already set up by the client password"));
                 }
@@ -62,72 +72,172 @@ impl UserTable {
     }
 }
 
+/// The index of the first word that could have been meant in two ways, and what to do about it.
+fn find_ambiguous_word(words: &[&str]) -> Option<(usize, &'static str)> {
+    const QUOTES: &[char] = &['"', '\'', '‘', '’', '“', '”'];
+    let doubt_about = |word: &str| {
+        let value = match word.strip_prefix(['>', '<']) {
+            Some(password) => password,
+            None => word.split_once('~').map_or(word, |(_, glob)| glob),
+        };
+        if value.strip_prefix(QUOTES).is_some_and(|rest| rest.ends_with(QUOTES)) {
+            // Redis keeps quotes in an ACL file, and removes them from the same line in redis.conf.
+            Some("remove the quotes, or if they are part of a password, give its SHA-256 after `#`")
+        } else if word.contains(['\u{200b}', '\u{2060}', '\u{feff}']) {
+            Some("it has an invisible character")
+        } else if word == ">" {
+            Some("the password is missing")
+        } else {
+            None
+        }
+    };
+    words.iter().enumerate().find_map(|(index, word)| Some((index, doubt_about(word)?)))
+}
+
 /// The error has the index of the rule at fault.
 fn user_from_rules(
     name: &str,
     rules: impl IntoIterator<Item = impl AsRef<str>>,
 ) -> Result<AclUser, (usize, &'static str)> {
-    let mut user = user_without_rights(name);
+    let mut draft = UserDraft::new(name);
+    let mut last_index = 0;
     for (index, rule) in rules.into_iter().enumerate() {
-        apply(&mut user, rule.as_ref()).map_err(|advice| (index, advice))?;
+        draft.apply(rule.as_ref()).map_err(|advice| (index, advice))?;
+        last_index = index;
     }
-    user.is_unrestricted = user.allowed_commands.iter().all(|&is_allowed| is_allowed)
-        && user.key_patterns.iter().any(|it| it.glob == "*" && it.allows_writes);
-    Ok(user)
+    draft.finish().map_err(|advice| (last_index, advice))
 }
 
-fn user_without_rights(name: &str) -> AclUser {
-    AclUser {
-        name: name.to_owned(),
-        allowed_commands: vec![false; COMMAND_TABLE.all_with_subcommands().count()],
-        command_rules: vec!["-@all".into()],
-        ..AclUser::default()
-    }
+/// A user, some of whose rules have been applied.
+#[derive(Default)]
+struct UserDraft {
+    user: AclUser,
+    rights: RightsDraft,
+    /// The selector whose closing bracket has yet to come.
+    open_selector: Option<RightsDraft>,
 }
 
-fn apply(user: &mut AclUser, rule: &str) -> Result<(), &'static str> {
-    match rule.split_at_checked(1).unwrap_or_default() {
-        (">", password) => add_password(user, hash_password(password.as_bytes())),
-        ("#", hash) => add_password(user, parse_hash(hash)?),
-        ("<", password) => {
-            user.password_hashes.retain(|it| *it != hash_password(password.as_bytes()))
+impl UserDraft {
+    fn new(name: &str) -> Self {
+        Self { user: AclUser { name: name.to_owned(), ..AclUser::default() }, ..Self::default() }
+    }
+
+    fn apply(&mut self, rule: &str) -> Result<(), &'static str> {
+        if let Some(selector) = self.open_selector.take() {
+            return self.apply_to_selector(selector, rule);
         }
-        ("!", hash) => {
-            let hash = parse_hash(hash)?;
-            user.password_hashes.retain(|it| *it != hash);
-        }
-        ("~", glob) => add_keys(user, glob, true)?,
-        ("%", rest) => match rest.split_once('~').map(|(kind, glob)| (kind.to_uppercase(), glob)) {
-            Some((kind, glob)) if kind == "R" => add_keys(user, glob, false)?,
-            Some((kind, glob)) if kind == "RW" || kind == "WR" => add_keys(user, glob, true)?,
-            _ => {
-                return Err("keys may be read (%R~) or read and written (~), but not only written");
+        let user = &mut self.user;
+        match rule.split_at_checked(1).unwrap_or_default() {
+            (">", password) => add_password(user, hash_password(password.as_bytes())),
+            ("#", hash) => add_password(user, parse_hash(hash)?),
+            ("<", password) => {
+                user.password_hashes.retain(|it| *it != hash_password(password.as_bytes()))
             }
-        },
-        ("+" | "-", _) => set_commands(user, &rule.to_lowercase())?,
-        ("&", _) => {}
-        ("(", _) => return Err("Stripewell has no selectors: make a second user"),
-        _ => apply_keyword(user, &rule.to_lowercase())?,
+            ("!", hash) => {
+                let hash = parse_hash(hash)?;
+                user.password_hashes.retain(|it| *it != hash);
+            }
+            ("(", first_rule) => self.apply_to_selector(RightsDraft::default(), first_rule)?,
+            _ => match &*rule.to_lowercase() {
+                keyword @ ("on" | "off") => user.is_enabled = keyword == "on",
+                keyword @ ("nopass" | "resetpass") => {
+                    user.accepts_any_password = keyword == "nopass";
+                    user.password_hashes.clear();
+                }
+                "reset" => *self = Self::new(&user.name),
+                "sanitize-payload" | "skip-sanitize-payload" => {}
+                "clearselectors" => user.selectors.clear(),
+                _ => self.rights.apply(rule)?,
+            },
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn apply_to_selector(
+        &mut self,
+        mut selector: RightsDraft,
+        word: &str,
+    ) -> Result<(), &'static str> {
+        let rule = word.strip_suffix(')').unwrap_or(word);
+        if !rule.is_empty() {
+            selector.apply(rule)?;
+        }
+        if word.ends_with(')') {
+            self.user.selectors.push(selector.finish());
+        } else {
+            self.open_selector = Some(selector);
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<AclUser, &'static str> {
+        if self.open_selector.is_some() {
+            return Err("a selector lacks its closing bracket");
+        }
+        let rights = self.rights.finish();
+        Ok(AclUser { is_unrestricted: rights.allows_everything(), rights, ..self.user })
+    }
 }
 
-fn apply_keyword(user: &mut AclUser, keyword: &str) -> Result<(), &'static str> {
-    match keyword {
-        "on" | "off" => user.is_enabled = keyword == "on",
-        "nopass" | "resetpass" => {
-            user.accepts_any_password = keyword == "nopass";
-            user.password_hashes.clear();
+/// A set of rights, some of whose rules have been applied.
+#[derive(Default)]
+struct RightsDraft {
+    rights: AclRights,
+    /// Whether Valkey's rules on databases leave out database 0, which is the only one here.
+    lacks_database: bool,
+}
+
+impl RightsDraft {
+    fn apply(&mut self, rule: &str) -> Result<(), &'static str> {
+        let rights = &mut self.rights;
+        match rule.split_at_checked(1).unwrap_or_default() {
+            ("~", glob) => add_keys(rights, glob, KeyAccess::ReadWrite)?,
+            ("%", rest) => {
+                let (letters, glob) = rest.split_once('~').unwrap_or_default();
+                let access = match &*letters.to_uppercase() {
+                    "R" => KeyAccess::Read,
+                    "W" => KeyAccess::Write,
+                    "RW" | "WR" => KeyAccess::ReadWrite,
+                    _ => return Err("keys may be read (%R~), written (%W~), or both (~)"),
+                };
+                add_keys(rights, glob, access)?;
+            }
+            ("+" | "-", _) => set_commands(rights, &rule.to_lowercase())?,
+            ("&", _) => {}
+            _ => self.apply_keyword(&rule.to_lowercase())?,
         }
-        "allkeys" => add_keys(user, "*", true)?,
-        "resetkeys" => user.key_patterns.clear(),
-        "allcommands" => set_commands(user, "+@all")?,
-        "nocommands" => set_commands(user, "-@all")?,
-        "reset" => *user = user_without_rights(&user.name),
-        "allchannels" | "resetchannels" | "sanitize-payload" | "skip-sanitize-payload" => {}
-        _ => return Err("there is no such rule"),
+        Ok(())
     }
-    Ok(())
+
+    fn apply_keyword(&mut self, keyword: &str) -> Result<(), &'static str> {
+        let rights = &mut self.rights;
+        match keyword {
+            "allkeys" => add_keys(rights, "*", KeyAccess::ReadWrite)?,
+            "resetkeys" => rights.key_patterns.clear(),
+            "allcommands" => set_commands(rights, "+@all")?,
+            "nocommands" => set_commands(rights, "-@all")?,
+            "allchannels" | "resetchannels" => {}
+            "alldbs" => self.lacks_database = false,
+            "resetdbs" => self.lacks_database = true,
+            _ if let Some(list) = keyword.strip_prefix("db=") => {
+                let numbers: Result<Vec<u32>, _> = list.split(',').map(str::parse).collect();
+                let numbers = numbers.or(Err("databases are listed by number, as in db=0,1"))?;
+                self.lacks_database = !numbers.contains(&0);
+            }
+            _ => return Err("there is no such rule"),
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> AclRights {
+        // Rights to other databases must give none to this one, in whatever order the rules came.
+        if self.lacks_database {
+            for rule in ["resetkeys", "-@keyspace", "-@read", "-@write", "-select"] {
+                self.apply(rule).expect("these rules are valid");
+            }
+        }
+        self.rights
+    }
 }
 
 fn add_password(user: &mut AclUser, hash: [u8; 32]) {
@@ -139,36 +249,44 @@ fn add_password(user: &mut AclUser, hash: [u8; 32]) {
 fn parse_hash(hex: &str) -> Result<[u8; 32], &'static str> {
     let digits: Option<Vec<_>> = hex.chars().map(|digit| digit.to_digit(16)).collect();
     let digits = digits.filter(|digits| digits.len() == 64);
-    let digits = digits.ok_or("a password's hash is 64 hexadecimal digits of SHA-256")?;
+    let digits = digits.ok_or("a password's hash is 64 hexadecimal digits of SHA-256, and a comment needs a line of its own")?;
     Ok(std::array::from_fn(|byte| (digits[2 * byte] << 4 | digits[2 * byte + 1]) as u8))
 }
 
-fn add_keys(user: &mut AclUser, glob: &str, allows_writes: bool) -> Result<(), &'static str> {
+fn add_keys(rights: &mut AclRights, glob: &str, access: KeyAccess) -> Result<(), &'static str> {
     GlobPattern::new(glob.as_bytes()).or(Err("the pattern is too long"))?;
-    user.key_patterns.push(KeyPattern { glob: glob.to_owned(), allows_writes });
+    // As in Redis, the rights to one pattern add up.
+    match rights.key_patterns.iter_mut().find(|it| it.glob == glob) {
+        Some(known) if known.access == access => {}
+        Some(known) => known.access = KeyAccess::ReadWrite,
+        None => rights.key_patterns.push(KeyPattern { glob: glob.to_owned(), access }),
+    }
     Ok(())
 }
 
 /// Applies `+` or `-` and a command, a subcommand or a category.
-fn set_commands(user: &mut AclUser, rule: &str) -> Result<(), &'static str> {
-    let (is_allowed, name) = (rule.starts_with('+'), &rule[1..]);
+fn set_commands(rights: &mut AclRights, rule: &str) -> Result<(), &'static str> {
+    let is_allowed = rule.starts_with('+');
+    // `+select|N` allows one database, and 0 is the only one here.
+    let name = if rule == "+select|0" { "select" } else { &rule[1..] };
     let all = COMMAND_TABLE.all_with_subcommands();
     let commands: Vec<_> = match name.strip_prefix('@') {
         Some("all") => {
-            user.command_rules.clear();
+            rights.command_rules.clear();
             all.collect()
         }
-        Some(name) => {
-            let category = Category::named(name.as_bytes()).ok_or("there is no such category")?;
-            all.filter(|command| command.categories.contains(category)).collect()
-        }
+        Some(name) => match Category::named(name.as_bytes()) {
+            Some(category) => all.filter(|command| command.categories.contains(category)).collect(),
+            None if is_foreign_category(name) => Vec::new(),
+            None => return Err("there is no such category"),
+        },
         None => match COMMAND_TABLE.find_by_full_name(name.as_bytes()) {
             Some(command) => command.subcommands.iter().chain([command]).collect(),
-            None if unsupported::is_in_redis(name) => Vec::new(),
-            None => return Err("there is no such command"),
+            None if is_foreign_command(name) || rule.starts_with("+select|") => Vec::new(),
+            None => return Err("there is no such command or subcommand"),
         },
     };
-    commands.iter().for_each(|it| user.allowed_commands[usize::from(it.id)] = is_allowed);
-    user.command_rules.push(rule.to_owned());
+    commands.iter().for_each(|it| rights.allowed_commands[usize::from(it.id)] = is_allowed);
+    rights.command_rules.push(rule.to_owned());
     Ok(())
 }

@@ -84,18 +84,6 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
     },
 ];
 
-/// The absent subcommands that rules written for Redis often name.
-const ABSENT_SUBCOMMANDS: &str = "acl|genpass acl|save client|pause client|reply client|unblock \
-    client|unpause cluster|failover cluster|forget cluster|meet cluster|reset config|resetstat \
-    config|rewrite config|set memory|doctor memory|purge memory|stats script|debug";
-
-/// Whether Redis has this absent command, or subcommand such as `config|set`.
-pub fn is_in_redis(name: &str) -> bool {
-    let command = name.split('|').next().unwrap_or_default();
-    explain_absence(command.as_bytes()).is_some()
-        || ABSENT_SUBCOMMANDS.split(' ').any(|it| it == name)
-}
-
 /// What to tell a user who calls `command`, if Redis has it and Stripewell does not.
 pub fn explain_absence(command: &[u8]) -> Option<String> {
     let has_it = |it: &&AbsentFeature| it.commands.split(' ').any(|name| command.is_keyword(name));

@@ -1,6 +1,8 @@
 //! Users, and what each may do.
 
 mod denials;
+mod foreign_names;
+mod rights;
 mod user;
 
 use std::cell::RefCell;
@@ -8,7 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use self::denials::{Denial, DenialContext, DenialLog, DenialReason};
-pub use self::user::{AclUser, DEFAULT_USER, KeyPattern, hash_password};
+pub use self::foreign_names::{is_foreign_category, is_foreign_command};
+pub use self::rights::{AclRights, KeyAccess, KeyPattern};
+pub use self::user::{AclUser, DEFAULT_USER, hash_password};
 use crate::client_id::ClientId;
 
 /// Every user of a node. One of them is `default`.

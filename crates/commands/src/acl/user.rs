@@ -3,10 +3,7 @@
 use sha2::{Digest, Sha256};
 use subtle::{Choice, ConstantTimeEq};
 
-use crate::failure::CommandResult;
-use crate::glob::GlobPattern;
-use crate::meter::RequestMeter;
-use crate::statistics::CommandId;
+use super::AclRights;
 
 pub const DEFAULT_USER: &str = "default";
 /// No longer password fits in the request of a client that has yet to authenticate.
@@ -14,22 +11,15 @@ const MAX_PASSWORD_BYTES: usize = 16 << 10;
 
 type PasswordHash = [u8; 32];
 
-pub struct KeyPattern {
-    pub glob: String,
-    pub allows_writes: bool,
-}
-
 #[derive(Default)]
 pub struct AclUser {
     pub name: String,
     pub is_enabled: bool,
     pub accepts_any_password: bool,
     pub password_hashes: Vec<PasswordHash>,
-    /// Indexed by [`CommandId`].
-    pub allowed_commands: Vec<bool>,
-    /// The rules that led to `allowed_commands`, for showing.
-    pub command_rules: Vec<String>,
-    pub key_patterns: Vec<KeyPattern>,
+    pub rights: AclRights,
+    /// Further sets of rights. A request is allowed if any one set allows all of it.
+    pub selectors: Vec<AclRights>,
     /// Whether the user may run every command on every key, so that nothing need be checked.
     pub is_unrestricted: bool,
 }
@@ -50,24 +40,6 @@ impl AclUser {
             && self.is_enabled
     }
 
-    pub fn may_run(&self, command: CommandId) -> bool {
-        self.allowed_commands[usize::from(command)]
-    }
-
-    pub fn may_access(
-        &self,
-        key: &[u8],
-        writes: bool,
-        meter: &RequestMeter,
-    ) -> CommandResult<bool> {
-        for pattern in self.key_patterns.iter().filter(|it| it.allows_writes || !writes) {
-            if GlobPattern::new(pattern.glob.as_bytes())?.matches(key, meter)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     pub fn flags(&self) -> Vec<&'static str> {
         let state = if self.is_enabled { "on" } else { "off" };
         [state].into_iter().chain(self.accepts_any_password.then_some("nopass")).collect()
@@ -78,18 +50,12 @@ impl AclUser {
         self.password_hashes.iter().map(hex).collect()
     }
 
-    pub fn key_rules(&self) -> Vec<String> {
-        let rule =
-            |it: &KeyPattern| format!("{}~{}", if it.allows_writes { "" } else { "%R" }, it.glob);
-        self.key_patterns.iter().map(rule).collect()
-    }
-
     /// The user as a line of an ACL file.
     pub fn describe(&self) -> String {
         let start = ["user", &self.name].into_iter().chain(self.flags()).map(str::to_owned);
         let passwords = self.passwords_in_hex().into_iter().map(|hash| format!("#{hash}"));
-        let words =
-            start.chain(passwords).chain(self.key_rules()).chain(self.command_rules.clone());
+        let selectors = self.selectors.iter().map(|it| format!("({})", it.describe()));
+        let words = start.chain(passwords).chain([self.rights.describe()]).chain(selectors);
         words.collect::<Vec<_>>().join(" ")
     }
 }

@@ -1,9 +1,9 @@
 //! `ACL`: who the users are, and what they have been denied. Only their file changes them.
 
-use resp::RequestArgs;
+use resp::{ReplyWriter, RequestArgs};
 
 use super::introspection::help;
-use crate::acl::DenialReason;
+use crate::acl::{AclRights, DenialReason};
 use crate::arg::ArgExt;
 use crate::category::{CATEGORY_NAMES, Category};
 use crate::failure::{CommandResult, SYNTAX, fail};
@@ -92,11 +92,19 @@ fn getuser(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     reply.key("flags").set(user.flags().len());
     user.flags().iter().for_each(|flag| reply.bulk(flag));
     reply.key("passwords").bulks(&user.passwords_in_hex());
-    reply.key("commands").bulk(user.command_rules.join(" "));
-    reply.key("keys").bulk(user.key_rules().join(" "));
-    reply.key("channels").bulk("");
-    reply.key("selectors").array(0);
+    describe_rights(reply, &user.rights);
+    reply.key("selectors").array(user.selectors.len());
+    for selector in &user.selectors {
+        reply.map(3);
+        describe_rights(reply, selector);
+    }
     Ok(())
+}
+
+fn describe_rights(reply: &mut ReplyWriter, rights: &AclRights) {
+    reply.key("commands").bulk(rights.command_rules.join(" "));
+    reply.key("keys").bulk(rights.key_rules().join(" "));
+    reply.key("channels").bulk("");
 }
 
 fn dryrun(context: &mut RequestContext, args: RequestArgs) -> CommandResult {

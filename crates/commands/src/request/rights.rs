@@ -4,7 +4,9 @@
 use resp::RequestArgs;
 
 use super::{CommandFlag, CommandSpec};
-use crate::acl::{AccessControl, AclUser, Denial, DenialContext, DenialReason};
+use crate::acl::{
+    AccessControl, AclRights, AclUser, Denial, DenialContext, DenialReason, KeyAccess,
+};
 use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::failure::{CommandResult, fail};
@@ -17,18 +19,58 @@ pub fn missing_right(
     args: RequestArgs<'_>,
     meter: &RequestMeter,
 ) -> CommandResult<Option<(DenialReason, String)>> {
-    if !user.may_run(command.id) && !command.has_flag(CommandFlag::NoAuth) {
+    let mut missing = missing_from(&user.rights, command, args, meter)?;
+    for selector in &user.selectors {
+        if missing.is_none() {
+            break;
+        }
+        match missing_from(selector, command, args, meter)? {
+            // As in Redis, a key is blamed if any set of rights allows the command.
+            Some((DenialReason::Command, _)) => {}
+            nearer => missing = nearer,
+        }
+    }
+    Ok(missing)
+}
+
+fn missing_from(
+    rights: &AclRights,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
+    meter: &RequestMeter,
+) -> CommandResult<Option<(DenialReason, String)>> {
+    if !rights.may_run(command.id) && !command.has_flag(CommandFlag::NoAuth) {
         return Ok(Some((DenialReason::Command, command.name.to_owned())));
     }
     let writes = command.has_flag(CommandFlag::Write)
-        || command.categories.contains(Category::Scripting) && !command.has_flag(CommandFlag::Read);
+        || (command.categories.contains(Category::Scripting)
+            && !command.has_flag(CommandFlag::Read));
     for (index, key) in command.keys_in(args).enumerate() {
         let is_source = command.destination.is_some_and(|it| usize::from(it) != index);
-        if !user.may_access(key, writes && !is_source, meter)? {
+        let is_allowed = if writes && !is_source {
+            rights.may_access(key, KeyAccess::ReadWrite, meter)?
+                || (shows_no_old_value(command, args)
+                    && rights.may_access(key, KeyAccess::Write, meter)?)
+        } else {
+            rights.may_access(key, KeyAccess::Read, meter)?
+        };
+        if !is_allowed {
             return Ok(Some((DenialReason::Key, key.excerpt().into_owned())));
         }
     }
     Ok(None)
+}
+
+/// Whether a write needs no right to read the keys that it changes. A command that is not listed needs both.
+fn shows_no_old_value(command: &CommandSpec, args: RequestArgs<'_>) -> bool {
+    const BLIND_WRITES: &str = "append del delifeq expire expireat hdel hexpire hexpireat hmset \
+        hpersist hpexpire hpexpireat hset hsetex hsetnx mset msetnx persist pexpire pexpireat psetex \
+        restore restore-asking sadd setex setnx setrange srem unlink zadd zrem zremrangebylex \
+        zremrangebyrank zremrangebyscore";
+    match command.name {
+        "set" => !args.iter().skip(3).any(|word| word.is_keyword("get")),
+        name => command.destination.is_some() || BLIND_WRITES.split(' ').any(|it| it == name),
+    }
 }
 
 /// Fails, and logs the denial, unless the running request's user may run this command.

@@ -52,6 +52,32 @@ fn a_hash_of_a_password_and_the_listed_rules_can_be_loaded_again() {
 }
 
 #[test]
+fn users_that_valkey_and_redis_have_saved_get_the_same_rights_and_list_them() {
+    let saved = "
+        user default on nopass sanitize-payload ~* &* alldbs +@all
+        user here on nopass ~* resetchannels db=0,1 -@all +@read +select|0 +json.get +@array
+        user elsewhere on nopass ~* resetchannels db=1 +@all -commandlog|reset -cluster|setslot
+        user nowhere on nopass ~* resetdbs +@all
+        user selective on nopass resetdbs -@all (~k alldbs -@all +get) (%W~* db=0 -@all +set)";
+    let listed = with_users(saved).ask("acl list");
+    for file in [saved, &listed.trim_matches(['[', ']']).replace(" user ", "\nuser ")] {
+        let mut clients = with_users(file);
+        for (user, allowed, refused) in [
+            ("here", "get k,select 0,dbsize", "set k v"),
+            ("elsewhere", "ping", "get k,flushall,keys *,scan 0,randomkey,dbsize,select 0,watch k"),
+            ("nowhere", "ping", "get k,flushall"),
+            ("selective", "get k,set j v", "get j,set k v get,del k"),
+        ] {
+            assert_eq!(clients.ask(&format!("auth {user} x")), "OK");
+            for request in allowed.split(',') {
+                assert!(!clients.ask(request).contains("NOPERM"), "{user}: {request}");
+            }
+            refused.split(',').for_each(|request| assert_contains(clients.ask(request), "NOPERM"));
+        }
+    }
+}
+
+#[test]
 fn a_mistake_in_the_file_is_located_and_not_quoted() {
     for (file, advice) in [
         ("user a on\nuser b on sesame", "line 2, word 4: there is no such rule"),
@@ -59,12 +85,24 @@ fn a_mistake_in_the_file_is_located_and_not_quoted() {
         ("user a -config|sett", "no such command"),
         ("user a -@dangerus", "no such category"),
         ("user a #abc", "64 hexadecimal digits"),
-        ("user a %W~*", "not only written"),
-        ("user a (+get ~a)", "no selectors"),
+        ("user a %X~*", "keys may be read"),
+        ("user a (+get ~a", "word 4: a selector lacks its closing bracket"),
+        ("user a (>sesame)", "no such rule"),
+        ("user a +get|sesame", "no such command"),
+        ("user a db=", "listed by number"),
+        ("user a on >\"sesame\"", "line 1, word 4: remove the quotes"),
+        ("user 'a' on", "word 2: remove the quotes"),
+        ("user a %R~\"a:*\"", "remove the quotes"),
+        ("user a on > ~*", "the password is missing"),
+        ("user a on >sesame\u{200b}", "invisible"),
+        ("user a on # sesame", "a comment needs a line of its own"),
+        ("# users\ruser a on >sesame\r", "not with CR alone"),
         ("user a\nuser a", "same user"),
         ("a on", "must start with `user`"),
     ] {
-        assert_contains(UserTable::new(Some(file), &[]).err().unwrap().to_string(), advice);
+        let error = UserTable::new(Some(file), &[]).err().expect(file).to_string();
+        assert!(!error.contains("sesame"));
+        assert_contains(error, advice);
     }
     assert!(UserTable::new(Some("user default on nopass"), &["sesame".into()]).is_err());
     users(

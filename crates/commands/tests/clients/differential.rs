@@ -415,11 +415,7 @@ fn a_user_is_refused_what_redis_refuses() {
         "%R~* ~{a}1 +@read +@write +@connection +@transaction +@scripting -@dangerous",
         "~* +@string +@transaction +eval -@write +incr +client|getname",
     ] {
-        let mut pair = DifferentialPair::new(2);
-        pair.redis.exchange(1, format!("acl setuser a on nopass {rules}\r\n").as_bytes());
-        let file = format!("user default on nopass ~* +@all\nuser a on nopass {rules}");
-        pair.ours.clients.set_users(UserTable::new(Some(&file), &[]).unwrap());
-        pair.compare_shape("auth a x");
+        let mut pair = pair_with_user(rules);
         for _ in 0..ROUNDS / 10 {
             let shape = pair.requests.pick(&[
                 "get|incr|strlen|ttl|hgetall|del|watch {a}0|{a}1|{a}4",
@@ -434,4 +430,34 @@ fn a_user_is_refused_what_redis_refuses() {
             pair.compare_shape(shape);
         }
     }
+}
+
+#[test]
+fn selectors_and_keys_that_may_only_be_written_allow_what_redis_allows() {
+    for rules in [
+        "%W~{a}* %R~{a}1 +@all",
+        "%W~{a}1 %R~{a}1 %R~* +@all",
+        "+get ~{a}0 (+@write %W~{a}[01] %R~{a}2) ( +mget +getset ~{a}[12] )",
+    ] {
+        let mut pair = pair_with_user(rules);
+        for _ in 0..ROUNDS / 10 {
+            let shape = pair.requests.pick(&[
+                "get|incr|getdel|del|persist|smembers {a}0|{a}1|{a}2",
+                "set|getset|append|setnx|sadd|srem {a}0|{a}1|{a}2 1",
+                "set {a}0|{a}1|{a}2 1 get|nx",
+                "mget|unlink|sunionstore|copy {a}0|{a}1 {a}1|{a}2",
+            ]);
+            pair.compare_shape(shape);
+        }
+    }
+}
+
+/// Both servers, logged in to as a user with these rules.
+fn pair_with_user(rules: &str) -> DifferentialPair {
+    let mut pair = DifferentialPair::new(2);
+    pair.redis.exchange(1, format!("acl setuser a on nopass {rules}\r\n").as_bytes());
+    let file = format!("user default on nopass ~* +@all\nuser a on nopass {rules}");
+    pair.ours.clients.set_users(UserTable::new(Some(&file), &[]).unwrap());
+    pair.compare_shape("auth a x");
+    pair
 }

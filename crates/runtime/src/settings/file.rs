@@ -27,7 +27,7 @@ pub fn read(
     name: &str,
     has_target: bool,
 ) -> anyhow::Result<Vec<FileSetting>> {
-    let text = std::fs::read_to_string(path)
+    let text = crate::text_file::read(path)
         .with_context(|| format!("cannot read the settings in {}", path.display()))?;
     select(&text, program, name, has_target).with_context(|| format!("in {}", path.display()))
 }

@@ -136,3 +136,24 @@ fn a_user_with_no_password_may_not_face_the_network() -> Result<()> {
         format!("node --controller 127.0.0.1:1 --listen 0.0.0.0:0 --acl-file {}", file.display());
     expect_failure(stripewell(&words), "a user that has `nopass`").map(drop)
 }
+
+#[test]
+fn a_password_file_that_gains_a_comment_is_refused_and_the_old_password_stays() -> Result<()> {
+    let dir = TempDir::new()?;
+    let file = dir.path().join("password");
+    std::fs::write(&file, "sesame\n")?;
+    let env = env(&[("STRIPEWELL_PASSWORD_FILE", &file)]);
+    let cluster = TestCluster::start(ClusterPlan { env, ..small_plan() })?;
+
+    std::fs::write(&file, "hunter2\n# swordfish\n")?;
+    let node = cluster.supervised(ProcessId::Node(0)).process();
+    let log = wait_to_print(node, "line 2 seems to have a comment")?;
+    assert!(log.contains("keeping the old credentials") && !log.contains("swordfish"));
+    assert!(logs_in(&cluster, &["sesame"])?);
+    assert!(!logs_in(&cluster, &["# swordfish"])? && !logs_in(&cluster, &["hunter2"])?);
+    for command in ["status --at", "bench --at", "node --controller"] {
+        let words = format!("{command} {} --password-file {}", cluster.address(0), file.display());
+        expect_failure(stripewell(&words), "line 2 seems to have a comment")?;
+    }
+    Ok(())
+}

@@ -1,6 +1,5 @@
 //! How to reach etcd.
 
-use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -58,7 +57,8 @@ impl EtcdArgs {
         let verifier = self.etcd_ca.as_deref().map(|ca| auth::server_verifier(ca, "--etcd-ca"));
         let (verifier, mut tls) = (verifier.transpose()?, ClientTlsConfig::new());
         if let (Some(certificate), Some(key)) = (&self.etcd_cert, &self.etcd_key) {
-            tls = tls.identity(Identity::from_pem(read(certificate)?, read_credential(key)?));
+            auth::warn_if_public(key);
+            tls = tls.identity(Identity::from_pem(read_pem(certificate)?, read_pem(key)?));
         }
         let endpoint = |url: &String| {
             // Pings find a connection that a partition has left half open. etcd allows one in 5 s.
@@ -82,7 +82,7 @@ impl EtcdArgs {
 
     fn password(&self) -> anyhow::Result<String> {
         match &self.etcd_password_file {
-            Some(path) => Ok(read_credential(path)?.trim_end().to_owned()),
+            Some(path) => auth::read_login_password(path, "--etcd-password-file"),
             None => std::env::var(PASSWORD_VARIABLE).ok().with_context(|| {
                 format!("--etcd-user needs --etcd-password-file or {PASSWORD_VARIABLE}")
             }),
@@ -95,13 +95,8 @@ fn is_loopback(host: &str) -> bool {
         || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
-fn read_credential(path: &Path) -> anyhow::Result<String> {
-    auth::warn_if_public(path);
-    read(path)
-}
-
-fn read(path: &Path) -> anyhow::Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+fn read_pem(path: &Path) -> anyhow::Result<String> {
+    auth::read_pem(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn url(text: &str) -> Result<String, &'static str> {

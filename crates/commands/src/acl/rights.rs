@@ -1,0 +1,83 @@
+//! One set of rights: some commands, on some keys.
+
+use crate::failure::CommandResult;
+use crate::glob::GlobPattern;
+use crate::groups::COMMAND_TABLE;
+use crate::meter::RequestMeter;
+use crate::statistics::CommandId;
+
+/// What a pattern allows, or what a request does with a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyAccess {
+    Read,
+    /// A change that shows nothing of the value.
+    Write,
+    ReadWrite,
+}
+
+pub struct KeyPattern {
+    pub glob: String,
+    pub access: KeyAccess,
+}
+
+pub struct AclRights {
+    /// Indexed by [`CommandId`].
+    pub allowed_commands: Vec<bool>,
+    /// The rules that led to `allowed_commands`, for showing.
+    pub command_rules: Vec<String>,
+    pub key_patterns: Vec<KeyPattern>,
+}
+
+impl Default for AclRights {
+    /// No command and no key.
+    fn default() -> Self {
+        Self {
+            allowed_commands: vec![false; COMMAND_TABLE.all_with_subcommands().count()],
+            command_rules: vec!["-@all".into()],
+            key_patterns: Vec::new(),
+        }
+    }
+}
+
+impl AclRights {
+    pub fn allows_everything(&self) -> bool {
+        self.allowed_commands.iter().all(|&is_allowed| is_allowed)
+            && self
+                .key_patterns
+                .iter()
+                .any(|it| it.glob == "*" && it.access == KeyAccess::ReadWrite)
+    }
+
+    pub fn may_run(&self, command: CommandId) -> bool {
+        self.allowed_commands[usize::from(command)]
+    }
+
+    pub fn may_access(
+        &self,
+        key: &[u8],
+        access: KeyAccess,
+        meter: &RequestMeter,
+    ) -> CommandResult<bool> {
+        let is_enough = |it: &&KeyPattern| it.access == access || it.access == KeyAccess::ReadWrite;
+        for pattern in self.key_patterns.iter().filter(is_enough) {
+            if GlobPattern::new(pattern.glob.as_bytes())?.matches(key, meter)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn key_rules(&self) -> Vec<String> {
+        let rule = |KeyPattern { glob, access }: &KeyPattern| match access {
+            KeyAccess::Read => format!("%R~{glob}"),
+            KeyAccess::Write => format!("%W~{glob}"),
+            KeyAccess::ReadWrite => format!("~{glob}"),
+        };
+        self.key_patterns.iter().map(rule).collect()
+    }
+
+    /// The rights as rules of an ACL file.
+    pub fn describe(&self) -> String {
+        [self.key_rules(), self.command_rules.clone()].concat().join(" ")
+    }
+}
