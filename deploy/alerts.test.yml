@@ -142,6 +142,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'stripewell_quorum{instance="a"}', values: 0x8 }
+      - { series: 'stripewell_quorum{instance="b"}', values: 1x3 0x4 }
+    alert_rule_test:
+      - { alertname: StripewellNoQuorum, eval_time: 3m }
+      - alertname: StripewellNoQuorum
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "No controller hears enough voters to change the map, so nothing is repaired. `stripewell status` names the missing ones."
+
+  - interval: 1m
+    input_series:
       - { series: 'stripewell_replacements_suspended{instance="a"}', values: 0 1 0 0 1x5 }
     alert_rule_test:
       - { alertname: StripewellControllerCutOff, eval_time: 3m }

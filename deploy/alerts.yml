@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "No controller can read and write the map. Clients are served, but a failure would not be repaired."
 
+      - alert: StripewellNoQuorum
+        expr: max by (cluster) (stripewell_quorum) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No controller hears enough voters to change the map, so nothing is repaired. `stripewell status` names the missing ones."
+
       - alert: StripewellControllerCutOff
         expr: stripewell_replacements_suspended == 1
         for: 2m

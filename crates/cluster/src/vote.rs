@@ -1,22 +1,29 @@
 //! The vote by which each version of the map gets one successor, whatever becomes of the store.
 //!
 //! This is single-decree Paxos, once for each version. Controllers propose, and the acceptors are the
-//! *voters*: a few nodes that the version itself names. Only a change that has won is stored or sent to nodes.
+//! [`Voters`](crate::Voters) of that version. Only a change that has won is stored or sent to nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use probes::{Rule, follows_rule};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ClusterMap, MapChange, MapVersion, NodeId, NodeProfile};
+use crate::{ClusterId, ClusterMap, MapChange, MapVersion};
 
-/// One try to choose a version's successor. The default belongs to the controller that made the version.
+/// One try to choose a version's successor. A ballot belongs to one controller, which proposes at most
+/// one change in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
-    /// Rises with each try.
+    /// Rises with each try, from 1.
     pub round: u64,
     /// Drawn at random by a controller when it starts.
     pub proposer: u64,
+}
+
+impl Ballot {
+    /// The ballot of the controller that made the version. No ballot is lower, so no other change can have
+    /// been accepted in a lower one, and its owner need ask for no promises.
+    pub const OF_AUTHOR: Self = Self { round: 0, proposer: 0 };
 }
 
 /// Asks a node to refuse lower ballots from now on, and to accept the `change` if there is one.
@@ -30,57 +37,92 @@ pub struct Proposal {
     pub change: Option<Arc<MapChange>>,
 }
 
-/// All that a node remembers of a vote. It is also the node's answer to every proposal.
+/// A node's answer to a [`Proposal`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VoteAnswer {
+    /// The proposal's base.
+    pub base: (ClusterId, MapVersion),
+    /// The proposal's ballot.
+    pub ballot: Ballot,
+    /// What the node has done.
+    pub outcome: VoteOutcome,
+}
+
+/// What a node has done with a [`Proposal`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum VoteOutcome {
+    /// It has promised the ballot. This is the last change that it had accepted, if any.
+    Promised(Option<(Ballot, Arc<MapChange>)>),
+    /// It has accepted the change.
+    Accepted,
+    /// It has refused, since it is bound to this ballot.
+    Outbid(Ballot),
+}
+
+/// All that a node remembers of its votes.
+///
+/// # Invariants
+///
+/// - Within a cluster, `base` only rises. A node never answers about a version whose vote it has forgotten.
+/// - For one `base`, `promised` only rises, and is no lower than the ballot in `accepted`.
+/// - The node saves a vote before it sends the answer. A process that cannot show that it has the latest
+///   vote takes a new [`vote_id`](crate::NodeProfile::vote_id), to which no earlier version gives any votes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
     /// The latest version that the node has been asked about.
-    pub base: Option<(ClusterId, MapVersion)>,
-    /// The highest ballot that it has answered.
-    pub promised: Ballot,
+    base: Option<(ClusterId, MapVersion)>,
+    /// The highest ballot that it has granted.
+    promised: Ballot,
     /// The last change that it has accepted.
-    pub accepted: Option<(Ballot, Arc<MapChange>)>,
+    accepted: Option<(Ballot, Arc<MapChange>)>,
 }
 
 impl Vote {
-    /// Promises or accepts, unless a later version or a higher ballot forbids it.
-    pub fn handle(&mut self, Proposal { base, ballot, change }: Proposal) {
-        if self.base.is_none_or(|(cluster, version)| cluster != base.0 || version < base.1) {
+    /// Promises, accepts or refuses, for a node that has this `map`. There is no answer if the node
+    /// cannot vote on the proposal's base.
+    pub fn answer(&mut self, proposal: Proposal, map: Option<&ClusterMap>) -> Option<VoteAnswer> {
+        let Proposal { base, ballot, change } = proposal;
+        if !self.may_vote_on(base, map) {
+            return None;
+        }
+        if self.base != Some(base) {
             *self = Self { base: Some(base), ..Self::default() };
         }
-        if self.base == Some(base) && ballot >= self.promised {
-            self.promised = ballot;
-            self.accepted = change.map(|it| (ballot, it)).or(self.accepted.take());
+        Some(VoteAnswer { base, ballot, outcome: self.decide(ballot, change) })
+    }
+
+    /// Whether the node has accepted a successor of `map`, and so has yet to learn what has won.
+    pub fn is_open(&self, map: &ClusterMap) -> bool {
+        self.accepted.is_some() && self.base == Some((map.cluster, map.version()))
+    }
+
+    fn may_vote_on(&self, base: (ClusterId, MapVersion), map: Option<&ClusterMap>) -> bool {
+        // To vote on a version is to forget the change that made it. If the store were then set back, a
+        // node with an older map would have neither. A node with no map must vote all the same, since
+        // it is sent none until a vote has made it a member.
+        if map.is_some_and(|map| (map.cluster, map.version()) != base) {
+            return false;
+        }
+        match self.base {
+            None => true,
+            Some((cluster, version)) if cluster == base.0 => version <= base.1,
+            // A stray controller must not erase a vote. A map shows that the node has changed clusters.
+            Some(_) => map.is_some(),
         }
     }
-}
 
-impl ClusterMap {
-    /// Whether these `nodes` may choose the next version, if an operator vouches that others have `stopped`.
-    ///
-    /// A voter that has been restarted may have an old copy of its vote, so it is no part of a bare majority.
-    /// With 4m voters, any two quorums then share a voter that remembers, though m have old copies.
-    pub fn is_quorum(
-        &self,
-        nodes: &BTreeMap<NodeId, &NodeProfile>,
-        stopped: &BTreeSet<NodeId>,
-    ) -> bool {
-        let voters = &self.settings.voters;
-        let vote_ids = BTreeSet::from_iter(nodes.values().map(|it| it.vote_id));
-        let running = voters.iter().filter(|it| nodes.contains_key(it)).count();
-        let kept = voters.iter().filter(|it| vote_ids.contains(&self.members[it].profile.vote_id));
-        let majority = voters.len() / 2 + 1;
-        running >= majority
-            || kept.count() >= majority.max(voters.len().saturating_sub(self.code.m.into()))
-            || self.unaccounted(nodes).all(|node| stopped.contains(&node))
-    }
-
-    /// The members that may be running out of reach, since none of these `nodes` has their socket.
-    pub fn unaccounted<'a>(
-        &'a self,
-        nodes: &'a BTreeMap<NodeId, &NodeProfile>,
-    ) -> impl Iterator<Item = NodeId> + 'a {
-        let sockets = BTreeSet::from_iter(nodes.values().map(|it| it.socket()));
-        let members = self.members.iter();
-        members.filter(move |(_, it)| !sockets.contains(&it.profile.socket())).map(|(&id, _)| id)
+    fn decide(&mut self, ballot: Ballot, change: Option<Arc<MapChange>>) -> VoteOutcome {
+        // [keep-promise]
+        if ballot < self.promised && follows_rule(Rule::KeepPromise) {
+            return VoteOutcome::Outbid(self.promised);
+        }
+        self.promised = ballot;
+        let Some(change) = change else { return VoteOutcome::Promised(self.accepted.clone()) };
+        // Only a controller that has been set back to a snapshot of its memory uses a ballot twice.
+        if self.accepted.as_ref().is_some_and(|(used, with)| *used == ballot && *with != change) {
+            return VoteOutcome::Outbid(ballot);
+        }
+        self.accepted = Some((ballot, change));
+        VoteOutcome::Accepted
     }
 }

@@ -20,7 +20,7 @@ pub(crate) struct DefaultConsent {
 impl Controller {
     /// Forgets the list of a loss once that is over.
     pub(crate) fn review_loss(&mut self, is_map_new: bool) {
-        let Some(map) = self.store.map() else { return };
+        let Some(map) = self.observed_map() else { return };
         let mut samples = self.nodes.records.values().filter_map(|it| it.stats.as_ref());
         let has_loss = map.stripes.iter().any(|stripe| stripe.halted)
             || samples.any(|it| !it.stats.undecodable_lanes.is_empty());

@@ -1,147 +1,294 @@
-//! Puts each change of the map to [the vote](cluster::Vote) before it is stored.
+//! The proposer's side of [the vote](cluster::Vote): ballots, promises, and the change that has won.
 //!
-//! The controller that made a version owns the lowest ballot for its successor. So it needs no promises, and
-//! a change takes one round trip. Any other first gathers promises, and finishes a change that may have won.
+//! It knows nothing of sessions, or of which nodes are a quorum. `voting` brings it both.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use cluster::{Ballot, ClusterMap, MapChange, MapVersion, NodeId, Proposal, ToNode, Vote};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{
+    Ballot, ClusterMap, MapChange, MapVersion, MonoTime, NodeId, Proposal, VoteAnswer, VoteOutcome,
+};
+use probes::{RarePath, Rule, follows_rule, reach};
 
-use crate::sessions::NodeRecord;
-use crate::{Controller, ControllerOutput, SessionId};
+use crate::SessionId;
+use crate::plan::stable_hash;
 
-#[derive(Default)]
+/// A controller that has been outbid waits one to two times this long, and twice as long after each further
+/// defeat. So one of two rivals soon has the time for both of its round trips, however long those are.
+const DEFEAT_BACKOFF: Duration = Duration::from_millis(20);
+/// How often that wait is doubled at most, and the wait before a silent node is asked again.
+const MAX_DOUBLINGS: u32 = 7;
+
+/// One controller's part in choosing the successor of its map.
+///
+/// # Invariants
+///
+/// - A ballot carries at most one change: [`Stage::Ready`] is left by proposing, and no ballot reaches it twice.
+/// - Only the controller that made a version gets [`Ballot::OF_AUTHOR`] for its successor, and only once.
+///   A controller that merely finishes or stores the change does not. [ask-for-promises]
+/// - If any promise names an accepted change, the one with the highest ballot is proposed. [finish-accepted]
+/// - A change that has won stays in [`Stage::Won`] until the store has it, since no other can win.
 pub(crate) struct Proposer {
-    poll: Option<Poll>,
+    /// See [`Ballot::proposer`].
+    id: u64,
+    stage: Stage,
     /// The highest round that this controller has used or heard of.
-    round: u64,
-    /// The version that it has proposed last.
-    authored: Option<MapVersion>,
+    highest_round: u64,
+    /// The version that it has last made, which may yet win.
+    proposed_version: Option<MapVersion>,
+    /// Whether it has made the present version.
+    is_author: bool,
+    /// How often it has been outbid after asking for promises on the present version.
+    defeats: u32,
+    /// It starts no ballot before this.
+    resumes_at: MonoTime,
+}
+
+enum Stage {
+    /// The controller has no ballot.
+    Idle,
+    /// It waits for promises, or for its change to be accepted.
+    Polling(Poll),
+    /// It may propose any change in this ballot.
+    Ready(Ballot),
+    /// This change is the successor, and waits for the store.
+    Won(Arc<MapChange>),
 }
 
 /// One proposal, and its answers so far.
-struct Poll {
+pub(crate) struct Poll {
     proposal: Proposal,
-    /// A node that lacks the base does not answer, so it is asked again once it has another version.
-    asked: BTreeSet<(SessionId, Option<MapVersion>)>,
+    /// The members that an operator has said are stopped, in the request for which this poll began.
+    stopped: BTreeSet<NodeId>,
+    questions: BTreeMap<NodeId, Question>,
     granted: BTreeSet<NodeId>,
-    /// The change with the highest ballot that any of those had accepted.
+    /// The change with the highest ballot that any of those nodes had accepted.
     unfinished: Option<(Ballot, Arc<MapChange>)>,
-    has_won: bool,
+    is_count_due: bool,
+    is_asking_due: bool,
+}
+
+/// How a node was last asked.
+struct Question {
+    session: SessionId,
+    asked_at: MonoTime,
+    repeats: u32,
 }
 
 impl Proposer {
+    pub fn new(id: u64) -> Self {
+        Self {
+            id,
+            stage: Stage::Idle,
+            highest_round: 0,
+            proposed_version: None,
+            is_author: false,
+            defeats: 0,
+            resumes_at: MonoTime::default(),
+        }
+    }
+
     /// Whether a proposal waits for answers, or for the store.
     pub fn is_busy(&self) -> bool {
-        self.poll.as_ref().is_some_and(|it| !it.has_won || it.proposal.change.is_some())
+        matches!(self.stage, Stage::Polling(_) | Stage::Won(_))
     }
 
-    /// Returns the ballot in which any change of `map` may be proposed, or else begins to win one.
-    pub fn prepare(&mut self, map: &ClusterMap, proposer: u64) -> Option<Ballot> {
-        if self.poll.is_none() {
-            self.round += 1;
-            self.begin(map, Ballot { round: self.round, proposer }, None);
-        }
-        self.ballot()
+    pub fn is_author(&self) -> bool {
+        self.is_author
     }
 
+    pub fn resumes_at(&self) -> MonoTime {
+        self.resumes_at
+    }
+
+    /// The ballot in which any change may be proposed, if there is one.
     pub fn ballot(&self) -> Option<Ballot> {
-        self.poll.as_ref().filter(|_| !self.is_busy()).map(|it| it.proposal.ballot)
+        if let Stage::Ready(ballot) = self.stage { Some(ballot) } else { None }
     }
 
-    pub fn propose(&mut self, map: &ClusterMap, ballot: Ballot, change: MapChange) {
-        self.authored = Some(change.to);
-        self.begin(map, ballot, Some(Arc::new(change)));
+    pub fn poll(&self) -> Option<&Poll> {
+        if let Stage::Polling(poll) = &self.stage { Some(poll) } else { None }
+    }
+
+    pub fn poll_mut(&mut self) -> Option<&mut Poll> {
+        if let Stage::Polling(poll) = &mut self.stage { Some(poll) } else { None }
+    }
+
+    pub fn winning_change(&self) -> Option<&MapChange> {
+        if let Stage::Won(change) = &self.stage { Some(change) } else { None }
+    }
+
+    /// Begins to gather promises for a new ballot.
+    pub fn prepare(&mut self, map: &ClusterMap, stopped: BTreeSet<NodeId>) {
+        assert!(matches!(self.stage, Stage::Idle), "a controller has one ballot at a time");
+        self.highest_round += 1;
+        let ballot = Ballot { round: self.highest_round, proposer: self.id };
+        if !follows_rule(Rule::AskForPromises) {
+            return self.stage = Stage::Ready(ballot);
+        }
+        self.begin_poll(
+            Proposal { base: (map.cluster, map.version()), ballot, change: None },
+            stopped,
+        );
+    }
+
+    /// Proposes a change of this controller's own, and so uses up its [ballot](Self::ballot).
+    pub fn propose(&mut self, change: MapChange, stopped: BTreeSet<NodeId>) {
+        let ballot = self.ballot().expect("a change needs a ballot");
+        let base = (change.cluster, change.from);
+        self.proposed_version = Some(change.to);
+        self.begin_poll(Proposal { base, ballot, change: Some(Arc::new(change)) }, stopped);
+    }
+
+    /// Records that this controller has made a cluster's first version, on which there is no vote.
+    pub fn note_first_version(&mut self, version: MapVersion) {
+        self.proposed_version = Some(version);
     }
 
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
-        self.poll = None;
-        if self.authored.take() == Some(map.version()) {
-            self.begin(map, Ballot::default(), None).has_won = true;
-        }
+        self.is_author = self.proposed_version.take() == Some(map.version());
+        self.stage = if self.is_author { Stage::Ready(Ballot::OF_AUTHOR) } else { Stage::Idle };
+        self.defeats = 0;
+        self.resumes_at = MonoTime::default();
     }
 
-    fn begin(
+    /// Takes an answer about the successor of `map`, and returns whether it has ended the poll in a defeat.
+    pub fn handle_answer(
         &mut self,
+        node: NodeId,
+        answer: VoteAnswer,
         map: &ClusterMap,
-        ballot: Ballot,
-        change: Option<Arc<MapChange>>,
-    ) -> &mut Poll {
-        let proposal = Proposal { base: (map.cluster, map.version()), ballot, change };
-        let (asked, granted) = Default::default();
-        self.poll.insert(Poll { proposal, asked, granted, unfinished: None, has_won: false })
+        now: MonoTime,
+    ) -> bool {
+        let Some(poll) = self.poll_mut() else { return false };
+        if (answer.base, answer.ballot) != (poll.proposal.base, poll.proposal.ballot) {
+            return false;
+        }
+        match (answer.outcome, &poll.proposal.change) {
+            (VoteOutcome::Outbid(rival), _) => {
+                self.handle_defeat(answer.ballot, rival, now);
+                return true;
+            }
+            (VoteOutcome::Promised(accepted), None) => poll.handle_promise(node, accepted, map),
+            (VoteOutcome::Accepted, Some(_)) => poll.grant(node),
+            // A late promise has the ballot of the change that followed it, and must not count for that.
+            (VoteOutcome::Promised(_), Some(_)) | (VoteOutcome::Accepted, None) => {}
+        }
+        false
     }
 
-    pub fn handle_vote(&mut self, node: NodeId, vote: Vote) {
-        self.round = self.round.max(vote.promised.round);
-        let is_open = |it: &&mut Poll| !it.has_won && Some(it.proposal.base) == vote.base;
-        let Some(poll) = self.poll.as_mut().filter(is_open) else { return };
-        let (ballot, accepted_in) = (poll.proposal.ballot, vote.accepted.as_ref().map(|it| it.0));
-        if vote.promised > ballot {
-            self.poll = None;
-        } else if vote.promised == ballot
-            && (poll.proposal.change.is_none() || accepted_in == Some(ballot))
-        {
-            poll.granted.insert(node);
-            if accepted_in > poll.unfinished.as_ref().map(|it| it.0) {
-                poll.unfinished = vote.accepted;
+    /// Goes on, now that a quorum has granted the poll's proposal.
+    pub fn handle_quorum(&mut self) {
+        let Stage::Polling(poll) = std::mem::replace(&mut self.stage, Stage::Idle) else {
+            unreachable!("only a poll has a quorum")
+        };
+        let unfinished = poll.unfinished.filter(|_| follows_rule(Rule::FinishAccepted));
+        match (poll.proposal.change, unfinished) {
+            (Some(change), _) => self.stage = Stage::Won(change),
+            (None, None) => self.stage = Stage::Ready(poll.proposal.ballot),
+            // That change may have won, and nodes that this controller does not hear may be acting on it.
+            (None, Some((_, change))) => {
+                reach(RarePath::UnfinishedChangeTakenUp);
+                self.begin_poll(Proposal { change: Some(change), ..poll.proposal }, poll.stopped);
             }
         }
+    }
+
+    /// Gives up a poll that cannot be won for now. A change that some nodes have accepted may still win later.
+    pub fn abandon_poll(&mut self) {
+        assert!(self.poll().is_some(), "a change that has won cannot be given up");
+        self.stage = Stage::Idle;
+    }
+
+    fn handle_defeat(&mut self, own: Ballot, rival: Ballot, now: MonoTime) {
+        reach(RarePath::BallotOutbid);
+        // No honest round comes near the bound, which leaves room to count on after a garbled one.
+        self.highest_round = self.highest_round.max(rival.round.min(u32::MAX.into()));
+        self.stage = Stage::Idle;
+        // The author tries again at once, since clients may be waiting, and the rival may have
+        // asked for its promises long ago.
+        if own != Ballot::OF_AUTHOR {
+            let wait = DEFEAT_BACKOFF * (1 << self.defeats.min(MAX_DOUBLINGS));
+            let sixty_fourths = (stable_hash((self.id, now.0)) % 64) as u32;
+            self.resumes_at = now + wait + (wait * sixty_fourths / 64);
+            self.defeats += 1;
+        }
+    }
+
+    fn begin_poll(&mut self, proposal: Proposal, stopped: BTreeSet<NodeId>) {
+        self.stage = Stage::Polling(Poll {
+            proposal,
+            stopped,
+            questions: BTreeMap::new(),
+            granted: BTreeSet::new(),
+            unfinished: None,
+            is_count_due: true,
+            is_asking_due: true,
+        });
     }
 }
 
-impl Controller {
-    /// Whether the nodes that pass a `test` are a quorum of `map`.
-    pub(crate) fn has_quorum(
-        &self,
-        map: &ClusterMap,
-        test: impl Fn(&NodeId, &NodeRecord) -> bool,
-    ) -> bool {
-        let nodes = self.nodes.records.iter().filter(|(node, it)| test(node, it));
-        let nodes = nodes.map(|(&node, it)| (node, &it.profile)).collect();
-        map.is_quorum(&nodes, &self.admin_requests.stopped_nodes())
-            || !probes::follows_rule(probes::Rule::HearMajority)
+impl Poll {
+    pub fn stopped(&self) -> &BTreeSet<NodeId> {
+        &self.stopped
     }
 
-    /// Counts the answers, stores a change that has won, and asks whoever has yet to be asked.
-    pub(crate) fn advance_vote(&mut self) {
-        let (Some(map), Some(mut poll)) = (self.map().cloned(), self.proposer.poll.take()) else {
-            return;
+    pub fn granted(&self) -> &BTreeSet<NodeId> {
+        &self.granted
+    }
+
+    /// Has the answers counted and the silent nodes asked again, since nodes may have come or gone.
+    pub fn review(&mut self) {
+        self.is_count_due = true;
+        self.is_asking_due = true;
+    }
+
+    pub fn take_count_due(&mut self) -> bool {
+        std::mem::take(&mut self.is_count_due)
+    }
+
+    pub fn take_asking_due(&mut self) -> bool {
+        std::mem::take(&mut self.is_asking_due)
+    }
+
+    /// The proposal, if `node` is to be asked through `session` now.
+    ///
+    /// A node that lacks the base gives no answer, and a full connection or a relay may lose one. So a
+    /// silent node is asked again, at growing intervals since a change can be large.
+    pub fn ask(&mut self, node: NodeId, session: SessionId, now: MonoTime) -> Option<Proposal> {
+        let repeats = match self.questions.get(&node) {
+            _ if self.granted.contains(&node) => return None,
+            Some(last) if last.session == session => {
+                let wait = HEARTBEAT_INTERVAL * (1 << last.repeats.min(MAX_DOUBLINGS));
+                (now - last.asked_at >= wait).then_some(last.repeats + 1)?
+            }
+            _ => 0,
         };
-        if !poll.has_won && self.has_quorum(&map, |node, _| poll.granted.contains(node)) {
-            poll.has_won = true;
-            self.plan_timer.plan_at(self.now);
-            if let (None, Some((_, change))) = (&poll.proposal.change, poll.unfinished.take()) {
-                self.proposer.begin(&map, poll.proposal.ballot, Some(change));
-                return self.advance_vote();
-            }
-        }
-        if !poll.has_won {
-            self.ask_voters(&map, &mut poll);
-        } else if let Some(change) = poll.proposal.change.as_deref()
-            && self.store.can_swap()
-        {
-            let mut next = ClusterMap::clone(&map);
-            next.apply(change).expect("a controller has made the change from this very version");
-            let swap = self.store.swap(next, Some(change.clone()), self.now);
-            self.outputs.push_back(ControllerOutput::Store(swap));
-        }
-        self.proposer.poll = Some(poll);
+        self.questions.insert(node, Question { session, asked_at: now, repeats });
+        Some(self.proposal.clone())
     }
 
-    /// Asks the voters, and every other node too if those are too few.
-    fn ask_voters(&mut self, map: &ClusterMap, poll: &mut Poll) {
-        let voters = &map.settings.voters;
-        let are_enough = self
-            .has_quorum(map, |node, it| voters.contains(node) && it.is_heard_directly(self.now));
-        for (node, record) in &self.nodes.records {
-            if let Some(it) = record.session.filter(|_| !are_enough || voters.contains(node))
-                && poll.asked.insert((it.session, record.reported_map.map(|it| it.1)))
-            {
-                let proposal = ToNode::Propose(poll.proposal.clone());
-                self.outputs.push_back(ControllerOutput::Send(it.session, proposal));
+    fn handle_promise(
+        &mut self,
+        node: NodeId,
+        accepted: Option<(Ballot, Arc<MapChange>)>,
+        map: &ClusterMap,
+    ) {
+        if let Some((ballot, change)) = accepted
+            && self.unfinished.as_ref().is_none_or(|(highest, _)| *highest < ballot)
+        {
+            // No controller proposes a malformed change, so such an answer is garbled, and counts for nothing.
+            if map.clone().apply(&change).is_err() {
+                return;
             }
+            self.unfinished = Some((ballot, change));
         }
+        self.grant(node);
+    }
+
+    fn grant(&mut self, node: NodeId) {
+        self.is_count_due |= self.granted.insert(node);
     }
 }

@@ -198,8 +198,6 @@ impl ClusterSettings {
             restore: self.restore.map(RestoreJob::convert),
             departures: self.departures,
             drains: self.drains,
-            roll_call: false,
-            voters: BTreeSet::new(),
         }
     }
 }

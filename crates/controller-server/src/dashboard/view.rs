@@ -42,11 +42,12 @@ impl TrendSample {
 pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
     let lost = (!status.lost_slots.is_empty())
         .then(|| format!("Refused slots: {}", format::slots(&status.lost_slots, 24)));
+    let voters = status.describe_missing_voters();
     let view = json!({
         "health": status.health,
         "verdict": format::headline(status),
         "summary": status.summary,
-        "warnings": lost.iter().chain(&status.suspended_reason).chain(&status.warnings).collect::<Vec<_>>(),
+        "warnings": lost.iter().chain(&status.suspended_reason).chain(&voters).chain(&status.warnings).collect::<Vec<_>>(),
         "cluster": status.cluster,
         "code": status.code,
         "slack": status.slack,

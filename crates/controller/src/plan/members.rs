@@ -11,14 +11,19 @@ use crate::evidence::exclusive_ports;
 /// Sets each member's state in the map from its liveness, and its drain and probation.
 pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) {
     for (&node, member) in &mut builder.map.members {
-        member.state = match input.liveness(node) {
-            Liveness::Living => MemberState::Up,
-            Liveness::Absent { .. } if member.state == MemberState::Up => MemberState::Silent,
-            Liveness::Absent { .. } | Liveness::Unknown => member.state,
-            Liveness::Dead { .. } => MemberState::Dead,
-        };
+        member.state = next_state(member.state, input.liveness(node));
         member.draining = builder.map.settings.drains.contains(&member.profile.client_address);
         member.slowness = input.reports.get(&node).and_then(|report| report.slowness);
+    }
+}
+
+/// The state that the map is to give a member.
+pub(crate) fn next_state(state: MemberState, liveness: Liveness) -> MemberState {
+    match liveness {
+        Liveness::Living => MemberState::Up,
+        Liveness::Absent { .. } if state == MemberState::Up => MemberState::Silent,
+        Liveness::Absent { .. } | Liveness::Unknown => state,
+        Liveness::Dead { .. } => MemberState::Dead,
     }
 }
 

@@ -159,7 +159,8 @@ fn congestion_that_narrows_to_the_parities_of_one_group_costs_no_lane() {
 /// The links between so many hosts stall in turn for a moment, and then one does for 5 s.
 fn nodes_replaced_in_a_congestion_of(hosts: usize) -> usize {
     let profiles = (0..hosts).map(|n| profile(n, 1, None));
-    let mut cluster = TestCluster::formed(ErasureCode { k: 2, m: 2 }, profiles);
+    let code = if hosts < 5 { ErasureCode { k: 3, m: 1 } } else { THREE_TWO };
+    let mut cluster = TestCluster::formed(code, profiles);
     let links = Vec::from_iter((0..hosts).flat_map(|one| (0..one).map(move |other| (one, other))));
     for round in 0..20 {
         // Each host has one stalled link at a time, so that it reports a different peer each time.

@@ -103,8 +103,8 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
     let before = cluster.map();
     cluster.set(0..3, Paused);
     cluster.run(ms(60_000));
-    assert_eq!(halted(&cluster), before.stripes.len());
-    assert!(cluster.is_in_step(5));
+    assert_eq!(cluster.halted_at(5), before.stripes.len());
+    assert_eq!(cluster.map(), before, "half of the voters have changed the map");
     let is_away = |range: &&SlotRange| before.owner(range.lane).node.0 < 3;
     assert_eq!(
         cluster.status().lost_slots,
@@ -113,6 +113,7 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
 
     cluster.set(0..3, Running);
     cluster.settle();
+    assert_eq!(cluster.halted_at(5), 0);
     assert!(
         before.stripes.iter().zip(&cluster.map().stripes).all(|(was, is)| was.places == is.places)
     );
@@ -120,20 +121,29 @@ fn three_paused_nodes_halt_their_stripes_and_bring_everything_back() {
 
 #[test]
 fn a_dead_owner_is_replaced_only_once_its_stripe_has_resumed() {
-    let mut cluster = TestCluster::of(6);
-    cluster.set(0..3, Paused);
-    cluster.until("all is halted", |cluster| halted(cluster) > 0);
-    cluster.set([0], Killed);
-    cluster.run(ms(1000));
-    assert_eq!(cluster.lanes(0), cluster.map().stripes.len());
+    // Among six nodes, the other three are no quorum. Among seven, the map records the halt.
+    for nodes in [6, 7] {
+        let mut cluster = TestCluster::of(nodes);
+        let map = cluster.map();
+        let has_all_three =
+            |lane: &LaneId| map.stripe(lane.stripe).nodes().filter(|it| it.0 < 3).count() == 3;
+        let lanes = Vec::from_iter(map.slots.iter().map(|range| range.lane).filter(has_all_three));
+        let owned = |cluster: &TestCluster| {
+            lanes.iter().filter(|&&lane| cluster.map().owner(lane).node.0 == 0).count()
+        };
+        let before = owned(&cluster);
+        cluster.set(0..3, Paused);
+        cluster.until("stripes are halted", |cluster| cluster.halted_at(5) > 0);
+        cluster.set([0], Killed);
+        cluster.run(ms(1000));
+        assert_eq!(owned(&cluster), before);
 
-    let owned = |cluster: &TestCluster| {
-        cluster.map().slots.iter().filter(|it| cluster.map().owner(it.lane).node.0 == 0).count()
-    };
-    let before = owned(&cluster);
-    cluster.set([1], Running);
-    cluster.until("all has resumed", |cluster| halted(cluster) == 0);
-    assert!(owned(&cluster) < before);
+        cluster.set([1], Running);
+        cluster.until("all has resumed", |cluster| {
+            cluster.halted_at(5) == 0 && cluster.member_state(0) == Some(MemberState::Dead)
+        });
+        assert!(owned(&cluster) < before);
+    }
 }
 
 #[test]
@@ -162,8 +172,8 @@ fn a_new_controller_finds_proof_of_the_crashes_that_it_missed() {
     let mut cluster = TestCluster::of(12);
     cluster.set(0..6, Killed);
     cluster.restart_controllers();
-    cluster.until("stripes are halted", |cluster| halted(cluster) > 0);
-    cluster.until("the living have the map", |cluster| cluster.is_in_step(11));
+    cluster.until("stripes are halted", |cluster| cluster.halted_at(11) > 0);
+    cluster.until("the status tells", |cluster| !cluster.status().lost_slots.is_empty());
 }
 
 #[test]
@@ -202,8 +212,10 @@ fn a_cluster_that_vanished_can_be_given_up_only_when_other_nodes_stand_ready() {
 #[test]
 fn accepting_a_loss_spares_a_node_that_only_members_with_no_lanes_can_speak_for() {
     let mut cluster = TestCluster::of(6);
-    cluster.set(0..5, Killed);
+    cluster.hold_rebuilds(true);
     (0..6).for_each(|_| cluster.join());
+    cluster.until("they have joined", |cluster| cluster.map().members.len() == 12);
+    cluster.set(0..5, Killed);
     cluster.run(ms(3000));
     let held = cluster.lanes(5);
     cluster.controllers[0].deaf_to.insert(5);

@@ -162,12 +162,15 @@ fn a_controller_on_the_lesser_side_halts_no_stripe_while_another_runs() {
 
 #[test]
 fn it_stops_deferring_within_half_a_minute_once_the_other_side_is_gone() {
+    let is_deferring =
+        |it: &TestCluster| it.status().suspended_reason.is_some_and(|it| it.contains("defers"));
     for seconds in [0, 20, 24, 26, 65] {
         let mut cluster = with_a_controller_on_the_lesser_side(false);
         cluster.run(ms(seconds * 1000));
         cluster.controllers.drain(..2);
+        assert_eq!(is_deferring(&cluster), seconds < 30);
         cluster.set(2..8, Paused);
-        let took = cluster.until("the stripes halt", TestCluster::has_halted);
+        let took = cluster.until("it decides alone", |it| !is_deferring(it));
         assert!(took < ms(31_000), "{took:?}");
     }
 }
@@ -190,14 +193,19 @@ fn a_controller_that_defers_and_cannot_ask_still_accepts_a_loss_once_the_other_s
 fn nodes_that_were_away_take_over_soon_though_all_that_were_up_have_died() {
     for restarts_controller in [false, true] {
         let mut cluster = TestCluster::of(6);
-        cluster.set(0..4, Paused);
-        cluster.until("the stripes halt", TestCluster::has_halted);
+        cluster.set(0..2, Paused);
+        cluster.until("two are away", |it| it.ever_away().len() == 2);
+        cluster.set(2..4, Paused);
+        cluster.until("the stripes halt", |it| it.halted_at(5) > 0);
         cluster.set(4..6, Killed);
         cluster.set(0..4, Running);
         if restarts_controller {
             cluster.restart_controllers();
         }
-        let took = cluster.until("they resume", |it| !it.has_halted());
+        let have_taken_over = |it: &TestCluster| {
+            (0..6).all(|node| (it.member_state(node) == Some(MemberState::Up)) == (node < 4))
+        };
+        let took = cluster.until("they resume", |it| have_taken_over(it) && !it.has_halted());
         assert!(took < ms(1500), "{took:?}");
     }
 }
@@ -216,15 +224,17 @@ fn newcomers_that_reach_no_member_are_blamed_however_many_they_are() {
 
 #[test]
 fn newcomers_do_not_keep_the_holders_of_a_halted_stripe_away() {
-    let mut cluster = TestCluster::of(6);
+    let mut cluster = TestCluster::of(7);
     cluster.set(0..3, Paused);
     cluster.until("the stripes halt", TestCluster::has_halted);
     cluster.join();
+    cluster.hold_rebuilds(true);
     cluster.run(ms(1000));
-    cluster.cut_between(0..3, [6]);
+    cluster.cut_between(0..3, [7]);
     cluster.run(ms(1000));
     cluster.set(0..3, Running);
     assert!(cluster.until("they resume", |it| !it.has_halted()) < ms(2000));
+    cluster.hold_rebuilds(false);
     cluster.run(ms(3000));
     cluster.settle();
 }
@@ -333,7 +343,7 @@ fn with_a_node_behind_a_firewall(code: ErasureCode) -> TestCluster {
 /// The history of seed 310915. The controller writes no verdict, so no other can refute one.
 #[test]
 fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_word() {
-    let mut cluster = with_a_node_behind_a_firewall(ErasureCode { k: 2, m: 2 });
+    let mut cluster = with_a_node_behind_a_firewall(THREE_TWO);
     cluster.add_controller();
     cluster.controllers[1].deaf_to.extend(1..6);
     cluster.run(ms(3000));
@@ -346,7 +356,7 @@ fn a_controller_that_is_unsure_of_its_map_calls_no_key_refused_on_a_dead_nodes_w
 /// No controller has written since the firewall went up, so the map still calls the witness up.
 #[test]
 fn a_controller_that_is_unsure_of_its_map_takes_closed_ports_for_no_proof_against_a_quorum() {
-    let code = ErasureCode { k: 2, m: 2 };
+    let code = THREE_TWO;
     let mut cluster = TestCluster::formed(code, (0..6).map(|n| profile(n, 1, None)));
     cluster.controllers[0].paused = true;
     cluster.cuts_refuse = true;
@@ -384,6 +394,8 @@ fn a_controller_that_starts_behind_the_firewall_halts_no_stripe_on_a_dead_nodes_
     assert_eq!(halts_within(&mut cluster, 40), 0);
 }
 
+/// The survivor could as well be behind a firewall that rejects, with the others serving. So the keys are named
+/// as doubtful, and the operator must vouch for the loss.
 #[test]
 fn a_disaster_that_only_a_node_which_was_away_survives_is_still_told() {
     let mut cluster = TestCluster::of(6);
@@ -391,9 +403,16 @@ fn a_disaster_that_only_a_node_which_was_away_survives_is_still_told() {
     cluster.run(ms(1000));
     cluster.set(1..6, Killed);
     cluster.set([0], Running);
-    let are_dead = |it: &TestCluster| (1..6).all(|n| it.member_state(n) == Some(MemberState::Dead));
-    assert!(cluster.until("the others are dead", are_dead) < ms(5000));
-    assert_eq!(cluster.status().health, Health::Unavailable);
+    cluster.run(ms(5000));
+    let status = cluster.status();
+    assert!(status.health >= Health::Unknown && !status.voters.has_quorum);
+    assert_eq!(status.voters.missing, ["n1:7000", "n2:7000", "n3:7000", "n4:7000", "n5:7000"]);
+    assert_eq!(status.slots_at_stake(), cluster.list_loss().slots);
+
+    (1..6).for_each(|_| cluster.join());
+    cluster.run(ms(1000));
+    assert!(matches!(cluster.accept_loss(), AdminReply::LossAccepted(_)));
+    cluster.settle();
 }
 
 /// The history of seed 315098.
@@ -415,6 +434,7 @@ fn with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_t
     for ((heard, health), is_down) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut cluster = TestCluster::of(8);
         (cluster.store_is_down, cluster.store_is_full) = (is_down, !is_down);
+        cluster.controllers[0].controller.set_store_writable(false);
         cluster.cuts_refuse = true;
         cluster.cut_between(0..heard, heard..8);
         cluster.controllers[0].deaf_to = (heard..8).collect();
@@ -428,7 +448,7 @@ fn with_no_store_closed_ports_are_no_proof_against_holders_that_could_serve_by_t
 /// An owner with a few bad links still has its lease. Only a halt refuses its keys, and none can be written.
 #[test]
 fn with_no_store_the_keys_of_a_blamed_node_that_is_heard_are_not_called_refused() {
-    let mut cluster = TestCluster::of(6);
+    let mut cluster = TestCluster::of(7);
     let is_halted = |it: &TestCluster| it.map().stripes.iter().any(|stripe| stripe.halted);
     cluster.set(0..3, Paused);
     cluster.until("the stripes halt", is_halted);

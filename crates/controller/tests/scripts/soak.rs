@@ -96,10 +96,10 @@ proptest! {
 
     #[test]
     fn protection_returns_after_any_faults(
-        (k, m, spare) in (2..5u8, 1..4u8, 0..12usize),
+        (surplus, m, spare) in (1..4u8, 1..4u8, 0..12usize),
         events in prop::collection::vec((event(), prop_oneof![0..100u64, 0..2000u64, 0..12_000u64]), 1..24),
     ) {
-        let code = ErasureCode { k, m };
+        let code = ErasureCode { k: m + surplus, m };
         let nodes = code.width() + spare;
         let mut rig = TestCluster::new(BootstrapConfig { stripes: Some(24), pod_hosts: 7, ..crate::rig::bootstrap_config(code, nodes) });
         (0..nodes).for_each(|_| rig.join());

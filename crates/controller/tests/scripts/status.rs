@@ -209,10 +209,15 @@ fn a_store_that_takes_no_change_is_named_at_every_moment_and_hides_no_loss() {
     cluster.set([0], Paused);
     cluster.run(ms(2000));
     assert!(cluster.status().suspended_reason.is_some());
-    // With the node back, no change is wanted, and only trial writes could tell.
+    // The change has won its vote, so it is still wanted once the node is back.
     cluster.set([0], Running);
+    cluster.run(ms(2000));
+    assert!(cluster.status().suspended_reason.is_some());
+    cluster.store_is_full = false;
     cluster.until("the complaint ends", |cluster| cluster.status().suspended_reason.is_none());
 
+    cluster.settle();
+    cluster.store_is_full = true;
     cluster.set(0..3, Killed);
     cluster.run(ms(5000));
     for _ in 0..100 {
@@ -417,7 +422,7 @@ fn a_draining_node_that_is_restarted_in_a_halt_is_not_called_drained() {
     let mut cluster = TestCluster::formed(FOUR_TWO, (0..7).map(keeping));
     cluster.hold_rebuilds(true);
     cluster.admin_request(AdminRequest::Drain { address: "n0:7000".to_owned() });
-    cluster.set(1..5, Paused);
+    cluster.set(1..4, Paused);
     cluster.run(ms(2000));
     cluster.set([0], Killed);
     cluster.restart(0);

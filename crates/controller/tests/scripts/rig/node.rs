@@ -6,7 +6,7 @@ use std::time::Duration;
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
     Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
-    NodeStats, PeerFailure, Proposal, ToNode, Vote,
+    NodeStats, PeerFailure, Proposal, Standstill, ToNode, Vote, VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,8 @@ pub struct FakeNode {
     pub state: ProcessState,
     pub log: MapLog,
     pub vote: Vote,
+    /// The last that a controller has sent.
+    pub standstill: Option<Standstill>,
     pub joined_in: Option<MapVersion>,
     pub stats: NodeStats,
     /// Whether the node finishes its rebuilds.
@@ -61,6 +63,7 @@ impl FakeNode {
             state: ProcessState::Running,
             log: MapLog::default(),
             vote: Vote::default(),
+            standstill: None,
             joined_in: None,
             stats: NodeStats::default(),
             rebuilds: true,
@@ -100,8 +103,9 @@ impl FakeNode {
                 self.send_to(peer, now);
             }
             ToNode::Rejected(reason) => self.rejection = Some(reason),
+            ToNode::Standstill(standstill) => self.standstill = Some((*standstill).clone()),
             ToNode::RequestMap
-            | ToNode::Propose(_)
+            | ToNode::Propose(..)
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
             | ToNode::Readiness(_)
@@ -109,13 +113,8 @@ impl FakeNode {
         }
     }
 
-    /// Answers a proposal, unless the node has another version of the map than the proposal's base.
-    pub fn answer(&mut self, proposal: Proposal) -> Option<Vote> {
-        let own = self.log.map().map(|map| (map.cluster, map.version()));
-        own.is_none_or(|it| it == proposal.base).then(|| {
-            self.vote.handle(proposal);
-            self.vote.clone()
-        })
+    pub fn answer(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
+        self.vote.answer(proposal, self.log.map().map(AsRef::as_ref))
     }
 
     pub fn send_to(&mut self, peer: NodeId, now: MonoTime) {
@@ -143,6 +142,7 @@ impl FakeNode {
             number: 0,
             followed: None,
             lacks_room_to_return: false,
+            has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
             sequence: now.0,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },

@@ -1,0 +1,67 @@
+//! Tells operators and clients of a disaster that has left too few voters to write it into the map.
+
+use std::sync::Arc;
+
+use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
+use cluster::{ClusterMap, MemberState, MonoTime, Standstill, ToNode};
+
+use crate::{Controller, ControllerOutput, MapQuorum, plan};
+
+/// What a controller with no quorum has found.
+pub(crate) struct StandstillReport {
+    standstill: Arc<Standstill>,
+    /// See [`Standstill::view_of`].
+    view: ClusterMap,
+    announced_at: MonoTime,
+}
+
+impl Controller {
+    /// The map, with the absences and halts that no quorum is left to record.
+    pub(crate) fn observed_map(&self) -> Option<&ClusterMap> {
+        let map = self.map()?;
+        let view = self.standstill.as_ref().map(|report| &report.view);
+        Some(view.filter(|view| view.version() == map.version()).unwrap_or(map))
+    }
+
+    /// Tells the nodes of each change in the standstill, and of its end. Meanwhile it is repeated, since a
+    /// node forgets one whose controller has gone.
+    pub(crate) fn review_standstill(&mut self, map: &ClusterMap) {
+        let standstill = self.find_standstill(map);
+        let is_due = self.standstill.as_ref().map_or(!standstill.away.is_empty(), |last| {
+            *last.standstill != standstill
+                || self.now - last.announced_at >= CONTROLLER_KEEPALIVE_INTERVAL
+        });
+        if !is_due {
+            return;
+        }
+        let standstill = Arc::new(standstill);
+        // A member that the map calls away may be cut off together with this controller, from a majority that
+        // goes on. It must still send its clients there.
+        let up = map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
+        for session in up.filter_map(|(&node, _)| self.nodes.session(node)) {
+            self.outputs
+                .push_back(ControllerOutput::Send(session, ToNode::Standstill(standstill.clone())));
+        }
+        let view = standstill.view_of(map);
+        self.standstill =
+            view.map(|view| StandstillReport { standstill, view, announced_at: self.now });
+    }
+
+    fn find_standstill(&self, map: &ClusterMap) -> Standstill {
+        // Otherwise the missing nodes may well be serving, under a map that this controller cannot see.
+        let lacks_only_votes = !self.hears_quorum()
+            && self.map_quorum == MapQuorum::Confirmed
+            && self.timeline.is_unchallenged()
+            && !self.detector.is_overruled()
+            && !self.store.is_unreachable(self.now)
+            && self.is_store_writable();
+        let mut away = Vec::new();
+        for (&node, member) in map.members.iter().take_while(|_| lacks_only_votes) {
+            let state = plan::next_state(member.state, self.detector.liveness(node));
+            if state != member.state && state != MemberState::Up {
+                away.push((node, state));
+            }
+        }
+        Standstill { base: (map.cluster, map.version()), away }
+    }
+}

@@ -1,0 +1,48 @@
+//! A node's side of [the vote](cluster::Vote) on each version of the map. It answers proposals, and relays those
+//! for the peers that a controller does not hear.
+
+use cluster::{ClusterMap, FromNode, NodeId, Proposal, Vote, VoteAnswer};
+use probes::{Rule, follows_rule};
+
+use crate::transport::PeerMessage;
+use crate::{ConnId, Node};
+
+impl Node {
+    /// Handles a controller's proposal to `voter`, which is this node or a peer.
+    pub(crate) fn handle_proposal(&mut self, conn: ConnId, voter: NodeId, proposal: Proposal) {
+        if voter != self.id {
+            // The voter may ask this node for the base, and holds back all later messages until it has it.
+            let has_base = |map: &&ClusterMap| (map.cluster, map.version()) == proposal.base;
+            if let Some(map) = self.membership.map().filter(has_base) {
+                let message = PeerMessage::Propose(Box::new(proposal));
+                self.transport.send_if_reachable(voter, &message, map, self.lanes.outbox_mut());
+            }
+        } else if let Some(answer) = self.vote(proposal) {
+            self.controllers.reply(conn, &FromNode::Voted(voter, answer), &mut self.actions);
+        }
+    }
+
+    pub(crate) fn handle_relayed_proposal(&mut self, relay: NodeId, proposal: Proposal) {
+        if let Some(answer) = self.vote(proposal) {
+            self.lanes.outbox_mut().send(relay, &PeerMessage::Voted(Box::new(answer)));
+        }
+    }
+
+    /// Begins a new memory of votes, to which no version so far gives any. A node that has been set back
+    /// may have forgotten a promise, and must not vote again on the same version.
+    pub(crate) fn give_up_votes(&mut self) {
+        self.settings.profile.vote_id = self.id.0;
+        self.membership.vote = Vote::default();
+        self.save_vote();
+    }
+
+    /// The vote is saved before it is answered. If there is no room for it, the answer is still true of this
+    /// process, and the next one finds no vote at all. [save-vote]
+    fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
+        let answer = self.membership.answer(proposal)?;
+        if follows_rule(Rule::SaveVote) {
+            self.save_vote();
+        }
+        Some(answer)
+    }
+}

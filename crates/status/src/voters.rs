@@ -1,0 +1,71 @@
+//! Whether enough voters are heard for the map to change, and which are missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{ClusterMap, NodeProfile, Voters};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterStatus;
+use crate::format::{addresses, count};
+
+/// The nodes that vote on the next change of the map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    /// Whether the map can change. That takes over half of the votes, or a node at every member's port.
+    pub has_quorum: bool,
+    /// How many votes the voters have, which is one for each place of each stripe.
+    pub total_votes: usize,
+    /// How many of those belong to voters that are heard.
+    pub heard_votes: usize,
+    /// The client addresses of the other voters, in the order of [`ClusterStatus::nodes`].
+    pub missing: Vec<String>,
+}
+
+impl ClusterStatus {
+    /// Adds the `voters` of `map`, given the processes that are `heard`.
+    pub fn add_voters<'a>(
+        &mut self,
+        map: &ClusterMap,
+        voters: &Voters,
+        heard: impl IntoIterator<Item = &'a NodeProfile>,
+    ) {
+        let heard = Vec::from_iter(heard);
+        let heard = || heard.iter().copied();
+        let heard_ids = BTreeSet::from_iter(heard().map(|it| it.vote_id));
+        let ids = BTreeMap::from_iter(map.members.keys().map(|id| (id.to_string(), id)));
+        let mut missing = Vec::new();
+        for node in &mut self.nodes {
+            let id = ids[&node.id];
+            node.votes = voters.votes_of(*id);
+            if node.votes > 0 && !heard_ids.contains(&map.members[id].profile.vote_id) {
+                missing.push(node.address.clone());
+            }
+        }
+        self.voters = VoterStatus {
+            has_quorum: voters.is_majority(heard()) || map.unaccounted_members(heard()).is_empty(),
+            total_votes: voters.total_votes(),
+            heard_votes: voters.count(heard()),
+            missing,
+        };
+    }
+
+    /// Names the missing voters, if there are any, and says whether the map can change without them.
+    pub fn describe_missing_voters(&self) -> Option<String> {
+        let VoterStatus { has_quorum, total_votes, heard_votes, missing } = &self.voters;
+        let node_at = |address: &String| self.nodes.iter().find(|node| node.address == *address);
+        let nodes = Vec::from_iter(missing.iter().filter_map(node_at));
+        if nodes.is_empty() {
+            return None;
+        }
+        let consequence = if *has_quorum {
+            "The map can still change."
+        } else {
+            "Until over half are heard, no node is replaced and none can join."
+        };
+        Some(format!(
+            "Missing {}: {}. The others have {heard_votes} of {total_votes} votes. {consequence}",
+            count(nodes.len(), "voter"),
+            addresses(&nodes),
+        ))
+    }
+}
