@@ -1,7 +1,7 @@
 //! The record of a cluster's members that a controller keeps outside its store.
 //!
-//! If the store is emptied while the controller is down, the record says where to look for the cluster that
-//! it had. A member that is paused or cut off cannot call, but its port is not closed either (`journal/219`).
+//! If the store is emptied while the controller is down, the record says which cluster it had. The controller
+//! then takes no other, and forms none (`journal/721`).
 //!
 //! The file has the cluster's id, its k, and then the peer address of each member, one to a line. If members
 //! have state directories, the k is followed by `state-dirs`.
@@ -10,25 +10,18 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cluster::MapVersion;
-use controller::{Controller, FormerMembers};
-use tokio::net::TcpStream;
+use controller::{Controller, FormerMembers, MembersRecord};
+use runtime::local_nodes::loopback_address;
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::task::spawn_blocking;
 use tracing::{info, warn};
-
-/// How long a port has to refuse a connection, and the pause before all are tried again.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 const KEEPS_LANES: &str = " state-dirs";
 
 pub struct MembersFile {
-    /// The recorded members whose ports are not closed. Dropping this ends the search for them.
-    running: Option<watch::Receiver<FormerMembers>>,
     wanted: watch::Sender<Option<FormerMembers>>,
     version: Option<MapVersion>,
 }
@@ -39,55 +32,49 @@ impl MembersFile {
         Ok(fs::canonicalize(dir)?.with_added_extension("members"))
     }
 
-    pub fn open(path: PathBuf) -> Self {
-        let former = load(&path).inspect_err(|it| warn!("ignoring {}: {it}", path.display()));
-        let running = former.ok().flatten().map(|former| {
-            info!(
-                "{} names the members of cluster {}: an empty store takes no other while they may be running",
-                path.display(),
-                former.cluster
-            );
-            let (sender, mut running) = watch::channel(former.clone());
-            running.mark_changed();
-            tokio::spawn(probe(former, sender));
-            running
-        });
+    /// Returns the file, and what it held.
+    pub fn open(path: PathBuf) -> (Self, MembersRecord) {
+        let record = read_record(&path);
         let (wanted, changes) = watch::channel(None);
         tokio::spawn(keep_saved(path, changes));
-        Self { running, wanted, version: None }
+        (Self { wanted, version: None }, record)
     }
 
-    /// Tells a controller that has no map which members may be running, or else records those of its map.
-    pub fn update(&mut self, controller: &mut Controller) {
-        if let Some(map) = controller.map() {
-            self.running = None;
-            if self.version.replace(map.version()) != Some(map.version()) {
-                let members = Some(FormerMembers::of(map));
-                if *self.wanted.borrow() != members {
-                    self.wanted.send_replace(members);
-                }
-            }
-        } else if let Some(running) = self.running.as_mut().map(|it| it.borrow_and_update())
-            && running.has_changed()
+    /// Records the members of the controller's map, if it has one.
+    pub fn update(&mut self, controller: &Controller) {
+        if let Some(map) = controller.map()
+            && self.version.replace(map.version()) != Some(map.version())
         {
-            controller.set_former_members(running.clone());
+            let members = Some(FormerMembers::of(map));
+            if *self.wanted.borrow() != members {
+                self.wanted.send_replace(members);
+            }
         }
     }
 }
 
-async fn probe(former: FormerMembers, running: watch::Sender<FormerMembers>) {
-    while !running.is_closed() {
-        let tries = JoinSet::from_iter(former.addresses.iter().cloned().map(unless_closed));
-        let addresses = tries.join_all().await.into_iter().flatten().collect();
-        running.send_replace(FormerMembers { addresses, ..former });
-        sleep(PROBE_INTERVAL).await;
+fn read_record(path: &Path) -> MembersRecord {
+    match load(path) {
+        Ok(None) => MembersRecord::Missing,
+        Ok(Some(members)) => {
+            info!(
+                "{} names cluster {}: an empty store takes no other",
+                path.display(),
+                members.cluster
+            );
+            let is_local = members.addresses.iter().all(|it| loopback_address(it).is_some());
+            if is_local && !members.keeps_lanes {
+                MembersRecord::Trial(members)
+            } else {
+                MembersRecord::Lasting(members.cluster)
+            }
+        }
+        Err(error) => {
+            let reason = format!("cannot use {}: {error:#}", path.display());
+            warn!("{reason}");
+            MembersRecord::Unreadable(reason)
+        }
     }
-}
-
-async fn unless_closed(address: String) -> Option<String> {
-    let outcome = timeout(PROBE_INTERVAL, TcpStream::connect(&address)).await;
-    let is_closed = matches!(outcome, Ok(Err(it)) if it.kind() == ErrorKind::ConnectionRefused);
-    (!is_closed).then_some(address)
 }
 
 async fn keep_saved(path: PathBuf, mut wanted: watch::Receiver<Option<FormerMembers>>) {

@@ -1,25 +1,27 @@
 //! Which cluster a controller takes for its own when its store is empty.
 //!
 //! An empty store may be new, or may have lost the map of a cluster whose nodes are away. Nothing in it
-//! tells which. So a new cluster needs an operator's word, and a node's map needs the support of that
-//! cluster's members: one stray node of an earlier cluster must not fill the store.
+//! tells which, and neither does the number of nodes that call. So the controller does not guess (`journal/721`):
 //!
-//! A controller also records its members outside the store. While they may be running, it waits for them.
-//! Once they have stopped, their state directories may still have keys, so it waits for an operator's word.
+//! - It takes a node's map only if that cluster is named: by `--cluster`, by what is left in the store, or by
+//!   the record of members that it keeps outside the store.
+//! - It forms a cluster only on an operator's word, and even then not while there is any trace of another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use cluster::{ClusterId, ClusterMap, MemberState, NodeProfile, Stripe};
+use cluster::{ClusterId, ClusterMap, ErasureCode, LogThrottle, MemberState};
 use status::{ClusterStatus, Health, pluralize};
+use tracing::{info, warn};
 
 use crate::Controller;
 use crate::sessions::{MapRelation, NodeRecord};
 
+const MEMBERS_FILE: &str = "--members-file, which by default is DIR.members, beside its --dir";
+
 /// When a controller whose store is empty may form a new cluster. It never does while a node has a map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Formation {
-    /// As soon as enough nodes call. That suits a cluster whose keys do not matter.
+    /// As soon as enough nodes call, since the operator of a trial said so when starting the controller.
     Unasked,
     /// On [`AdminRequest::Form`](crate::AdminRequest::Form).
     OnRequest,
@@ -50,92 +52,201 @@ impl FormerMembers {
     /// What to record of `map`.
     pub fn of(map: &ClusterMap) -> Self {
         let members = map.members.values().filter(|it| it.state != MemberState::Dead);
-        let keeps_lanes = members.clone().any(|it| it.profile.keeps_lanes);
+        // The state directory of a dead member has keys too.
+        let keeps_lanes = map.members.values().any(|it| it.profile.keeps_lanes);
         let addresses = members.map(|it| it.profile.peer_address.clone()).collect();
         Self { cluster: map.cluster, k: map.code.k, keeps_lanes, addresses }
     }
 }
 
-/// The latest map of each cluster that nodes have shown to a controller which has none.
-pub(crate) type OfferedMaps = BTreeMap<ClusterId, Arc<ClusterMap>>;
+/// What a controller finds in its record of members when it starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum MembersRecord {
+    /// There is no record.
+    #[default]
+    Missing,
+    /// The members ran on the controller's own machine, with no state directories. So their end can be seen,
+    /// and leaves no keys behind.
+    Trial(FormerMembers),
+    /// This cluster may have keys, however long it has been silent.
+    Lasting(ClusterId),
+    /// There is a record, which cannot be used for this reason.
+    Unreadable(String),
+}
 
-fn port(profile: &NodeProfile) -> (&str, &str) {
-    (&profile.host, &profile.client_address)
+/// What a controller with no map knows of earlier clusters.
+#[derive(Default)]
+pub(crate) struct ClusterTraces {
+    record: MembersRecord,
+    /// See [`Controller::set_running_nodes`].
+    running_nodes: BTreeSet<String>,
+    /// A cluster whose map some node has had. That node may have stopped calling since.
+    last_shown: Option<ClusterId>,
+    /// What the log last said that the controller waits for.
+    logged_wait: String,
+    log_throttle: LogThrottle,
 }
 
 impl Controller {
-    /// Says which of the recorded members may be running, since their ports are not closed. That matters
-    /// only while the controller has no map.
-    pub fn set_former_members(&mut self, members: FormerMembers) {
-        self.former_members = Some(members);
+    /// Gives the controller what it recorded when it last ran.
+    pub fn with_members_record(mut self, record: MembersRecord) -> Self {
+        self.traces.record = record;
+        self
     }
 
-    /// The recorded members, if enough of them may be running to hold a stripe. A port that is open because
-    /// some other node has taken it does not count.
-    fn awaited_members(&self) -> Option<(ClusterId, Vec<&str>)> {
-        let FormerMembers { cluster, k, addresses, .. } = self.former_members.as_ref()?;
-        let heard = self.nodes.heard(self.now).map(|(_, record)| record);
-        let others = heard.filter(|it| it.reported_map.is_none_or(|(its, _)| its != *cluster));
-        let taken = BTreeSet::from_iter(others.map(|it| &it.profile.peer_address));
-        let running = addresses.iter().filter(|it| !taken.contains(it));
-        let running = Vec::from_iter(running.map(String::as_str));
-        (running.len() >= usize::from(*k).max(1)).then_some((*cluster, running))
+    /// Has the controller warn if its cluster turns out to have another code than this.
+    pub fn with_expected_code(self, expected_code: Option<ErasureCode>) -> Self {
+        Self { expected_code, ..self }
     }
 
-    /// A store that has lost only its map is as good as `--cluster`, and so are members that may be running.
-    /// Stopped members that have state directories cancel `--nodes`.
-    pub(crate) fn formation(&self) -> Formation {
-        let former = self.former_cluster.or_else(|| Some(self.awaited_members()?.0));
-        let keeps_lanes = self.former_members.as_ref().is_some_and(|it| it.keeps_lanes);
-        match (self.formation, former) {
-            (Formation::Unasked | Formation::OnRequest, Some(it)) => Formation::Formed(it),
-            (Formation::Unasked, None) if keeps_lanes => Formation::OnRequest,
-            (formation, _) => formation,
+    /// Gives the peer addresses of the nodes on this machine that may be running, whether they call or not.
+    /// That matters only while the controller has no map.
+    pub fn set_running_nodes(&mut self, peer_addresses: BTreeSet<String>) {
+        self.traces.running_nodes = peer_addresses;
+    }
+
+    /// The only cluster whose map may fill an empty store.
+    pub(crate) fn own_cluster(&self) -> Option<ClusterId> {
+        match (self.formation, self.former_cluster, &self.traces.record) {
+            (Formation::Formed(cluster), ..) | (_, Some(cluster), _) => Some(cluster),
+            (_, None, MembersRecord::Trial(members)) => Some(members.cluster),
+            (_, None, MembersRecord::Lasting(cluster)) => Some(*cluster),
+            (_, None, MembersRecord::Missing | MembersRecord::Unreadable(_)) => None,
         }
-    }
-
-    /// The cluster of the recorded members, unless that is `cluster`.
-    fn recorded_instead_of(&self, cluster: ClusterId) -> Option<ClusterId> {
-        self.former_members.as_ref().map(|it| it.cluster).filter(|it| *it != cluster)
     }
 
     /// Whether the node's map is worth asking for.
     pub(crate) fn wants_map_of(&self, record: &NodeRecord) -> bool {
-        record.reported_map.is_some_and(|(cluster, version)| {
-            self.formation().allows(cluster)
-                && self.offered_maps.get(&cluster).is_none_or(|it| it.version() < version)
+        record.reported_map.is_some_and(|(cluster, _)| match self.map() {
+            Some(_) => self.formation.allows(cluster),
+            None => self.own_cluster() == Some(cluster),
         })
     }
 
-    /// Takes the offered map that is shown to be this controller's, if there is one.
-    pub(crate) fn take_offered_map(&mut self) -> Option<Arc<ClusterMap>> {
-        let callers = self.callers_by_cluster();
-        let callers_of = |cluster| callers.get(&cluster).map_or(0, Vec::len);
-        let is_own = |map: &&Arc<ClusterMap>| {
-            let (present, holders) = self.attendance(map);
-            let is_largest = callers.values().all(|it| it.len() <= callers_of(map.cluster));
-            match self.formation() {
-                Formation::Formed(cluster) => cluster == map.cluster,
-                _ if self.recorded_instead_of(map.cluster).is_some() => false,
-                _ => is_largest && 2 * present >= holders,
+    /// Why no new cluster may form, whoever asks, and what the operator should do about that.
+    pub(crate) fn formation_obstacle(&self) -> Option<String> {
+        let strangers = self.describe_unnamed_callers();
+        match (self.describe_named_cluster(), strangers) {
+            (Some(named), Some(strangers)) => Some(format!("{named} {strangers}")),
+            (Some(named), None) => Some(named),
+            (None, strangers) => {
+                let trace = strangers.or_else(|| self.describe_other_trace())?;
+                Some(format!("The store has no map. {trace}"))
             }
-        };
-        let map = self.offered_maps.values().find(is_own)?.clone();
-        self.offered_maps.clear();
-        Some(map)
+        }
     }
 
-    /// How many of the nodes that hold the lanes of `map` are heard, and how many there are. One that has
-    /// been restarted with no map counts by its host and port.
-    fn attendance(&self, map: &ClusterMap) -> (usize, usize) {
-        let holders = map.stripes.iter().flat_map(Stripe::placed);
-        let holders =
-            BTreeSet::from_iter(holders.map(|(_, it)| port(&map.members[&it.node].profile)));
-        let present = self.non_members().filter(|(_, it)| match it.reported_map {
-            Some((cluster, _)) => cluster == map.cluster,
-            None => holders.contains(&port(&it.profile)),
-        });
-        (BTreeSet::from_iter(present.map(|(_, it)| port(&it.profile))).len(), holders.len())
+    fn describe_named_cluster(&self) -> Option<String> {
+        let (cluster, source, remedy) =
+            match (self.formation, self.former_cluster, &self.traces.record) {
+                (Formation::Formed(cluster), ..) => {
+                    (cluster, "--cluster", "start them without --cluster".to_owned())
+                }
+                (_, Some(cluster), _) => {
+                    (cluster, "the store", "remove all of the store".to_owned())
+                }
+                (_, None, MembersRecord::Lasting(cluster)) => {
+                    (*cluster, "the --members-file", format!("remove each one's {MEMBERS_FILE}"))
+                }
+                _ => return None,
+            };
+        Some(format!(
+            "The store has no map, and {source} names cluster {cluster}. Waiting for one of its nodes to \
+             show its map: start or reconnect them. To give its keys up for a new and empty cluster, stop \
+             the controllers and {remedy}."
+        ))
+    }
+
+    /// Names the nodes that have the map of a cluster which nothing shows to be this controller's.
+    fn describe_unnamed_callers(&self) -> Option<String> {
+        let mut callers = self.callers_by_cluster();
+        callers.retain(|cluster, _| self.own_cluster() != Some(*cluster));
+        let (cluster, nodes) = callers.into_iter().max_by_key(|(_, nodes)| nodes.len())?;
+        Some(format!(
+            "This controller is called by {} of cluster {cluster}, such as {}, but nothing names that \
+             cluster as its own. If it is the right one, start the controllers with `--cluster {cluster}`. \
+             Otherwise stop those nodes, or correct their --controller.",
+            pluralize(nodes.len(), "node"),
+            nodes[0]
+        ))
+    }
+
+    fn describe_other_trace(&self) -> Option<String> {
+        if let MembersRecord::Unreadable(reason) = &self.traces.record {
+            return Some(format!(
+                "This controller has had a cluster, but {reason}. Start it with `--cluster ID`, or remove \
+                 that file for a new and empty cluster."
+            ));
+        }
+        let has_only_lanes =
+            |it: &NodeRecord| it.has_trace_of_cluster() && it.reported_map.is_none();
+        if let Some((_, keeper)) = self.non_members().find(|(_, it)| has_only_lanes(it)) {
+            return Some(format!(
+                "{} has lanes of a cluster but not its map. Bring that cluster's other nodes back, or \
+                 empty the state directories to give its keys up.",
+                keeper.profile.client_address
+            ));
+        }
+        if let Some(cluster) = self.traces.last_shown {
+            return Some(format!(
+                "Nodes of cluster {cluster} have one, and may have stopped calling. Bring them back. For \
+                 a new and empty cluster, restart this controller."
+            ));
+        }
+        let unheard = self.unheard_local_nodes()?;
+        Some(format!(
+            "This controller does not hear {} on its own machine that may still be running, and may have \
+             keys, such as the one with the peer address {}. Resume or reconnect them. For a new and \
+             empty cluster, stop them.",
+            pluralize(unheard.len(), "node"),
+            unheard[0]
+        ))
+    }
+
+    /// The nodes that run on this machine and do not call, if they are enough to hold a stripe. A stray or two
+    /// of an earlier trial must not hold up the next.
+    fn unheard_local_nodes(&self) -> Option<Vec<&String>> {
+        let heard = self.nodes.heard(self.now).map(|(_, it)| &it.profile.peer_address);
+        let heard = BTreeSet::from_iter(heard);
+        let unheard =
+            Vec::from_iter(self.traces.running_nodes.iter().filter(|it| !heard.contains(it)));
+        let k = match &self.traces.record {
+            MembersRecord::Trial(members) => members.k.max(1),
+            _ => self.bootstrap_config.code.k,
+        };
+        (unheard.len() >= usize::from(k)).then_some(unheard)
+    }
+
+    /// While there is no map, remembers that nodes have had one, and logs what the controller waits for.
+    pub(crate) fn review_formation(&mut self) {
+        if self.map().is_some() {
+            return;
+        }
+        if let Some((cluster, _)) = self.nodes.records.values().find_map(|it| it.reported_map) {
+            self.traces.last_shown = Some(cluster);
+        }
+        // Until the store has answered, it may have a map.
+        if !self.store.is_in_sync() {
+            return;
+        }
+        let wait = self.describe_formation();
+        if wait != self.traces.logged_wait && self.traces.log_throttle.allows(self.now) {
+            match self.formation_obstacle() {
+                Some(_) => warn!("{wait}"),
+                None => info!("{wait}"),
+            }
+            self.traces.logged_wait = wait;
+        }
+    }
+
+    /// A warning, if the controller was given a code that its cluster does not have.
+    pub(crate) fn describe_ignored_code(&self, map: &ClusterMap) -> Option<String> {
+        let expected = self.expected_code.filter(|it| *it != map.code)?;
+        Some(format!(
+            "This controller has --code {expected}, but the cluster has {}, and a code cannot be changed. \
+             Correct the setting, or form a new cluster and restore a backup into it.",
+            map.code
+        ))
     }
 
     /// The client addresses of the nodes that are heard, and have the map of some other cluster than this
@@ -154,63 +265,17 @@ impl Controller {
 
     /// What a controller with no map waits for.
     pub(crate) fn describe_formation(&self) -> String {
-        let (callers, heard) = (self.callers_by_cluster(), self.non_members().count());
-        let most = callers.iter().max_by_key(|(_, nodes)| nodes.len());
-        let keeper = self.non_members().find(|(_, it)| it.has_trace_of_cluster());
-        let is_named = self.former_cluster.is_some() || self.formation() == self.formation;
-        match (self.formation(), most, self.bootstrap_error) {
-            _ if !is_named && let Some((cluster, running)) = self.awaited_members() => format!(
-                "The store has lost the map of cluster {cluster}, and {} of it may still be running, such \
-                 as the one with the peer address {}. Waiting for one to show its own. For a new and empty \
-                 cluster, stop them, or stop this controller and remove its --members-file, which by default \
-                 is DIR.members, beside its --dir.",
-                pluralize(running.len(), "node"),
-                running[0]
-            ),
-            (formation @ Formation::Formed(cluster), ..) if formation != self.formation => format!(
-                "The store has lost the map of cluster {cluster}. Waiting for one of its nodes to show \
-                 its own. For a new and empty cluster, stop the controllers and remove all of the store."
-            ),
-            (Formation::Formed(cluster), ..) => {
-                format!(
-                    "The store has no map. Waiting for a node of cluster {cluster} to show its own."
-                )
-            }
-            (_, Some((cluster, nodes)), _)
-                if let Some(recorded) = self.recorded_instead_of(*cluster) =>
-            {
-                format!(
-                    "The store has no map, and the --members-file names cluster {recorded}, but the \
-                     controller is called by {} of cluster {cluster}, such as {}. Check their \
-                     --controller. If theirs is the right one, start the controllers with `--cluster \
-                     {cluster}`.",
-                    pluralize(nodes.len(), "node"),
-                    nodes[0]
-                )
-            }
-            (_, Some((cluster, nodes)), _) => format!(
-                "The store has no map, and only {} of cluster {cluster} can be heard, such as {}. Bring \
-                 its other nodes back. If they are gone and it is the right cluster, start the \
-                 controllers with `--cluster {cluster}`.",
-                pluralize(nodes.len(), "node"),
-                nodes[0]
-            ),
-            (_, None, _) if let Some((_, it)) = keeper => format!(
-                "The store has no map, and {} has lanes of a cluster but not its map. Bring that \
-                 cluster's other nodes back, or empty the state directories to give its keys up.",
-                it.profile.client_address
-            ),
-            (_, None, _) if !self.offered_maps.is_empty() => {
-                "The store has no map, and the nodes that had one have stopped calling. Bring them \
-                 back. For a new and empty cluster, restart this controller."
-                    .to_owned()
-            }
-            (_, None, Some(error)) => format!("Cannot form a cluster yet: {error}."),
-            (Formation::Unasked, None, None) => format!(
+        if let Some(obstacle) = self.formation_obstacle() {
+            return obstacle;
+        }
+        let heard = self.non_members().count();
+        match (self.bootstrap_error, self.formation) {
+            (Some(error), _) => format!("Cannot form a cluster yet: {error}."),
+            (None, Formation::Unasked) => format!(
                 "Waiting for {} to form a cluster: {heard} so far.",
                 pluralize(self.bootstrap_config.nodes, "node")
             ),
-            (Formation::OnRequest, None, None) => format!(
+            (None, Formation::OnRequest | Formation::Formed(_)) => format!(
                 "The store has no map, nor has any of the {} heard so far. If there was a cluster, \
                  bring its nodes back. For a new and empty one, run `stripewell init`.",
                 pluralize(heard, "node")

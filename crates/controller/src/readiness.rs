@@ -90,14 +90,14 @@ impl Controller {
         if self.map().is_some() {
             return false;
         }
-        let is_asked_for = match self.formation() {
+        let is_asked_for = match self.formation {
             Formation::Unasked => true,
             Formation::OnRequest => self.now < self.readiness.expects_new_cluster_until,
             Formation::Formed(_) => false,
         };
         is_asked_for
             && self.store.is_in_sync()
-            && self.offered_maps.is_empty()
+            && self.formation_obstacle().is_none()
             && !self.nodes.records.values().any(|record| record.has_trace_of_cluster())
     }
 }

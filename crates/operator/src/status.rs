@@ -57,6 +57,8 @@ async fn ask(target: &TargetArgs) -> anyhow::Result<StatusReply> {
                  controller last looked, the cluster was {}.",
                 status.health
             );
+            // A controller with no map says what it needs in order to take one.
+            status.warnings.extend(answer.ok().map(|it| it.status.summary));
             status.health = status.health.max(Health::Unknown);
             Ok(StatusReply { status, controller: None })
         }

@@ -70,6 +70,12 @@ impl TestCluster {
         self.plan.env.push((name.to_owned(), value.to_owned()));
     }
 
+    /// Gives one process these flags besides the plan's, from its next start on.
+    pub fn set_flags(&mut self, process: ProcessId, flags: &[&str]) {
+        let supervised = self.processes.get_mut(&process).expect("there is such a process");
+        supervised.flags = flags.iter().map(ToString::to_string).collect();
+    }
+
     /// Sets the program for the processes and commands that start from now on.
     pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
         self.plan.binary = binary.into();

@@ -4,6 +4,7 @@ mod announcements;
 mod backups;
 mod congestion;
 mod detection;
+mod formation;
 mod groups;
 mod growth;
 mod hiccups;

@@ -42,6 +42,20 @@ pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
     Ok(Cli::from_arg_matches(&command.get_matches_from(words))?)
 }
 
+/// Whether `--name` is on this process's command line, and no file of settings is in use. A setting from any
+/// other source is likely to be there at every later start too.
+pub fn is_typed_without_config(name: &str) -> bool {
+    let is_typed = |name: &str| {
+        std::env::args_os().any(|word| {
+            let word = word.to_string_lossy();
+            word.strip_prefix("--").and_then(|flag| flag.split('=').next()) == Some(name)
+        })
+    };
+    let has_config =
+        is_typed("config") || std::env::var_os(format!("{ENV_PREFIX}CONFIG")).is_some();
+    is_typed(name) && !has_config
+}
+
 fn is_given(given: &ArgMatches, id: &clap::Id) -> bool {
     given.value_source(id.as_str()).is_some_and(|source| source != ValueSource::DefaultValue)
 }

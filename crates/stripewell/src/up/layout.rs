@@ -70,6 +70,7 @@ impl<'a> LocalLayout<'a> {
             ("--http", Some(self.dashboard.to_string())),
             ("--code", Some(code.to_string())),
             ("--nodes", Some(nodes.to_string())),
+            ("--cluster", self.args.cluster.map(|id| id.to_string())),
             ("--stripes", stripes.map(|stripes| stripes.to_string())),
             ("--repair-rate", self.args.repair_rate.map(|rate| rate.to_string())),
             ("--compress", compress.map(|mode| mode.to_string())),

@@ -46,6 +46,9 @@ pub struct UpArgs {
     /// Keep the data in this directory, on a tmpfs, so that the same command brings it back
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    /// The cluster that --state-dir holds, if both its map and its record of members are lost
+    #[arg(long, value_name = "ID", requires = "state_dir")]
+    cluster: Option<cluster::ClusterId>,
     /// The bound on each node's memory, such as 512MiB [default: none]
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     memory: Option<u64>,

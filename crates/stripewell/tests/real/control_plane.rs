@@ -222,62 +222,6 @@ fn a_directory_that_is_restored_or_emptied_takes_no_node_backwards() {
     forgetful_store(plan(StoreKind::File));
 }
 
-/// The controller has `--nodes`, and as many fresh nodes call.
-#[test]
-fn no_cluster_forms_beside_paused_members_though_the_whole_directory_is_lost() {
-    with_cluster(ClusterPlan { nodes: 5, ..plan(StoreKind::File) }, |cluster, _| {
-        let before = await_status(cluster, "the status", |_| true)?;
-        cluster.watch("the members to be recorded", testkit::TEST_TIMEOUT, |cluster| {
-            Ok(fs::metadata(cluster.dir().join("map.members"))?)
-        })?;
-        (0..5).for_each(|node| cluster.pause(ProcessId::Node(node)));
-        tamper(cluster, empty)?;
-        (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
-        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 5)?;
-        std::thread::sleep(4 * cluster::timeouts::BOOTSTRAP_DELAY);
-        (0..5).for_each(|node| cluster.resume(ProcessId::Node(node)));
-        await_status(cluster, "all to be in the first cluster", |status| {
-            status.cluster == before.cluster && status.nodes.len() == 10
-        })
-        .map(drop)
-    });
-}
-
-#[test]
-fn a_cluster_forms_afresh_once_the_recorded_members_have_ended() -> Result<()> {
-    let mut cluster = TestCluster::start(ClusterPlan { nodes: 5, ..plan(StoreKind::File) })?;
-    let before = await_status(&cluster, "the status", |_| true)?;
-    (0..5).for_each(|node| cluster.kill(ProcessId::Node(node)));
-    tamper(&mut cluster, empty)?;
-    (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
-    await_status(&cluster, "another cluster", |status| {
-        status.health == Health::Protected && status.cluster != before.cluster
-    })
-    .map(drop)
-}
-
-#[test]
-fn stopped_members_get_their_cluster_back_though_the_store_is_lost_and_fresh_nodes_call() {
-    let plan = ClusterPlan { nodes: 5, keeps_lanes: true, ..plan(StoreKind::File) };
-    with_cluster(plan, |cluster, _| {
-        let before = await_status(cluster, "the status", |_| true)?;
-        cluster.watch("the members to be recorded", testkit::TEST_TIMEOUT, |cluster| {
-            Ok(fs::metadata(cluster.dir().join("map.members"))?)
-        })?;
-        cluster.pause(ProcessId::Controller(0));
-        (0..5).for_each(|node| cluster.kill(ProcessId::Node(node)));
-        tamper(cluster, empty)?;
-        (0..5).try_for_each(|_| cluster.add_node(&[]).map(drop))?;
-        await_status(cluster, "the fresh nodes to call", |it| it.waiting.len() == 5)?;
-        std::thread::sleep(4 * cluster::timeouts::BOOTSTRAP_DELAY);
-        (0..5).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
-        await_status(cluster, "the first cluster", |status| {
-            status.cluster == before.cluster && status.health == Health::Protected
-        })
-        .map(drop)
-    });
-}
-
 #[test]
 fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
     forgetful_store(on_etcd(2));

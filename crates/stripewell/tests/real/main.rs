@@ -12,6 +12,7 @@ mod exporter;
 mod failover;
 mod fixture;
 mod flood;
+mod formation;
 mod grafana;
 mod key_oracle;
 mod leases;
