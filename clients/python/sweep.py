@@ -26,12 +26,30 @@ def keys_with_a_stop(left: int) -> int:
     return actions["keys"]()
 
 
+def cluster_scan(stop_at: int | None = None) -> int:
+    """Counts the keys. After `stop_at` keys it prints the next master, and goes on after a line of input."""
+    cursor, count = b"0", 0
+    while True:
+        try:
+            cursor, keys = cluster.execute_command("CLUSTERSCAN", cursor)
+        except RedisError:
+            continue
+        count += len(keys)
+        if cursor == b"0":
+            return count
+        if stop_at is not None and count >= stop_at:
+            stop_at = None
+            print(cluster.get_node_from_key(cursor).name, flush=True)
+            sys.stdin.readline()
+
+
 actions: dict[str, Callable[[], int]] = {
     "fill": lambda: sum(cluster.set(f"key{key}", "v") is True for key in range(1000)),
     "keys": lambda: len(cluster.keys(target_nodes=RedisCluster.PRIMARIES)),
-    "keys up to the last": lambda: keys_with_a_stop(1),
     "keys up to the last two": lambda: keys_with_a_stop(2),
     "scan": lambda: len(set(cluster.scan_iter(count=1000))),
+    "clusterscan": cluster_scan,
+    "clusterscan up to the last keys": lambda: cluster_scan(900),
     "flush": lambda: all(cast(dict[str, bool], cluster.flushall()).values()),
 }
 

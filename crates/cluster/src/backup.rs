@@ -38,26 +38,24 @@ pub struct RestoreSource {
     pub skips_damage: bool,
 }
 
-/// A restore. It stays in the map until the operator has seen its end, and has all that it takes to tell
-/// what is left to do if the command is run again.
+/// A restore or a flush. It stays in the map until the operator has seen its end, and has all that it takes
+/// to tell what is left to do if the command is run again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreJob {
     /// Chosen at random by the operator's command.
     pub id: u64,
     /// The version at which the job began.
     pub began: MapVersion,
-    /// Where the keys come from. With none, the job opens the lanes of one that was cancelled, and empties
-    /// those that are half written.
+    /// Where the keys come from. With none, the job is a flush, or else opens the lanes of a cancelled
+    /// restore, and empties those that are half written.
     pub source: Option<RestoreSource>,
     /// How far the job has got.
     pub phase: RestorePhase,
     /// The data lanes that are yet to be restored. Their owners serve no client.
     pub closed: LaneSet,
-    /// The lanes that were left closed by a cancelled job, or that only one side of a fork had closed. They
-    /// keep their keys, unless they are half written, and stay in this set once they are open.
+    /// The lanes that were left closed by a cancelled job, or that a flush could not write. They keep their
+    /// keys, unless they are half written, and stay in this set once they are open.
     pub cancelled: LaneSet,
-    /// The lanes to be loaded that were taken over from earlier jobs, by each version at which they were asked for.
-    pub inherited: Vec<(MapVersion, LaneSet)>,
     /// Whether the operator asked for every lane.
     pub is_of_all_lanes: bool,
     /// The lanes that have been restored and opened.
@@ -69,7 +67,6 @@ pub struct RestoreJob {
     /// The closed lanes that have lost an owner.
     pub orphaned: LaneSet,
     /// The closed lanes that have lost two. Their source may be what kills them, so no third loads it.
-    /// Lanes that the other side of a fork meant to fill from another source wait here too.
     pub suspended: LaneSet,
 }
 
@@ -93,7 +90,6 @@ impl RestoreJob {
             phase,
             closed,
             cancelled,
-            inherited: Vec::new(),
             is_of_all_lanes,
             restored,
             given_up,
@@ -106,6 +102,11 @@ impl RestoreJob {
     /// The closed lanes that are to be overwritten whatever they hold.
     pub fn to_be_loaded(&self) -> LaneSet {
         self.source.as_ref().map(|_| self.closed.difference(&self.cancelled)).unwrap_or_default()
+    }
+
+    /// Whether the job empties its lanes.
+    pub fn is_flush(&self) -> bool {
+        self.phase == RestorePhase::Flushing
     }
 
     /// Whether some lanes may be half written.
@@ -124,8 +125,11 @@ pub enum RestorePhase {
     Loading,
     /// A lane had keys, so every lane was opened again unchanged.
     Refused,
-    /// A lane could not be checked because its stripe had halted, so every lane was opened again unchanged.
+    /// A lane stopped taking writes during the check, so every lane was opened again unchanged.
     Unchecked,
+    /// The job is a flush. The owners empty their closed lanes, each by one write, and a lane is opened
+    /// once that is saved.
+    Flushing,
 }
 
 impl RestorePhase {
@@ -201,6 +205,8 @@ pub struct BackupStats {
     pub void_lanes: Vec<LaneId>,
     /// The owners of which this node sees no new object, though it sees those of most.
     pub unseen_owners: Vec<NodeId>,
+    /// How long ago the node last saw that the store has its objects, and is the other owners' store too.
+    pub checked_ms_ago: u64,
     /// The size of the lanes that have yet to get their first checkpoint from this node.
     pub pending_bytes: u64,
     /// The size of the objects that the node has stored.
@@ -251,6 +257,6 @@ pub enum LaneRestoreState {
     /// The lane has keys.
     Occupied,
     /// The lane has been overwritten with all its keys from the source. If there is none, the lane is
-    /// not half written.
+    /// not half written, or in a flush, is empty.
     Loaded,
 }

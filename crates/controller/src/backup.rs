@@ -62,6 +62,8 @@ pub(crate) struct BackupLedger {
 #[derive(Clone, Copy, Debug)]
 struct LaneRecord {
     lag: Duration,
+    /// The owner's [`BackupStats::checked_ms_ago`].
+    checked_ago: Duration,
     reported_at: MonoTime,
     round: u64,
 }
@@ -111,6 +113,7 @@ impl BackupLedger {
             let former = self.lanes.get(&report.lane);
             let record = LaneRecord {
                 lag: Duration::from_millis(report.lag_ms),
+                checked_ago: Duration::from_millis(stats.checked_ms_ago),
                 reported_at: now,
                 round: former.map_or(report.round, |it| it.round.max(report.round)),
             };
@@ -122,13 +125,14 @@ impl BackupLedger {
         let Some(record) = self.lanes.get(&lane) else {
             let since = self.voided_at.get(&lane).copied().or(self.backup.map(|(_, at)| at));
             let lag = since.map_or(Duration::ZERO, |since| now - since);
-            return LaneBackupProgress { lag, round: 0, unstored_writes: None };
+            return LaneBackupProgress { lag, checked_ago: None, round: 0, unstored_writes: None };
         };
         let since_report = |until: MonoTime| until - record.reported_at;
         // An owner that is no longer heard may still take writes, and one that is may hear of a halt late.
         let written_until = self.stopped_at.get(&lane.stripe).copied().unwrap_or(now);
         LaneBackupProgress {
             lag: record.lag.saturating_add(since_report(now).saturating_sub(REPORT_INTERVAL)),
+            checked_ago: Some(record.checked_ago.saturating_add(since_report(now))),
             round: record.round,
             unstored_writes: Some(
                 record.lag.saturating_add(since_report(written_until + REPORT_INTERVAL)),

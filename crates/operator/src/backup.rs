@@ -14,7 +14,7 @@ use status::{ClusterStatus, format};
 use stripe::Geometry;
 
 use crate::backup_source::{self, BackupSource, describe_errors, describe_moments, format_time};
-use crate::controller_client::unexpected;
+use crate::controller_client::{ControllerClient, unexpected};
 use crate::progress::{self, WaitArgs, WorkProgress};
 use crate::{TargetArgs, print_line};
 
@@ -84,10 +84,18 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
     }
 }
 
-/// Returns once every write that was saved before the call is in the store.
 async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
-    let mut client = target.controller_client().await?;
+    let url = finish_round(&mut target.controller_client().await?, wait).await?;
+    let seconds = start.elapsed().as_secs_f64();
+    print_line(format!(
+        "Every write that was saved before this call is in {url} ({seconds:.1} s)."
+    ));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the store's URL, once every write that was saved before the call is there.
+pub async fn finish_round(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<String> {
     let round = match client.request(AdminRequest::Backup).await? {
         AdminReply::BackingUp { round } => round,
         other => return Err(unexpected(&other)),
@@ -101,13 +109,8 @@ async fn store_everything(wait: WaitArgs, target: &TargetArgs) -> anyhow::Result
         Ok(WorkProgress::Left(backup.pending_bytes + backup.pending_lanes as u64))
     };
     let title_and_units = ("Backing up", "{binary_bytes}/{binary_total_bytes}");
-    let status = progress::follow(&mut client, wait, title_and_units, measure_progress).await;
-    let url = status.context("the backup did not finish")?.backup.unwrap_or_default().url;
-    let seconds = start.elapsed().as_secs_f64();
-    print_line(format!(
-        "Every write that was saved before this call is in {url} ({seconds:.1} s)."
-    ));
-    Ok(ExitCode::SUCCESS)
+    let status = progress::follow(client, wait, title_and_units, measure_progress).await;
+    Ok(status.context("the backup did not finish")?.backup.unwrap_or_default().url)
 }
 
 async fn read(

@@ -5,6 +5,7 @@ mod backup_source;
 mod controller_client;
 mod drain;
 mod export;
+mod flush;
 mod import;
 mod init;
 mod loss;
@@ -44,6 +45,8 @@ pub enum OperatorCommand {
     Backup(Box<backup::BackupArgs>),
     /// Load a backup or RDB files into an empty cluster, or bring back the slots that are lost
     Restore(restore::RestoreArgs),
+    /// Delete every key of the cluster
+    Flush(flush::FlushArgs),
     /// Turn a backup into RDB files, for Redis or Valkey
     Export(export::ExportArgs),
     /// Change a setting of the running cluster
@@ -76,6 +79,7 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::AcceptLoss(args) => loss::run(args).await,
             OperatorCommand::Backup(args) => backup::run(*args).await,
             OperatorCommand::Restore(args) => restore::run(args).await,
+            OperatorCommand::Flush(args) => flush::run(args).await,
             OperatorCommand::Export(args) => export::run(args).await,
             OperatorCommand::Set(args) => set::run(args).await,
         }

@@ -13,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait for fresh stats, which nodes send every second.
 const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct WaitArgs {
     /// Fail after this long without progress
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]

@@ -1,4 +1,4 @@
-//! How far the backup is behind, and how far a restore has got.
+//! How far the backup is behind, and how far a restore or a flush has got.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +21,8 @@ const UNSEEN_ERROR: &str = "other nodes see none of its new objects: check that 
 pub struct LaneBackupProgress {
     /// Every write that was saved this long ago is stored.
     pub lag: Duration,
+    /// How long ago the lane's owner last checked the store, if the lane is known to be in it.
+    pub checked_ago: Option<Duration>,
     /// The latest of the operator's rounds that the lane has finished.
     pub round: u64,
     /// If the lane is lost, its backup lacks the writes of at most this last stretch of its life.
@@ -37,6 +39,9 @@ pub struct BackupStatus {
     pub retention_s: u64,
     /// Every write that was saved this long ago is stored. Only a controller knows this.
     pub lag_ms: Option<u64>,
+    /// The age of the oldest look at the store that `lag_ms` rests on. The store may have been emptied,
+    /// swapped, or written by another cluster since then.
+    pub checked_ms_ago: Option<u64>,
     /// How many data lanes are not known to be in the backup at all. `lag_ms` leaves out their age.
     pub uncopied_lanes: usize,
     /// The latest round that an operator requested.
@@ -55,17 +60,21 @@ pub struct BackupStatus {
     pub lost_writes_ms: Option<u64>,
 }
 
-/// The state of a restore.
+/// The state of a restore or a flush.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreStatus {
     /// The job's id.
     pub id: u64,
-    /// Where the keys come from, unless the restore has been cancelled.
+    /// Where the keys come from, unless the restore has been cancelled or this is a flush.
     pub source: Option<RestoreSource>,
     /// How far the restore has got.
     pub phase: RestorePhase,
     /// The slots that are refused until they are restored, in order.
     pub closed_slots: Vec<SlotRange>,
+    /// The closed slots that cannot be written until their stripes have enough nodes again.
+    pub unwritable_slots: Vec<SlotRange>,
+    /// The slots that a flush has opened because it could not write them. They may still have keys.
+    pub unflushed_slots: Vec<SlotRange>,
     /// Whether the operator asked for every slot.
     pub is_of_all_slots: bool,
     /// Whether some slots that were asked for are opened as they are, and may not have been restored.
@@ -113,6 +122,7 @@ impl BackupStatus {
             url: settings.url.clone(),
             retention_s: settings.retention_s,
             lag_ms: lanes().flatten().map(|it| it.lag).max().map(millis),
+            checked_ms_ago: lanes().flatten().filter_map(|it| it.checked_ago).max().map(millis),
             uncopied_lanes: lanes().flatten().filter(|it| it.unstored_writes.is_none()).count(),
             round: settings.round,
             pending_lanes: lanes()
@@ -129,9 +139,9 @@ impl BackupStatus {
         })
     }
 
-    /// `0.6 s behind`.
+    /// `0.6 s behind (store checked 7.2 s ago)`.
     pub fn describe_lag(&self) -> String {
-        match (self.lag_ms, self.uncopied_lanes) {
+        let lag = match (self.lag_ms, self.uncopied_lanes) {
             (None, _) => "unknown how far behind".to_owned(),
             (Some(lag_ms), 0) => format!("{} behind", format::millis(lag_ms)),
             (Some(lag_ms), lanes) => format!(
@@ -139,6 +149,10 @@ impl BackupStatus {
                 format::count(lanes, "lane"),
                 format::millis(lag_ms)
             ),
+        };
+        match self.checked_ms_ago {
+            Some(age_ms) => format!("{lag} (store checked {} ago)", format::millis(age_ms)),
+            None => lag,
         }
     }
 
@@ -189,20 +203,26 @@ impl RestoreStatus {
         };
         let suspension = |range| {
             let slots = format::slots(&[range], 1);
-            format!(
-                "slots {slots}: two nodes in turn have failed while restoring them, or two restores have met"
-            )
+            format!("slots {slots}: two nodes in turn have failed while restoring them")
         };
         let suspended = slots_of(&job.suspended.intersection(&job.closed));
         let suspensions: Vec<_> = suspended.into_iter().map(suspension).collect();
-        // A merge may leave a job that loads nothing, and no command must take that for its own.
+        // A job that has only cancelled lanes left loads nothing, and no command must take it for its own.
         let is_partly_cancelled = !job.is_of_all_lanes && !job.cancelled.is_empty();
         let is_cancelled = is_partly_cancelled && job.to_be_loaded().is_empty();
+        let mut unwritable_slots = slots_of(&job.closed);
+        unwritable_slots
+            .retain(|it| !map.stripe(it.lane.stripe).takes_writes(it.lane.place, map.code.k));
         Some(Self {
             id: job.id,
             source: job.source.clone().filter(|_| !is_cancelled),
             phase: job.phase,
             closed_slots: slots_of(&job.closed),
+            unwritable_slots,
+            unflushed_slots: match job.phase {
+                RestorePhase::Flushing => slots_of(&job.cancelled),
+                _ => Vec::new(),
+            },
             is_of_all_slots: job.is_of_all_lanes,
             is_partly_cancelled,
             given_up_slots: slots_of(&job.given_up),
@@ -220,17 +240,37 @@ impl RestoreStatus {
     }
 
     pub(crate) fn warning(&self) -> Option<String> {
+        if self.closed_slots.is_empty() {
+            return None;
+        }
         let slots = format::count(self.closed_slot_count(), "slot");
-        let state = match self.errors.first() {
-            Some(error) => format!(
-                " It is held up by {error}. Run `stripewell restore` again, or with --cancel."
+        let mut warning = match (self.phase, &self.source) {
+            (RestorePhase::Flushing, _) => {
+                format!(
+                    "A flush is under way, and the keys of {slots} wait until it has emptied them."
+                )
+            }
+            (_, None) => {
+                format!("A restore is being cancelled, and the keys of {slots} are still refused.")
+            }
+            (_, Some(_)) => format!(
+                "A restore is under way, and the keys of {slots} are refused until it reaches them."
             ),
-            None => String::new(),
         };
-        let warning = format!(
-            "A restore is under way, and the keys of {slots} are refused until it reaches them.{state}"
-        );
-        (!self.closed_slots.is_empty()).then_some(warning)
+        if let Some(error) = self.errors.first() {
+            warning += &format!(
+                " It is held up by {error}. Run `stripewell restore` again, or with --cancel."
+            );
+        }
+        if !self.unwritable_slots.is_empty() {
+            let slots = format::slots(&self.unwritable_slots, 8);
+            warning +=
+                &format!(" Slots {slots} wait for missing nodes: bring those back, or add hosts.");
+            if self.source.is_some() {
+                warning += " `stripewell restore --cancel` opens the slots that it has not begun to write.";
+            }
+        }
+        Some(warning)
     }
 }
 

@@ -22,7 +22,11 @@ fn troubled_cluster() -> String {
     slow.slowness = Some(Slowness { wait_ms: 100, part: SlowPart::Network });
     let status = ClusterStatus {
         memory,
-        backup: Some(BackupStatus { lag_ms: Some(1500), ..BackupStatus::default() }),
+        backup: Some(BackupStatus {
+            lag_ms: Some(1500),
+            checked_ms_ago: Some(7000),
+            ..BackupStatus::default()
+        }),
         ..ClusterStatus::of_map(&map)
     };
     of_controller(&status, &StoreStats::default(), MonoTime(0))

@@ -1,6 +1,8 @@
 //! Backups and restores under faults that no seed deals: rivals, wrong mounts, wrong clocks and
 //! unreadable sources.
 
+mod missing_hosts;
+
 use backup::{BackupKeys, BackupSurvey, DateDoubt, KeyPiece, KeySource, SlotSpan};
 use backup::{Catalog, CheckpointName, CheckpointRank, LogName, MemoryStore, ObjectStore};
 use cluster::{ClusterId, MapVersion, NodeId, RestoreJob, RestorePhase, RestoreSource};
@@ -370,13 +372,35 @@ fn a_store_that_is_set_back_under_every_node_is_filled_again() {
     world.assert_backup_recovers();
 }
 
+impl World {
+    /// Call this as the store goes wrong. Until `status` says so, it must not claim to have checked since.
+    fn assert_status_dates_what_it_knows(&mut self) {
+        let spoilt_at = self.network.now;
+        loop {
+            let (status, elapsed) = (self.backup_status(), self.network.now - spoilt_at);
+            if status.uncopied_lanes > 0 || status.error.is_some() {
+                return;
+            }
+            assert!(elapsed < millis(6000), "it is never noticed");
+            // A report's age leaves out its own way to the controller, and the parts of a millisecond.
+            let age =
+                millis(status.checked_ms_ago.unwrap() + 2) + 2 * self.scenario.network.latency;
+            assert!(age >= elapsed, "{elapsed:?} after the store went wrong: {status:?}");
+            self.wait(10);
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "an outranked lane is called current")]
-fn known_bug_status_misses_a_rivals_checkpoints_until_the_next_listing() {
-    let mut world = backed_up_cluster(4);
-    world.add_rival_checkpoints();
-    let status = world.backup_status();
-    assert!(status.uncopied_lanes > 0, "an outranked lane is called current");
+fn status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_store() {
+    for calm_ms in (5000..6000).step_by(250) {
+        let mut world = backed_up_cluster(6);
+        world.wait(calm_ms);
+        assert!(world.backup_status().checked_ms_ago.unwrap() < 4000, "the age only ever grows");
+        world.add_rival_checkpoints();
+        world.assert_status_dates_what_it_knows();
+    }
+    cluster_with_a_swapped_store(4).assert_status_dates_what_it_knows();
 }
 
 /// The store is down while the former owners' reports age. It returns at several points of the second
@@ -496,8 +520,8 @@ fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
     world.assert_reads("kept");
 }
 
-/// An empty cluster of two stripes, of which the second is lost just as a restore of `KEY` begins to
-/// check it. `KEY` is in the first.
+/// An empty cluster of two stripes, of which one is lost just as a restore of `KEY` begins to
+/// check it. `KEY` is in the other.
 fn cluster_that_loses_a_stripe_in_a_check() -> World {
     let mut world = backed_up_cluster_with(8, |it| it.layout.stripes = 2);
     world.backup_checked_at = TrueTime::MAX;
@@ -509,9 +533,11 @@ fn cluster_that_loses_a_stripe_in_a_check() -> World {
     }
     world.finish_backup_round().unwrap();
     let map = world.map();
-    let is_shared = |node| map.stripes[0].nodes().any(|it| it == node);
-    let victims = Vec::from_iter(map.stripes[1].nodes().filter(|&it| !is_shared(it)).take(3));
-    assert_eq!((victims.len(), map.slots[0].lane.stripe.0), (3, 0));
+    let kept = usize::from(map.slots[0].lane.stripe.0);
+    let is_shared = |node| map.stripes[kept].nodes().any(|it| it == node);
+    let victims =
+        Vec::from_iter(map.stripes[1 - kept].nodes().filter(|&it| !is_shared(it)).take(3));
+    assert_eq!(victims.len(), 3);
     for node in victims {
         world.inject(Fault::End(ActorId::Node(NodeAddress::of(node, &map)), MachineState::Stopped));
     }
@@ -520,7 +546,7 @@ fn cluster_that_loses_a_stripe_in_a_check() -> World {
         AdminRequest::Restore { id: 1, replaces: None, source, scope, loss: LossList::default() };
     assert_eq!(world.repeat_admin_request(&request).unwrap(), AdminReply::Done);
     world.wait(5000);
-    assert!(world.map().stripes[1].halted);
+    assert!(world.map().stripes[1 - kept].halted);
     world
 }
 

@@ -88,6 +88,7 @@ struct RestoreJob {
     phase: RestorePhase,
     closed: LaneSet,
     cancelled: LaneSet,
+    /// Only the merge of forks read this, so the conversion drops it.
     inherited: Vec<(MapVersion, LaneSet)>,
     is_of_all_lanes: bool,
     restored: LaneSet,
@@ -216,7 +217,6 @@ impl RestoreJob {
             },
             closed: self.closed,
             cancelled: self.cancelled,
-            inherited: self.inherited,
             is_of_all_lanes: self.is_of_all_lanes,
             restored: self.restored,
             given_up: self.given_up,

@@ -111,10 +111,17 @@ fn a_node_that_is_catching_up_is_told_from_one_that_is_rebuilding() {
 
 #[test]
 fn the_page_says_how_far_behind_the_backup_is() {
-    let backup =
-        BackupStatus { url: "s3://b".into(), lag_ms: Some(700), ..BackupStatus::default() };
+    let backup = BackupStatus {
+        url: "s3://b".into(),
+        lag_ms: Some(700),
+        checked_ms_ago: Some(7200),
+        ..BackupStatus::default()
+    };
     let status = ClusterStatus { backup: Some(backup), ..busy(&samples::map(8, 64)) };
-    assert!(browse("backup", status).contains("Backup: 0.7 s behind, in s3://b"));
+    assert!(
+        browse("backup", status)
+            .contains("Backup: 0.7 s behind (store checked 7.2 s ago), in s3://b")
+    );
 }
 
 #[test]

@@ -68,9 +68,16 @@ pub enum AdminRequest {
         /// A random number that names the new job.
         id: u64,
     },
-    /// Takes a restore that has opened all its lanes out of the map.
+    /// Takes a restore that has opened all its lanes out of the map, or a flush however far it has got.
     EndRestore {
         /// The job.
+        id: u64,
+    },
+    /// Changes nothing, but is refused if a restore of this scope would be, because it could not finish.
+    CheckRestore(RestoreScope),
+    /// Starts to empty every lane, in place of any flush that is under way.
+    Flush {
+        /// A random number that names the job.
         id: u64,
     },
     /// Says that an operator is waiting for nodes, to form a new cluster of them. It holds for a few seconds.

@@ -1,19 +1,101 @@
-//! A restore's steps in the map: lanes are closed, checked for keys, and opened one by one.
-
-use std::collections::BTreeSet;
+//! The steps of a restore or a flush in the map: lanes are closed, checked for keys, and opened one by one.
 
 use cluster::{
     ClusterMap, LaneId, LaneRestoreState, LaneSet, MapVersion, MemberState, RestoreJob,
     RestorePhase, RestoreSource, SlotRange,
 };
-use itertools::Itertools;
+use status::format;
 
-use super::{MapBuilder, PlanInput};
+use super::{MapBuilder, Objection, PlanInput};
 use crate::RestoreScope;
 
-/// The lanes that are to be loaded, each with a version at which an operator asked for that. After a merge
-/// one lane may have several.
-type Requests = BTreeSet<(MapVersion, LaneId)>;
+/// Begins a restore of any `scope` but lost lanes, unless it could not finish.
+pub(crate) fn begin_restore(
+    builder: &mut MapBuilder,
+    id: u64,
+    source: &RestoreSource,
+    scope: RestoreScope,
+) -> Result<(), Objection> {
+    check_restore(&builder.map, scope)?;
+    let (source, lanes) = (Some(source.clone()), lanes_in_scope(&builder.map, scope));
+    if scope == RestoreScope::EverythingIfEmpty {
+        begin_on_every_lane(builder, id, source, RestorePhase::Checking);
+    } else {
+        begin_loading(builder, (id, source), scope, lanes.iter());
+    }
+    Ok(())
+}
+
+/// Begins a flush in place of any other, unless it could not finish.
+pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objection> {
+    // A flush cannot read a lane that is half written.
+    if builder.map.settings.restore.as_ref().is_some_and(RestoreJob::is_loading) {
+        let reason = "a restore is unfinished: end it with `stripewell restore --cancel` first";
+        return Err(Objection::Refused(reason.to_owned()));
+    }
+    check_restore(&builder.map, RestoreScope::Everything)?;
+    begin_on_every_lane(builder, id, None, RestorePhase::Flushing);
+    Ok(())
+}
+
+/// Objects to closing the lanes of `scope` unless all of them can be written. They would otherwise stay
+/// out of service until their stripes had enough nodes again.
+pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(), Objection> {
+    let is_writing =
+        |job: &RestoreJob| job.phase != RestorePhase::Checking && !job.closed.is_empty();
+    let is_under_way = map.settings.restore.as_ref().is_some_and(is_writing);
+    if scope == RestoreScope::EverythingIfEmpty && is_under_way {
+        let reason = "another restore or a flush is under way: see `stripewell status`";
+        return Err(Objection::Refused(reason.to_owned()));
+    }
+    let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_writes(lane.place, map.code.k);
+    let waits_for_holder = |lane: LaneId| {
+        let holders = map.stripe(lane.stripe).placed();
+        let mut writers = holders.filter(|&(place, _)| place == lane.place || place >= map.code.k);
+        writers.any(|(_, holder)| map.members[&holder.node].state != MemberState::Up)
+    };
+    let (lanes, mut blocked) = (lanes_in_scope(map, scope), map.slots.clone());
+    blocked.retain(|it| {
+        lanes.contains(it.lane) && (!takes_writes(it.lane) || waits_for_holder(it.lane))
+    });
+    if blocked.is_empty() {
+        return Ok(());
+    }
+    let reason = format!(
+        "it could not finish, because {} cannot be written while nodes are missing. Bring those nodes \
+         back or add hosts, and try again: see `stripewell status`",
+        format::count(blocked.iter().map(SlotRange::count).sum(), "slot")
+    );
+    // A holder that has only just gone may be back, or be replaced, within moments.
+    match blocked.iter().all(|it| takes_writes(it.lane)) {
+        true => Err(Objection::NotYet(reason)),
+        false => Err(Objection::Refused(reason)),
+    }
+}
+
+/// The lanes that a restore closes, besides those that are closed or lost already.
+fn lanes_in_scope(map: &ClusterMap, scope: RestoreScope) -> LaneSet {
+    match scope {
+        RestoreScope::Everything | RestoreScope::EverythingIfEmpty => {
+            map.slots.iter().map(|range| range.lane).collect()
+        }
+        RestoreScope::GivenUp => {
+            map.settings.restore.iter().flat_map(|job| job.given_up.iter()).collect()
+        }
+        RestoreScope::Lost | RestoreScope::Unfinished => LaneSet::default(),
+    }
+}
+
+fn begin_on_every_lane(
+    builder: &mut MapBuilder,
+    id: u64,
+    source: Option<RestoreSource>,
+    phase: RestorePhase,
+) {
+    let lanes = lanes_in_scope(&builder.map, RestoreScope::Everything);
+    let job = RestoreJob::new(id, builder.version(), source, lanes);
+    builder.map.settings.restore = Some(RestoreJob { phase, is_of_all_lanes: true, ..job });
+}
 
 /// Begins a restore that overwrites `lanes`, and those that an unfinished one has left closed. A job
 /// that goes on with another's work also answers for what that one has left undone.
@@ -27,46 +109,17 @@ pub(crate) fn begin_loading(
     job.is_of_all_lanes = scope == RestoreScope::Everything;
     let is_continued = |it: &RestoreJob| it.is_loading() || scope == RestoreScope::GivenUp;
     if let Some(former) = builder.map.settings.restore.take().filter(is_continued) {
-        if scope == RestoreScope::GivenUp {
-            job.closed = job.closed.union(&former.given_up);
-        }
-        let mut requests = requests_of(&job);
-        if job.source.is_some() {
-            let inherited = requests_of(&former).into_iter();
-            requests.extend(inherited.filter(|&(_, lane)| !job.closed.contains(lane)));
-        }
-        let to_load = lanes_of(&requests);
+        let to_load = match job.source {
+            Some(_) => job.closed.union(&former.to_be_loaded()),
+            None => LaneSet::default(),
+        };
         job.closed = job.closed.union(&former.closed);
         job.cancelled = job.closed.union(&former.cancelled).difference(&to_load);
-        set_requests(&mut job, &requests);
         job.is_of_all_lanes |= former.is_of_all_lanes && has_same_keys(&job, &former);
         job = with_outcomes_of(job, &former);
         forget_outcomes(&mut job, &to_load);
     }
     builder.map.settings.restore = Some(job);
-}
-
-fn requests_of(job: &RestoreJob) -> Requests {
-    let (mut requests, to_load) = (Requests::new(), job.to_be_loaded());
-    for (version, lanes) in &job.inherited {
-        requests.extend(lanes.intersection(&to_load).iter().map(|lane| (*version, lane)));
-    }
-    requests.extend(to_load.difference(&lanes_of(&requests)).iter().map(|lane| (job.began, lane)));
-    requests
-}
-
-fn set_requests(job: &mut RestoreJob, requests: &Requests) {
-    let versions = requests.iter().chunk_by(|it| it.0);
-    let lanes = versions.into_iter().map(|(at, requests)| (at, requests.map(|it| it.1).collect()));
-    job.inherited = lanes.collect();
-    // The job's own requests go without saying, unless their lanes have others too.
-    if lanes_of(requests).iter().count() == requests.len() {
-        job.inherited.retain(|it| it.0 != job.began);
-    }
-}
-
-fn lanes_of(requests: &Requests) -> LaneSet {
-    requests.iter().map(|it| it.1).collect()
 }
 
 /// Forgets what has become of some `lanes`, which are to be loaded again.
@@ -75,16 +128,10 @@ fn forget_outcomes(job: &mut RestoreJob, lanes: &LaneSet) {
     job.skipped.retain(|it| job.restored.contains(it.lane));
 }
 
-/// Records that the loss of some lanes has been accepted, which undoes their restore. Those that are yet to be
-/// loaded are asked for anew, since the other side of a fork can have loaded only the pages that are given up.
+/// Records that the loss of some lanes has been accepted, which undoes their restore.
 pub(crate) fn note_given_up(builder: &mut MapBuilder, slots: &[SlotRange]) {
-    let (version, lanes) = (builder.version(), slots.iter().map(|it| it.lane).collect());
+    let lanes = slots.iter().map(|it| it.lane).collect();
     let Some(job) = &mut builder.map.settings.restore else { return };
-    if job.is_loading() {
-        let mut requests = requests_of(job);
-        requests.extend(job.to_be_loaded().intersection(&lanes).iter().map(|lane| (version, lane)));
-        set_requests(job, &requests);
-    }
     let undone = job.restored.intersection(&lanes);
     (job.restored, job.given_up) = (job.restored.difference(&undone), job.given_up.union(&undone));
 }
@@ -122,21 +169,25 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     };
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
-    let is_out_of_reach = |&(lane, state): &(LaneId, Option<_>)| {
-        state.is_none() && builder.map.stripe(lane.stripe).halted
+    let is_unwritable = |lane: &LaneId| {
+        !builder.map.stripe(lane.stripe).takes_writes(lane.place, builder.map.code.k)
     };
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
-            (job.phase, job.closed) = (RestorePhase::Refused, LaneSet::default());
+            job.phase = RestorePhase::Refused;
+            job.closed = LaneSet::default();
+        }
+        // A stripe may stay short of nodes for good, so the restore could not finish.
+        RestorePhase::Checking if job.closed.iter().any(|lane| is_unwritable(&lane)) => {
+            job.phase = RestorePhase::Unchecked;
+            job.closed = LaneSet::default();
         }
         RestorePhase::Checking if states().all(|it| it == Some(LaneRestoreState::Empty)) => {
             job.phase = RestorePhase::Loading;
         }
-        // A halt may last for good, and the check keeps the other stripes closed too.
-        RestorePhase::Checking if reports.iter().any(is_out_of_reach) => {
-            (job.phase, job.closed) = (RestorePhase::Unchecked, LaneSet::default());
-        }
-        RestorePhase::Loading if states().any(|it| it == Some(LaneRestoreState::Loaded)) => {
+        RestorePhase::Loading | RestorePhase::Flushing
+            if states().any(|it| it == Some(LaneRestoreState::Loaded)) =>
+        {
             let loaded = reports.iter().filter(|it| it.1 == Some(LaneRestoreState::Loaded));
             let loaded: LaneSet = loaded.map(|&(lane, _)| lane).collect();
             for (lane, stats) in loaded.iter().filter_map(|lane| Some((lane, stats_on(lane)?))) {
@@ -147,6 +198,13 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
                 (job.closed.difference(&loaded), job.restored.union(&loaded));
         }
         _ => {}
+    }
+    // A flush leaves no lane half written. So one that it cannot write is opened at once, and the
+    // operator is told that the flush is not complete.
+    if job.is_flush() {
+        let unwritable = job.closed.iter().filter(is_unwritable).collect();
+        job.closed = job.closed.difference(&unwritable);
+        job.cancelled = job.cancelled.union(&unwritable);
     }
     builder.map.settings.restore = Some(job);
 }

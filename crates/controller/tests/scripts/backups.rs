@@ -247,3 +247,16 @@ fn a_restore_that_has_passed_its_check_outlasts_a_halt() {
     halt_a_stripe(&mut cluster);
     assert_eq!((job(&cluster).phase, job(&cluster).closed), (RestorePhase::Loading, closed));
 }
+
+#[test]
+fn neither_a_flush_nor_a_restore_into_an_empty_cluster_displaces_the_others_unfinished_work() {
+    let mut cluster = TestCluster::of(8);
+    assert_eq!(cluster.admin_request(AdminRequest::Flush { id: 6 }), AdminReply::Done);
+    let reply = cluster.admin_request(restore_request(7, Some(6), RestoreScope::EverythingIfEmpty));
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+
+    begin_restore(&mut cluster, 7, RestoreScope::Everything);
+    let reply = cluster.admin_request(AdminRequest::Flush { id: 8 });
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    assert!(job(&cluster).is_loading());
+}

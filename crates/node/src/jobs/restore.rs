@@ -1,4 +1,4 @@
-//! Fills the data lanes that a restore has closed.
+//! Fills the data lanes that a restore has closed, and empties those that a flush has.
 //!
 //! The driver builds a lane's bytes on another thread. They are then written over the lane a step at a
 //! time, as ordinary deltas, so parities, moves and state directories need to know nothing of restores.
@@ -6,8 +6,8 @@
 //! The controllers open it once its present owner reports that all of it is saved. Any later owner
 //! of a lane that is still closed simply starts again.
 //!
-//! The first step erases the first bytes of the superblock, and only the last writes them. So any owner can
-//! tell whether a lane is half written, and a restore that is cancelled empties no other.
+//! A lane's first bytes tell any owner its [`OverwriteStage`]. So a restore that is cancelled empties only
+//! the lanes that are half written, and opens the intact ones even if their stripes can save nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use cluster::{
     ClusterMap, HashSlot, LaneId, LaneRestoreState, MonoTime, RestoreJob, RestorePhase,
     RestoreStats, SlotRange,
 };
+use keyspace::{Keyspace, OverwriteStage};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{TxnError, VerifyPages};
 
@@ -39,8 +40,6 @@ const INTERVALS_PER_RETRY: u32 = 5;
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most errors of each kind that a node reports.
 const MAX_REPORTED_ERRORS: usize = 256;
-/// What a half-written lane starts with, in place of its superblock's magic number.
-const UNFINISHED_MARK: [u8; 8] = [0; 8];
 
 /// A store's URL, and what builds lanes from it.
 type LaneSource = (Arc<str>, LaneLoader);
@@ -80,6 +79,10 @@ impl RestoreScheduler {
                 }
                 Some(job) if job.phase == RestorePhase::Checking => {
                     data.restore = Some(RestoreStep::Checking);
+                }
+                // The lane stays sound throughout, so its backup goes on, and logs the deletion.
+                Some(job) if job.phase == RestorePhase::Flushing => {
+                    data.restore = Some(RestoreStep::Flushing);
                 }
                 Some(job) => {
                     data.forget_keys(table.generations.issue());
@@ -132,9 +135,23 @@ impl RestoreScheduler {
         let (mut under_way, mut queued) = (0, Vec::new());
         self.is_writing = false;
         for id in closed {
+            let mut has_lost_keys = false;
             let (data, mut io, buffers) = table.data_and_buffers(id).expect("it is closed");
             let step = match data.restore.take().expect("it is closed") {
                 RestoreStep::Checking => self.check(data, options, buffers, &mut io),
+                RestoreStep::Flushing => match saved_key_count(data, options, buffers, &mut io) {
+                    // In a lane that can save nothing, an earlier write may yet take effect.
+                    Some(0) if data.is_writable() => {
+                        self.report(LaneRestoreState::Loaded, Vec::new())
+                    }
+                    Some(1..) => {
+                        // If the lane takes no write now, a later turn tries again.
+                        let clear = &mut |keys: &mut Keyspace<'_>| keys.clear();
+                        has_lost_keys = data.transact(options, buffers, &mut io, clear).is_ok();
+                        RestoreStep::Flushing
+                    }
+                    _ => RestoreStep::Flushing,
+                },
                 RestoreStep::Inspecting => self.inspect(data, buffers, &mut io),
                 RestoreStep::Writing(write) => {
                     let next = self.advance(write, step_bytes, options.now, data, buffers, &mut io);
@@ -150,6 +167,11 @@ impl RestoreScheduler {
                 _ => {}
             }
             data.restore = Some(step);
+            if has_lost_keys {
+                // No request has seen the keys go. A new generation breaks the watches and drops the caches.
+                let generation = table.generations.issue();
+                table.data_mut(id).expect("it is closed").0.generation = generation;
+            }
         }
         // Lanes that keep failing must not keep the others from their turn.
         queued.sort_unstable();
@@ -215,7 +237,9 @@ impl RestoreScheduler {
         io: &mut NodeLaneIo<'_>,
     ) -> Result<RestoreStep, String> {
         if write.generation != data.generation {
-            (write.written_bytes, write.generation) = (0, data.generation);
+            write.written_bytes = 0;
+            write.is_announced = false;
+            write.generation = data.generation;
         }
         let (bytes, length) = (&write.lane.bytes, data.owner.length() as usize);
         if write.written_bytes == bytes.len() && length == bytes.len() {
@@ -236,29 +260,11 @@ impl RestoreScheduler {
             return Ok(RestoreStep::Writing(write));
         }
 
-        let (start, end) = (write.written_bytes, bytes.len().min(write.written_bytes + step_bytes));
-        let new_length = match length > bytes.len() {
-            true if length < bytes.len() + step_bytes + UNFINISHED_MARK.len() => bytes.len(),
-            true => length - step_bytes,
-            false if end <= length => length,
-            false => bytes.len().min(length + STEPS_OF_GROWTH * step_bytes),
-        };
-        let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
-        let head = match (end, new_length) == (bytes.len(), bytes.len()) {
-            true => &bytes[..bytes.len().min(UNFINISHED_MARK.len())],
-            false => &UNFINISHED_MARK,
-        };
-        let body = start.max(head.len()).min(end)..end;
-        let written = (transaction.resize(new_length as u32))
-            .and_then(|()| transaction.write(0, head))
-            .and_then(|()| transaction.write(body.start as u32, &bytes[body]))
-            .and_then(|()| {
-                if transaction.has_changes() { transaction.commit().map(drop) } else { Ok(()) }
-            });
-        match written {
-            Ok(()) => {
-                self.loaded_bytes += (end - start) as u64;
-                (write.written_bytes, write.refused_since, self.is_writing) = (end, None, true);
+        match write_step(&mut write, step_bytes, data, buffers, io) {
+            Ok(bytes) => {
+                self.loaded_bytes += bytes as u64;
+                self.is_writing = true;
+                write.refused_since = None;
             }
             Err(TxnError::Pending) => {}
             Err(TxnError::Full)
@@ -279,15 +285,7 @@ impl RestoreScheduler {
         buffers: &mut TxnBuffers,
         io: &mut NodeLaneIo<'_>,
     ) -> RestoreStep {
-        let mut keys = None;
-        if data.has_saved_everything() {
-            let options = TxnOptions { verify: VerifyPages::Always, ..options };
-            let count =
-                &mut |it: &mut keyspace::Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
-            // A page that is absent has been requested, and a later turn will find it.
-            let _ = data.dry_run(options, buffers, io, count);
-        }
-        match keys {
+        match saved_key_count(data, options, buffers, io) {
             None => RestoreStep::Checking,
             Some(keys) if keys == 0 || !follows_rule(Rule::RestoreChecksEmpty) => {
                 self.report(LaneRestoreState::Empty, Vec::new())
@@ -303,17 +301,26 @@ impl RestoreScheduler {
         buffers: &mut TxnBuffers,
         io: &mut NodeLaneIo<'_>,
     ) -> RestoreStep {
-        if !data.has_saved_everything() {
+        // A lane that can save nothing retracts its unsaved writes instead.
+        let has_retracted = data.is_halted() && data.owner.shown() == data.owner.position();
+        if !data.has_saved_everything() && !has_retracted {
             return RestoreStep::Inspecting;
         }
-        let size = data.owner.length().min(UNFINISHED_MARK.len() as u32);
-        let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
-        let is_marked = transaction.read(0, size).map(|head| head == UNFINISHED_MARK);
-        match transaction.verify().and(is_marked) {
-            Ok(true) => RestoreStep::Queued { ready_at: MonoTime::default(), error: None },
-            Ok(false) => self.report(LaneRestoreState::Loaded, Vec::new()),
-            // A page that is absent has been requested, and a later turn will find it.
-            Err(_) => RestoreStep::Inspecting,
+        // A page that is absent has been requested, and a later turn will find it.
+        let Ok(head) = read_head(data, buffers, io) else { return RestoreStep::Inspecting };
+        match OverwriteStage::of(&head) {
+            OverwriteStage::Intact => self.report(LaneRestoreState::Loaded, Vec::new()),
+            // An absent holder may have the first step, which takes effect if that holder returns. Once
+            // the notice's withdrawal is saved, that cannot happen, and a later turn finds the lane intact.
+            OverwriteStage::Announced => {
+                if data.is_writable() {
+                    let _ = write_head(&OverwriteStage::without_notice(&head), data, buffers, io);
+                }
+                RestoreStep::Inspecting
+            }
+            OverwriteStage::HalfWritten => {
+                RestoreStep::Queued { ready_at: MonoTime::default(), error: None }
+            }
         }
     }
 
@@ -356,6 +363,92 @@ impl RestoreScheduler {
     }
 }
 
+/// How many keys a lane has, once all its writes are saved and its first page is at hand.
+fn saved_key_count(
+    data: &mut DataLane,
+    options: TxnOptions,
+    buffers: &mut TxnBuffers,
+    io: &mut NodeLaneIo<'_>,
+) -> Option<u64> {
+    let mut keys = None;
+    if data.has_saved_everything() {
+        let options = TxnOptions { verify: VerifyPages::Always, ..options };
+        let count = &mut |it: &mut Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
+        // A page that is absent has been requested, and a later turn will find it.
+        let _ = data.dry_run(options, buffers, io, count);
+    }
+    keys
+}
+
+/// Makes the next delta of `write`, and returns how many bytes of the new lane that has written.
+fn write_step(
+    write: &mut LaneWrite,
+    step_bytes: usize,
+    data: &mut DataLane,
+    buffers: &mut TxnBuffers,
+    io: &mut NodeLaneIo<'_>,
+) -> Result<usize, TxnError> {
+    const MARK: &[u8] = &OverwriteStage::HALF_WRITTEN_MARK;
+    let (bytes, length) = (&write.lane.bytes, data.owner.length() as usize);
+    let (start, end) = (write.written_bytes, bytes.len().min(write.written_bytes + step_bytes));
+    let new_length = match length > bytes.len() {
+        true if length < bytes.len() + step_bytes + MARK.len() => bytes.len(),
+        true => length - step_bytes,
+        false if end <= length => length,
+        false => bytes.len().min(length + STEPS_OF_GROWTH * step_bytes),
+    };
+    // A lane that is written in one step is never half written, and so needs no notice.
+    let is_last = (end, new_length) == (bytes.len(), bytes.len());
+    if !is_last && !write.is_announced {
+        if !data.has_saved_everything() {
+            return Err(TxnError::Pending);
+        }
+        let head = read_head(data, buffers, io)?;
+        if OverwriteStage::of(&head) == OverwriteStage::Intact {
+            let head = OverwriteStage::with_notice(&head, &data.superblock);
+            return write_head(&head, data, buffers, io).map(|()| 0);
+        }
+        write.is_announced = true;
+    }
+
+    let head = if is_last { &bytes[..bytes.len().min(MARK.len())] } else { MARK };
+    let body = start.max(head.len()).min(end)..end;
+    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+    transaction.resize(new_length as u32)?;
+    transaction.write(0, head)?;
+    transaction.write(body.start as u32, &bytes[body])?;
+    if transaction.has_changes() {
+        transaction.commit()?;
+    }
+    write.written_bytes = end;
+    Ok(end - start)
+}
+
+/// The bytes of a lane that tell its [`OverwriteStage`].
+fn read_head(
+    data: &mut DataLane,
+    buffers: &mut TxnBuffers,
+    io: &mut NodeLaneIo<'_>,
+) -> Result<Vec<u8>, TxnError> {
+    let size = data.owner.length().min(OverwriteStage::HEAD_BYTES);
+    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+    let head = transaction.read(0, size).map(<[u8]>::to_vec);
+    transaction.verify().and(head)
+}
+
+fn write_head(
+    head: &[u8],
+    data: &mut DataLane,
+    buffers: &mut TxnBuffers,
+    io: &mut NodeLaneIo<'_>,
+) -> Result<(), TxnError> {
+    let length = data.owner.length().max(head.len() as u32);
+    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+    transaction.resize(length)?;
+    transaction.write(0, head)?;
+    transaction.commit().map(drop)
+}
+
 fn source_of(job: &RestoreJob, map: &ClusterMap, table: &LaneTable) -> Option<LaneSource> {
     let (source, codec) = (job.source.clone()?, training::codec_of(map.settings.compression));
     Some((source.url.as_str().into(), LaneLoader::new(source, table.limits.geometry, codec)))
@@ -377,6 +470,7 @@ fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
     RestoreStep::Writing(LaneWrite {
         lane,
         written_bytes: 0,
+        is_announced: false,
         generation: data.generation,
         refused_since: None,
     })

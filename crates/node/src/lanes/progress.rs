@@ -16,6 +16,8 @@ pub struct IndexFirst {
 /// How far a closed lane has got.
 pub enum RestoreStep {
     Checking,
+    /// A flush is deleting the lane's keys.
+    Flushing,
     /// The restore has been cancelled, and the lane may be half written.
     Inspecting,
     /// The lane waits for the operator.
@@ -35,6 +37,8 @@ pub enum RestoreStep {
 pub struct LaneWrite {
     pub lane: LoadedLane,
     pub written_bytes: usize,
+    /// Whether the lane's notice of this write is known to be saved.
+    pub is_announced: bool,
     /// The lane's generation at the first step. A change means that steps may have been retracted.
     pub generation: u64,
     /// Since when the lane has been refused the memory for its next step.

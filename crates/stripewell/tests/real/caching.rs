@@ -7,7 +7,7 @@ use testkit::{ClusterPlan, LinkMode, ProcessId, TEST_TIMEOUT, TestCluster, wait_
 
 use crate::program::small_plan;
 
-fn tracking(cluster: &TestCluster, node: usize, options: &[&str]) -> Result<RawClient> {
+pub fn tracking(cluster: &TestCluster, node: usize, options: &[&str]) -> Result<RawClient> {
     let mut client = RawClient::connect(cluster.address(node))?;
     client.call(&["HELLO", "3"])?;
     ensure!(client.call(&[&["CLIENT", "TRACKING", "ON"], options].concat())? == "OK");
@@ -15,7 +15,7 @@ fn tracking(cluster: &TestCluster, node: usize, options: &[&str]) -> Result<RawC
 }
 
 /// Reads on to the next push, and returns its key, or `None` for the null invalidation.
-fn next_invalidation(client: &mut RawClient) -> Result<Option<String>> {
+pub fn next_invalidation(client: &mut RawClient) -> Result<Option<String>> {
     loop {
         let bytes = client.exchange(b"")?;
         if let Some((RespReply::Push(items), _)) = RespReply::parse(&bytes)? {

@@ -1,5 +1,7 @@
 //! Restores into real clusters: after a mistake or a loss, through faults, and from damaged backups.
 
+mod flushes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;

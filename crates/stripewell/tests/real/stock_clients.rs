@@ -77,7 +77,8 @@ fn redis_py_sweeps_a_new_master_too_though_the_application_only_tries_again() ->
     let mut cluster = TestCluster::start(small_plan())?;
     let start = || StockClient::start(python("clients/python/sweep.py")?.arg(cluster.address(0)));
     let [mut lister, mut scanner, mut flusher] = [start()?, start()?, start()?];
-    for client in [&mut lister, &mut scanner, &mut flusher] {
+    let mut cluster_scanner = start()?;
+    for client in [&mut lister, &mut scanner, &mut cluster_scanner, &mut flusher] {
         assert_eq!(client.ask_until_ok("fill")?, "1000");
     }
     let newcomer = cluster.add_node(&[])?;
@@ -87,6 +88,7 @@ fn redis_py_sweeps_a_new_master_too_though_the_application_only_tries_again() ->
         ensure!(count.trim().parse::<u64>()? > 0);
         Ok(())
     })?;
+    assert_eq!(cluster_scanner.ask("clusterscan")?, "1000");
     assert_eq!(lister.ask_until_ok("keys")?, "1000");
     assert_eq!(scanner.ask_until_ok("scan")?, "1000");
     assert_eq!(flusher.ask_until_ok("flush")?, "True");
@@ -123,11 +125,12 @@ fn redis_py_misses_no_key_of_a_master_that_dies_during_its_round() -> Result<()>
     Ok(())
 }
 
-/// It hides the broken connection, and asks no node for keys again (journal/475).
+/// With `KEYS`, it hides the broken connection to the last master, and asks no node again (journal/475).
 #[test]
-#[should_panic(expected = "keys are missed")]
-fn known_bug_redis_py_misses_no_key_of_the_last_master_if_that_dies_during_its_round() {
-    assert_eq!(keys_around_a_death("keys up to the last").unwrap(), "1000", "keys are missed");
+fn redis_py_misses_no_key_with_clusterscan_if_the_master_dies_that_has_the_last_keys() -> Result<()>
+{
+    assert_eq!(keys_around_a_death("clusterscan up to the last keys")?, "1000");
+    Ok(())
 }
 
 fn redis_cli(address: &str, command: &str) -> Result<String> {

@@ -102,6 +102,18 @@ fn a_cluster_under_tls_serves_redis_cli_through_a_death() -> Result<()> {
 }
 
 #[test]
+fn a_cluster_with_tls_and_a_secret_can_be_flushed() -> Result<()> {
+    let certificates = TestCertificates::naming("127.0.0.1")?;
+    let cluster = certificates.cluster()?;
+    let mut client = certificates.client(&cluster.address(0))?;
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["SET", &key, "value"])?, "OK");
+    cluster.run(&["flush", "--yes"])?;
+    assert_eq!(client.call(&["EXISTS", &key])?, "0");
+    Ok(())
+}
+
+#[test]
 fn large_values_and_the_last_reply_get_through_a_full_socket() -> Result<()> {
     let certificates = TestCertificates::naming("127.0.0.1")?;
     let cluster = certificates.cluster()?;

@@ -19,6 +19,7 @@ mod restarts;
 mod rival_controllers;
 mod slowness;
 mod splits;
+mod sweeps;
 
 use std::time::Duration;
 

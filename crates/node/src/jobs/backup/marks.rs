@@ -13,24 +13,36 @@ use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId};
 /// counted, and not timed, so that a pause or a store that hangs accuses nobody.
 const UNSEEN_PERIODS: u32 = 3;
 
-#[derive(Default)]
 pub struct MarkWatcher {
     /// This node's mark, once it has made one.
     own: Option<Mark>,
     period_began_at: MonoTime,
+    /// When the latest listing began that has been recorded.
+    listed_at: MonoTime,
     /// The owners that are renewing their marks, as far as the map can tell.
     sightings: BTreeMap<NodeId, Sighting>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Sighting {
     mark: Option<Mark>,
     /// How many periods have begun since the mark last changed.
     periods: u32,
+    /// The owner has written to this node's store at or after this time, or only then became an owner.
+    shared_at: MonoTime,
 }
 
 impl MarkWatcher {
-    pub fn follow_map(&mut self, map: &ClusterMap) {
+    pub fn new(now: MonoTime) -> Self {
+        Self {
+            own: None,
+            period_began_at: MonoTime::default(),
+            listed_at: now,
+            sightings: BTreeMap::new(),
+        }
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
         let is_served = |&lane: &LaneId| {
             let is_closed =
                 map.settings.restore.as_ref().is_some_and(|it| it.closed.contains(lane));
@@ -40,7 +52,8 @@ impl MarkWatcher {
             map.slots.iter().map(|it| it.lane).filter(is_served).map(|it| map.owner(it).node);
         let is_up =
             |node: &NodeId| map.members.get(node).is_some_and(|it| it.state == MemberState::Up);
-        let sighting = |node| (node, self.sightings.get(&node).copied().unwrap_or_default());
+        let first = Sighting { mark: None, periods: 0, shared_at: now };
+        let sighting = |node| (node, self.sightings.get(&node).copied().unwrap_or(first));
         self.sightings = owners.filter(is_up).map(sighting).collect();
     }
 
@@ -66,12 +79,21 @@ impl MarkWatcher {
         (*self.own.insert(Mark { log, number, round }), is_new)
     }
 
-    pub fn record(&mut self, marks: &BTreeMap<NodeId, Mark>) {
+    /// Records the marks in a listing that `began_at` this time.
+    pub fn record(&mut self, marks: &BTreeMap<NodeId, Mark>, began_at: MonoTime) {
         for (node, sighting) in &mut self.sightings {
             if let Some(&mark) = marks.get(node).filter(|&&it| Some(it) != sighting.mark) {
-                *sighting = Sighting { mark: Some(mark), periods: 0 };
+                // A mark that has changed was written after the last listing began. The first may have any age.
+                let shared_at = sighting.mark.map_or(sighting.shared_at, |_| self.listed_at);
+                *sighting = Sighting { mark: Some(mark), periods: 0, shared_at };
             }
         }
+        self.listed_at = began_at;
+    }
+
+    /// Whatever had gone wrong with the store by this time, a listing would have shown.
+    pub fn checked_at(&self) -> MonoTime {
+        self.sightings.values().map(|it| it.shared_at).fold(self.listed_at, MonoTime::min)
     }
 
     /// Whether every owner has written to this store since `round` began.

@@ -128,7 +128,7 @@ impl BackupWriter {
             wake_bytes: 0,
         });
         writer.target.settings.clone_from(settings);
-        writer.surveyor.follow_map(map);
+        writer.surveyor.follow_map(map, now);
         writer.wake_at = now;
     }
 
@@ -314,6 +314,7 @@ impl BackupWriter {
             lanes: table.data_lanes().filter_map(stats).collect(),
             void_lanes: void.map(|(id, _)| id).collect(),
             unseen_owners: self.surveyor.unseen_owners(),
+            checked_ms_ago: (now - self.surveyor.checked_at()).as_millis() as u64,
             pending_bytes: unstored.map(|(_, data)| u64::from(data.owner.length())).sum(),
             stored_bytes: self.requests.stored_bytes,
             stored_objects: self.requests.stored_objects,

@@ -78,7 +78,7 @@ impl StoreSurveyor {
     pub fn new(now: MonoTime) -> Self {
         Self {
             round: 0,
-            marks: MarkWatcher::default(),
+            marks: MarkWatcher::new(now),
             latest_round: (0, now),
             sought_segments: 0,
             missing_segment: None,
@@ -92,9 +92,14 @@ impl StoreSurveyor {
         }
     }
 
-    pub fn follow_map(&mut self, map: &ClusterMap) {
+    pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
         self.owners = map.slots.iter().map(|range| map.owner(range.lane).node).collect();
-        self.marks.follow_map(map);
+        self.marks.follow_map(map, now);
+    }
+
+    /// The time as of which the surveys vouch for the store.
+    pub fn checked_at(&self) -> MonoTime {
+        self.marks.checked_at()
     }
 
     pub fn is_shared(&self) -> bool {
@@ -182,7 +187,7 @@ impl StoreSurveyor {
         context: &mut BackupContext<'_>,
     ) -> bool {
         self.requests = (catalog.checkpoints.max(marks.len()) / OBJECTS_PER_REQUEST) as u32 + 1;
-        self.marks.record(marks);
+        self.marks.record(marks, self.surveyed_at);
         self.missing_segment = self.missing_segment.max(*missing_segment);
         if 2 * self.owners.intersection(&catalog.writers).count() > self.owners.len() {
             self.sharing = Sharing::Shared;

@@ -1,0 +1,116 @@
+//! `stripewell flush`. The flush is a job in the map, so it follows each lane to whichever node owns it.
+//!
+//! Each run is a new flush of every lane. So status 0 always means that every key is gone that was written
+//! before that run began.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use cluster::{HashSlot, RestorePhase};
+use controller::{AdminRequest, RestoreScope};
+use status::{ClusterStatus, RestoreStatus, format};
+
+use crate::controller_client::ControllerClient;
+use crate::progress::{self, WaitArgs, WorkProgress};
+use crate::{TargetArgs, backup, print_line};
+
+#[derive(clap::Args)]
+pub struct FlushArgs {
+    /// Delete the keys. Without this flag, only say how many there are
+    #[arg(long)]
+    yes: bool,
+    /// End an unfinished flush, and open its slots as they are
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
+    let mut client = args.target.controller_client().await?;
+    let status = client.status().await?;
+    let Some(cluster) = status.cluster.as_ref().filter(|_| status.version.is_some()) else {
+        bail!("there is no cluster to flush yet. {}", status.summary);
+    };
+    if args.cancel {
+        return cancel(&mut client, &status).await;
+    }
+    if !args.yes {
+        client.request(AdminRequest::CheckRestore(RestoreScope::Everything)).await?;
+        bail!(
+            "nothing was changed. Cluster {cluster} has about {}: to delete them all, run this again with --yes",
+            format::count(status.traffic.keys as usize, "key")
+        );
+    }
+
+    let (id, start) = (runtime::process::seed(), Instant::now());
+    client.request(AdminRequest::Flush { id }).await?;
+    let job = follow(&mut client, id, args.wait).await?;
+    // A finished job closes nothing, so it does no harm if it stays in the map.
+    if let Err(error) = client.request(AdminRequest::EndRestore { id }).await {
+        print_line(format!("The finished flush may stay in `stripewell status --json`: {error:#}"));
+    }
+    ensure!(
+        job.unflushed_slots.is_empty(),
+        "the flush is not complete: slots {} may still have their keys, because nodes went missing and \
+         they could not be written. The other slots were emptied. Bring those nodes back or add hosts, \
+         and run this again",
+        format::slots(&job.unflushed_slots, 24)
+    );
+    let seconds = start.elapsed().as_secs_f64();
+    print_line(format!("Deleted every key of cluster {cluster} ({seconds:.1} s)."));
+    if status.backup.is_some() {
+        let url = backup::finish_round(&mut client, args.wait).await.context(
+            "the keys are deleted, but a restore could bring them back until `stripewell backup` succeeds",
+        )?;
+        print_line(format!(
+            "The backup in {url} has the flush. `stripewell restore --until` can undo it."
+        ));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Waits until the flush has opened every lane.
+async fn follow(
+    client: &mut ControllerClient,
+    id: u64,
+    wait: WaitArgs,
+) -> anyhow::Result<RestoreStatus> {
+    let mut last_seen: Option<RestoreStatus> = None;
+    let measure_progress = |status: &ClusterStatus| {
+        Ok(match status.restore.as_ref().filter(|job| job.id == id) {
+            Some(job) => match last_seen.insert(job.clone()).closed_slot_count() {
+                0 => WorkProgress::Finished,
+                slots => WorkProgress::Left(slots as u64),
+            },
+            // The status may come from another controller, which has not yet read the change.
+            None if last_seen.is_none() => WorkProgress::Left(HashSlot::COUNT.into()),
+            None => WorkProgress::Finished,
+        })
+    };
+    progress::follow(client, wait, ("Flushing", "{pos}/{len} slots"), measure_progress)
+        .await
+        .context(
+            "the flush is not complete: run this again, or end it with `stripewell flush --cancel`",
+        )?;
+    last_seen.filter(|job| job.closed_slots.is_empty()).context(
+        "the flush is not complete, as far as this command can tell: another command has replaced or ended it",
+    )
+}
+
+async fn cancel(client: &mut ControllerClient, status: &ClusterStatus) -> anyhow::Result<ExitCode> {
+    let flush = status.restore.as_ref().filter(|job| job.phase == RestorePhase::Flushing);
+    let Some(job) = flush.filter(|job| !job.closed_slots.is_empty()) else {
+        print_line("No flush is under way, so nothing was changed.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    client.request(AdminRequest::EndRestore { id: job.id }).await?;
+    print_line(format!(
+        "The flush has ended. These slots are open again, and may still have their keys: {}",
+        format::slots(&job.closed_slots, 24)
+    ));
+    Ok(ExitCode::SUCCESS)
+}
