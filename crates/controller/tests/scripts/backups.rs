@@ -89,12 +89,13 @@ fn a_failover_does_not_hide_how_far_behind_the_backup_is() {
     cluster.run(ms(500));
     let lag_ms = |cluster: &TestCluster| cluster.status().backup.unwrap().lag_ms.unwrap();
     assert_eq!(lag_ms(&cluster), 90_000);
-    assert!(cluster.status().backup.unwrap().describe_lag().ends_with("behind"));
+    assert!(cluster.status().backup.unwrap().describe_lag().contains(" behind (store checked "));
 
     cluster.set([0], Killed);
     cluster.run(ms(11_000));
     assert_eq!(cluster.lanes(0), 0);
     assert!((99_000..102_000).contains(&lag_ms(&cluster)), "{}", lag_ms(&cluster));
+    assert!(cluster.status().backup.unwrap().checked_ms_ago >= Some(10_000));
     assert!(cluster.status().warnings.concat().contains("The backup is 10"));
 }
 
