@@ -126,3 +126,44 @@ impl Vote {
         VoteOutcome::Accepted
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Ballot = Ballot { round: 1, proposer: 7 };
+
+    fn change_to(version: u64) -> Option<Arc<MapChange>> {
+        let (cluster, from, to) = (ClusterId(1), MapVersion(5), MapVersion(version));
+        let (between, settings, members, stripes) = Default::default();
+        Some(Arc::new(MapChange { cluster, from, between, to, settings, members, stripes }))
+    }
+
+    fn ask(
+        vote: &mut Vote,
+        base: (u64, u64),
+        change: Option<Arc<MapChange>>,
+    ) -> Option<VoteOutcome> {
+        let proposal =
+            Proposal { base: (ClusterId(base.0), MapVersion(base.1)), ballot: FIRST, change };
+        Some(vote.answer(proposal, None)?.outcome)
+    }
+
+    #[test]
+    fn neither_an_older_version_nor_another_cluster_erases_the_vote_of_a_node_with_no_map() {
+        let mut vote = Vote::default();
+        ask(&mut vote, (1, 5), change_to(6));
+        assert_eq!(ask(&mut vote, (1, 4), None), None);
+        assert_eq!(ask(&mut vote, (2, 9), None), None);
+        let accepted = change_to(6).map(|change| (FIRST, change));
+        assert_eq!(ask(&mut vote, (1, 5), None), Some(VoteOutcome::Promised(accepted)));
+    }
+
+    #[test]
+    fn a_ballot_may_be_repeated_but_not_with_another_change() {
+        let mut vote = Vote::default();
+        assert_eq!(ask(&mut vote, (1, 5), change_to(6)), Some(VoteOutcome::Accepted));
+        assert_eq!(ask(&mut vote, (1, 5), change_to(6)), Some(VoteOutcome::Accepted));
+        assert_eq!(ask(&mut vote, (1, 5), change_to(7)), Some(VoteOutcome::Outbid(FIRST)));
+    }
+}

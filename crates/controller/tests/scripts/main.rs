@@ -20,3 +20,5 @@ mod stalls;
 mod status;
 mod stores;
 mod timings;
+mod voters;
+mod voting;

@@ -1,0 +1,44 @@
+//! A restarted node finds its latest vote, or none.
+
+use super::*;
+
+fn open(path: &Path) -> StateDir {
+    StateDir::open(path, GEOMETRY, BOOT).unwrap().0
+}
+
+#[test]
+fn the_latest_vote_outlasts_any_number_of_restarts() {
+    let temp = TempDir::new().unwrap();
+    for vote in [&b"a long first vote"[..], b"a second"] {
+        open(temp.path()).save_vote(vote);
+        drop(open(temp.path()));
+        assert_eq!(open(temp.path()).load_vote().as_deref(), Some(vote));
+    }
+}
+
+#[test]
+fn an_old_vote_that_is_put_back_is_refused() {
+    let temp = TempDir::new().unwrap();
+    let (mut dir, file) = (open(temp.path()), temp.path().join(VOTE_FILE));
+    dir.save_vote(b"old");
+    let old = fs::read(&file).unwrap();
+    dir.save_vote(b"new");
+    drop(dir);
+    for _ in 0..2 {
+        fs::write(&file, &old).unwrap();
+        assert_eq!(open(temp.path()).load_vote(), None);
+    }
+}
+
+#[test]
+fn a_vote_that_could_not_be_replaced_is_refused() {
+    let temp = TempDir::new().unwrap();
+    let (home, elsewhere) = (temp.path().join("home"), temp.path().join("elsewhere"));
+    let mut dir = open(&home);
+    dir.save_vote(b"old");
+    fs::rename(&home, &elsewhere).unwrap();
+    dir.save_vote(b"new");
+    fs::rename(&elsewhere, &home).unwrap();
+    drop(dir);
+    assert_eq!(open(&home).load_vote(), None);
+}
