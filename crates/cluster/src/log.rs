@@ -97,7 +97,7 @@ impl MapLog {
         if old.history.continued(&change.between, change.to).as_ref() == Ok(&new.history) {
             self.record(Arc::new(change));
         } else {
-            // Two timelines were merged, and only a snapshot carries the history of both.
+            // The history has joined its oldest runs in some other way, which only a snapshot carries.
             self.changes.clear();
         }
         Ok(true)

@@ -6,8 +6,8 @@ use crate::{ClusterId, ClusterMap, MapVersion, MemberState, NodeId};
 
 /// The members that a controller with no quorum has found to be away.
 ///
-/// No vote has chosen this, so it is never stored, and no lane acts on it. It only lets the status and the
-/// errors that clients get tell of a disaster, as they do when the map has recorded one (`journal/702`).
+/// No vote has chosen this, so it is never stored, and it can only have requests refused. The status and
+/// the errors that clients get then tell of a disaster, as they do when the map has recorded one (`journal/702`).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Standstill {
     /// The version at which the map stands still.

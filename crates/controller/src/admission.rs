@@ -108,7 +108,7 @@ impl Controller {
         }
     }
 
-    /// Whether the node was restarted with lanes and a map that cannot be merged with this one.
+    /// Whether the node was restarted with lanes and the map of another cluster or timeline.
     fn has_foreign_lanes(&self, record: &NodeRecord) -> bool {
         record.profile.keeps_lanes
             && !record.kept.is_empty()

@@ -156,7 +156,7 @@ mod tests {
         })
     }
 
-    /// A merged map that gave its pages to such an id would pass for proof of a snapshot.
+    /// A map that gave its pages to such an id would pass for proof of a snapshot.
     #[test]
     fn a_node_takes_no_earlier_id_for_a_strangers_however_often_it_is_restarted() {
         let tenancy = restarted_a_thousand_times(Tenancy::new(node_id_from(0)));

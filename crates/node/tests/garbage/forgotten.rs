@@ -80,7 +80,7 @@ fn an_acknowledgement_of_bytes_never_sent_proves_a_snapshot_on_a_new_link_too() 
     assert_ne!(target.node.id(), id);
 }
 
-/// The peer was paused with a merged map, and has been dropped since. No link to it is needed.
+/// The peer was paused with a map that listed both, and has been dropped since. No link to it is needed.
 #[test]
 fn a_node_keeps_its_id_if_the_peer_that_has_forgotten_it_is_no_member() {
     let target = &mut FuzzNode::new();

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use status::{ClusterStatus, Health};
-use testkit::{ClusterPlan, ProcessId, StoreKind, TestCluster};
+use testkit::{ClusterPlan, LinkMode, ProcessId, StoreKind, TestCluster};
 
 use crate::fixture::{await_repair, await_response, await_status, lose, with_cluster};
 use crate::key_oracle::KeyOracle;
@@ -40,6 +40,23 @@ fn await_outage(cluster: &TestCluster, parts: &[ProcessId]) -> Result<()> {
     controllers.try_for_each(|it| {
         await_response(cluster, it, "/metrics", "\nstripewell_store_up 0").map(drop)
     })
+}
+
+#[test]
+fn a_controller_that_reaches_most_voters_only_through_their_peers_repairs() {
+    const CONTROLLER: ProcessId = ProcessId::Controller(0);
+    with_cluster(
+        ClusterPlan { breakable_links: true, ..plan(StoreKind::File) },
+        |cluster, oracle| {
+            for node in (3..8).map(ProcessId::Node) {
+                cluster.network().set(node, CONTROLLER, LinkMode::Cut);
+                cluster.network().set(CONTROLLER, node, LinkMode::Cut);
+            }
+            lose(cluster, 2)?;
+            oracle.disconnect();
+            oracle.check()
+        },
+    );
 }
 
 #[test]

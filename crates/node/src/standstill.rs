@@ -1,0 +1,48 @@
+//! What a node tells its clients while too few voters are left to [change the map](cluster::Standstill).
+//!
+//! It only ever refuses more: the keys of the missing lanes, and writes to their stripes.
+
+use cluster::timeouts::CONTROLLER_IDLE_TIMEOUT;
+use cluster::{ClusterMap, MonoTime};
+
+use crate::lanes::Lanes;
+
+#[derive(Default)]
+pub struct StandstillView {
+    /// See [`cluster::Standstill::view_of`].
+    view: Option<Box<ClusterMap>>,
+    /// When that is forgotten, unless a controller repeats it.
+    expires_at: MonoTime,
+}
+
+impl StandstillView {
+    #[inline]
+    pub fn map(&self) -> Option<&ClusterMap> {
+        self.view.as_deref()
+    }
+
+    /// Takes a controller's latest word.
+    pub fn update(&mut self, view: Option<ClusterMap>, lanes: &mut Lanes, now: MonoTime) {
+        self.view = view.map(Box::new);
+        self.expires_at = now + CONTROLLER_IDLE_TIMEOUT;
+        self.tell(lanes);
+    }
+
+    pub fn tick(&mut self, lanes: &mut Lanes, now: MonoTime) {
+        if self.expires_at <= now {
+            self.end(lanes);
+        }
+    }
+
+    pub fn end(&mut self, lanes: &mut Lanes) {
+        if self.view.take().is_some() {
+            self.tell(lanes);
+        }
+    }
+
+    fn tell(&self, lanes: &mut Lanes) {
+        for (id, lane) in lanes.table.data_lanes_mut() {
+            lane.set_standstill(self.map().is_some_and(|view| view.stripe(id.stripe).halted));
+        }
+    }
+}
