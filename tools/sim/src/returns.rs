@@ -209,8 +209,8 @@ fn status_waits_for_no_lane_that_its_node_has_discarded() {
 #[test]
 fn an_owner_comes_back_past_a_stand_in_that_was_restarted_before_it_knew_of_its_lane() {
     let end = |world: &mut World, it| world.inject(Fault::End(it, MachineState::Stopped));
-    let strike = |place: u8| {
-        let mut world = filled_cluster(0, 7, true);
+    let strike = |(variant, place): (u64, u8)| {
+        let mut world = filled_cluster(variant, 7, true);
         let (owner, parity) = (world.holder(place), world.holder(CODE.k));
         end(&mut world, parity);
         world.wait(1000);
@@ -221,7 +221,9 @@ fn an_owner_comes_back_past_a_stand_in_that_was_restarted_before_it_knew_of_its_
         }
         (world.holder(place) == spare).then_some((world, place, [owner, parity, spare]))
     };
-    let (mut world, place, [owner, parity, spare]) = (0..CODE.k).find_map(strike).unwrap();
+    // Loads and ties settle which node stands in.
+    let mut tries = (0..6).flat_map(|variant| (0..CODE.k).map(move |place| (variant, place)));
+    let (mut world, place, [owner, parity, spare]) = tries.find_map(strike).unwrap();
     end(&mut world, spare);
     world.inject(Fault::Start(spare));
     world.wait(50);

@@ -224,8 +224,8 @@ fn an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle() {
 }
 
 /// A parity is rebuilt, everything that knows of it stops, and the store is set back. The first holders come
-/// back without their records, and take their places. Then the heir brings the lost map, and the merge names
-/// their earlier ids, which they do not know.
+/// back without their records, but with votes on a later version, so the map stands still. Then the heir brings the
+/// lost map, which names their earlier ids. They do not know those.
 #[test]
 fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
     let start = || {
@@ -263,7 +263,7 @@ fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
     }
     world.inject(Fault::Start(controller));
     world.wait(10_000);
-    assert!(world.store.map().unwrap().stripes[0].placed().all(|(_, it)| it.has_returned()));
+    assert_eq!(world.store.map().unwrap().version(), backup);
 
     world.inject(Fault::Start(heir));
     world.wait(15_000);

@@ -8,7 +8,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::state_dirs::{Filler, Tampering};
 use crate::time::millis;
 use crate::world::World;
@@ -27,16 +27,19 @@ fn value(index: usize) -> String {
 
 /// Returns the cluster, and the owner that has died. Each other node has room for a third of its lane.
 fn cluster_without_room() -> (World, ActorId) {
-    let mut world = cluster(4, |it| {
-        (it.keeps_lanes, it.keys, it.skew) = (true, 1, millis(0));
-        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+    let mut world = cluster("3+2", 5, |it| {
+        it.keeps_lanes = true;
+        it.keys = 1;
+        it.skew = millis(0);
+        it.network.latency = millis(1);
+        it.network.buffer_bytes = 1 << 20;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
     let client = DirectClient::connect(&mut world, "{a}");
     (0..KEYS).for_each(|it| client.fill(&mut world, 1, |_| key(it), &value(it)));
     client.ask(&mut world, &["SET", "{a}brief", "x", "PX", "3000"]);
-    for holder in (0..4).map(|place| world.holder(place)).collect::<Vec<_>>() {
+    for holder in world.holders(0..5) {
         let ActorId::Node(address) = holder else { unreachable!("a holder is a node") };
         if holder != client.owner {
             world.inject(Fault::FillTmpfs(address, Some(Filler::Leaving(64 << 10))));
@@ -76,7 +79,7 @@ fn a_cache_is_emptied_though_keys_have_expired_and_its_lane_can_be_taken_back() 
 #[test]
 fn a_scrub_ends_and_mends_a_parity_beside_a_stand_in_that_is_only_a_cache() {
     let (mut world, _) = cluster_without_room();
-    world.inject(Fault::Flip(LaneId { stripe: StripeId(0), place: 2 }));
+    world.inject(Fault::Flip(LaneId { stripe: StripeId(0), place: 3 }));
     world.scrub().unwrap();
     let stats = Vec::from_iter(world.processes.nodes.values_mut().map(|it| it.node.stats()));
     assert_eq!(stats.iter().map(|it| it.damaged_parity_pages).sum::<u64>(), 1);
@@ -143,10 +146,12 @@ fn a_read_that_is_larger_than_a_stand_ins_cache_and_its_tmpfs_finishes() {
 #[test]
 fn a_read_that_cannot_fit_a_stand_ins_memory_is_refused_and_its_keys_are_read_in_parts() {
     const KEYS_PER_LANE: usize = 64;
-    let mut world = cluster(7, |it| {
-        it.layout.code = ErasureCode { k: 3, m: 2 };
-        (it.memory_bytes, it.layout.stripes, it.keys) = (Some(512 << 10), 7, 1);
-        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+    let mut world = cluster("3+2", 7, |it| {
+        it.memory_bytes = Some(512 << 10);
+        it.layout.stripes = 7;
+        it.keys = 1;
+        it.network.latency = millis(1);
+        it.network.buffer_bytes = 1 << 20;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
@@ -196,9 +201,12 @@ fn fill_up(world: &mut World) {
 #[must_use]
 fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) -> bool {
     const MEMORY_BYTES: u64 = 192 << 10;
-    let mut world = cluster(9, |it| {
-        (it.memory_bytes, it.layout.stripes, it.keys) = (Some(MEMORY_BYTES), 54, 1);
-        (it.network.latency, it.network.buffer_bytes) = (millis(latency_ms), 1 << 20);
+    let mut world = cluster("3+2", 10, |it| {
+        it.memory_bytes = Some(MEMORY_BYTES);
+        it.layout.stripes = 48;
+        it.keys = 1;
+        it.network.latency = millis(latency_ms);
+        it.network.buffer_bytes = 1 << 20;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
@@ -255,10 +263,13 @@ fn a_moved_lane_takes_its_room_before_its_takeover_ends() {
 
 /// A cluster at rest with no spare host, whose first stripe has lanes of about 50 KB, and any other of 5 KB.
 fn cluster_without_a_spare(code: ErasureCode, stripes: u16) -> World {
-    let mut world = cluster(code.width(), |it| {
-        (it.layout.code, it.layout.stripes) = (code, stripes);
-        (it.keeps_lanes, it.keys, it.skew) = (true, 1, millis(0));
-        (it.network.latency, it.network.buffer_bytes) = (millis(1), 1 << 20);
+    let mut world = cluster(&code.to_string(), code.width(), |it| {
+        it.layout.stripes = stripes;
+        it.keeps_lanes = true;
+        it.keys = 1;
+        it.skew = millis(0);
+        it.network.latency = millis(1);
+        it.network.buffer_bytes = 1 << 20;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
@@ -296,7 +307,7 @@ fn is_repairing(world: &World, stripe: usize) -> bool {
 /// The rebuild and the fill each need a lane from every source, which takes under 10 s at this rate (journal/592).
 #[test]
 fn a_new_parity_leaves_the_bandwidth_to_the_stand_in_that_it_waits_for() {
-    for (k, m) in [(6, 2), (4, 2), (2, 3)] {
+    for (k, m) in [(6, 2), (4, 2), (4, 3)] {
         let mut world = cluster_without_a_spare(ErasureCode { k, m }, 1);
         world.kill(&[0]);
         world.wait(2000);

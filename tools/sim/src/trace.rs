@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::fmt::{self, Write};
 
 use cluster::{ClusterMap, Holder, Stripe};
-use tracing::{Level, info};
+use tracing::{Level, Subscriber, info};
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::actor::{ActorId, NodeAddress};
@@ -17,15 +18,29 @@ thread_local! {
 
 /// Prints what is logged at `level` or above while `run` runs on this thread.
 pub fn traced<T>(level: Level, run: impl FnOnce() -> T) -> T {
+    tracing::subscriber::with_default(printer(level, std::io::stdout), run)
+}
+
+/// Has each test that fails from now on show its log.
+#[cfg(test)]
+pub fn log_failing_tests() {
+    let writer = tracing_subscriber::fmt::TestWriter::new();
+    // Only the first test's call has any effect.
+    _ = tracing::subscriber::set_global_default(printer(Level::INFO, writer));
+}
+
+fn printer<W>(level: Level, writer: W) -> impl Subscriber + Send + Sync
+where
+    W: for<'a> MakeWriter<'a> + Send + Sync + 'static,
+{
     let stamp: fn(&mut Writer<'_>) -> fmt::Result = |out| {
         let (time, actor) = CURRENT_ACTOR.get();
         let name = actor.map(|actor| format!("{actor:?}")).unwrap_or_default();
         write!(out, "{:10.6} {name:11}", time.as_secs_f64())
     };
     let printer = tracing_subscriber::fmt().with_max_level(level).with_timer(stamp);
-    let printer =
-        printer.with_ansi(false).with_level(false).with_target(false).log_internal_errors(false);
-    tracing::subscriber::with_default(printer.finish(), run)
+    let plain = printer.with_ansi(false).with_level(false).with_target(false);
+    plain.log_internal_errors(false).with_writer(writer).finish()
 }
 
 /// Sets the time and the actor for the lines that follow.

@@ -1,6 +1,7 @@
 //! The store forgets a change of the map that has won its vote, and that only a few nodes have heard of.
 
 use cluster::{LaneId, MapVersion, StripeId};
+use controller::AdminRequest;
 
 use super::contested_key::ContestedKey;
 use super::{CONTROLLERS, cluster};
@@ -8,6 +9,7 @@ use crate::actor::ActorId;
 use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::process::BackupProfile;
 use crate::time::millis;
 use crate::world::World;
 
@@ -91,6 +93,30 @@ fn a_cut_off_owner_gives_no_stale_read_after_the_store_is_restored() {
 #[test]
 fn a_cut_off_owner_that_confirms_reads_gives_no_stale_one_after_the_store_is_restored() {
     assert_no_stale_read_after_a_setback(true);
+}
+
+/// Only the stripe's other holders learn that its first owner has been replaced. The store then forgets that, and the
+/// controller hears the old owner and most of the nodes.
+#[test]
+fn a_replaced_owner_does_not_displace_its_successors_backup_though_the_store_forgets() {
+    let profile =
+        BackupProfile { retention: millis(4000), latency: millis(1), flakiness: 0.0, reach: 1 };
+    let mut world = cluster("4+2", 15, |it| {
+        it.controllers = 1;
+        it.backup = Some(profile);
+    });
+    world.wait(500);
+    let (before, owner) = (world.map().version(), world.holder(0));
+    replace_under_load(&mut world, &[0], 0, 0);
+    let (few, map) = (world.holders(0..6), world.map());
+    tell_few_and_forget(&mut world, &few, before, 9000);
+    world.inject(Fault::AdminRequest(AdminRequest::Scrub));
+    world.wait(3000);
+    assert_ne!(world.holder(0), owner);
+    let range = map.slots.iter().find(|range| range.lane.place == 0).unwrap();
+    let catalog = backup::Catalog::read(&world.backup_store.objects, map.cluster).unwrap();
+    let chosen = catalog.choose(None).into_iter().find(|it| it.slots.first == range.first.0);
+    assert_eq!(chosen.unwrap().checkpoint.unwrap().0.log.node, map.owner(range.lane).node);
 }
 
 /// Cuts the holders of some `places` off for a second, with writes to the lane at `busy_place` on their way to

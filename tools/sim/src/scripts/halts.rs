@@ -7,60 +7,56 @@ use controller::AdminRequest;
 use super::cluster;
 use crate::actor::ActorId;
 use crate::checks::{CallOutcome, Op};
-use crate::clients::KeyUnderTest;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
-use crate::scenario::Scenario;
+use crate::network::MachineState;
+use crate::state_dirs::Filler;
 use crate::time::millis;
 
-/// Kills all but `survivors` holders of a 4+2 stripe, and returns the outcomes of reads of the
-/// first lane.
-fn reads_of_a_halted_stripe(survivors: u8) -> Vec<CallOutcome> {
-    let adjust = |it: &mut Scenario| {
-        it.confirm_reads = true;
-        it.layout.code.k = 4;
-    };
-    let mut world = cluster("4+2", 8, adjust);
-    world.kill(&Vec::from_iter(survivors..6));
+/// Kills all but `survivors` holders of a 4+2 stripe. Each read of the first lane must then pass a `test`: both while
+/// too few voters are left to record the halt, and once the dead are back, empty, and have recorded it.
+fn judge_reads_of_a_halted_stripe(survivors: u8, reply: &str, test: fn(&CallOutcome) -> bool) {
+    let mut world = cluster("4+2", 8, |it| it.confirm_reads = true);
+    let (key, dead) = (world.key_at(0), world.holders(survivors..6));
+    world.end_all(&dead, MachineState::Stopped);
+    world.wait(3000);
+    let client = DirectClient::connect(&mut world, &key);
+    let answer = client.ask_briefly(&mut world, &["GET", &key], millis(5000));
+    assert!(answer.starts_with(reply), "{answer:?}");
+
+    world.start_all(&dead);
     world.await_recovery().unwrap();
     assert!(world.map().stripes[0].halted);
     world.audit().unwrap();
     let map = world.map();
-    let is_first = |key: &&KeyUnderTest| map.lane_of(key.slot).place == 0;
-    let reads = |key: &KeyUnderTest| {
-        key.calls.iter().rfind(|call| call.op == Op::Get).unwrap().outcome.clone()
-    };
-    world.workload.keys.iter().filter(is_first).map(reads).collect()
+    let keys = world.workload.keys.iter().filter(|key| map.lane_of(key.slot).place == 0);
+    let reads =
+        Vec::from_iter(keys.filter_map(|key| key.calls.iter().rfind(|it| it.op == Op::Get)));
+    assert!(!reads.is_empty() && reads.iter().all(|read| test(&read.outcome)), "{reads:?}");
 }
 
 #[test]
 fn a_halted_stripe_is_read_though_every_read_is_confirmed() {
-    let reads = reads_of_a_halted_stripe(3);
-    assert!(!reads.is_empty() && reads.iter().all(|it| matches!(it, CallOutcome::Answered(..))));
+    judge_reads_of_a_halted_stripe(3, "$-1", |it| matches!(it, CallOutcome::Answered(..)));
 }
 
 #[test]
 fn an_owner_with_fewer_than_m_living_peers_refuses_reads() {
-    let reads = reads_of_a_halted_stripe(2);
-    let is_refused = |it: &CallOutcome| matches!(it, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN"));
-    assert!(!reads.is_empty() && reads.iter().all(is_refused));
+    judge_reads_of_a_halted_stripe(
+        2,
+        "-CLUSTERDOWN",
+        |it| matches!(it, CallOutcome::Refused(error) if error.starts_with("CLUSTERDOWN")),
+    );
 }
 
 #[test]
 fn status_names_the_slots_of_a_lane_whose_move_a_halt_has_caught() {
     let mut world = cluster("4+2", 7, |_| ());
-    let former = world.holder(0);
-    let address = world.map().members[&world.map().stripes[0].places[0].unwrap().node]
-        .profile
-        .client_address
-        .clone();
-    world.inject(Fault::AdminRequest(AdminRequest::Drain { address }));
-    while world.holder(0) == former {
-        world.run_until(world.network.now + std::time::Duration::from_micros(10)).unwrap();
-    }
+    world.end_a_move(0);
     world.kill(&[3, 4, 5]);
     world.wait(5000);
 
-    let status = world.processes.controllers.values().next().unwrap().controller.status();
+    let status = world.ask_status();
     let places =
         |slots: &[cluster::SlotRange]| BTreeSet::from_iter(slots.iter().map(|it| it.lane.place));
     assert_eq!(places(&status.lost_slots), [3].into(), "{}", status.summary);
@@ -91,9 +87,25 @@ fn nodes_whose_ports_a_firewall_had_closed_are_no_failures() {
 /// One of the k lanes at hand is on its way back, in a stripe that has halted (journal/593).
 #[test]
 fn status_gives_no_stripe_up_while_a_full_tmpfs_holds_back_its_last_lane() {
-    if let Some(violation) = crate::run(9_580_476, None).violation {
-        panic!("{violation}");
-    }
+    let mut world = cluster("6+2", 9, |it| it.keeps_lanes = true);
+    DirectClient::fill_every_lane(&mut world, 200, &"v".repeat(50));
+    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
+    let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!("it is a node") };
+    world.inject(Fault::Pause(vec![owner], millis(5000)));
+    world.inject(Fault::FillTmpfs(address, Some(Filler::Greedy)));
+    world.wait(1500);
+    let tag = &DirectClient::tag_of_every_lane(&world)[0];
+    let heir = DirectClient::connect(&mut world, tag);
+    heir.fill(&mut world, 100, |it| format!("{tag}new{it}"), &"w".repeat(1000));
+    world.end_all(&world.holders([1, 2]), MachineState::PoweredOff);
+    world.wait(10_000);
+    assert!(world.map().stripes[0].halted && world.holder(0) == owner);
+    assert_eq!(super::quorum::list_loss(&mut world).slots, []);
+    assert!(!world.ask_status().summary.contains("accept-loss"));
+
+    world.inject(Fault::FillTmpfs(address, None));
+    world.wait(3000);
+    world.assert_heals();
 }
 
 /// Both stand-ins have finished. The stripe needs the first, and the second's owner is back.
@@ -107,7 +119,7 @@ fn accepting_a_loss_gives_up_no_owner_that_is_back_for_its_stand_in() {
     world.wait(3000);
     world.kill(&[2, 3]);
     world.wait(3000);
-    assert!(world.map().stripes[0].halted);
+    assert_ne!(world.ask_status().lost_slots, []);
     world.accept_loss().unwrap();
     world.await_recovery().unwrap();
     assert_eq!(world.holder(1), paused);

@@ -48,6 +48,7 @@ pub fn cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scenario)) -> 
 }
 
 pub fn unstarted_cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
+    crate::trace::log_failing_tests();
     let mut scenario = Scenario::plain(ClusterLayout::of_one_stripe(code.parse().unwrap(), hosts));
     adjust(&mut scenario);
     World::new(scenario, SimRng::new(0))

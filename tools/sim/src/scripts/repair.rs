@@ -1,6 +1,6 @@
 //! Rebuilds, fills and scrubs that must end, and heirs that must find a host.
 
-use cluster::{CompressionMode, LaneId, StripeId};
+use cluster::CompressionMode;
 use controller::AdminRequest;
 
 use super::cluster;
@@ -88,26 +88,39 @@ fn the_audit_of_a_script_leaves_the_repair_rate_alone() {
     assert_eq!(world.map().settings.repair_bytes_per_s, 1);
 }
 
-/// Each rack is full, and each stand-in is in the rack that the other lane's heir needs.
+/// Each rack is full, and each stand-in is in the rack that the other lane's heir needs. Loads and ties settle where a
+/// stand-in is, so there are many stripes, and every pair of owners is tried.
 #[test]
 fn stand_ins_do_not_keep_each_others_heirs_out_of_their_racks() {
-    let mut world = cluster("3+2", 5, |it| it.layout.racks = Some(2));
-    let owners = [0, 1].map(|place| world.holder(place));
-    for place in [1, 0] {
-        world.kill(&[place]);
-        world.wait(1000);
+    let mut crossed_stripes = 0;
+    for places in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        let mut world = cluster("4+2", 6, |it| {
+            it.layout.racks = Some(3);
+            it.layout.stripes = 16;
+        });
+        let owners = world.holders(places);
+        for &owner in &owners {
+            world.inject(Fault::End(owner, MachineState::Stopped));
+            world.wait(1000);
+        }
+        let map = world.map();
+        let rack = |node| &map.members[&node].profile.rack;
+        for stripe in &map.stripes {
+            let stand_ins = stripe.placed().filter(|(_, it)| it.stand_in);
+            let racks = Vec::from_iter(stand_ins.filter_map(|(place, stand_in)| {
+                Some((rack(stripe.layers_of(place).next()?.node), rack(stand_in.node)))
+            }));
+            let is_crossed =
+                racks.iter().any(|&(from, to)| from != to && racks.contains(&(to, from)));
+            crossed_stripes += usize::from(is_crossed);
+        }
+        world.start_all(&owners);
+        world.wait(10_000);
+        assert!(!world.map().stripes.iter().any(crate::checks::is_short), "the stand-ins stay");
+        world.scrub().unwrap();
+        world.audit().unwrap();
     }
-    let map = world.map();
-    let rack = |node| &map.members[&node].profile.rack;
-    for layer in &map.stripes[0].layers {
-        let stand_in = map.owner(LaneId { stripe: StripeId(0), place: layer.place });
-        assert_ne!(rack(stand_in.node), rack(layer.node));
-    }
-    owners.into_iter().for_each(|it| world.inject(Fault::Start(it)));
-    world.wait(10_000);
-    assert!(!crate::checks::is_short(&world.map().stripes[0]), "the stand-ins stay");
-    world.scrub().unwrap();
-    world.audit().unwrap();
+    assert!(crossed_stripes > 0, "no two stand-ins were in each other's racks");
 }
 
 #[test]

@@ -26,31 +26,30 @@ fn restarted_nodes_bring_the_map_back_to_a_store_that_was_emptied_while_all_were
     world.audit().unwrap();
 }
 
-/// Restarts every process, with each node's saved map lost. Returns whether any lane is resumed.
-fn resumes_without_saved_maps(is_store_set_back: bool) -> bool {
-    let mut world = cluster("3+2", 5, |it| {
-        it.keeps_lanes = true;
-        it.controllers = 1;
-    });
-    let earlier = world.map().version();
-    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
-    world.wait(300);
-    let actors = || (0..5).map(NodeAddress).map(ActorId::Node).chain([ActorId::Controller(0)]);
-    actors().for_each(|actor| world.inject(Fault::End(actor, MachineState::Stopped)));
-    (0..5).for_each(|node| world.processes.state_dirs.remove_map(NodeAddress(node)));
-    if is_store_set_back {
-        world.inject(Fault::SetStoreBack(Some(earlier)));
-    }
-    actors().for_each(|actor| world.inject(Fault::Start(actor)));
-    world.wait(3000);
-    world.processes.living().any(|(_, node)| !node.lanes().is_empty())
-}
-
-/// Such a node could otherwise vouch for both sides of a fork, and each would establish an owner.
+/// Only the nodes' votes then remember the last version.
 #[test]
-fn a_node_that_has_lost_its_map_takes_up_no_lane_on_a_timeline_that_it_may_have_left() {
-    assert!(resumes_without_saved_maps(false));
-    assert!(!resumes_without_saved_maps(true));
+fn nodes_that_have_lost_their_maps_resume_on_the_version_that_the_store_has_forgotten() {
+    for is_store_set_back in [false, true] {
+        let mut world = cluster("3+2", 5, |it| {
+            it.keeps_lanes = true;
+            it.controllers = 1;
+        });
+        let earlier = world.map().version();
+        world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+        let (later, origin) = (world.map().version(), world.map().history.first());
+        world.wait(300);
+        let everyone = [world.nodes_except(&[]), vec![ActorId::Controller(0)]].concat();
+        world.end_all(&everyone, MachineState::Stopped);
+        (0..5).for_each(|node| world.processes.state_dirs.remove_map(NodeAddress(node)));
+        if is_store_set_back {
+            world.inject(Fault::SetStoreBack(Some(earlier)));
+        }
+        world.start_all(&everyone);
+        world.wait(3000);
+        assert!(world.store.map().unwrap().history.includes(later));
+        world.assert_has_healed();
+        assert!(world.map().stripes[0].placed().all(|(_, it)| it.origin == origin), "a rebuild");
+    }
 }
 
 #[test]

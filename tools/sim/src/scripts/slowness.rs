@@ -1,7 +1,7 @@
 //! Slow nodes and slow lanes.
 
-use super::cluster;
-use crate::actor::ActorId;
+use super::{CONTROLLERS, cluster};
+use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
@@ -54,4 +54,20 @@ fn a_probation_ends_on_a_slow_network_beside_nodes_that_hold_no_lanes() {
     }
     world.wait(15_000);
     assert!(!is_on_probation(&world), "the probation does not end");
+}
+
+/// The node's heartbeats come in bursts, and no read of the store fits between two gaps (journal/666).
+#[test]
+fn a_far_node_is_admitted_though_the_store_is_slow() {
+    for store_ms in [700, 1100] {
+        let mut world = cluster("3+2", 6, |it| it.store_latency = millis(5));
+        world.wait(1000);
+        world.store.latency = millis(store_ms);
+        let late = ActorId::Node(NodeAddress(6));
+        world.inject(Fault::Delay(vec![late], CONTROLLERS.to_vec(), millis(300), millis(40_000)));
+        world.wait(1000);
+        world.inject(Fault::Start(late));
+        world.wait(10_000);
+        assert_eq!(world.map().members.len(), 7, "{store_ms} ms");
+    }
 }
