@@ -39,6 +39,7 @@ impl ColdLane {
     fn after(write_more: impl FnOnce(&mut World, DirectClient)) -> Self {
         let mut world = unstarted_cluster("3+2", 6, |it| {
             it.keys = 64;
+            it.has_small_allowances = true;
             it.skew = Duration::ZERO;
             it.network = NetworkProfile {
                 latency: HOP,

@@ -111,7 +111,11 @@ impl World {
     /// After an audit, succeeds if every controller names the slot of each key that could not be read.
     pub fn check_refusals_are_named(&self, map: &ClusterMap) -> Result<(), String> {
         let lane_of = |key: KeyId| map.lane_of(self.workload.keys[key.0].slot);
-        let refused: BTreeSet<_> = self.refused_keys().into_iter().map(lane_of).collect();
+        self.check_lanes_are_named(&self.refused_keys().into_iter().map(lane_of).collect())
+    }
+
+    /// Succeeds if every controller says that the keys of these lanes are refused.
+    pub fn check_lanes_are_named(&self, refused: &BTreeSet<LaneId>) -> Result<(), String> {
         let indexes = self.processes.controllers.keys().filter(|_| !refused.is_empty());
         for status in indexes.filter_map(|&index| self.status_at(index)) {
             let named = [status.lost_slots, status.damaged_slots, status.stranded_slots].concat();

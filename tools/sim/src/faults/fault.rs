@@ -43,7 +43,10 @@ pub enum Fault {
     EmptyStore,
     /// Flips a bit somewhere in a lane.
     Flip(LaneId),
+    /// Goes to any running controller.
     AdminRequest(AdminRequest),
+    /// Goes to the controller with this index, if it runs.
+    AskController(usize, AdminRequest),
     /// Has the clients send as fast as they can, so that the next fault hits work in flight.
     LoadBurst(Duration),
     /// Concentrates the load on a few keys of this lane.
@@ -106,13 +109,15 @@ impl World {
             Fault::StepClock(actor) => self.processes.step_clock(actor),
             Fault::FlakyStore(span) => self.store.flaky_until = ends(span),
             Fault::FreezeStore(span) => self.store.frozen_until = ends(span),
-            Fault::SetStoreBack(version) => {
-                self.rolled_back = true;
-                self.store.set_back(version);
-            }
+            Fault::SetStoreBack(version) => self.store.set_back(version),
             Fault::EmptyStore => self.store.empty(),
             Fault::Flip(lane) => self.flip(lane),
             Fault::AdminRequest(order) => drop(self.admin_request(order)),
+            Fault::AskController(index, request) => {
+                if let Some(process) = self.processes.controllers.get_mut(&index) {
+                    process.admin_request(request, &mut self.network);
+                }
+            }
             Fault::FocusLoad(lane) => self.workload.focus_on(lane, &self.map()),
             Fault::LoadBurst(span) => {
                 self.workload.burst_until = self.workload.burst_until.max(now + span);

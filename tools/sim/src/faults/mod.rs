@@ -7,6 +7,7 @@ mod pattern;
 mod restarts;
 mod script;
 mod scripted;
+mod votes;
 
 pub use fault::Fault;
 pub use nemesis::Nemesis;

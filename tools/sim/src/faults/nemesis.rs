@@ -25,18 +25,22 @@ use crate::time::{EventQueue, TrueTime, millis};
 /// The limit on targeted faults in a storm. Each may cause the change of map that triggers the
 /// next.
 const MAX_TARGETED_FAULTS: usize = 10;
+/// The same for faults that are aimed at votes.
+const MAX_STRUCK_VOTES: usize = 5;
 
 pub struct Nemesis {
     scenario: Rc<Scenario>,
     rng: SimRng,
     agenda: EventQueue<PlannedFault>,
     deferred: Vec<DeferredFaults>,
+    at_next_version: Vec<(Duration, Fault)>,
     storm: FaultPhase,
     /// No fault starts after this time.
     storm_ends: TrueTime,
     /// Every fault has ended by this time.
     all_clear: TrueTime,
     strikes_left: usize,
+    vote_strikes_left: usize,
     /// The roles of the scripted scenario whose second stage is yet to come.
     roles: Option<ScenarioRoles>,
 }
@@ -54,10 +58,12 @@ impl Nemesis {
             rng,
             agenda: EventQueue::default(),
             deferred: Vec::new(),
+            at_next_version: Vec::new(),
             storm: FaultPhase::Decay,
             storm_ends: TrueTime::ZERO,
             all_clear: TrueTime::MAX,
             strikes_left: 0,
+            vote_strikes_left: 0,
             roles: None,
         }
     }
@@ -83,7 +89,11 @@ impl Nemesis {
             FaultPhase::Scripted(scripted) => scripted.lengths(),
         };
         (self.storm, self.storm_ends, self.all_clear) = (storm, now + length, now + longest);
-        (self.strikes_left, self.roles, self.deferred) = (0, None, Vec::new());
+        self.strikes_left = 0;
+        self.vote_strikes_left = 0;
+        self.roles = None;
+        self.deferred.clear();
+        self.at_next_version.clear();
         match storm {
             FaultPhase::Brief(_) | FaultPhase::Long => self.plan_patterns(now),
             FaultPhase::Decay => self.plan_decay(map, now),
@@ -112,6 +122,10 @@ impl Nemesis {
 
     /// Observes a change of the map, before any node learns of it.
     pub fn handle_change(&mut self, before: &ClusterMap, after: &ClusterMap, now: TrueTime) {
+        let due = std::mem::take(&mut self.at_next_version);
+        if now < self.storm_ends {
+            self.schedule(due, now);
+        }
         if before.stripes != after.stripes && now < self.storm_ends {
             self.deferred.iter_mut().for_each(|it| it.changes -= 1);
             for due in Vec::from_iter(self.deferred.extract_if(.., |it| it.changes == 0)) {
@@ -135,6 +149,21 @@ impl Nemesis {
             if old != new && self.should_target(self.scenario.targeting, now) {
                 self.strike_stripe((old, before), (new, after), now);
             }
+        }
+    }
+
+    /// Observes a proposal, before any of its `voters` has it.
+    pub fn handle_proposal(
+        &mut self,
+        proposer: ActorId,
+        voters: &[NodeAddress],
+        map: &ClusterMap,
+        now: TrueTime,
+    ) {
+        let may_strike = self.vote_strikes_left > 0 && now < self.storm_ends;
+        if may_strike && self.rng.chance(self.scenario.vote_targeting) {
+            self.vote_strikes_left -= 1;
+            self.stage(map, now, |script| script.strike_vote(proposer, voters));
         }
     }
 
@@ -233,10 +262,17 @@ impl Nemesis {
 
     fn stage(&mut self, map: &ClusterMap, now: TrueTime, write: impl FnOnce(&mut FaultScript<'_>)) {
         let (scenario, rng) = (&*self.scenario, &mut self.rng);
-        let mut script =
-            FaultScript { scenario, map, rng, faults: Vec::new(), deferred: Vec::new() };
+        let mut script = FaultScript {
+            scenario,
+            map,
+            rng,
+            faults: Vec::new(),
+            deferred: Vec::new(),
+            at_next_version: Vec::new(),
+        };
         write(&mut script);
-        let FaultScript { faults, deferred, .. } = script;
+        let FaultScript { faults, deferred, at_next_version, .. } = script;
+        self.at_next_version.extend(at_next_version);
         self.deferred.extend(deferred);
         self.schedule(faults, now);
     }
@@ -249,6 +285,7 @@ impl Nemesis {
 
     fn plan_patterns(&mut self, now: TrueTime) {
         self.strikes_left = MAX_TARGETED_FAULTS;
+        self.vote_strikes_left = MAX_STRUCK_VOTES;
         let mut due = now;
         while due < self.storm_ends {
             let pattern = self.rng.pick(&self.scenario.fault_patterns);
@@ -264,7 +301,7 @@ impl Nemesis {
         let failed = |stripe: &Stripe| {
             stripe.places.iter().filter(|it| it.is_none_or(|it| it.stand_in)).count()
         };
-        let bears_more = |it: &Stripe| failed(it) < m && !it.halted && !it.lacks_quorum(map.code);
+        let bears_more = |it: &Stripe| failed(it) < m && !it.halted;
         for (stripe, _) in map.stripes_with_ids().filter(|(_, it)| bears_more(it)) {
             let place = self.rng.between(0, map.code.width() - 1) as u8;
             faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.rng.between(1, 6)]);

@@ -15,6 +15,8 @@ pub struct FaultScript<'a> {
     pub rng: &'a mut SimRng,
     pub faults: Vec<(Duration, Fault)>,
     pub deferred: Vec<DeferredFaults>,
+    /// The faults whose delays count from when the next version of the map is stored.
+    pub at_next_version: Vec<(Duration, Fault)>,
 }
 
 /// Faults whose delays count from a later change of the map.
@@ -38,6 +40,11 @@ impl FaultScript<'_> {
         if changes > 0 {
             self.deferred.push(DeferredFaults { changes, faults: self.faults.split_off(first) });
         }
+    }
+
+    /// Has the faults from index `first` on wait until the store has the next version of the map.
+    pub fn defer_to_next_version(&mut self, first: usize) {
+        self.at_next_version.extend(self.faults.drain(first..));
     }
 
     /// Has the clients send as fast as they can, for `trips` network latencies.

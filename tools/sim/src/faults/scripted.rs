@@ -31,8 +31,10 @@ pub enum ScriptedScenario {
     /// An owner is replaced without learning of it. Then the store loses that change, and a new
     /// controller hears only the old owner.
     StoreForgetsReplacement,
-    /// A few nodes hear of a change that the store then loses, and the rest hear of another.
-    ForkedMap,
+    /// A few nodes hear of a change that the store then loses, and the rest are asked to vote for another.
+    ForgottenChange,
+    /// A proposal reaches its voters after a later one has won, which the store has lost.
+    OvertakenProposal,
     /// A halted owner retracts a write that its parities hold. The store accepts no swap until the
     /// halt is over and the owner is due for replacement.
     ReplaceAfterHalt,
@@ -94,8 +96,8 @@ impl ScriptedScenario {
         Self::LookBackPastCut,
         Self::LeaseWithoutStore,
         Self::StoreForgetsReplacement,
-        Self::ForkedMap,
-        Self::ForkedMap,
+        Self::ForgottenChange,
+        Self::OvertakenProposal,
         Self::ReplaceAfterHalt,
         Self::HalfCut,
         Self::HalfCut,
@@ -115,11 +117,15 @@ impl ScriptedScenario {
         matches!(self, Self::TamperedRestart(_))
     }
 
+    pub fn controllers(self) -> usize {
+        if matches!(self, Self::LeaseWithoutStore | Self::OvertakenProposal) { 2 } else { 1 }
+    }
+
     /// How long clients are busy, and how long the faults may last.
     pub fn lengths(self) -> (Duration, Duration) {
         match self {
             Self::DroppedNodeReturns => (millis(500), millis(36_000)),
-            Self::StoreForgetsReplacement | Self::ForkedMap | Self::ReplaceAfterHalt => {
+            Self::StoreForgetsReplacement | Self::ForgottenChange | Self::ReplaceAfterHalt => {
                 (millis(3500), millis(5000))
             }
             _ => (millis(2000), millis(3000)),
@@ -148,7 +154,8 @@ impl ScriptedScenario {
                 script.partition(vec![owner, ActorId::Controller(0)], rest, whole_run);
             }
             Self::StoreForgetsReplacement => forget_replacement(owner, whole_run, script),
-            Self::ForkedMap => fork(roles, script),
+            Self::ForgottenChange => forget_a_change(roles, script),
+            Self::OvertakenProposal => script.overtake_proposal(),
             Self::ReplaceAfterHalt => halt(roles, whole_run, script),
             Self::HalfCut => {
                 script.load_burst(Duration::ZERO, 10);
@@ -249,7 +256,8 @@ impl ScriptedScenario {
             Self::LateGrant
             | Self::LeaseWithoutStore
             | Self::StoreForgetsReplacement
-            | Self::ForkedMap
+            | Self::ForgottenChange
+            | Self::OvertakenProposal
             | Self::UnsavedFold
             | Self::ReplacedParityAsks
             | Self::LateRequests
@@ -279,16 +287,10 @@ fn forget_replacement(owner: ActorId, whole_run: Duration, script: &mut FaultScr
     for controller in controllers {
         script.now(Fault::Reset(owner, controller));
     }
-    forget(set_back_at, script);
+    script.forget_later_maps(set_back_at);
 }
 
-fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
-    let (mut many, controllers) = (script.nodes(), script.controllers());
-    script.rng.shuffle(&mut many);
-    let few = many.split_off(many.len() - script.rng.between(1, 4));
-    let (set_back_at, apart) = (millis(50) + script.trips(0, 20), script.rng.millis(200, 2500));
-    script.now(Fault::Stall(controllers.clone(), many.clone(), set_back_at));
-    script.partition(few.clone(), many.clone(), apart);
+fn forget_a_change(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
     let victim = script.rng.pick(&[roles.owner, roles.parities[0]]);
     let drain = AdminRequest::Drain { address: victim.address(PortKind::Client) };
     let causes = [
@@ -296,22 +298,11 @@ fn fork(roles: &ScenarioRoles, script: &mut FaultScript<'_>) {
         Fault::AdminRequest(drain),
         Fault::AdminRequest(AdminRequest::Scrub),
     ];
-    for delay in [Duration::ZERO, set_back_at + millis(20)] {
+    for delay in [Duration::ZERO, millis(250)] {
         let cause = causes[script.rng.between(0, causes.len() - 1)].clone();
         script.at(delay, cause);
     }
-    script.at(set_back_at, Fault::Stall(few, controllers, apart));
-    forget(set_back_at, script);
-}
-
-/// After `delay`, sets the store back to its present map and restarts the controllers, so that none
-/// remembers a later one.
-fn forget(delay: Duration, script: &mut FaultScript<'_>) {
-    script.at(delay, Fault::SetStoreBack(Some(script.map.version())));
-    for controller in script.controllers() {
-        script.at(delay, Fault::End(controller, MachineState::Stopped));
-        script.at(delay + millis(10), Fault::Start(controller));
-    }
+    script.forget_next_change();
 }
 
 fn halt(roles: &ScenarioRoles, whole_run: Duration, script: &mut FaultScript<'_>) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cluster::{ClockReading, FromNode, wire};
+use cluster::{Ballot, ClockReading, FromNode, MapVersion, NodeId, ToNode, VoteOutcome, wire};
 use controller::{AdminReply, AdminRequest, Controller, ControllerOutput, SessionId};
 
 use super::store::{SimStore, StoreRequestId};
@@ -22,6 +22,12 @@ pub struct ControllerProcess {
     /// The controller's replies to admin requests.
     pub replies: BTreeMap<controller::AdminRequestId, AdminReply>,
     request_ids: u64,
+    /// The version that it has proposed for each base and ballot.
+    proposed: BTreeMap<(MapVersion, Ballot), MapVersion>,
+    /// The voters to which it has sent a proposal in its last turn.
+    pub asked_voters: Vec<NodeId>,
+    /// The votes for a version that it has received in its last turn.
+    pub votes: Vec<(NodeId, MapVersion)>,
 }
 
 impl ControllerProcess {
@@ -47,6 +53,9 @@ impl ControllerProcess {
             admin_requests: Vec::new(),
             replies: BTreeMap::new(),
             request_ids: 0,
+            proposed: BTreeMap::new(),
+            asked_voters: Vec::new(),
+            votes: Vec::new(),
         }
     }
 
@@ -64,6 +73,8 @@ impl ControllerProcess {
 
     pub fn turn(&mut self, network: &mut SimNetwork, store: &mut SimStore) {
         let now = self.clock.read(network.now);
+        self.asked_voters.clear();
+        self.votes.clear();
         for readiness in network.poll(self.actor) {
             let (Readiness::Accepted(socket, _) | Readiness::Ready(socket)) = readiness;
             if matches!(readiness, Readiness::Accepted(..)) {
@@ -97,6 +108,12 @@ impl ControllerProcess {
                 .expect("a node sends only messages")
         {
             stream.input.drain(..length);
+            if let FromNode::Voted(voter, answer) = &message
+                && answer.outcome == VoteOutcome::Accepted
+                && let Some(&version) = self.proposed.get(&(answer.base.1, answer.ballot))
+            {
+                self.votes.push((*voter, version));
+            }
             self.controller.handle_message(session, message, now);
         }
         if !open {
@@ -108,6 +125,11 @@ impl ControllerProcess {
     fn act(&mut self, output: ControllerOutput, network: &mut SimNetwork, store: &mut SimStore) {
         match output {
             ControllerOutput::Send(session, message) => {
+                if let ToNode::Propose(voter, proposal) = &message {
+                    self.asked_voters.push(*voter);
+                    let poll = (proposal.base.1, proposal.ballot);
+                    self.proposed.extend(proposal.change.as_ref().map(|change| (poll, change.to)));
+                }
                 if let Some(stream) = self.streams.get_mut(&session) {
                     _ = wire::encode_frame(
                         &message,

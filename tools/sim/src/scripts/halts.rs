@@ -96,7 +96,7 @@ fn status_gives_no_stripe_up_while_a_full_tmpfs_holds_back_its_last_lane() {
     world.wait(1500);
     let tag = &DirectClient::tag_of_every_lane(&world)[0];
     let heir = DirectClient::connect(&mut world, tag);
-    heir.fill(&mut world, 100, |it| format!("{tag}new{it}"), &"w".repeat(1000));
+    heir.fill(&mut world, 1500, |it| format!("{tag}new{it}"), &"w".repeat(1000));
     world.end_all(&world.holders([1, 2]), MachineState::PoweredOff);
     world.wait(10_000);
     assert!(world.map().stripes[0].halted && world.holder(0) == owner);

@@ -114,11 +114,6 @@ impl Split {
     }
 }
 
-fn ask_controller(world: &mut World, index: usize, request: AdminRequest) {
-    let controller = world.processes.controllers.get_mut(&index).unwrap();
-    controller.admin_request(request, &mut world.network);
-}
-
 /// The near side has two owners and the `near_spares`. The far side has all other nodes, and so k holders.
 fn lesser_and_greater_side(world: World, near_spares: &[ActorId]) -> Split {
     let mut split = Split::of(world, [2, 2], 0);
@@ -255,7 +250,7 @@ fn lose_the_decider_in_silence(turn: usize, has_early_leaver: bool) {
     if has_early_leaver {
         split.world.cut(early, &far, 1650);
         let address = split.world.holder(1).address(PortKind::Client);
-        ask_controller(&mut split.world, 0, AdminRequest::Drain { address });
+        split.world.inject(Fault::AskController(0, AdminRequest::Drain { address }));
         split.await_change();
         split.world.wait(20);
         split.world.cut(early, &near, 15_000);
@@ -268,7 +263,7 @@ fn lose_the_decider_in_silence(turn: usize, has_early_leaver: bool) {
     split.world.run_until(forget_at).unwrap();
     split.forget();
     // The far controller has a change of its own to make, before it hears of any other.
-    ask_controller(&mut split.world, 1, AdminRequest::Scrub);
+    split.world.inject(Fault::AskController(1, AdminRequest::Scrub));
     split.world.wait(6000);
     split.judge();
 }
@@ -303,13 +298,13 @@ fn a_node_that_is_restarted_while_the_store_is_slow_does_not_vote_on_both_sides(
     for (turn, calm_ms) in (0..5).flat_map(|it| [(it, 100), (it, 150)]) {
         let mut world = even_cluster(9, false);
         // The controller that wrote the last version is the first to act.
-        ask_controller(&mut world, 0, AdminRequest::Scrub);
+        world.inject(Fault::AskController(0, AdminRequest::Scrub));
         world.wait(calm_ms);
         let mut split = Split::of(world, [4, 4], turn);
         let ([near, _], store) = (split.sides(), vec![ActorId::Store]);
         split.world.inject(Fault::Stall(store.clone(), FAR_CONTROLLER.into(), millis(140)));
         split.begin(10_000, 90);
-        ask_controller(&mut split.world, 1, AdminRequest::Scrub);
+        split.world.inject(Fault::AskController(1, AdminRequest::Scrub));
         split.world.wait(90);
         assert!(split.has_changed());
         split.world.cut(&split.others, &near, 9000);

@@ -134,7 +134,7 @@ fn end_a_move_unseen(world: &mut World, place: u8) {
     world.wait_until(sees_move);
     world.cut(&[controller], &[ActorId::Store], 30_000);
     let request = AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 };
-    world.processes.controllers.get_mut(&1).unwrap().admin_request(request, &mut world.network);
+    world.inject(Fault::AskController(1, request));
     world.wait_until(|it| it.holder(place) != former);
     assert!(sees_move(world));
 }
