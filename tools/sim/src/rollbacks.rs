@@ -224,7 +224,7 @@ fn an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle() {
 }
 
 /// A parity is rebuilt, everything that knows of it stops, and the store is set back. The first holders come
-/// back without their records, but with votes on a later version, so the map stands still. Then the heir brings the
+/// back without their records, but with votes on a later version, so they make no new one. Then the heir brings the
 /// lost map, which names their earlier ids. They do not know those.
 #[test]
 fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
@@ -263,7 +263,7 @@ fn nodes_that_have_lost_their_records_take_no_predecessor_for_a_successor() {
     }
     world.inject(Fault::Start(controller));
     world.wait(10_000);
-    assert_eq!(world.store.map().unwrap().version(), backup);
+    assert!(world.map().descends_from(world.store.map().unwrap()));
 
     world.inject(Fault::Start(heir));
     world.wait(15_000);

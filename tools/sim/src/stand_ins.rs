@@ -201,9 +201,9 @@ fn fill_up(world: &mut World) {
 #[must_use]
 fn check_room_after_four_deaths(latency_ms: u64, delay_ms: u64) -> bool {
     const MEMORY_BYTES: u64 = 192 << 10;
-    let mut world = cluster("3+2", 10, |it| {
+    let mut world = cluster("3+2", 9, |it| {
         it.memory_bytes = Some(MEMORY_BYTES);
-        it.layout.stripes = 48;
+        it.layout.stripes = 45;
         it.keys = 1;
         it.network.latency = millis(latency_ms);
         it.network.buffer_bytes = 1 << 20;

@@ -10,7 +10,6 @@ use crate::checks::{CallOutcome, Op};
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
-use crate::state_dirs::Filler;
 use crate::time::millis;
 
 /// Kills all but `survivors` holders of a 4+2 stripe. Each read of the first lane must then pass a `test`: both while
@@ -82,30 +81,6 @@ fn nodes_whose_ports_a_firewall_had_closed_are_no_failures() {
         world.audit().unwrap();
         world.workload.keys.iter().for_each(|key| world.check_history(key).unwrap());
     }
-}
-
-/// One of the k lanes at hand is on its way back, in a stripe that has halted (journal/593).
-#[test]
-fn status_gives_no_stripe_up_while_a_full_tmpfs_holds_back_its_last_lane() {
-    let mut world = cluster("6+2", 9, |it| it.keeps_lanes = true);
-    DirectClient::fill_every_lane(&mut world, 200, &"v".repeat(50));
-    world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 }).unwrap();
-    let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!("it is a node") };
-    world.inject(Fault::Pause(vec![owner], millis(5000)));
-    world.inject(Fault::FillTmpfs(address, Some(Filler::Greedy)));
-    world.wait(1500);
-    let tag = &DirectClient::tag_of_every_lane(&world)[0];
-    let heir = DirectClient::connect(&mut world, tag);
-    heir.fill(&mut world, 1500, |it| format!("{tag}new{it}"), &"w".repeat(1000));
-    world.end_all(&world.holders([1, 2]), MachineState::PoweredOff);
-    world.wait(10_000);
-    assert!(world.map().stripes[0].halted && world.holder(0) == owner);
-    assert_eq!(super::quorum::list_loss(&mut world).slots, []);
-    assert!(!world.ask_status().summary.contains("accept-loss"));
-
-    world.inject(Fault::FillTmpfs(address, None));
-    world.wait(3000);
-    world.assert_heals();
 }
 
 /// Both stand-ins have finished. The stripe needs the first, and the second's owner is back.

@@ -219,3 +219,30 @@ fn only_a_successor_on_its_own_socket_proves_that_a_missing_voter_has_ended() {
         assert_eq!(world.map().version() > before, is_proof);
     }
 }
+
+#[test]
+fn keys_are_served_after_a_pause_of_most_nodes_though_the_controller_that_saw_it_has_died() {
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 1;
+        it.confirm_reads = true;
+    });
+    world.wait(2000);
+    world.inject(Fault::Pause(world.holders(1..6), millis(2000)));
+    world.wait(1900);
+    world.end_all(&CONTROLLERS[..1], MachineState::Stopped);
+    world.wait(200);
+    world.start_all(&CONTROLLERS[..1]);
+    world.wait(1000);
+    assert!(world.saves_a_write());
+}
+
+/// Some of the dead owners are in stripes that have lost only m places.
+#[test]
+fn status_names_the_slots_of_every_dead_owner_while_the_map_stands() {
+    let (mut world, dead) = cluster_with_no_quorum(false, 3000);
+    let map = world.map();
+    let is_orphan = |lane: &LaneId| dead.contains(&ActorId::Node(NodeAddress::of(map.owner(*lane).node, &map)));
+    let orphans = map.slots.iter().map(|range| range.lane).filter(is_orphan).collect();
+    world.wait(1000);
+    assert_eq!(world.check_lanes_are_named(&orphans), Ok(()));
+}

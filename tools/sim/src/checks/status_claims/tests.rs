@@ -152,7 +152,7 @@ fn a_controller_with_half_the_nodes_and_no_store_does_not_judge_by_its_old_map()
 
 #[test]
 fn nodes_that_are_back_before_the_map_can_say_so_are_not_called_unheard() {
-    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let mut world = cluster("6+2", 11, |it| it.controllers = 1);
     world.inject(Fault::Pause([1, 2, 3].map(|it| world.holder(it)).to_vec(), millis(2500)));
     world.wait(2000);
     world.inject(Fault::FreezeStore(millis(5000)));
@@ -289,7 +289,7 @@ fn a_controller_with_no_store_counts_on_no_holder_that_a_move_may_have_replaced(
 /// A firewall that rejects has the map call them dead, not silent (journal/523).
 #[test]
 fn nodes_that_are_back_from_a_seeming_death_are_not_called_away() {
-    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let mut world = cluster("6+2", 11, |it| it.controllers = 1);
     let cut = [1, 2, 3].map(|it| world.holder(it)).to_vec();
     let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
     let others = nodes.filter(|it| !cut.contains(it)).chain([ActorId::Controller(0)]).collect();
