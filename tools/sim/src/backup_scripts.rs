@@ -15,14 +15,14 @@ use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::process::BackupProfile;
-use crate::regressions::cluster;
 use crate::scenario::Scenario;
+use crate::scripts::cluster;
 use crate::time::{TrueTime, millis, unix_ms};
 use crate::world::World;
 
-/// A cluster with true clocks and two data lanes, all of which is in its backup.
+/// A cluster with true clocks and three data lanes, all of which is in its backup.
 fn backed_up_cluster(nodes: usize) -> World {
-    backed_up_cluster_of(nodes, 2)
+    backed_up_cluster_of(nodes, 3)
 }
 
 fn backed_up_cluster_of(nodes: usize, k: u8) -> World {
@@ -32,8 +32,11 @@ fn backed_up_cluster_of(nodes: usize, k: u8) -> World {
 fn backed_up_cluster_with(nodes: usize, adjust: impl FnOnce(&mut Scenario)) -> World {
     let profile =
         BackupProfile { retention: millis(60_000), latency: millis(1), flakiness: 0.0, reach: 1 };
-    let mut world = cluster(nodes, |it| {
-        (it.backup, it.skew, it.drift, it.controllers) = (Some(profile), millis(0), false, 1);
+    let mut world = cluster("3+2", nodes, |it| {
+        it.backup = Some(profile);
+        it.skew = millis(0);
+        it.drift = false;
+        it.controllers = 1;
         adjust(it);
     });
     world.finish_backup_round().unwrap();
@@ -80,7 +83,7 @@ impl World {
 
 #[test]
 fn a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.add_rival_checkpoints();
     world.finish_backup_round().unwrap();
     world.pass_over_rival_moments();
@@ -96,7 +99,7 @@ fn a_round_outranks_the_checkpoints_of_another_timeline_and_so_do_later_owners()
 
 #[test]
 fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     world.add_rival_checkpoints();
     world.wait(1500);
     world.pass_over_rival_moments();
@@ -105,7 +108,7 @@ fn the_checkpoints_of_another_timeline_are_outranked_unasked() {
 
 #[test]
 fn a_node_that_writes_to_a_store_of_its_own_is_not_counted_as_backed_up() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     let ActorId::Node(owner) = world.holder(0) else { unreachable!() };
     world.backup_store.unmounted = Some((owner, MemoryStore::default()));
     world.wait(6000);
@@ -177,7 +180,7 @@ impl World {
 
 #[test]
 fn a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     world.backup_checked_at = TrueTime::MAX;
     world.set_clock(world.key_owner(), HOUR_US);
     world.set("early");
@@ -191,7 +194,7 @@ fn a_clock_that_was_ahead_hides_no_later_write_from_a_restore_to_a_moment() {
 
 #[test]
 fn an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_made() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
     world.set("good");
     let until_us = world.quiet_moment_us();
@@ -210,7 +213,7 @@ fn an_heir_whose_clock_has_always_been_behind_dates_no_mistake_before_it_was_mad
 
 #[test]
 fn a_node_that_starts_while_every_clock_is_behind_dates_no_mistake_before_it_was_made() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
     world.set("good");
     let until_us = world.quiet_moment_us();
@@ -236,7 +239,7 @@ fn a_wrong_clock_that_is_first_to_return_from_a_restart_of_every_node_dates_noth
     // A controller forgets the clocks that it has measured after 3 s.
     let histories = [(4000, 500), (4000, 5100), (4000, 5600), (500, 70_000)];
     for ((down_ms, lead_ms), skew_us) in histories.into_iter().zip([HOUR_US, -HOUR_US].repeat(2)) {
-        let mut world = backed_up_cluster_with(4, |it| {
+        let mut world = backed_up_cluster_with(5, |it| {
             it.keeps_lanes = true;
             it.backup.as_mut().unwrap().retention = millis(600_000);
         });
@@ -244,8 +247,8 @@ fn a_wrong_clock_that_is_first_to_return_from_a_restart_of_every_node_dates_noth
         world.set("good");
         let until_us = world.quiet_moment_us();
         world.set("mistake");
-        let nodes = [0, 1, 2, 3].map(|place| world.holder(place));
-        world.kill(&[0, 1, 2, 3]);
+        let nodes = [0, 1, 2, 3, 4].map(|place| world.holder(place));
+        world.kill(&[0, 1, 2, 3, 4]);
         world.wait(down_ms);
         world.inject(Fault::Start(nodes[0]));
         world.set_clock(nodes[0], skew_us);
@@ -259,7 +262,7 @@ fn a_wrong_clock_that_is_first_to_return_from_a_restart_of_every_node_dates_noth
 
 #[test]
 fn a_lane_whose_heir_has_yet_to_count_its_keys_is_not_called_empty() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.set("value");
     world.wait(2000);
     world.kill_key_owner();
@@ -272,7 +275,7 @@ fn a_lane_whose_heir_has_yet_to_count_its_keys_is_not_called_empty() {
 
 #[test]
 fn clocks_that_are_mostly_wrong_for_over_a_minute_put_the_backups_dates_in_doubt() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     world.backup_checked_at = TrueTime::MAX;
     world.processes.nodes.values_mut().for_each(|it| it.clock.skew_us = 30_000_000);
     world.set("early");
@@ -284,7 +287,7 @@ fn clocks_that_are_mostly_wrong_for_over_a_minute_put_the_backups_dates_in_doubt
 
 #[test]
 fn clocks_that_come_back_leave_no_doubt_even_by_a_node_that_died_meanwhile() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
     world.set("good");
     let until_us = world.quiet_moment_us();
@@ -330,7 +333,7 @@ impl World {
 
 #[test]
 fn a_store_that_is_swapped_for_a_copy_under_one_node_is_noticed() {
-    for k in [2, 4] {
+    for k in [3, 4] {
         let mut world = cluster_with_a_swapped_store(k);
         world.wait(6000);
         world.assert_backup_is_in_doubt();
@@ -363,7 +366,7 @@ fn segments_that_went_to_a_copy_for_a_moment_are_missed() {
 
 #[test]
 fn a_store_that_is_set_back_under_every_node_is_filled_again() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     world.backup_checked_at = TrueTime::MAX;
     let copy = world.backup_store.objects.clone();
     world.set("new");
@@ -394,7 +397,7 @@ impl World {
 #[test]
 fn status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_store() {
     for calm_ms in (5000..6000).step_by(250) {
-        let mut world = backed_up_cluster(6);
+        let mut world = backed_up_cluster(7);
         world.wait(calm_ms);
         assert!(world.backup_status().checked_ms_ago.unwrap() < 4000, "the age only ever grows");
         world.add_rival_checkpoints();
@@ -408,7 +411,7 @@ fn status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_st
 #[test]
 fn status_shows_a_lanes_lag_as_soon_as_its_new_owner_has_copied_it() {
     for outage_ms in [3000, 3250, 3500, 3750] {
-        let mut world = backed_up_cluster(6);
+        let mut world = backed_up_cluster(7);
         world.backup_checked_at = TrueTime::MAX;
         world.backup_store.down_until = world.network.now + millis(outage_ms);
         world.kill(&[0, 1]);
@@ -432,7 +435,7 @@ fn status_shows_a_lanes_lag_as_soon_as_its_new_owner_has_copied_it() {
 
 #[test]
 fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
-    let mut world = backed_up_cluster(4);
+    let mut world = backed_up_cluster(5);
     world.backup_checked_at = TrueTime::MAX;
     world.set("good");
     let until_us = world.quiet_moment_us();
@@ -467,7 +470,7 @@ impl World {
 
 #[test]
 fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_write() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.set("kept");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(1000);
@@ -482,7 +485,7 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
 /// The owner dies in the middle, so only the lane itself can tell its heir.
 #[test]
 fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {
-    let mut world = backed_up_cluster(6);
+    let mut world = backed_up_cluster(7);
     world.backup_checked_at = TrueTime::MAX;
     world.set("gone");
     DirectClient::fill_every_lane(&mut world, 3000, "a value");
@@ -505,7 +508,7 @@ fn a_cancelled_restore_empties_a_half_written_lane_and_names_it() {
 
 #[test]
 fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
-    let mut world = backed_up_cluster(7);
+    let mut world = backed_up_cluster(8);
     world.set("kept");
     world.finish_backup_round().unwrap();
     world.backup_store.down_until = world.network.now + millis(5000);
@@ -523,7 +526,7 @@ fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
 /// An empty cluster of two stripes, of which one is lost just as a restore of `KEY` begins to
 /// check it. `KEY` is in the other.
 fn cluster_that_loses_a_stripe_in_a_check() -> World {
-    let mut world = backed_up_cluster_with(8, |it| it.layout.stripes = 2);
+    let mut world = backed_up_cluster_with(10, |it| it.layout.stripes = 2);
     world.backup_checked_at = TrueTime::MAX;
     world.set("old");
     let until_us = world.quiet_moment_us();
@@ -575,8 +578,9 @@ fn a_restore_that_cannot_check_a_lost_stripe_can_be_cancelled() {
 #[test]
 fn an_old_log_under_an_unsaved_write_stops_no_owner_that_has_a_backup() {
     for delay_ms in [0, 30, 60] {
-        let mut world = backed_up_cluster_with(6, |it| {
-            (it.layout.code.k, it.keeps_lanes, it.network.latency) = (2, true, millis(1));
+        let mut world = backed_up_cluster_with(7, |it| {
+            it.keeps_lanes = true;
+            it.network.latency = millis(1);
         });
         world.stop_clients().unwrap();
         let client = DirectClient::connect(&mut world, "key");
@@ -587,7 +591,7 @@ fn an_old_log_under_an_unsaved_write_stops_no_owner_that_has_a_backup() {
         let restorer = world.processes.state_dirs.log_restorer(address, 0);
         client.ask(&mut world, &["SET", "key", "2"]);
         world.wait(delay_ms);
-        world.inject(Fault::Stall(vec![client.owner], vec![world.holder(2)], millis(20)));
+        world.inject(Fault::Stall(vec![client.owner], vec![world.holder(3)], millis(20)));
         client.send_and_forget(&mut world, &["SET", "key", "4"]);
         world.wait(10);
         (world.rolled_back, world.flipped) = (true, true);

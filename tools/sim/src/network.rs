@@ -330,6 +330,11 @@ impl SimNetwork {
         }
     }
 
+    /// Whether a firewall refuses connections between two actors.
+    pub fn is_rejected(&self, one: ActorId, other: ActorId) -> bool {
+        self.rejected_until.get(&(one, other)).is_some_and(|&until| until > self.now)
+    }
+
     /// When the stall of the path from one actor to another ends, if there is one.
     pub fn stall_ends(&self, from: ActorId, to: ActorId) -> Option<TrueTime> {
         self.stalled_until.get(&(from, to)).copied().filter(|until| *until > self.now)
@@ -372,7 +377,7 @@ impl SimNetwork {
                 .events
                 .add(self.now + RETRANSMIT_DELAY, NetworkEvent::Connect { socket, port, give_up });
         }
-        let is_rejected = self.rejected_until.get(&(from, to)).is_some_and(|&it| self.now < it);
+        let is_rejected = self.is_rejected(from, to);
         if unheard || is_rejected || self.machine_state(to) == MachineState::Stopped {
             let ending = if unheard { CloseReason::Broken } else { CloseReason::Refused };
             self.ends[socket.0].state = SocketState::Ended(ending);

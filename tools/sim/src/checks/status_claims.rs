@@ -16,7 +16,7 @@ use status::{ClusterStatus, Health, format};
 
 use super::quiescence::is_spare;
 use super::{CallOutcome, Op, Violation};
-use crate::actor::NodeAddress;
+use crate::actor::{ActorId, NodeAddress};
 use crate::clients::KeyId;
 use crate::time::{TrueTime, millis};
 use crate::world::World;
@@ -77,7 +77,9 @@ impl World {
             return Ok(());
         };
         let mut since = BTreeMap::new();
-        for claim in claims_of(&status).into_iter().filter(|it| self.is_in_doubt(it, &map)) {
+        let is_judged =
+            |it: &Claim| self.is_in_doubt(it, &map) && !self.is_halt_behind_firewall(it, index);
+        for claim in claims_of(&status).into_iter().filter(is_judged) {
             let first_at = earlier.since.get(&claim).copied().unwrap_or(now);
             let is_false = match claim {
                 Claim::Refused(lane) | Claim::Stranded(lane) => {
@@ -173,6 +175,19 @@ impl World {
                     && map.stripes.iter().filter(|it| super::is_short(it)).all(has_spare)
             }
         }
+    }
+
+    /// Whether a claim only repeats a halt that the controller would have written into the store's map, if it had a
+    /// quorum. The owner's port is closed to that controller, which cannot be told from a death (`journal/712`).
+    fn is_halt_behind_firewall(&self, claim: &Claim, index: usize) -> bool {
+        let &Claim::Refused(lane) = claim else { return false };
+        let standstill = self.processes.controllers[&index].standstill.as_ref();
+        let view = standstill.zip(self.store.map()).and_then(|(it, map)| it.view_of(map));
+        view.is_some_and(|view| {
+            let owner = ActorId::Node(NodeAddress::of(view.owner(lane).node, &view));
+            view.route(lane) == LaneRoute::Lost
+                && self.network.is_rejected(ActorId::Controller(index), owner)
+        })
     }
 
     /// Whether k places of a stripe would be left after the failure of any so many `hosts`.

@@ -1,8 +1,11 @@
 //! A controller, connected to the simulated network and store.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cluster::{Ballot, ClockReading, FromNode, MapVersion, NodeId, ToNode, VoteOutcome, wire};
+use cluster::{
+    Ballot, ClockReading, FromNode, MapVersion, NodeId, Standstill, ToNode, VoteOutcome, wire,
+};
 use controller::{AdminReply, AdminRequest, Controller, ControllerOutput, SessionId};
 
 use super::store::{SimStore, StoreRequestId};
@@ -24,6 +27,8 @@ pub struct ControllerProcess {
     request_ids: u64,
     /// The version that it has proposed for each base and ballot.
     proposed: BTreeMap<(MapVersion, Ballot), MapVersion>,
+    /// The last standstill of which it has told any node.
+    pub standstill: Option<Arc<Standstill>>,
     /// The voters to which it has sent a proposal in its last turn.
     pub asked_voters: Vec<NodeId>,
     /// The votes for a version that it has received in its last turn.
@@ -56,6 +61,7 @@ impl ControllerProcess {
             proposed: BTreeMap::new(),
             asked_voters: Vec::new(),
             votes: Vec::new(),
+            standstill: None,
         }
     }
 
@@ -125,6 +131,9 @@ impl ControllerProcess {
     fn act(&mut self, output: ControllerOutput, network: &mut SimNetwork, store: &mut SimStore) {
         match output {
             ControllerOutput::Send(session, message) => {
+                if let ToNode::Standstill(standstill) = &message {
+                    self.standstill = Some(standstill.clone());
+                }
                 if let ToNode::Propose(voter, proposal) = &message {
                     self.asked_voters.push(*voter);
                     let poll = (proposal.base.1, proposal.ballot);

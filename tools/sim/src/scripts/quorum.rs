@@ -241,7 +241,8 @@ fn keys_are_served_after_a_pause_of_most_nodes_though_the_controller_that_saw_it
 fn status_names_the_slots_of_every_dead_owner_while_the_map_stands() {
     let (mut world, dead) = cluster_with_no_quorum(false, 3000);
     let map = world.map();
-    let is_orphan = |lane: &LaneId| dead.contains(&ActorId::Node(NodeAddress::of(map.owner(*lane).node, &map)));
+    let is_orphan =
+        |lane: &LaneId| dead.contains(&ActorId::Node(NodeAddress::of(map.owner(*lane).node, &map)));
     let orphans = map.slots.iter().map(|range| range.lane).filter(is_orphan).collect();
     world.wait(1000);
     assert_eq!(world.check_lanes_are_named(&orphans), Ok(()));
