@@ -264,23 +264,3 @@ fn an_owner_comes_back_through_the_layers_of_an_heir_that_has_crashed_forty_time
     assert!(world.map().stripes[0].layers.is_empty());
     world.audit().unwrap();
 }
-
-/// Each restart begins the rebuild again, beside all that the earlier ones have decoded (journal/411).
-#[test]
-#[should_panic(expected = "its own layers leave the heir no room")]
-fn known_bug_the_only_spare_fills_up_with_its_own_layers_if_it_keeps_crashing() {
-    let is_rebuilt_after = |crashes| {
-        let (mut world, _, heir) = cluster_with_one_heir();
-        let ActorId::Node(address) = heir else { unreachable!("a holder is a node") };
-        world.inject(Fault::FillTmpfs(address, Some(Filler::Leaving(256 << 10))));
-        for _ in 0..crashes {
-            world.wait(10_000);
-            restart(&mut world, heir);
-        }
-        world.repeat_admin_request(&AdminRequest::SetRepairRate { bytes_per_s: 1 << 30 }).unwrap();
-        world.wait(10_000);
-        world.map().stripes[0].places[0].is_some_and(|it| it.whole && !it.stand_in)
-    };
-    assert!(is_rebuilt_after(1), "the tmpfs is too small for one crash");
-    assert!(is_rebuilt_after(12), "its own layers leave the heir no room");
-}

@@ -39,7 +39,14 @@ fn a_former_heir_with_another_place_does_not_vote_for_its_old_one() {
     let heir = NodeId(4);
     let heir_at = |version| {
         let (incarnation, origin) = (MapVersion(version), MapVersion(version));
-        Some(Holder { node: heir, incarnation, origin, whole: false, stand_in: false })
+        Some(Holder {
+            node: heir,
+            incarnation,
+            origin,
+            whole: false,
+            stand_in: false,
+            has_resumed: false,
+        })
     };
     let mut confirmed = first_map(ErasureCode { k: 3, m: 1 }, 5);
     let mut forked = confirmed.clone();
@@ -68,6 +75,7 @@ fn an_heir_that_may_have_missed_a_stand_in_does_not_hand_over() {
         incarnation: heir_since,
         origin: heir_since,
         stand_in: false,
+        may_resume: false,
     });
     stripe.places[0] =
         stripe.places[0].map(|it| Holder { incarnation: returned_at, whole: false, ..it });

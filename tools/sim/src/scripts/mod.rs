@@ -16,6 +16,7 @@ mod quorum;
 mod random_splits;
 mod repair;
 mod restarts;
+mod resumed_heirs;
 mod rival_controllers;
 mod slowness;
 mod splits;
