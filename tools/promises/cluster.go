@@ -27,6 +27,12 @@ const (
 	operatorIP = "10.77.0.200"
 )
 
+const (
+	KiB uint64 = 1 << 10
+	MiB        = KiB << 10
+	GiB        = MiB << 10
+)
+
 func clientIP(crowd int) string { return fmt.Sprint("10.77.0.", 201+crowd) }
 
 // A layout is written as "6+2/10x2": the code, the hosts, and the nodes of each. An "r5" after it
@@ -98,7 +104,8 @@ type cluster struct {
 
 type options struct {
 	memoryMiB                            int
-	repairRate, compress                 string
+	repairRate                           uint64
+	compress                             string
 	secret, confirmReads, backup, noDirs bool
 	verifyReads, clocks, ownMounts       bool
 }
@@ -164,13 +171,13 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 	}
 	for _, m := range c.controllers {
 		m.words = []string{binary, "controller", "--insecure", "--listen", m.ip + ":6999", "--etcd", joined(c.etcds, "http://IP:2379"), "--compress", o.compress,
-			"--code", fmt.Sprint(l.k, "+", l.m), "--nodes", fmt.Sprint(l.hosts * l.perHost)}
+			"--code", fmt.Sprint(l.k, "+", l.m), "--members-file", m.dir + ".members"}
 		if o.backup {
 			m.words = append(m.words, "--backup", backupDir)
 		}
 	}
 	for _, m := range c.hosts {
-		m.words = []string{binary, "node", "--listen", m.ip + ":7000", "--peer-listen", m.ip + ":7100"}
+		m.words = []string{binary, "node", "--listen", m.ip + ":7000", "--peer-listen", m.ip + ":7100", "--http", fmt.Sprint(m.ip, ":", firstHTTPPort)}
 		if !o.noDirs {
 			m.words = append(m.words, "--state-dir", m.dir)
 		}
@@ -198,8 +205,11 @@ func newCluster(rec *Record, l layout, o options, binary, logs string) *cluster 
 		}
 	}
 	each(slices.Concat(c.etcds, c.controllers, c.hosts[:l.hosts]), c.start)
-	for deadline := now() + 60*second; c.status().Health != "protected"; time.Sleep(300 * time.Millisecond) {
+	for deadline, isFormed := now()+60*second, false; c.status().Health != "protected"; time.Sleep(300 * time.Millisecond) {
 		must(now() < deadline, "the cluster did not form")
+		if !isFormed {
+			_, isFormed = c.operate(10*time.Second, "init", "--nodes", fmt.Sprint(l.hosts*l.perHost))
+		}
 	}
 	return c
 }
@@ -389,6 +399,11 @@ func (c *cluster) throttle(m *machine, rate string) (mend func()) {
 	return func() { change("del") }
 }
 
+// nodesOf gives the client addresses of a host's nodes.
+func (c *cluster) nodesOf(host *machine) []string {
+	return c.rec.Nodes[host.index*c.perHost:][:c.perHost]
+}
+
 func (c *cluster) startedNodes() (nodes []int16) {
 	for node := range c.rec.Nodes {
 		if c.hosts[node/c.perHost].hasStarted.Load() {
@@ -424,10 +439,19 @@ func (c *cluster) execute(timeout time.Duration, words ...string) (string, bool)
 
 // operate runs an operator's command, and logs it.
 func (c *cluster) operate(timeout time.Duration, words ...string) (string, bool) {
+	return c.operateAt(c.controllers, timeout, words...)
+}
+
+func (c *cluster) operateAt(controllers []*machine, timeout time.Duration, words ...string) (string, bool) {
 	start := now()
-	out, ok := c.execute(timeout, slices.Concat([]string{c.binary}, words, []string{"--controller", joined(c.controllers, "IP:6999")})...)
+	program := []string{c.binary}
+	// A single controller is asked from its own machine, so that it answers on either side of a split.
+	if len(controllers) == 1 {
+		program = []string{"nsenter", "--net=/run/netns/" + controllers[0].name, c.binary}
+	}
+	out, ok := c.execute(timeout, slices.Concat(program, words, []string{"--controller", joined(controllers, "IP:6999")})...)
 	if log, err := os.OpenFile(c.logs+"/operator.log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err == nil && !slices.Contains(words, "--json") {
-		fmt.Fprintf(log, "=== %.2f to %.2f s: %v: %v\n%s\n", seconds(start), seconds(now()), words, ok, out)
+		fmt.Fprintf(log, "=== %.2f to %.2f s: %v at %s: %v\n%s\n", seconds(start), seconds(now()), words, joined(controllers, "NAME"), ok, out)
 		log.Close()
 	}
 	return out, ok
@@ -435,26 +459,43 @@ func (c *cluster) operate(timeout time.Duration, words ...string) (string, bool)
 
 type place struct{ Address, Host, Rack string }
 
+type nodeStatus struct {
+	Host   string
+	Pod    int
+	Living bool
+	Votes  int
+}
+
 type status struct {
+	Cluster         string
+	Version         uint64
 	Health, Summary string
 	Warnings        []string
 	Lost            []struct{ First, Last int } `json:"lost_slots"`
 	Doubtful        []struct{ First, Last int } `json:"doubtful_slots"`
-	Repair          struct{ Moves int }
-	Stripes         []struct{ Places []place }
-	Nodes           []struct {
-		Host   string
-		Pod    int
-		Living bool
+	Repair          struct {
+		Moves int
+		Rate  uint64 `json:"limit_bytes_per_s"`
 	}
+	Stripes []struct{ Places []place }
+	Nodes   []nodeStatus
+	Voters  struct{ Missing []string }
 	Restore *struct {
 		Closed []struct{ First, Last int } `json:"closed_slots"`
 	}
 }
 
-func (c *cluster) status() (s status) {
-	out, _ := c.operate(8*time.Second, "status", "--json")
+func (c *cluster) status() status { return c.statusAt(c.controllers, 8*time.Second) }
+
+// statusAt also records the version of the map that it was shown.
+func (c *cluster) statusAt(controllers []*machine, patience time.Duration) (s status) {
+	start := now()
+	out, _ := c.operateAt(controllers, patience, "status", "--json")
 	json.NewDecoder(strings.NewReader(out[max(0, strings.Index(out, "{")):])).Decode(&s)
+	if len(s.Stripes) > 0 {
+		sighting := Sighting{Span{start, now()}, s.Cluster, s.Version, s.Repair.Rate}
+		c.rec.locked(func() { c.rec.Sightings = append(c.rec.Sightings, sighting) })
+	}
 	return s
 }
 

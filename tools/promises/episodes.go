@@ -22,15 +22,25 @@ var (
 	noSpares    = []string{"6+2/8", "4+2/6", "6+2/8x2", "4+2/6x3"}
 	inRacks     = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
 	twoPods     = []string{"4+2/36", "4+2/36r6"}
-	narrowCodes = []string{"2+2/4", "2+1/3", "3+2/5", "2+2/4x2", "3+1/4", "3+3/6"}
-	narrowSpare = []string{"2+2/9", "2+2/9", "2+2/7", "2+2/10", "2+2/9x2", "2+1/7", "3+2/11"}
-	anyLayout   = []string{"6+2/10", "4+2/6", "6+2/10x2", "6+2/8", "4+2/8", "4+2/6x3", "6+2/9", "4+2/8x2", "6+2/8x2"}
+	narrowCodes = []string{"3+2/5", "2+1/3", "3+2/5", "3+2/5x2", "3+1/4", "4+3/7"}
+	narrowSpare = []string{"3+2/11", "2+1/7", "3+2/9", "3+2/12", "3+2/11x2", "2+1/7", "4+3/15"}
+	// With the fewest voters that a code can have, with every host a voter, and with hosts that have no vote.
+	forVotes  = []string{"3+2/5", "2+1/3", "4+2/6", "6+2/8", "4+2/8x2", "6+2/12", "3+2/12", "4+3/14"}
+	anyLayout = []string{"6+2/10", "4+2/6", "6+2/10x2", "6+2/8", "4+2/8", "4+2/6x3", "6+2/9", "4+2/8x2", "6+2/8x2"}
 )
 
 // The longest come first, so that a short run ends sooner.
 var episodes = []episode{
 	{"memory", "190 MB a node, rewritten through a pause and two deaths", []string{"6+2/10"}, (*run).memoryBound},
 	{"full", "nodes with --memory are filled until they refuse, and then fail", []string{"4+2/8", "6+2/10", "4+2/9r3"}, random("destroy", "destroy", "restart", "pause", "cut")},
+	{"game-mix", "stock clients across joins, drains, restarts and m deaths", withSpares, withGame((*run).gameMix)},
+	{"game-moves", "stock clients across joins, drains and their cancels", withSpares, withGame((*run).gameMoves)},
+	{"game-restarts", "stock clients across rolling restarts by SIGTERM", anyLayout, withGame((*run).gameRestarts)},
+	{"game-update", "stock clients across a rolling update with empty directories that waits for /readyz, and then m deaths", anyLayout, withGame((*run).rollingUpdate)},
+	{"voters", "amid votes, up to m voters die or come back empty or on old copies, and any number are away", forVotes, contested((*run).hitVoters)},
+	{"voter-rack", "the rack with the most votes is lost, or m such hosts, and the map must still change", append([]string{"4+2/12r3", "3+2/9r3", "6+2/16r4", "3+2/5", "6+2/12"}, inRacks...), sometimesContested((*run).loseVoterRack)},
+	{"voter-split", "a bare majority votes, and then etcd and up to m of that majority forget it and join the minority", forVotes, contested((*run).splitVoters)},
+	{"mid-vote", "each controller in turn is killed in mid-vote, while hosts die", forVotes, contested((*run).killProposers)},
 	{"long-pause", "no spare host: a pause of 15 s, then m deaths", noSpares, (*run).longPause},
 	{"two-deaths", "no spare host: m hosts die at once, or nearly, and stay dead", noSpares, (*run).twoDeaths},
 	{"one-death", "no spare host: one host dies, and stays dead for 25 s", noSpares, (*run).oneDeath},
@@ -44,26 +54,28 @@ var episodes = []episode{
 	{"flips-plain", "the same with the default flags", anyLayout, (*run).flips},
 	{"clocks", "the time of day of hosts and controllers steps, beside other faults", anyLayout, (*run).wrongClocks},
 	{"late", "writes that timed out are delivered after later ones", withSpares, (*run).late},
+	{"hung-up", "the same while no lane moves, from clients that have hung up", anyLayout, (*run).hungUp},
 	{"until", "restore --until, with faults and wrong clocks before and after that moment", anyLayout, (*run).until},
 	{"again", "a restore is interrupted, and run again after deaths, a loss, or new writes", withSpares, (*run).restoreAgain},
-	{"restore-fork", "etcd is set back into a restore while the hosts are split, and the restore is run again", []string{"4+2/8", "6+2/10", "6+2/10x2"}, (*run).restoreAcrossFork},
+	{"restore-fork", "etcd is set back into a restore while the hosts are split, and the restore is run again", []string{"4+2/8", "6+2/10", "6+2/10x2"}, sometimesContested((*run).restoreAcrossFork)},
 	{"old-files", "old files are put back under nodes that are only paused, beside deaths and restarts", anyLayout, oldFiles("all files", "lane files", "lane files", byRenaming)},
 	{"old-directory", "the same, but a copy always takes the place of the whole directory", anyLayout, oldFiles(byRenaming)},
 	{"old-pages", "as old-files, with pages and checksums alone", anyLayout, oldFiles("pages and checksums")},
 	{"empty-backup", "one host's backup directory is swapped for an empty one", anyLayout, swapBackup(false)},
 	{"copied-backup", "one host's backup directory is swapped for a copy of itself", anyLayout, swapBackup(true)},
 	{"narrow", "a narrow code with no spare host: any number of hosts are away, and up to m die", narrowCodes, (*run).narrow},
-	{"uneven-reject", "a narrow code: the lesser side of a rejecting firewall acts, etcd is set back, and the greater side acts", narrowSpare, uneven(true)},
-	{"uneven-drop", "the same, but the packets between the sides are dropped", narrowSpare, uneven(false)},
-	{"relisted", "as uneven-reject, for so long that a side drops nodes which the merge lists again", []string{"2+2/10", "2+2/9", "2+2/10", "4+2/14"}, (*run).relisted},
+	{"uneven-reject", "a narrow code: the lesser side of a rejecting firewall acts, etcd is set back, and the greater side acts", narrowSpare, sometimesContested(uneven(true))},
+	{"uneven-drop", "the same, but the packets between the sides are dropped", narrowSpare, sometimesContested(uneven(false))},
+	{"relisted", "as uneven-reject, for so long that a side may drop running nodes from its map", []string{"3+2/12", "3+2/11", "2+1/8", "4+2/14"}, sometimesContested((*run).relisted)},
 	{"held-back", "m+1 hosts are down, and one comes back with layers to take in and a full tmpfs", withSpares, (*run).heldBack},
-	{"dwindle", "a narrow code: m holders die again and again, until no host is spare and then once more", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).dwindle},
-	{"dwindle-fast", "the same with power cuts, each as soon as the cluster is protected, until no host is spare", []string{"2+2/10", "2+2/12", "2+1/7"}, (*run).dwindleFast},
-	{"most-down", "a narrow code: more than half of the hosts are killed, and all but up to m are restarted", append(slices.Clone(narrowSpare), "2+2/6", "2+2/8"), (*run).mostDown},
+	{"dwindle", "a narrow code: m holders die again and again, until no host is spare and then once more", append(slices.Clone(narrowSpare), "3+2/7", "3+2/9"), (*run).dwindle},
+	{"dwindle-fast", "the same with power cuts, each as soon as the cluster is protected, until no host is spare", []string{"3+2/11", "3+2/13", "2+1/7"}, (*run).dwindleFast},
+	{"most-down", "a narrow code: more than half of the hosts are killed, and all but up to m are restarted", append(slices.Clone(narrowSpare), "3+2/7", "3+2/9"), (*run).mostDown},
 	{"loss-pause", "as beyond, but a sound host is paused while the loss is accepted or restored", anyLayout, (*run).beyond},
-	{"set-back", "etcd is set back or emptied while the network is split and hosts fail", append(slices.Clone(anyLayout), "2+2/6"), (*run).setBack},
-	{"fork", "etcd is set back to before some lanes moved, while the hosts are split in halves and m die", []string{"4+2/8", "6+2/10"}, (*run).fork},
-	{"flush", "FLUSHALL while lanes move and nodes come and go", withSpares, (*run).flush},
+	{"set-back", "etcd is set back or emptied while the network is split and hosts fail", append(slices.Clone(anyLayout), "3+2/7"), sometimesContested((*run).setBack)},
+	{"fork", "etcd is set back to before some lanes moved, while the hosts are split in halves and m die", []string{"4+2/8", "6+2/10"}, sometimesContested((*run).fork)},
+	{"flush", "FLUSHALL while lanes move and nodes come and go", withSpares, flushes(func(r *run, rng *rand.Rand) { r.load.flushAll(oneOf(rng, 0, 0.02, 0.1)) })},
+	{"flush-cluster", "the same with `stripewell flush`", withSpares, flushes((*run).flushCluster)},
 	{"halt", "m+1 hosts are down on their directories, and every node that answers gets SCAN and FLUSHALL", anyLayout, (*run).halt},
 	{"heirs", "hosts go away one after another amid slow rebuilds, and m others die before or as they return", anyLayout, (*run).heirs},
 	{"false-death", "up to m hosts are replaced while they still run, and clients still reach them", anyLayout, (*run).falseDeath},
@@ -86,20 +98,27 @@ const faultTime = 30 * second
 
 func play(rec *Record, e episode, binary, logs string) {
 	rng, l := rand.New(rand.NewSource(rec.Seed)), parseLayout(rec.Layout)
-	o := options{repairRate: oneOf(rng, "1GiB", "1GiB", "1MiB", "256KiB"), compress: oneOf(rng, "fast", "fast", "tight"), secret: rng.Intn(2) == 0,
+	o := options{repairRate: oneOf(rng, GiB, GiB, MiB, 256*KiB), compress: oneOf(rng, "fast", "fast", "tight"), secret: rng.Intn(2) == 0,
 		confirmReads: rng.Intn(8) == 0, backup: e.name != "memory" && e.name != "full", noDirs: rng.Intn(4) == 0 && slices.Contains([]string{"pauses", "cuts", "two-deaths", "long-pause"}, e.name)}
 	keys, pause, depth := 20_000, 16*time.Millisecond, 24
 	if e.name == "memory" {
-		keys, pause, depth, o.repairRate = 1_750_000, 150*time.Millisecond, 160, "1GiB"
+		keys, pause, depth, o.repairRate = 1_750_000, 150*time.Millisecond, 160, GiB
 		rec.tested("P6")
 	}
 	if e.name == "full" {
-		keys, o.memoryMiB, o.repairRate = 60_000*l.hosts, 128, "1GiB"
+		keys, o.memoryMiB, o.repairRate = 60_000*l.hosts, 128, GiB
 		rec.NodeLimit = int64(o.memoryMiB) << 20
 		rec.tested("P23")
 	}
 	if e.name == "fork" {
-		o.repairRate = "1GiB"
+		o.repairRate = GiB
+	}
+	if strings.HasPrefix(e.name, "game-") {
+		// The libraries take most of the processor time that the check's own clients have in other episodes.
+		pause, o.repairRate = 80*time.Millisecond, oneOf(rng, GiB, 8*MiB)
+	}
+	if e.name == "game-update" {
+		o.repairRate = MiB
 	}
 	o.verifyReads = e.name == "flips" || e.name == "mix" && rng.Intn(2) == 0
 	o.clocks = e.name == "clocks" || e.name == "until" || e.name == "mix" && runtime.GOARCH == "amd64" && rng.Intn(2) == 0
@@ -108,11 +127,11 @@ func play(rec *Record, e episode, binary, logs string) {
 		o.noDirs = rng.Intn(2) == 0
 	}
 	if e.name == "heirs" || e.name == "reject" || e.name == "late" {
-		o.repairRate = oneOf(rng, "64KiB", "256KiB")
+		o.repairRate = oneOf(rng, 64*KiB, 256*KiB)
 	}
 	rec.Hosts, rec.K, rec.M, rec.Racks, rec.Options = l.hosts, l.k, l.m, l.racks, fmt.Sprintf("%+v", o)
 	r := &run{cluster: newCluster(rec, l, o, binary, logs), options: o, rng: rng, dead: map[*machine]func(){}, silentFrom: map[*machine]int64{}}
-	r.load = newLoad(r.cluster, keys, e.name == "flush" || e.name == "halt", keys > 20_000)
+	r.load = newLoad(r.cluster, keys, strings.HasPrefix(e.name, "flush") || e.name == "halt", keys > 20_000)
 	if e.name == "full" {
 		left, _ := r.load.fill(shuffled(rng, r.load.keys), 1)
 		must(len(left) > 0, "the nodes did not become full")
@@ -449,7 +468,11 @@ func (r *run) fork() {
 	}
 }
 
-func (r *run) flush() {
+func flushes(flush func(*run, *rand.Rand)) func(*run) {
+	return func(r *run) { r.flushAmidMoves(flush) }
+}
+
+func (r *run) flushAmidMoves(flush func(*run, *rand.Rand)) {
 	isOver, rng := make(chan bool), rand.New(rand.NewSource(r.rng.Int63()))
 	together(func() {
 		defer close(isOver)
@@ -464,7 +487,7 @@ func (r *run) flush() {
 				// Filled again, so that every lane has something to empty, and takes time to move.
 				keys := r.load.keys[len(r.load.keys)-oneOf(rng, 400, 1000, 3000):]
 				r.load.fill(keys, 1)
-				r.load.flushAll(oneOf(rng, 0, 0.02, 0.1))
+				flush(r, rng)
 				r.load.sweep(keys, live, 1, (*client).readAll)
 			}
 		}

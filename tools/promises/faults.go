@@ -18,6 +18,7 @@ import (
 type run struct {
 	*cluster
 	load    *load
+	game    *game // Only in the episodes of planned operations.
 	options options
 	rng     *rand.Rand
 	mu      sync.Mutex
@@ -31,7 +32,8 @@ type run struct {
 	needsScrub bool       // Bits have flipped since protection was last seen.
 	spoiled    []*machine // They have been given old files since then.
 
-	ballastBytes atomic.Int64 // Values that an episode has written beside the load's, which count as raw data.
+	repairRate, marks atomic.Uint64 // The last rate that the episode has asked for, and how often a rate has been set.
+	ballastBytes      atomic.Int64  // Values that an episode has written beside the load's, which count as raw data.
 }
 
 func sleep(seconds float64) { time.Sleep(time.Duration(seconds * float64(time.Second))) }
@@ -48,7 +50,7 @@ func together(bodies ...func()) { each(bodies, func(body func()) { body() }) }
 
 // begin writes a fault down. Its result ends it.
 func (r *run) begin(class Class, what string, hosts ...*machine) (end func()) {
-	if (class == away || class == destroyed) && len(hosts) > 0 && !r.load.stopped.Load() {
+	if (class == away || class == destroyed || class == stopped) && len(hosts) > 0 && !r.load.stopped.Load() {
 		each(hosts, r.load.barrage)
 		time.Sleep(30 * time.Millisecond)
 	}
@@ -183,7 +185,7 @@ func (r *run) liveHosts() []*machine {
 
 // returnOnOldDisk brings a machine back on a directory that is `age` seconds old, or older.
 func (r *run) returnOnOldDisk(host *machine, rng *rand.Rand, age float64) {
-	old, how := host.dir+".old", oneOf(rng, "a copy", "all files in place", "lane files in place", "its own earlier directory")
+	old, how := host.oldCopy(), oneOf(rng, "a copy", "all files in place", "lane files in place", "its own earlier directory")
 	os.RemoveAll(old)
 	if how != "its own earlier directory" || os.Rename(host.dir+".aside", old) != nil {
 		end := r.begin(away, "pause, for a copy of its directory", host)
@@ -328,6 +330,9 @@ func (r *run) snapshotStore() bool {
 func (r *run) setStoreBack(isEmptied bool, restarted []*machine) {
 	defer r.begin(noControl, fmt.Sprintf("etcd %s, restarting [%s]", map[bool]string{true: "emptied", false: "set back"}[isEmptied], joined(restarted, "NAME")))()
 	r.rec.tested("P8", "P18")
+	if isEmptied {
+		r.rec.tested("P64")
+	}
 	each(r.etcds, func(m *machine) {
 		if os.RemoveAll(m.dir + ".next"); !isEmptied {
 			out, ok := r.execute(time.Minute, slices.Concat([]string{"etcdctl", "snapshot", "restore", scratch + "/snapshot"}, r.etcdFlags(m), []string{"--data-dir", m.dir + ".next"})...)
@@ -346,7 +351,7 @@ func (r *run) setStoreBack(isEmptied bool, restarted []*machine) {
 // drain tells whether each of the host's nodes was said to be free to stop. If not, the drain is called off.
 func (r *run) drain(host *machine, patience time.Duration) bool {
 	defer r.begin(harmless, "drain", host)()
-	nodes, failures := r.rec.Nodes[host.index*r.perHost:][:r.perHost], make(chan bool, r.perHost)
+	nodes, failures := r.nodesOf(host), make(chan bool, r.perHost)
 	each(nodes, func(node string) {
 		if _, ok := r.operate(patience, "drain", node); !ok {
 			failures <- true
@@ -363,7 +368,7 @@ func (r *run) drain(host *machine, patience time.Duration) bool {
 }
 
 func (r *run) cancelDrain(host *machine) {
-	each(r.rec.Nodes[host.index*r.perHost:][:r.perHost], func(node string) { r.operate(5*time.Second, "drain", "--cancel", node) })
+	each(r.nodesOf(host), func(node string) { r.operate(5*time.Second, "drain", "--cancel", node) })
 }
 
 func (r *run) join() {
@@ -376,7 +381,10 @@ func (r *run) join() {
 	}
 }
 
-func (r *run) setRepairRate(rate string) { r.operate(5*time.Second, "set", "repair-rate", rate) }
+func (r *run) setRepairRate(rate uint64) {
+	r.repairRate.Store(rate)
+	r.changeMap(r.controllers, 5*time.Second)
+}
 
 // settle waits for protection, and only then forgets the machines that were destroyed.
 // Dead hosts are started again first, unless `keepsDead` and enough are left.
@@ -413,7 +421,7 @@ func (r *run) settle(keepsDead bool) bool {
 		r.spoiled = slices.DeleteFunc(r.spoiled, isNamed)
 		if now() > start+4*second && !isHurried {
 			isHurried = true
-			r.setRepairRate("1GiB")
+			r.setRepairRate(GiB)
 		}
 		sleep(0.3)
 	}
@@ -436,7 +444,7 @@ func (r *run) settle(keepsDead bool) bool {
 // awaitMoves gives planned moves a minute to end.
 func (r *run) awaitMoves() {
 	for deadline := now() + 60*second; r.status().Repair.Moves > 0 && now() < deadline; {
-		r.setRepairRate("1GiB")
+		r.setRepairRate(GiB)
 	}
 }
 

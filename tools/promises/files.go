@@ -30,12 +30,18 @@ func (r *run) whilePaused(host *machine, what string, body func()) {
 	host.signal(syscall.SIGCONT)
 }
 
+func (m *machine) oldCopy() string { return m.dir + ".old" }
+
+func (r *run) copyDirectory(host *machine) {
+	os.RemoveAll(host.oldCopy())
+	r.whilePaused(host, "for a copy of its directory", func() { r.execute(time.Minute, "cp", "-a", "--sparse=always", host.dir, host.oldCopy()) })
+}
+
 // putOldFilesBack gives a host's nodes a copy that is `age` seconds old, and does not restart them.
 // The host counts as destroyed until a scrub finds nothing wrong.
 func (r *run) putOldFilesBack(host *machine, how string, age, pause float64) {
-	old := host.dir + ".old"
-	os.RemoveAll(old)
-	r.whilePaused(host, "for a copy of its directory", func() { r.execute(time.Minute, "cp", "-a", "--sparse=always", host.dir, old) })
+	old := host.oldCopy()
+	r.copyDirectory(host)
 	sleep(age)
 	end := r.begin(destroyed, "old files under its living nodes: "+how, host)
 	r.rec.tested("P8")

@@ -1,3 +1,3 @@
 module promises
 
-go 1.22
+go 1.26.0

@@ -43,7 +43,12 @@ func judge(r *Record) (Verdict, []Breach) {
 			*[]*int64{&v.Saved, &v.Refused, &v.Unknown}[op.Out]++
 		}
 	}
-	breaches := slices.Concat(r.Seen, r.judgeHistories(), r.judgeOutages(&v), r.judgeMemory(&v), r.judgeSpans())
+	for _, use := range r.Uses {
+		if v.Ops++; use.Kind != read {
+			*[]*int64{&v.Saved, &v.Refused, &v.Unknown}[use.Out]++
+		}
+	}
+	breaches := slices.Concat(r.Seen, r.judgeHistories(), r.judgeOutages(&v), r.judgeMemory(&v), r.judgeSpans(), r.judgeUses(), r.judgeSightings())
 	slices.SortStableFunc(breaches, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	counts := map[string]int{}
 	for _, b := range breaches {
@@ -138,7 +143,6 @@ func (r *Record) asRestored(ops []Op) []Op {
 }
 
 func (r *Record) judgeHistories() (breaches []Breach) {
-	flushAll := slices.Index(r.Words, "FLUSHALL")
 	r.histories(func(cell int32, ops []Op) {
 		// Each further phase is judged only if all is well without it, so that its promise alone is blamed.
 		for _, extra := range []Phase{final, cached, salvaged, restored, everywhere} {
@@ -164,8 +168,13 @@ func (r *Record) judgeHistories() (breaches []Breach) {
 			if extra == everywhere {
 				f.what = "a key outlived a FLUSHALL to which every node said OK (X14)"
 			}
-			if promise == "P2" && slices.ContainsFunc(f.proof, func(op *Op) bool { return int(op.Command) == flushAll }) {
+			involves := func(name string) bool {
+				return slices.ContainsFunc(f.proof, func(op *Op) bool { return r.Words[op.Command] == name })
+			}
+			if promise == "P2" && involves("FLUSHALL") {
 				promise = "P27"
+			} else if promise == "P2" && involves(flushCommand) {
+				promise = "P62"
 			} else if promise == "P2" && shows.Phase == final {
 				promise = "P1"
 			}

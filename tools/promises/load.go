@@ -134,6 +134,7 @@ func (l *load) start(pause time.Duration, depth int) {
 	}
 	if len(l.lasting) > 0 {
 		l.spawn(&l.running, 0, 4*time.Second, (*client).keepScanning)
+		l.spawn(&l.running, 0, 2*time.Second, (*client).keepScanningTheCluster)
 	}
 }
 

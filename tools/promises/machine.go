@@ -121,7 +121,7 @@ func flipBit(path string, rng *rand.Rand) {
 
 // scrubClean scrubs until nothing is wrong. A scrub that repairs something may fail, or be interrupted.
 func (r *run) scrubClean() bool {
-	r.setRepairRate("1GiB")
+	r.setRepairRate(GiB)
 	defer r.setRepairRate(r.options.repairRate)
 	var out string
 	for range 5 {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,7 +52,20 @@ P31 restores to a moment, and again
 P35 flipped bits
 P37 hosts and racks
 P38 status gives nothing up too soon
-P40 congestion does no harm`, "\n")
+P40 congestion does no harm
+P46 safe-to-stop
+P47 stock clients keep working
+P54 stock clients in joins and drains
+P55 stock clients in planned stops
+P56 stock clients in crashes
+P57 no error in a join or a drain
+P58 /readyz
+P59 the map has one timeline
+P60 a covered failure leaves a quorum
+P61 CLUSTERSCAN
+P62 stripewell flush
+P63 the writes of clients that hung up
+P64 no second cluster forms`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")
@@ -257,8 +271,8 @@ func printSummary(verdicts []Verdict) (code int) {
 		}
 		fmt.Printf("%-4s%-38s%s\n", id, about, result)
 	}
-	for note, count := range notes {
-		fmt.Printf("note: %d %s\n", count, note)
+	for _, note := range slices.Sorted(maps.Keys(notes)) {
+		fmt.Printf("note: %d %s\n", notes[note], note)
 	}
 	return code
 }
@@ -278,6 +292,11 @@ func judgeAgain() int {
 				}
 			}
 		})
+		for _, use := range rec.Uses {
+			if use.Cell == *showCell {
+				fmt.Println(use)
+			}
+		}
 		return 0
 	}
 	if from, to := 0.0, 0.0; *showSpan != "" {
@@ -286,6 +305,11 @@ func judgeAgain() int {
 		for _, op := range rec.Ops {
 			if at := seconds(op.Call); from <= at && at <= to {
 				fmt.Printf("%s: %s\n", rec.describe(op), rec.Cells[op.Cell])
+			}
+		}
+		for _, use := range rec.Uses {
+			if at := seconds(use.Start); from <= at && at <= to {
+				fmt.Printf("%v: %s\n", use, use.Cell)
 			}
 		}
 		return 0

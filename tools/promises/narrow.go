@@ -82,7 +82,7 @@ func (r *run) dwindle() {
 
 // dwindleFast does the same as soon as each repair has ended, so that the dead are still listed in the map.
 func (r *run) dwindleFast() {
-	r.options.repairRate = "1GiB"
+	r.options.repairRate = GiB
 	r.setRepairRate(r.options.repairRate)
 	for len(r.liveHosts())-r.m >= r.k+r.m {
 		each(r.holdersFirst()[:r.m], func(host *machine) { r.destroy(host, true, true) })

@@ -169,16 +169,21 @@ func (r *run) hitRack(rack []*machine, how string, rng *rand.Rand, length float6
 	}
 }
 
+// coldKeysAt gives some of a node's coldest keys, so that no other client is likely to write over the evidence.
+func (r *run) coldKeysAt(node int16) []*key {
+	const count = 30
+	t := r.load.crowds[2].table.Load()
+	keys := slices.DeleteFunc(slices.Clone(r.load.families[0].keys), func(k *key) bool { return t[k.slot] != node })
+	return keys[max(0, len(keys)-count):]
+}
+
 // deliverLate has writes to a host time out, and be repeated elsewhere and overwritten. The clients'
 // kernel goes on sending them, and they arrive once the host may have its lanes again.
 func (r *run) deliverLate(host *machine, how string) {
-	const writers = 30
 	var ready, group sync.WaitGroup
-	t, isDue, isOver := r.load.crowds[2].table.Load(), make(chan bool), make(chan bool)
+	isDue, isOver := make(chan bool), make(chan bool)
 	node := int16(host.index * r.perHost)
-	keys := slices.DeleteFunc(slices.Clone(r.load.families[0].keys), func(k *key) bool { return t[k.slot] != node })
-	// The last keys are the coldest, so no other client is likely to write over the evidence.
-	for _, k := range keys[max(0, len(keys)-writers):] {
+	for _, k := range r.coldKeysAt(node) {
 		ready.Add(1)
 		r.load.spawn(&group, 0, 400*time.Millisecond, func(c *client) {
 			if how != "listen queue" {
@@ -238,9 +243,58 @@ func (r *run) late() {
 	for end, i := now()+faultTime, r.rng.Intn(3); now() < end && !r.isStuck; i++ {
 		how := ways[i%len(ways)]
 		if r.setRepairRate(r.options.repairRate); how == "drain" {
-			r.setRepairRate("1GiB")
+			r.setRepairRate(GiB)
 		}
 		r.deliverLate(r.someHosts(1)[0], how)
 		r.settle(false)
+	}
+}
+
+// hungUp holds writes back until their clients have timed out, hung up, and saved later values at the same
+// owner. A node can refuse such a write only if the hangup arrives with it. That is usual and not certain,
+// and the documents state the rest as a limit. So the promise is broken if over a tenth undo the later value.
+func (r *run) hungUp() {
+	var delayed, undone atomic.Int64
+	for _, host := range r.someHosts(4) {
+		node := int16(host.index * r.perHost)
+		var connected, overwritten, group sync.WaitGroup
+		isCut, isDelivered := make(chan bool), make(chan bool)
+		for _, k := range r.coldKeysAt(node) {
+			connected.Add(1)
+			overwritten.Add(1)
+			r.load.spawn(&group, 0, 2*time.Second, func(c *client) {
+				c.send(node, command{"PING"})
+				connected.Done()
+				<-isCut
+				late, id := c.set(k)
+				c.run(node, late)
+				c.crowd = c.crowds[2]
+				later, _ := c.set(k)
+				isSaved := c.run(node, later)[0].Out == done
+				overwritten.Done()
+				<-isDelivered
+				if isSaved && c.run(node, c.readAll(k))[0].Out == done {
+					if delayed.Add(1); k.lastSeen.Load() == id {
+						undone.Add(1)
+					}
+				}
+			})
+		}
+		connected.Wait()
+		end, mend := r.begin(harmless, "the first crowd's requests are held back", host), r.drop([]string{clientIP(0)}, ips(host), 100, false)
+		close(isCut)
+		overwritten.Wait()
+		together(mend, end)
+		// TCP sends again after about 3 s, and then after 6.5 s.
+		sleep(5.5)
+		close(isDelivered)
+		group.Wait()
+	}
+	must(delayed.Load() > 0, "no write was delayed")
+	r.rec.tested("P63")
+	r.rec.note("writes that arrived after their clients had hung up", int(delayed.Load()))
+	r.rec.note("writes that arrived after their clients had hung up, and undid a later one", int(undone.Load()))
+	if undone.Load() > delayed.Load()/10 {
+		r.rec.breach("P63", "writes of clients that had hung up undid later ones", "%d of %d", undone.Load(), delayed.Load())
 	}
 }

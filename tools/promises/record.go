@@ -97,6 +97,7 @@ const (
 	noControl              // It may be that no controller works.
 	badLinks
 	harmless // To the keys' being readable.
+	stopped  // The hosts are out by plan, after a SIGTERM.
 )
 
 type Fault struct {
@@ -143,6 +144,9 @@ type Record struct {
 	Nodes, Words             []string
 	Cells                    []Cell
 	Ops                      []Op
+	Uses                     []Use
+	Sightings                []Sighting
+	RateChanges              []RateChange
 	Flushes                  []Flush
 	Faults                   []Fault
 	Outages                  []Outage

@@ -25,7 +25,7 @@ func (r *run) markMoment(kinds ...string) (words []string, ok bool) {
 		}
 		return ok
 	}
-	r.setRepairRate("1GiB")
+	r.setRepairRate(GiB)
 	r.round(kinds, 2+r.rng.Intn(3))
 	r.awaitMoves()
 	if !catchUp() {

@@ -16,7 +16,7 @@ func (r *run) heldBack() {
 	ballast := keysEverywhere("ballast:")[:1500]
 	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
 		r.awaitMoves()
-		r.setRepairRate("64KiB")
+		r.setRepairRate(64 * KiB)
 		hosts := r.someHosts(r.m + 1)
 		late, others := hosts[0], hosts[1:]
 		endLate := r.begin(away, "killed, and restarted on a full tmpfs", late)
@@ -36,7 +36,7 @@ func (r *run) heldBack() {
 		sleep(4)
 		r.judgeAdviceOnWait(late)
 		makeRoom()
-		r.setRepairRate("1GiB")
+		r.setRepairRate(GiB)
 		r.awaitResumption()
 		endLate()
 		each(others, r.start)
@@ -111,13 +111,13 @@ func (r *run) awaitResumption() {
 }
 
 // relisted keeps a rejecting firewall up until a side drops nodes from its map, while the store is set
-// back and the greater side acts. Nobody is restarted, and every node must be of use again after the merge.
+// back and the greater side acts. Nobody is restarted, and every node must be of use again afterwards.
 func (r *run) relisted() {
 	for end := now() + faultTime; now() < end && !r.isStuck; {
 		r.awaitMoves()
 		// Only a node that holds nothing is dropped. Each side gets one.
 		idle := r.someHosts(2)
-		r.setRepairRate("1GiB")
+		r.setRepairRate(GiB)
 		for _, host := range idle {
 			must(r.drain(host, time.Minute), "%s could not be drained", host.name)
 		}
@@ -140,8 +140,8 @@ func (r *run) relisted() {
 		r.setStoreBack(false, later)
 		// A side drops a node that holds nothing 5 s after it is taken for dead.
 		sleep(oneOf(r.rng, 6.0, 8, 12))
-		r.rec.note("nodes that a side had dropped before a merge", max(0, len(hosts)*r.perHost-len(r.status().Nodes)))
-		// A node that calls before the merge is told that it was dropped, and takes a new id.
+		r.rec.note("nodes that a side had dropped in a split", max(0, len(hosts)*r.perHost-len(r.status().Nodes)))
+		// Some nodes come back later than the others, and find a map that has gone on without them.
 		mendFirst()
 		sleep(oneOf(r.rng, 0.3, 1, 2))
 		together(mendLast, endSplit)
@@ -170,7 +170,7 @@ func (r *run) awaitEveryNode(count int) {
 		}
 		if steady == 0 && now() > deadline {
 			r.operate(8*time.Second, "status", "--all")
-			r.rec.breach("P18", "a running node stayed out of the cluster after a merge", "%d of %d are living", living, count)
+			r.rec.breach("P18", "a running node stayed out of the cluster after a split", "%d of %d are living", living, count)
 			r.isStuck = true
 			return
 		}

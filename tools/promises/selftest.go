@@ -64,6 +64,18 @@ func makeHistory(rng *rand.Rand, cellType CellType) (ops []Op) {
 	return ops
 }
 
+// doctor changes one operation, which may or may not make the history wrong.
+func doctor(rng *rand.Rand, cellType CellType, ops []Op) {
+	switch op := &ops[rng.Intn(len(ops))]; {
+	case op.Kind == read && cellType == presence:
+		op.Val ^= 1
+	case op.Kind == read:
+		op.Val = ops[rng.Intn(len(ops))].Val
+	case op.Out == done && rng.Intn(2) == 0:
+		op.Out = refused
+	}
+}
+
 // testRules gives the rules that go beyond linearizability one history that breaks each, and a like one
 // that does not.
 func testRules() (code int) {
@@ -108,20 +120,13 @@ func testRules() (code int) {
 }
 
 func testJudge() int {
-	code := testRules()
+	code := testRules() | testUses() | testSightings()
 	rng := rand.New(rand.NewSource(*seed))
 	for cellType, name := range []string{"strings", "members", "counters"} {
 		var sound, accused, wrong, caught int
 		for range 100_000 {
 			ops := makeHistory(rng, CellType(cellType))
-			switch op := &ops[rng.Intn(len(ops))]; {
-			case op.Kind == read && cellType == int(presence):
-				op.Val ^= 1
-			case op.Kind == read:
-				op.Val = ops[rng.Intn(len(ops))].Val
-			case op.Out == done && rng.Intn(2) == 0:
-				op.Out = refused
-			}
+			doctor(rng, CellType(cellType), ops)
 			slices.SortFunc(ops, func(a, b Op) int { return cmp.Compare(a.Call, b.Call) })
 			isTrue, isFlagged := isLinearizable(CellType(cellType), 0, ops), judgeCell(CellType(cellType), slices.Clone(ops)) != nil
 			count, flagged := &wrong, &caught
@@ -137,5 +142,5 @@ func testJudge() int {
 			code = 1
 		}
 	}
-	return code
+	return code | testUsesBySearch(rng)
 }

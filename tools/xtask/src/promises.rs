@@ -3,16 +3,18 @@
 use std::path::PathBuf;
 use std::process::Command;
 
-use crate::{install, shell};
+use crate::{clients, install, shell};
 
 /// Plays episodes against the release build, unless `words` ask for something that needs no cluster.
 pub fn run(words: &[String]) -> anyhow::Result<()> {
-    let program = build()?;
+    let program = build_check()?;
     let is_offline = |word: &String| {
         ["list", "self-test", "judge", "h", "help"].contains(&word.trim_start_matches('-'))
     };
     if !words.iter().any(is_offline) {
-        install::programs_named(&["etcd", "etcdctl", "ip", "nft"])?;
+        install::programs_named(&["etcd", "etcdctl", "ip", "nft", "pip", "npm"])?;
+        clients::install_named(&["python", "node"])?;
+        build("tools/promises/stock/go-redis", "target/promises-go-redis")?;
         shell::cargo("build --locked --release --package stripewell")?;
     }
     shell::run(Command::new(program).args(words))
@@ -20,19 +22,18 @@ pub fn run(words: &[String]) -> anyhow::Result<()> {
 
 /// Tests the judge. Episodes are left out, since they need root.
 pub fn test() -> anyhow::Result<()> {
-    let program = build()?;
+    let program = build_check()?;
     shell::run(Command::new(program).args(["-self-test", "-seed", "1"]))
 }
 
-fn build() -> anyhow::Result<PathBuf> {
-    install::programs_named(&["go"])?;
-    let program = std::path::absolute("target/promises")?;
-    shell::run(go("build").arg("-o").arg(&program))?;
-    Ok(program)
+fn build_check() -> anyhow::Result<PathBuf> {
+    build("tools/promises", "target/promises")
 }
 
-fn go(verb: &str) -> Command {
-    let mut command = Command::new("go");
-    command.args([verb, "-C", "tools/promises", "-buildvcs=false"]);
-    command
+fn build(module: &str, program: &str) -> anyhow::Result<PathBuf> {
+    install::programs_named(&["go"])?;
+    let program = std::path::absolute(program)?;
+    let mut go = Command::new("go");
+    shell::run(go.args(["build", "-C", module, "-buildvcs=false", "-o"]).arg(&program))?;
+    Ok(program)
 }

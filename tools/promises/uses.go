@@ -1,0 +1,194 @@
+package main
+
+// Judges what an application saw through the stock libraries. The uses of one cell never overlap, so each
+// is compared with what the earlier ones must have left.
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// A Use is what an application asked of one cell, and what its library returned after any retries.
+// It is `refused` if the library said that a watched key had changed, and `unknown` after any error.
+type Use struct {
+	Span
+	Cell, Library, Error string
+	Remark               string // What the library's program could tell of the connection.
+	How                  way
+	Type                 CellType
+	Kind                 Kind
+	Out                  Outcome
+	Phase                Phase
+	Val                  uint64
+	IsWatched            bool
+	Watched              uint64 // The value that was read under the watch.
+}
+
+func (u Use) String() string {
+	what := map[Kind]string{read: "saw", write: "wrote", increment: "counted to"}[u.Kind]
+	text := fmt.Sprintf("%.4f-%.4f %s %s %s %d", seconds(u.Start), seconds(u.End), u.Library, u.How, what, u.Val)
+	if u.IsWatched {
+		text += fmt.Sprint(" if still ", u.Watched)
+	}
+	return text + [...]string{"", " CONFLICT", " ERROR "}[u.Out] + u.Error
+}
+
+// A trouble is the worst that the check was doing to the cluster during a use.
+type trouble uint8
+
+const (
+	// Calm, a join, a drain or its cancel. The application may see nothing of it.
+	noTrouble trouble = iota
+	// A node was stopped by SIGTERM. A request may fail, but none may run twice.
+	plannedStop
+	// Any other fault. An answer may be lost, so a library's retry may run a write twice.
+	crash
+)
+
+func (r *Record) troubleIn(span Span) (worst trouble) {
+	for _, f := range r.Faults {
+		isOver := f.End != forever && f.End+faultGrace < span.Start
+		if f.Class == harmless || f.Start > span.End || isOver {
+			continue
+		}
+		if f.Class != stopped {
+			return crash
+		}
+		worst = plannedStop
+	}
+	return worst
+}
+
+// An expectation is what the uses so far say of one cell.
+type expectation struct {
+	last Use // The last that succeeded. Its Val is what the cell has.
+	// Writes that failed, and may yet take effect. Each may do so once, or any number of times if it met a crash.
+	pending, repeatable []Use
+	conflicts           []Use // Since the last that succeeded.
+}
+
+// follow takes in the cell's next use. If that cannot be, it says why, and gives the earlier uses that prove it.
+func (e *expectation) follow(u Use, during trouble) (what string, proof []Use) {
+	switch {
+	case u.Out == done:
+		what, proof = e.contradiction(u, during), append([]Use{e.last}, e.conflicts...)
+		e.last, e.conflicts = u, nil
+	case u.Kind == read:
+	case during == crash:
+		// That holds for a conflict too: redis-py reports one when the answer to EXEC is lost.
+		e.repeatable = append(e.repeatable, u)
+	case u.Out == unknown:
+		e.pending = append(e.pending, u)
+	default:
+		e.conflicts = append(e.conflicts, u)
+	}
+	return what, proof
+}
+
+const (
+	lostWrite       = "an acknowledged write was lost or overwritten"
+	lostWatch       = "a transaction ran though its watched key had changed"
+	doubledWrite    = "an increment ran twice"
+	appliedConflict = "a transaction ran though it was reported as a conflict"
+)
+
+func (e *expectation) contradiction(u Use, during trouble) string {
+	if u.Type == counter {
+		return e.contradictionOfCount(u, during)
+	}
+	if u.Kind == write {
+		if u.IsWatched && !e.mayHold(u.Watched) {
+			return lostWatch
+		}
+		return ""
+	}
+	if slices.ContainsFunc(e.conflicts, func(it Use) bool { return it.Val == u.Val }) {
+		return appliedConflict
+	}
+	if !e.mayHold(u.Val) {
+		return lostWrite
+	}
+	return ""
+}
+
+// mayHold tells whether a string can have this value. A pending write that it takes for that is used up.
+func (e *expectation) mayHold(value uint64) bool {
+	wroteIt := func(it Use) bool { return it.Val == value }
+	if slices.ContainsFunc(e.pending, wroteIt) {
+		e.pending = slices.DeleteFunc(e.pending, wroteIt)
+		return true
+	}
+	return value == e.last.Val || slices.ContainsFunc(e.repeatable, wroteIt)
+}
+
+func (e *expectation) contradictionOfCount(u Use, during trouble) string {
+	surplus := int(u.Val) - int(e.last.Val)
+	if u.Kind == increment {
+		surplus--
+	}
+	switch {
+	case surplus < 0:
+		return lostWrite
+	case surplus == 0 || (u.Kind == increment && during == crash) || len(e.repeatable) > 0:
+		return ""
+	case surplus <= len(e.pending):
+		e.pending = e.pending[surplus:]
+		return ""
+	case len(e.conflicts) > 0:
+		return appliedConflict
+	}
+	return doubledWrite
+}
+
+var numbers = regexp.MustCompile(`\d[\d.:]*`)
+
+func (r *Record) judgeUses() (breaches []Breach) {
+	slices.SortStableFunc(r.Uses, func(a, b Use) int { return cmp.Compare(a.Start, b.Start) })
+	cells := map[string]*expectation{}
+	for _, u := range r.Uses {
+		if cells[u.Cell] == nil {
+			cells[u.Cell] = &expectation{}
+		}
+		during := r.troubleIn(u.Span)
+		if what, proof := cells[u.Cell].follow(u, during); what != "" {
+			detail := u.Cell
+			for _, it := range append(proof, u) {
+				if it == (Use{}) {
+					detail += "\n        it had never been used"
+					continue
+				}
+				detail += fmt.Sprint("\n        ", it)
+			}
+			if what += ", through " + u.Library; u.Remark != "" {
+				what += " (" + u.Remark + ")"
+			}
+			promise := [...]string{noTrouble: "P54", plannedStop: "P55", crash: "P56"}[during]
+			breaches = append(breaches, Breach{promise, what, detail, u.Start, -1})
+		}
+		if u.Error != "" && during == noTrouble {
+			what := fmt.Sprintf("%s gave an error in a %s, with no node stopped: %.70s", u.Library, u.How, numbers.ReplaceAllString(u.Error, "N"))
+			breaches = append(breaches, Breach{"P57", what, fmt.Sprint(u.Cell, ": ", u), u.Start, -1})
+		}
+	}
+	return breaches
+}
+
+// countUses notes how much of the game was played, so that a verdict on little or nothing shows as that.
+func (r *Record) countUses() {
+	purchases := map[string]int{}
+	for _, u := range r.Uses {
+		r.note("commands through "+u.Library, 1)
+		if u.IsWatched && u.Out == done {
+			purchases[u.Library]++
+			r.note("purchases under WATCH through "+u.Library, 1)
+		}
+		if u.Error != "" && r.troubleIn(u.Span) == plannedStop {
+			r.note("commands that failed in planned stops through "+u.Library, 1)
+		}
+	}
+	for _, u := range r.Uses {
+		must(purchases[u.Library] > 0, "no purchase succeeded through %s", u.Library)
+	}
+}
