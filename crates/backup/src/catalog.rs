@@ -7,7 +7,7 @@ use cluster::{ClusterId, HashSlot, NodeId};
 use probes::{Rule, follows_rule};
 
 use crate::names::{self, LogName};
-use crate::{BackupError, CheckpointName, KeptMoments, ObjectStore, SlotSpan, StoreError};
+use crate::{BackupError, CheckpointName, KeptMoments, ObjectStore, SlotSpan, StoreError, format};
 
 /// The manifests of one cluster's backup, as a listing showed them.
 pub struct Catalog {
@@ -87,7 +87,8 @@ pub(crate) fn logs(
 impl Catalog {
     /// Lists a cluster's manifests, and then its moments. Those are recorded before a manifest is
     /// removed, so none is missing for a moment that they keep.
-    pub fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, StoreError> {
+    pub fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, BackupError> {
+        format::check(store, cluster)?;
         let checkpoints = list_checkpoints(store, cluster)?;
         Ok(Self { cluster, checkpoints, kept: KeptMoments::read(store, cluster)?.0 })
     }

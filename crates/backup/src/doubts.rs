@@ -81,7 +81,7 @@ impl DateDoubt {
         format!("{folder}/{since_us}-{until_us}-{is_outvoted}-{is_final}-{step_us}")
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         let mut fields = names::last_part(name).splitn(5, '-');
         let (since_us, until_us) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         let (is_outvoted, is_final) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);

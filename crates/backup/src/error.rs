@@ -13,6 +13,12 @@ pub enum BackupError {
     /// An object, with this name, is not as it was written.
     #[error("{0} {1}")]
     Object(String, ObjectFlaw),
+    /// The backup may be sound, but this shows that it has another build's format.
+    #[error(
+        "another build of Stripewell wrote this backup: {0}. Nothing was changed: use the build that \
+         wrote it"
+    )]
+    OtherBuild(String),
     /// No checkpoint is old enough, or there is none at all.
     #[error("the backup has no checkpoint from before that moment")]
     NoCheckpoint,
@@ -44,7 +50,7 @@ pub enum ObjectFlaw {
     Damaged,
     #[error("is foreign: this backup did not write it under that name")]
     Foreign,
-    #[error("has a format that this release cannot read")]
+    #[error("has the format of another build of Stripewell, which this build cannot read")]
     UnknownFormat,
     #[error("and its log do not make up a valid lane")]
     InvalidLane,

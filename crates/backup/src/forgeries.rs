@@ -60,7 +60,13 @@ fn no_number_in_a_name_a_manifest_or_a_segment_is_trusted() {
     let (random, mut restored) = (&mut Rng::with_seed(1), 0);
     for _ in 0..3000 {
         let (store, until_us) = (forged_store(random), random.bool().then(|| any_number(random)));
-        let survey = BackupSurvey::read(&store, CLUSTER).unwrap();
+        // A survey refuses a name whose numbers are out of range. It must then bear all the others.
+        let in_range = store.clone();
+        while let Err(BackupError::OtherBuild(reason)) = BackupSurvey::read(&in_range, CLUSTER) {
+            let name = reason.rsplit(' ').next().unwrap();
+            assert!(in_range.objects.borrow_mut().remove(name).is_some(), "{reason}");
+        }
+        let survey = BackupSurvey::read(&in_range, CLUSTER).unwrap();
         let _ = survey.plan(&[SlotSpan::ALL], until_us);
         for step in verify_steps(&survey.catalog) {
             let _ = step.run(&store, Geometry::MINIATURE);

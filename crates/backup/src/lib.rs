@@ -14,7 +14,7 @@
 //! 1. `task`: what a node asks of the store.
 //! 2. `load`, `import`, `plan`, `verify` and `retention`: restoring keys, and the work on a whole backup.
 //! 3. `builder`, `reader` and `catalog`: a new lane, an old one, and which checkpoint to take for each slot.
-//! 4. `doubts`, `marks`, `moments`, `segment_index`, `pieces`, `object`, `names` and `error`: the format.
+//! 4. `format`, `doubts`, `marks`, `moments`, `segment_index`, `pieces`, `object`, `names` and `error`: the format.
 //! 5. `store` and `spare_buffer`: the interface to a directory or a bucket, and the memory of uploads.
 
 mod builder;
@@ -23,6 +23,7 @@ mod doubts;
 mod error;
 #[cfg(test)]
 mod forgeries;
+mod format;
 mod import;
 mod load;
 mod marks;

@@ -81,7 +81,7 @@ impl KeptMoments {
         format!("{}/{}", names::moments_folder(cluster), times.join("-"))
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         let mut times = names::last_part(name).split('-');
         let to_us = |text: &str| text.parse::<u64>().ok()?.checked_mul(1000);
         Some(Self {

@@ -1,6 +1,7 @@
 //! The names of a backup's objects. A listing alone tells which checkpoint to take for any slot.
 //!
 //! ```text
+//! CLUSTER/format/FORMAT                nothing, but its name says how to read the rest
 //! CLUSTER/checkpoints/CHECKPOINT       a manifest, which is written last
 //! CLUSTER/pages/CHECKPOINT/NUMBER      a part of that checkpoint's pages
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
@@ -126,13 +127,18 @@ impl LogName {
         format!("{}/{number:012}", self.folder(cluster))
     }
 
+    pub(crate) fn parse_segment(self, name: &str) -> Option<SegmentName> {
+        let (number, time) = last_part(name).split_once('-')?;
+        Some(SegmentName {
+            log: self,
+            number: parse_number(number)?,
+            closed_at_us: parse_number(time)?,
+        })
+    }
+
     /// The segments among some objects of this log's folder, in order, with their sizes.
     pub(crate) fn segments_among(self, objects: &[ObjectInfo]) -> Vec<(SegmentName, u64)> {
-        let parse = |object: &ObjectInfo| {
-            let (number, time) = last_part(&object.name).split_once('-')?;
-            let (number, closed_at_us) = (parse_number(number)?, parse_number(time)?);
-            Some((SegmentName { log: self, number, closed_at_us }, object.size_bytes))
-        };
+        let parse = |it: &ObjectInfo| Some((self.parse_segment(&it.name)?, it.size_bytes));
         let mut segments: Vec<_> = objects.iter().filter_map(parse).collect();
         segments.sort_unstable();
         segments
@@ -215,6 +221,24 @@ impl SegmentName {
     pub(crate) fn object(self, cluster: ClusterId) -> String {
         format!("{}-{}", self.log.segment_prefix(cluster, self.number), self.closed_at_us)
     }
+}
+
+/// Every folder that lies directly in a cluster's.
+pub(crate) fn folders(cluster: ClusterId) -> [String; 7] {
+    [
+        format_folder,
+        manifests_folder,
+        pages_folder,
+        logs_folder,
+        doubts_folder,
+        marks_folder,
+        moments_folder,
+    ]
+    .map(|folder| folder(cluster))
+}
+
+pub(crate) fn format_folder(cluster: ClusterId) -> String {
+    format!("{cluster}/format")
 }
 
 pub(crate) fn manifests_folder(cluster: ClusterId) -> String {

@@ -25,10 +25,10 @@ use twox_hash::XxHash3_64;
 use crate::{CheckpointName, ObjectFlaw, SegmentName, SlotSpan};
 
 const MAGIC: [u8; 8] = *b"swbackup";
-/// Raise this with any change to an object that an older release would misread, including a change
+/// Raise this with any change to an object or a name that an older release would misread, including a change
 /// to `stripe`'s spans and deltas.
-const FORMAT: u32 = 1;
-const PREFIX_BYTES: usize = 32;
+pub(crate) const FORMAT: u32 = 1;
+pub(crate) const PREFIX_BYTES: usize = 32;
 
 /// What a segment says of one lane. A chain has an entry in every segment from its first to its last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +150,12 @@ impl NewObject {
     }
 }
 
+/// Whether some build of Stripewell wrote the object with this `prefix` under this `name`. A copy under
+/// another name fails the test.
+pub(crate) fn was_written_as(name: &str, prefix: &[u8]) -> bool {
+    prefix.starts_with(&MAGIC) && prefix.get(16..24) == Some(&hash(name.as_bytes()).to_le_bytes())
+}
+
 /// How many of an object's first bytes [`ObjectHeader::decode`] needs, given at least the prefix.
 pub(crate) fn header_bytes(start: &[u8]) -> usize {
     let size = start.get(12..16).and_then(|it| it.try_into().ok()).map_or(0, u32::from_le_bytes);
@@ -163,7 +169,7 @@ impl<T: DeserializeOwned> ObjectHeader<T> {
         require(start.iter().zip(MAGIC).all(|(&a, b)| a == b), ObjectFlaw::Foreign)?;
         require(start.len() >= PREFIX_BYTES, ObjectFlaw::Truncated)?;
         require(start[8..12] == FORMAT.to_le_bytes(), ObjectFlaw::UnknownFormat)?;
-        require(start[16..24] == hash(name.as_bytes()).to_le_bytes(), ObjectFlaw::Foreign)?;
+        require(was_written_as(name, start), ObjectFlaw::Foreign)?;
         let size_bytes = header_bytes(start);
         let header = start.get(PREFIX_BYTES..size_bytes).ok_or(ObjectFlaw::Truncated)?;
         require(start[24..32] == hash(header).to_le_bytes(), ObjectFlaw::Damaged)?;

@@ -9,7 +9,7 @@ use crate::catalog::{self, Catalog, ChosenCheckpoint};
 use crate::reader::{BackupReader, flawed};
 use crate::{
     BackupError, ChainEntry, CheckpointName, DateDoubt, LogName, Manifest, ObjectFlaw, ObjectStore,
-    SegmentName, SlotSpan, SlotsError,
+    SegmentName, SlotSpan, SlotsError, format,
 };
 
 /// How many logs are listed, or manifests read, at once.
@@ -20,6 +20,8 @@ pub struct BackupSurvey<'a> {
     reader: BackupReader<'a>,
     /// The complete checkpoints.
     pub catalog: Catalog,
+    /// The objects that a restore passes over, since Stripewell did not give them their names.
+    pub unknown_names: Vec<String>,
     logs: BTreeMap<LogName, Vec<(SegmentName, u64)>>,
     /// The entries of the last segment of every log.
     last_entries: Vec<ChainEntry>,
@@ -45,14 +47,22 @@ impl<'a> BackupSurvey<'a> {
     pub fn read(store: &'a dyn ObjectStore, cluster: ClusterId) -> Result<Self, BackupError> {
         let (reader, catalog) = (BackupReader { store, cluster }, Catalog::read(store, cluster)?);
         let (mut logs, mut last_entries) = (BTreeMap::new(), Vec::new());
+        let mut unknown = Vec::new();
         for names in catalog::logs(store, cluster)?.chunks(REQUESTS_AT_ONCE) {
-            let lists = reader.segments(&names.iter().map(|&log| (log, 0)).collect::<Vec<_>>())?;
+            let listed = reader.list_logs(&Vec::from_iter(names.iter().map(|&log| (log, 0))))?;
+            let mut lists = Vec::new();
+            for (log, objects) in names.iter().zip(listed) {
+                lists.push(log.segments_among(&objects));
+                unknown
+                    .extend(objects.into_iter().filter(|it| log.parse_segment(&it.name).is_none()));
+            }
             let last: Vec<_> = lists.iter().filter_map(|list| list.last().copied()).collect();
             let opened = reader.open_segments(&last)?.into_iter().flatten();
             last_entries.extend(opened.flat_map(|it| it.header.description));
             logs.extend(names.iter().copied().zip(lists));
         }
-        Ok(Self { reader, catalog, logs, last_entries })
+        let unknown_names = format::unknown_names(store, cluster, unknown)?;
+        Ok(Self { reader, catalog, unknown_names, logs, last_entries })
     }
 
     /// The gravest reason to doubt that a restore to `until_us` would go to that moment, if there is any.

@@ -9,7 +9,7 @@ use crate::object::{self, ObjectHeader, SectionLocation};
 use crate::pieces::PieceReader;
 use crate::segment_index::{SegmentIndex, SegmentIndexCache};
 use crate::{
-    BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectRead,
+    BackupError, ChainEntry, CheckpointName, LogName, Manifest, ObjectFlaw, ObjectInfo, ObjectRead,
     ObjectStore, SegmentName,
 };
 
@@ -162,6 +162,12 @@ impl BackupReader<'_> {
         self,
         logs: &[(LogName, u64)],
     ) -> Result<Vec<Vec<(SegmentName, u64)>>, BackupError> {
+        let lists = self.list_logs(logs)?;
+        Ok(logs.iter().zip(lists).map(|((log, _), list)| log.segments_among(&list)).collect())
+    }
+
+    /// Like [`Self::segments`], but gives every object, whatever its name.
+    pub fn list_logs(self, logs: &[(LogName, u64)]) -> Result<Vec<Vec<ObjectInfo>>, BackupError> {
         let folder = |&(log, first): &(LogName, u64)| {
             (log.folder(self.cluster), log.segment_prefix(self.cluster, first))
         };
@@ -177,7 +183,7 @@ impl BackupReader<'_> {
                 list.retain(|object| object.name <= last);
             }
         }
-        Ok(logs.iter().zip(lists).map(|((log, _), list)| log.segments_among(&list)).collect())
+        Ok(lists)
     }
 
     /// Picks the segments for a checkpoint out of a listing of its log.

@@ -9,8 +9,12 @@ use keyspace::Superblock;
 
 use crate::{
     BackupError, CatalogSummary, ClusterPruning, DoubtChange, LaneLoader, LoadedLane, LogName,
-    Mark, NewObject, ObjectStore, StoreError, retention,
+    Mark, NewObject, ObjectStore, StoreError, format, retention,
 };
+
+/// A node looks for the folder's format with its first mark, and again with each of this many, in case the
+/// store has been emptied. To look in every survey would add a request to each.
+const MARKS_PER_FORMAT_CHECK: u64 = 16;
 
 /// A task, and where to run it.
 #[derive(Clone)]
@@ -132,8 +136,11 @@ impl StoreTask {
 impl StoreSurvey {
     /// The marks come first. If the right store is put back meanwhile, they must not vouch for objects
     /// that were found in the wrong one.
-    fn run(&self, store: &dyn ObjectStore) -> Result<SurveyFindings, StoreError> {
+    fn run(&self, store: &dyn ObjectStore) -> Result<SurveyFindings, BackupError> {
         let Self { cluster, mark, .. } = *self;
+        if mark.number.is_multiple_of(MARKS_PER_FORMAT_CHECK) {
+            format::record(store, cluster)?;
+        }
         if self.is_mark_new {
             store.put(&mark.name(cluster), Vec::new())?;
         }

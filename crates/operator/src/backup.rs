@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use backup::{BackupSurvey, KeptMoments, SlotSpan, SlotsError, VerifiedLanes};
+use backup::{BackupError, BackupSurvey, KeptMoments, SlotSpan, SlotsError, VerifiedLanes};
 use backup_store::StoreUrl;
 use cluster::ClusterId;
 use controller::{AdminReply, AdminRequest};
@@ -72,6 +72,8 @@ struct BackupFindings {
     restored_bytes: Option<u64>,
     largest_lane_bytes: Option<u64>,
     errors: Vec<String>,
+    /// The objects that are ignored, since Stripewell writes no such names.
+    unknown_names: Vec<String>,
     #[serde(skip)]
     text: String,
 }
@@ -128,15 +130,22 @@ async fn read(
         }
     };
     let findings = BackupSource::with(url, move |source| {
-        let clusters = source.clusters(args.cluster)?;
-        let examine = |cluster| examine(source, cluster, reads_through);
-        clusters.into_iter().map(examine).collect::<anyhow::Result<Vec<_>>>()
+        let (mut findings, mut unreadable) = (Vec::new(), Vec::new());
+        for cluster in source.clusters(args.cluster)? {
+            match BackupSurvey::read(&source.store, cluster) {
+                // Another build's backup must not hide those of the other clusters.
+                Err(error @ BackupError::OtherBuild(_)) => unreadable.push(error.to_string()),
+                survey => findings.push(examine(source, &survey?, reads_through)?),
+            }
+        }
+        Ok((findings, unreadable))
     });
-    let findings = findings.await?;
+    let (findings, unreadable) = findings.await?;
     match args.json {
         true => print_line(serde_json::to_string(&findings)?),
         false => findings.iter().for_each(|it| print_line(&it.text)),
     }
+    ensure!(unreadable.is_empty(), unreadable.join("\n"));
     let damaged = findings.iter().filter(|it| !it.errors.is_empty()).count();
     ensure!(damaged == 0 || !reads_through, "some slots cannot be restored");
     Ok(ExitCode::SUCCESS)
@@ -144,14 +153,14 @@ async fn read(
 
 fn examine(
     source: &BackupSource,
-    cluster: ClusterId,
+    survey: &BackupSurvey<'_>,
     reads_through: bool,
 ) -> anyhow::Result<BackupFindings> {
-    let survey = BackupSurvey::read(&source.store, cluster)?;
+    let cluster = survey.catalog.cluster;
     let mut plan = survey.plan(&[SlotSpan::ALL], None)?;
     let mut verified = None;
     if reads_through {
-        let (lanes, errors) = verify(source, &survey)?;
+        let (lanes, errors) = verify(source, survey)?;
         (verified, plan.keys) = (Some(lanes), lanes.keys);
         plan.errors = SlotsError::merge(plan.errors.into_iter().chain(errors));
     }
@@ -184,6 +193,7 @@ fn examine(
         }
         (None, true) => {}
     }
+    lines.extend(backup_source::describe_unknown_names(survey).map(|names| format!("  {names}")));
     Ok(BackupFindings {
         cluster: cluster.to_string(),
         earliest,
@@ -197,6 +207,7 @@ fn examine(
         restored_bytes: verified.map(|it| it.restored_bytes),
         largest_lane_bytes: verified.map(|it| it.largest_lane_bytes),
         errors: plan.errors.iter().map(ToString::to_string).collect(),
+        unknown_names: survey.unknown_names.clone(),
         text: lines.join("\n"),
     })
 }

@@ -54,9 +54,15 @@ impl BackupSource {
     /// is often started with the same `--backup`, and its own empty backup must not be taken for the
     /// old one's.
     pub fn survey(&self, wanted: Option<ClusterId>) -> anyhow::Result<BackupSurvey<'_>> {
-        let surveys =
-            self.clusters(wanted)?.into_iter().map(|it| BackupSurvey::read(&self.store, it));
-        let mut surveys = surveys.collect::<Result<Vec<_>, _>>()?;
+        let clusters = self.clusters(wanted)?;
+        let read = |&cluster| match BackupSurvey::read(&self.store, cluster) {
+            // It may be the very backup that is meant, so no other is chosen in its place.
+            Err(error @ BackupError::OtherBuild(_)) if clusters.len() > 1 => {
+                bail!("{error}. To read another cluster's backup, name it with --cluster")
+            }
+            outcome => Ok(outcome?),
+        };
+        let mut surveys = clusters.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
         if surveys.iter().any(BackupSurvey::has_writes) {
             surveys.retain(BackupSurvey::has_writes);
         }
@@ -69,7 +75,9 @@ impl BackupSource {
                 ids.join(", ")
             );
         }
-        Ok(surveys.remove(0))
+        let survey = surveys.remove(0);
+        describe_unknown_names(&survey).into_iter().for_each(print_line);
+        Ok(survey)
     }
 }
 
@@ -172,6 +180,16 @@ pub fn describe_moments(plan: &RestorePlan) -> Option<String> {
             format::millis(spread)
         ),
     })
+}
+
+/// Lists the objects that are passed over, if there are any.
+pub fn describe_unknown_names(survey: &BackupSurvey<'_>) -> Option<String> {
+    let names = Some(&survey.unknown_names).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "These are ignored, since Stripewell writes no such names. If one was renamed, change it \
+         back:{}",
+        describe_errors(names)
+    ))
 }
 
 /// The errors, each on an indented line of its own.
