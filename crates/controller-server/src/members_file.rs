@@ -3,8 +3,9 @@
 //! If the store is emptied while the controller is down, the record says which cluster it had. The controller
 //! then takes no other, and forms none (`journal/721`).
 //!
-//! The file has the cluster's id, its k, and then the peer address of each member, one to a line. If members
-//! have state directories, the k is followed by `state-dirs`.
+//! The file has its format, the cluster's id, its k, and then the peer address of each member, one to a line.
+//! If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the same without
+//! the first line.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -19,7 +20,18 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
+/// Every format is text, and its first line is this and the format's number.
+const FORMAT_PREFIX: &str = "stripewell members ";
+const FORMAT: u32 = 2;
 const KEEPS_LANES: &str = " state-dirs";
+
+/// The file has this format, which is not this build's.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another build of Stripewell wrote it, in format {0}, and this build reads only up to format \
+     {FORMAT}. Nothing was changed: start the build that wrote it"
+)]
+struct UnknownFormat(u32);
 
 pub struct MembersFile {
     wanted: watch::Sender<Option<FormerMembers>>,
@@ -32,12 +44,12 @@ impl MembersFile {
         Ok(fs::canonicalize(dir)?.with_added_extension("members"))
     }
 
-    /// Returns the file, and what it held.
-    pub fn open(path: PathBuf) -> (Self, MembersRecord) {
-        let record = read_record(&path);
+    /// Returns the file, and what it held. Fails if another build wrote it, since it would be written over.
+    pub fn open(path: PathBuf) -> anyhow::Result<(Self, MembersRecord)> {
+        let record = read_record(&path)?;
         let (wanted, changes) = watch::channel(None);
         tokio::spawn(keep_saved(path, changes));
-        (Self { wanted, version: None }, record)
+        Ok((Self { wanted, version: None }, record))
     }
 
     /// Records the members of the controller's map, if it has one.
@@ -53,8 +65,8 @@ impl MembersFile {
     }
 }
 
-fn read_record(path: &Path) -> MembersRecord {
-    match load(path) {
+fn read_record(path: &Path) -> anyhow::Result<MembersRecord> {
+    Ok(match load(path) {
         Ok(None) => MembersRecord::Missing,
         Ok(Some(members)) => {
             info!(
@@ -71,10 +83,11 @@ fn read_record(path: &Path) -> MembersRecord {
         }
         Err(error) => {
             let reason = format!("cannot use {}: {error:#}", path.display());
+            ensure!(!error.is::<UnknownFormat>(), reason);
             warn!("{reason}");
             MembersRecord::Unreadable(reason)
         }
-    }
+    })
 }
 
 async fn keep_saved(path: PathBuf, mut wanted: watch::Receiver<Option<FormerMembers>>) {
@@ -100,7 +113,11 @@ fn load(path: &Path) -> anyhow::Result<Option<FormerMembers>> {
     let is_own = found.is_file() && runtime::private_dir::has_trusted_owner(&found);
     ensure!(is_own && found.mode() & 0o022 == 0, "it is not a file that only this user controls");
     let text = fs::read_to_string(path)?;
-    let mut lines = text.lines();
+    let mut lines = text.lines().peekable();
+    if let Some(line) = lines.next_if(|line| line.starts_with(FORMAT_PREFIX)) {
+        let format = line[FORMAT_PREFIX.len()..].parse().context("it names no format")?;
+        ensure!(format == FORMAT, UnknownFormat(format));
+    }
     let cluster = lines.next().and_then(|it| it.parse().ok()).context("it names no cluster")?;
     let code = lines.next().unwrap_or_default();
     let k = code.trim_end_matches(KEEPS_LANES).parse().context("it names no code")?;
@@ -116,7 +133,9 @@ fn save(path: &Path, members: &FormerMembers) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(format!("{cluster}\n{k}{suffix}\n{addresses}").as_bytes())?;
+    file.write_all(
+        format!("{FORMAT_PREFIX}{FORMAT}\n{cluster}\n{k}{suffix}\n{addresses}").as_bytes(),
+    )?;
     file.sync_all()?;
     fs::rename(draft, path)
 }

@@ -174,7 +174,7 @@ fn strangers_on_the_peer_ports_of_an_earlier_run_hold_up_no_new_one() -> Result<
     first.run.process.signal(Signal::TERM);
     first.run.finish()?;
 
-    let _strangers = Vec::from_iter(members.lines().skip(2).map(TcpListener::bind));
+    let _strangers = Vec::from_iter(members.lines().skip(3).map(TcpListener::bind));
     Up::start(&ports, dir.path(), SMALL).map(drop)
 }
 
