@@ -6,6 +6,7 @@ mod journal;
 mod lint;
 mod pinned;
 mod promises;
+mod released;
 mod shell;
 
 use std::os::unix::process::CommandExt;
@@ -109,7 +110,8 @@ fn run(task: Task) -> anyhow::Result<()> {
 
 fn install() -> anyhow::Result<()> {
     install::programs()?;
-    clients::install()
+    clients::install()?;
+    released::build()
 }
 
 fn test() -> anyhow::Result<()> {

@@ -89,3 +89,17 @@ fn split_version(record: &[u8]) -> Option<(ProtocolVersion, &[u8])> {
     let (version, rest) = record.split_first_chunk()?;
     Some((ProtocolVersion(u16::from_le_bytes(*version)), rest))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vote_is_read_after_a_rollback_and_after_two_upgrades() {
+        let this = ProtocolVersion::NEWEST.0;
+        let record = encode_vote(7, &Vote::default(), VersionRange::new(this, this + 1));
+        for reader in [VersionRange::new(this, this), VersionRange::new(this + 1, this + 2)] {
+            assert_eq!(decode_vote(&record, reader), Ok((7, Vote::default())));
+        }
+    }
+}

@@ -28,6 +28,7 @@ mod parity_nodes;
 mod program;
 mod readiness;
 mod real_memory;
+mod released;
 mod restores;
 mod returns;
 mod safe_to_stop;

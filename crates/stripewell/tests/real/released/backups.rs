@@ -1,0 +1,110 @@
+//! A backup that release 0.1.0 began, and the upgrades that go by a backup and a restore.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use testkit::program::wait_to_print;
+use testkit::{ClusterPlan, TestCluster};
+
+use super::{await_rest, contents_of, kill_all, released_plan, start_with, stop_all};
+use crate::backup_load::{RecordedLoad, TypedKeys};
+use crate::backups::{backup_dir, findings, plan, start};
+use crate::fixture::with_cluster;
+use crate::program::BINARY;
+
+fn with_backup(mut plan: ClusterPlan, url: &str) -> ClusterPlan {
+    plan.controller_flags.extend(["--backup".to_owned(), url.to_owned()]);
+    plan
+}
+
+#[test]
+fn a_backup_of_the_release_goes_on_and_is_restored_to_moments_on_both_sides_of_the_upgrade() {
+    let Some(released) = released_plan() else { return };
+    let (_dir, url) = backup_dir();
+    let small = ClusterPlan { nodes: 4, k: 2, m: 1, ..released };
+    with_cluster(with_backup(small.clone(), &url), |cluster, _| {
+        let typed_keys = TypedKeys::write(cluster)?;
+        cluster.run(&["backup"])?;
+        let load = RecordedLoad::start(cluster);
+        let stored_moment = |cluster: &TestCluster| {
+            load.await_writes()?;
+            let moment = SystemTime::now();
+            load.await_writes()?;
+            cluster.run(&["backup"]).map(|_| moment)
+        };
+        let before = stored_moment(cluster)?;
+        let stopped = kill_all(cluster)?;
+        start_with(BINARY, cluster, &stopped)?;
+        await_rest(cluster)?;
+        let after = stored_moment(cluster)?;
+        let record = load.stop();
+        findings(cluster, "verify", &url)?;
+
+        // The last is the way back: the release restores what this build has backed up.
+        let this_build = plan(3, (2, 1), &[]);
+        for (plan, moment) in [(this_build.clone(), before), (this_build, after), (small, after)] {
+            let restored = start(plan);
+            let until = humantime::format_rfc3339_micros(moment).to_string();
+            restored.run(&["restore", "--from", &url, "--until", &until])?;
+            record.check(&restored, moment, moment)?;
+            typed_keys.check(&restored)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cluster_at_2_plus_2_is_refused_unchanged_and_crosses_by_a_backup() {
+    let Some(released) = released_plan() else { return };
+    let (_dir, url) = backup_dir();
+    let narrow = ClusterPlan { nodes: 5, k: 2, m: 2, ..released.clone() };
+    with_cluster(with_backup(narrow, &url), |cluster, oracle| {
+        let typed_keys = TypedKeys::write(cluster)?;
+        let stopped = stop_all(cluster)?;
+        let folders = [cluster.dir().join("map"), cluster.state_dir(0).context("it has none")?];
+        let stored = || folders.each_ref().map(|folder| contents_of(folder));
+        let before = stored();
+        start_with(BINARY, cluster, &stopped)?;
+        for &process in &stopped {
+            wait_to_print(cluster.supervised(process).process(), "run `stripewell backup`")?;
+        }
+        ensure!(stored() == before, "a refused start has changed a file");
+
+        start_with(released.binary, cluster, &stopped)?;
+        await_rest(cluster)?;
+        oracle.disconnect();
+        oracle.churn()?;
+        cluster.run(&["backup"])?;
+        stop_all(cluster)?;
+        let wider = start(plan(5, (3, 2), &[]));
+        wider.run(&["restore", "--from", &url])?;
+        oracle.move_to(&wider);
+        oracle.check()?;
+        typed_keys.check(&wider)
+    });
+}
+
+#[test]
+fn a_cluster_with_no_state_directories_crosses_by_a_backup() {
+    let Some(released) = released_plan() else { return };
+    let (_dir, url) = backup_dir();
+    let forgetful = ClusterPlan { nodes: 4, k: 2, m: 1, keeps_lanes: false, ..released };
+    with_cluster(with_backup(forgetful, &url), |cluster, oracle| {
+        cluster.run(&["backup"])?;
+        let stopped = stop_all(cluster)?;
+        move_store_aside(cluster.dir())?;
+        start_with(BINARY, cluster, &stopped)?;
+        await_rest(cluster)?;
+        cluster.run(&["restore", "--from", &url])?;
+        oracle.disconnect();
+        oracle.churn()
+    });
+}
+
+fn move_store_aside(dir: &Path) -> Result<()> {
+    for name in ["map", "map.members"] {
+        std::fs::rename(dir.join(name), dir.join(format!("old-{name}")))?;
+    }
+    Ok(())
+}

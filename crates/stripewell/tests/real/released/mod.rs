@@ -1,0 +1,88 @@
+//! The upgrade from release 0.1.0, against that release's own program, which `cargo xtask install` builds.
+//! A copy of the sources with no git history cannot build it, and runs only the tests of `saved_files`.
+
+mod backups;
+mod refusals;
+mod restarts;
+mod saved_files;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use testkit::{
+    ClusterPlan, ProcessId, ProcessState, StatusJson, TEST_TIMEOUT, TestCluster, wait_for,
+};
+
+use crate::backups::files_in;
+use crate::returns;
+
+const CONTROLLER: ProcessId = ProcessId::Controller(0);
+
+/// Eight nodes of release 0.1.0 with state directories, unless that release is not in the git history.
+fn released_plan() -> Option<ClusterPlan> {
+    let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/released/0.1.0");
+    if home.join("not-in-history").exists() {
+        eprintln!("skipped: release 0.1.0 is not in the git history");
+        return None;
+    }
+    let binary = home.join("stripewell");
+    assert!(binary.is_file(), "run `cargo xtask install`, which builds release 0.1.0");
+    Some(ClusterPlan { binary, ..returns::plan() })
+}
+
+/// Waits for a status that is as `wanted`. Only the fields that both releases print are read.
+fn await_status(
+    cluster: &TestCluster,
+    what: &str,
+    wanted: impl Fn(&StatusJson) -> bool,
+) -> Result<StatusJson> {
+    wait_for(what, TEST_TIMEOUT, || {
+        let status = cluster.statuses()?;
+        ensure!(status.controller.is_some() && wanted(&status), "{}", status.summary);
+        Ok(status)
+    })
+}
+
+fn await_rest(cluster: &mut TestCluster) -> Result<StatusJson> {
+    cluster.wait_until("protected")?;
+    await_status(cluster, "no lane to move", |it| it.stripes.iter().all(|stripe| !stripe.moving))
+}
+
+/// The controllers that are not dead, and then the nodes, which is the runbook's order.
+fn living(cluster: &TestCluster) -> Vec<ProcessId> {
+    let controllers = (0..cluster.plan().controllers()).map(ProcessId::Controller);
+    let processes = controllers.chain(cluster.nodes().map(ProcessId::Node));
+    processes.filter(|&it| cluster.supervised(it).state() != ProcessState::Killed).collect()
+}
+
+/// Stops everything as the runbook says, and returns what it has stopped.
+fn stop_all(cluster: &mut TestCluster) -> Result<Vec<ProcessId>> {
+    let processes = living(cluster);
+    processes.iter().try_for_each(|&process| cluster.terminate(process))?;
+    Ok(processes)
+}
+
+/// Kills everything at one moment, and returns what it has killed.
+fn kill_all(cluster: &mut TestCluster) -> Result<Vec<ProcessId>> {
+    let processes = living(cluster);
+    cluster.kill_at_once(&processes);
+    Ok(processes)
+}
+
+fn start_with(
+    binary: impl Into<PathBuf>,
+    cluster: &mut TestCluster,
+    processes: &[ProcessId],
+) -> Result<()> {
+    cluster.set_binary(binary);
+    processes.iter().try_for_each(|&process| cluster.restart(process))
+}
+
+/// Every file under `folder`, with its bytes.
+fn contents_of(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = files_in(folder);
+    assert!(!files.is_empty(), "{} is empty", folder.display());
+    files.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}

@@ -1,0 +1,308 @@
+//! Files that other builds wrote, which `tests/golden/README.md` describes. These tests need no git history.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use cluster::stored::{self, version_1};
+use cluster::{ProtocolVersion, VersionRange, Vote};
+use redis::cmd;
+use serde_json::{Value, json};
+use stripe::{Geometry, NodeRecord, StateDir};
+use tempfile::TempDir;
+use testkit::program::{CapturedRun, expect_failure};
+use testkit::{
+    ClusterPlan, ReservedPort, StoreKind, TEST_TIMEOUT, TestCluster, tmpfs_dir, wait_for,
+};
+
+use super::contents_of;
+use crate::backup_load::{ask, client_of};
+use crate::backups::{expect_refusal, files_in, plan, start};
+use crate::program::{small_plan, stripewell};
+
+const ANOTHER_BUILD: &str = "another build of Stripewell wrote";
+const LATER_VERSION: [u8; 2] = (ProtocolVersion::NEWEST.0 + 1).to_le_bytes();
+
+/// A private copy of one folder of `tests/golden`.
+fn copy_of(name: &str) -> Result<TempDir> {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(name);
+    let copy = tempfile::tempdir()?;
+    for (path, bytes) in contents_of(&source) {
+        let target = copy.path().join(path.strip_prefix(&source)?);
+        fs::create_dir_all(target.parent().context("a file has a folder")?)?;
+        fs::write(&target, bytes)?;
+        // Stripewell distrusts what other users can write to, as they can under some umasks.
+        for part in target.ancestors().take_while(|it| it.starts_with(copy.path())) {
+            fs::set_permissions(part, fs::Permissions::from_mode(0o700))?;
+        }
+    }
+    Ok(copy)
+}
+
+/// A state directory of this boot with no lanes, and with the records that are in `saved`.
+fn state_dir_with(saved: &Path) -> Result<TempDir> {
+    let dir = tmpfs_dir()?;
+    open_state_dir(dir.path())?;
+    for file in files_in(saved) {
+        fs::copy(&file, dir.path().join(file.strip_prefix(saved)?))?;
+    }
+    Ok(dir)
+}
+
+fn open_state_dir(path: &Path) -> Result<StateDir> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    Ok(StateDir::open(path, Geometry::REAL, boot_id.trim())?.0)
+}
+
+fn node_on(state_dir: &Path, controller: &ReservedPort) -> Command {
+    let state_dir = state_dir.display();
+    stripewell(&format!("node --listen 0 --controller {controller} --state-dir {state_dir}"))
+}
+
+/// What a status shows of the map itself.
+fn map_in(status: &Value) -> Result<Value> {
+    let pick = |list: &Value, fields: &[&str]| {
+        let pick_from =
+            |it: &Value| Value::from_iter(fields.iter().map(|&field| it[field].clone()));
+        Value::from_iter(list.as_array().into_iter().flatten().map(pick_from))
+    };
+    let stripes = status["stripes"].as_array().filter(|it| !it.is_empty()).context("no map")?;
+    let places = stripes.iter().map(|it| pick(&it["places"], &["address", "whole", "slots"]));
+    let node_fields = ["id", "peer_address", "host", "rack", "state", "draining", "memory_bytes"];
+    Ok(json!([
+        [status["cluster"], status["version"], status["code"]],
+        status["repair"]["limit_bytes_per_s"],
+        pick(&status["nodes"], &node_fields),
+        Value::from_iter(places),
+    ]))
+}
+
+/// Starts a controller with these flags, which must show the map that the release showed in `saved`.
+/// Returns its log.
+fn expect_saved_map(flags: &str, saved: &Path) -> Result<String> {
+    let port = ReservedPort::reserve()?;
+    let controller =
+        CapturedRun::start(stripewell(&format!("controller --listen {port} {flags}")))?;
+    let shown = wait_for("the controller to show a map", TEST_TIMEOUT, || {
+        let output = stripewell(&format!("status --json --controller {port}")).output()?;
+        map_in(&serde_json::from_slice(&output.stdout).with_context(|| controller.process.log())?)
+    })?;
+    let expected = map_in(&serde_json::from_slice(&fs::read(saved.join("status.json"))?)?)?;
+    ensure!(shown == expected, "it shows {shown}, and not {expected}");
+    Ok(controller.process.log())
+}
+
+/// Runs a command that must refuse the files in `folder` with this `complaint`, and leave them as they are.
+fn expect_untouched(folder: &Path, command: Command, complaint: &str) -> Result<()> {
+    // A controller makes its empty lock before it reads anything.
+    let stored =
+        || Vec::from_iter(contents_of(folder).into_iter().filter(|it| !it.0.ends_with("lock")));
+    let before = stored();
+    let printed = expect_failure(command, complaint)?;
+    for misleading in ["damaged", "remove it", "0 keys"] {
+        ensure!(!printed.contains(misleading), "it says `{misleading}`:\n{printed}");
+    }
+    ensure!(stored() == before, "a file in {} has changed", folder.display());
+    Ok(())
+}
+
+/// Has a controller refuse the store in `saved`, and a node the records of the state directory.
+fn expect_map_refused(saved: &Path, complaint: &str) -> Result<()> {
+    expect_untouched(saved, controller_on(saved), complaint)?;
+    let dir = state_dir_with(&saved.join("state-dir"))?;
+    expect_untouched(dir.path(), node_on(dir.path(), &ReservedPort::reserve()?), complaint)
+}
+
+fn controller_on(saved: &Path) -> Command {
+    stripewell(&format!("controller --listen 0 --dir {}/store", saved.display()))
+}
+
+#[test]
+fn a_saved_map_and_members_file_of_the_release_open_whole() -> Result<()> {
+    let saved = copy_of("0.1.0/folder")?;
+    let log = expect_saved_map(&format!("--dir {}/store", saved.path().display()), saved.path())?;
+    let cluster = fs::read_to_string(saved.path().join("store/cluster"))?;
+    ensure!(log.contains(&format!("names cluster {cluster}")), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_saved_snapshot_and_changes_of_the_release_open_whole_in_etcd() -> Result<()> {
+    let only_etcd =
+        ClusterPlan { nodes: 0, store: StoreKind::Etcd { controllers: 0 }, ..small_plan() };
+    let etcd = TestCluster::launch(only_etcd)?;
+    let urls = etcd.etcd_urls();
+    let put = |key: PathBuf, file: &Path| {
+        wait_for("etcd to take a key", TEST_TIMEOUT, || {
+            let mut etcdctl = Command::new("etcdctl");
+            etcdctl.args(["--endpoints", &urls, "put"]).arg(&key).stdin(fs::File::open(file)?);
+            etcdctl.output()?.status.success().then_some(()).context("etcdctl failed")
+        })
+    };
+    let saved = copy_of("0.1.0/etcd")?;
+    let keys = saved.path().join("keys");
+    for file in files_in(&keys) {
+        put(Path::new("/stripewell").join(file.strip_prefix(&keys)?), &file)?;
+    }
+    expect_saved_map(&format!("--etcd {urls}"), saved.path())?;
+
+    for (other, complaint) in [("unreleased", ANOTHER_BUILD), ("0.1.0/code-2+2", "the code 2+2")] {
+        put("/stripewell/snapshot".into(), &copy_of(other)?.path().join("store/map"))?;
+        expect_failure(stripewell(&format!("controller --listen 0 --etcd {urls}")), complaint)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_state_directory_of_the_release_adopts_the_vote_of_its_former_node() -> Result<()> {
+    let saved = copy_of("0.1.0/folder")?;
+    let dir = state_dir_with(&saved.path().join("state-dir"))?;
+    let record = |record| StateDir::peek(dir.path(), record).context("a record is missing");
+    let (old_map, old_tenancy) = (record(NodeRecord::Map)?, record(NodeRecord::Tenancy)?);
+    let map = stored::decode_map(&old_map[2..], version_1::VERSION, VersionRange::SUPPORTED)?;
+    let former = map.members.values().find(|it| it.profile.host == "host0").context("none")?;
+    let vote_id_after_a_start = || {
+        let controller = ReservedPort::reserve()?;
+        CapturedRun::start(node_on(dir.path(), &controller))?.wait_for("cannot talk to")?;
+        let vote = record(NodeRecord::Vote)?;
+        let (vote_id, _): (u64, Vote) =
+            stored::decode(&vote[2..], ProtocolVersion::NEWEST, VersionRange::SUPPORTED)?;
+        anyhow::Ok(vote_id)
+    };
+    ensure!(vote_id_after_a_start()? == former.profile.vote_id);
+    ensure!(record(NodeRecord::Map)? == old_map, "the release could no longer read its map");
+    ensure!(record(NodeRecord::Tenancy)?[..16] == old_tenancy[..16], "it forgot what it followed");
+    ensure!(vote_id_after_a_start()? == former.profile.vote_id, "a restart lost the vote");
+
+    // By now it may have voted, so it cannot claim the id without its vote.
+    fs::remove_file(dir.path().join(NodeRecord::Vote.file_name()))?;
+    ensure!(vote_id_after_a_start()? != former.profile.vote_id, "it could vote twice");
+    Ok(())
+}
+
+/// Checks the keys of the saved backup, whose strings were written in this `round`.
+fn expect_saved_keys(cluster: &TestCluster, round: &str) -> Result<()> {
+    let mut client = client_of(cluster);
+    let strings = (0..20).map(|it| (format!("GET key:{it}"), format!("{round}:{it}")));
+    let others = [
+        ("HGET hash field", "value"),
+        ("SISMEMBER set member", "1"),
+        ("ZSCORE sorted member", "1.5"),
+        ("EXPIRETIME expiring", "4102444800"),
+    ];
+    for (request, expected) in strings.chain(others.map(|(a, b)| (a.to_owned(), b.to_owned()))) {
+        let words = Vec::from_iter(request.split(' '));
+        let reply: String = ask(&mut client, words[1], cmd(words[0]).arg(&words[1..]))?;
+        ensure!(reply == expected, "{request} gives {reply}, and not {expected}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_backup_and_export_of_the_release_are_restored_whole() -> Result<()> {
+    let saved = copy_of("0.1.0/folder")?;
+    let [backup, export] =
+        ["backup", "export"].map(|it| format!("{}/{it}", saved.path().display()));
+    let moment = fs::read_to_string(saved.path().join("moment"))?;
+    let sources: [(&[&str], &str); 3] =
+        [(&[&backup], "second"), (&[&backup, "--until", &moment], "first"), (&[&export], "second")];
+    let cluster = start(plan(3, (2, 1), &[]));
+    for (source, round) in sources {
+        cluster.run(&[&["restore", "--replace", "--from"], source].concat())?;
+        expect_saved_keys(&cluster, round)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_map_at_2_plus_2_is_refused_with_the_way_across() -> Result<()> {
+    expect_map_refused(copy_of("0.1.0/code-2+2")?.path(), "run `stripewell backup`")
+}
+
+#[test]
+fn the_map_of_an_unreleased_build_is_called_another_builds() -> Result<()> {
+    expect_map_refused(copy_of("unreleased")?.path(), ANOTHER_BUILD)
+}
+
+#[test]
+fn each_record_of_a_later_build_keeps_a_node_from_starting() -> Result<()> {
+    let later = [&LATER_VERSION[..], b"some other layout"].concat();
+    let saves: [&dyn Fn(&mut StateDir); 3] =
+        [&|dir| dir.save_map(&later).unwrap(), &|dir| dir.save_vote(&later), &|dir| {
+            dir.save_tenancy(&[dir.load_tenancy().unwrap(), vec![3, 0]].concat())
+        }];
+    for save in saves {
+        let dir = state_dir_with(&copy_of("0.1.0/folder")?.path().join("state-dir"))?;
+        save(&mut open_state_dir(dir.path())?);
+        expect_untouched(
+            dir.path(),
+            node_on(dir.path(), &ReservedPort::reserve()?),
+            ANOTHER_BUILD,
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
+fn each_file_of_a_later_build_keeps_a_controller_from_starting() -> Result<()> {
+    let map = [b"stripewell", &LATER_VERSION[..], b"packed in some other way"].concat();
+    for (name, bytes) in
+        [("store/map", &map[..]), ("store.members", b"stripewell members 3\nsomething else\n")]
+    {
+        let saved = copy_of("0.1.0/folder")?;
+        fs::write(saved.path().join(name), bytes)?;
+        expect_untouched(saved.path(), controller_on(saved.path()), ANOTHER_BUILD)?;
+    }
+    Ok(())
+}
+
+/// Adds a file to the folder of the only cluster in the backup in `saved`.
+fn add_to_backup(saved: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    let path =
+        fs::read_dir(saved.join("backup"))?.next().context("it is empty")??.path().join(name);
+    fs::create_dir_all(path.parent().context("a file has a folder")?)?;
+    Ok(fs::write(path, bytes)?)
+}
+
+#[test]
+fn the_backup_of_an_unreleased_or_a_later_build_is_called_another_builds() -> Result<()> {
+    let cluster = start(plan(3, (2, 1), &[]));
+    let mut backups = vec![copy_of("unreleased")?];
+    for format in ["format/objects-2-lanes-2", "format/objects-1-lanes-3"] {
+        backups.push(copy_of("0.1.0/folder")?);
+        add_to_backup(backups[backups.len() - 1].path(), format, b"")?;
+    }
+    for saved in backups {
+        let url = format!("{}/backup", saved.path().display());
+        for verb in ["backup list", "backup verify", &format!("export --to {url}-exported")] {
+            expect_untouched(
+                saved.path(),
+                stripewell(&format!("{verb} --from {url}")),
+                ANOTHER_BUILD,
+            )?;
+        }
+        expect_refusal(&cluster, &["restore", "--skip-damaged", "--from", &url], ANOTHER_BUILD)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn names_in_a_backup_that_do_not_parse_are_reported() -> Result<()> {
+    let saved = copy_of("0.1.0/folder")?;
+    let url = format!("{}/backup", saved.path().display());
+    let mut strays = vec!["checkpoints/notes.txt", "logs/old/1", "moments/x", "doubts/x", "more/x"];
+    strays.iter().try_for_each(|name| add_to_backup(saved.path(), name, &[7; 100]))?;
+    let is_segment = |it: &PathBuf| it.to_string_lossy().contains("/000000000002-");
+    let segment = files_in(url.as_ref()).into_iter().find(is_segment).context("there is none")?;
+    fs::copy(&segment, segment.with_extension("copy"))?;
+    strays.push(".copy");
+
+    let cluster = start(plan(3, (2, 1), &[]));
+    for verb in [&["backup", "list"][..], &["backup", "verify"], &["restore"]] {
+        let printed = cluster.run(&[verb, &["--from", &url]].concat())?;
+        ensure!(strays.iter().all(|name| printed.contains(name)), "{verb:?} says:\n{printed}");
+    }
+    expect_saved_keys(&cluster, "second")
+}

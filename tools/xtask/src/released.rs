@@ -1,0 +1,44 @@
+//! Builds the program of release 0.1.0 from the git history, for the tests of the upgrade from it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::shell::{output, run};
+
+/// The commit of release 0.1.0.
+const COMMIT: &str = "d1a272ec36245508235bbcac3ec1ec30bec68af3";
+/// Where the tests look for the program.
+const HOME: &str = "target/released/0.1.0";
+
+/// Builds the program, unless it is there already or this copy of the sources lacks the commit.
+pub fn build() -> anyhow::Result<()> {
+    let home = std::path::absolute(HOME)?;
+    let (program, excuse) = (home.join("stripewell"), home.join("not-in-history"));
+    if program.is_file() {
+        return Ok(());
+    }
+    // This removes what an interrupted build has left, and an excuse that no longer holds.
+    if home.exists() {
+        fs::remove_dir_all(&home)?;
+    }
+    fs::create_dir_all(&home)?;
+    if output("git", &["cat-file", "-e", COMMIT]).is_none() {
+        eprintln!("Release 0.1.0 is not in the git history, so only its saved files are tested.");
+        return Ok(fs::write(excuse, "")?);
+    }
+    let sources = home.join("sources");
+    extract_sources(&sources)?;
+    let mut cargo = Command::new("cargo");
+    cargo.args(["build", "--locked", "--release", "--package", "stripewell"]);
+    run(cargo.args(["--target-dir", "target"]).current_dir(&sources))?;
+    fs::rename(sources.join("target/release/stripewell"), program)?;
+    Ok(fs::remove_dir_all(sources)?)
+}
+
+fn extract_sources(folder: &Path) -> anyhow::Result<()> {
+    fs::create_dir(folder)?;
+    let archive = folder.join("sources.tar");
+    run(Command::new("git").args(["archive", "--output"]).arg(&archive).arg(COMMIT))?;
+    run(Command::new("tar").arg("-xf").arg(&archive).current_dir(folder))
+}
