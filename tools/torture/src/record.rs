@@ -1,5 +1,6 @@
 //! What a run has seen so far: its clock, its timeline, and every broken promise.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -11,6 +12,8 @@ use crate::timeline::Timeline;
 
 /// Further failures would add no information, and are dropped.
 const MAX_FAILURES: usize = 20;
+/// The promise on memory counts the data that was live within this long.
+const RAW_DATA_MEMORY: Duration = Duration::from_secs(20);
 
 /// A broken promise.
 #[derive(Clone, Debug)]
@@ -37,6 +40,15 @@ struct Findings {
     checked_keys: u64,
     hangs: Vec<HistoryEntry>,
     losses: Vec<(SlotSet, Range<Duration>)>,
+    /// The keys under test that count as raw data, by name.
+    live_keys: BTreeMap<String, LiveKey>,
+}
+
+struct LiveKey {
+    slot: Slot,
+    /// The most that any request may have left in it.
+    bytes: u64,
+    counts_until: Duration,
 }
 
 impl Default for RunRecord {
@@ -106,6 +118,27 @@ impl RunRecord {
 
     pub(crate) fn hangs(&self) -> Vec<HistoryEntry> {
         self.findings().hangs.clone()
+    }
+
+    /// Records that a request is about to be sent, which may make a key this large.
+    pub(crate) fn note_key_size(&self, name: &str, slot: Slot, bytes: u64) {
+        let mut findings = self.findings();
+        let key = findings.live_keys.entry(name.to_owned());
+        let key = key.or_insert(LiveKey { slot, bytes, counts_until: NEVER });
+        key.bytes = key.bytes.max(bytes);
+    }
+
+    pub(crate) fn note_key_deleted(&self, name: &str) {
+        if let Some(key) = self.findings().live_keys.get_mut(name) {
+            key.counts_until = self.now() + RAW_DATA_MEMORY;
+        }
+    }
+
+    /// The slot and the size of each key under test that counts as raw data.
+    pub(crate) fn recently_live_keys(&self) -> Vec<(Slot, u64)> {
+        let (now, mut findings) = (self.now(), self.findings());
+        findings.live_keys.retain(|_, key| now < key.counts_until);
+        findings.live_keys.values().map(|key| (key.slot, key.bytes)).collect()
     }
 
     /// Lets the keys of `slots` vanish while `accept` runs.

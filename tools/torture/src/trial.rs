@@ -13,6 +13,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use testkit::{ClusterClient, ClusterTarget, OperatorCli, Slot, TestCluster, wait_for};
 
 use crate::faults::Nemesis;
+use crate::memory::OutsideBound;
 use crate::{KeyKind, RunRecord, RunningLoad, TortureArgs, Workload, memory, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -60,10 +61,13 @@ impl TortureRun {
         let flags: String = flags.map(|flag| format!(" {flag}")).collect();
         let setting = format!("{} nodes at {}+{}{flags}, seed {seed}", plan.nodes, plan.k, plan.m);
         println!("Starting {setting}");
-        let coded_ratio = (plan.k + plan.m) as f64 / plan.k as f64;
         let mut cluster = TestCluster::start(plan)?;
-        let direct = || self.record.require(|| self.direct(&mut cluster));
-        println!("{}", memory::watch_while(&self.record, coded_ratio, direct));
+        if let Some(dir) = cluster.state_dir(0) {
+            println!("The first node's state directory is {}", dir.display());
+        }
+        let bound = OutsideBound::new(&cluster, &self.workload, self.record.clone())?;
+        let direct = || self.record.require(|| self.direct(&mut cluster, &bound));
+        println!("{}", memory::watch_while(&self.record, &bound, direct));
         if self.record.has_failed() {
             if let Err(crash) = cluster.check_alive() {
                 self.record.fail(format!("{crash:#}"));
@@ -76,13 +80,14 @@ impl TortureRun {
         Ok(setting)
     }
 
-    fn direct(&self, cluster: &mut TestCluster) -> Result<()> {
+    fn direct(&self, cluster: &mut TestCluster, bound: &OutsideBound) -> Result<()> {
         let mut load =
             RunningLoad::start(cluster.target(), self.workload.clone(), self.record.clone())?;
         let mut nemesis = Nemesis::new(cluster, &load, &self.args.episodes())?;
         let end = self.record.now() + self.args.duration;
         while self.goes_on(end) {
             self.record.require(|| {
+                bound.begin_episode(nemesis.healthy_status());
                 let (name, recovery) = nemesis.run_next_episode()?;
                 let news = format!("{name:<19} recovered in {:4.1} s", recovery.as_secs_f64());
                 println!("{}", report::progress(&self.record, &news));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::sync::LazyLock;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use testkit::program::CapturedRun;
 use testkit::{ClusterPlan, ProcessId, TestCluster};
@@ -113,10 +113,24 @@ fn data_that_vanishes_behind_its_back_fails_the_run() -> Result<()> {
     Ok(())
 }
 
+/// The files of a state directory are part of its node's memory.
+#[test]
+fn a_node_that_takes_too_much_memory_is_caught_without_its_own_reports() -> Result<()> {
+    let out = TempDir::new()?;
+    let flags =
+        format!("{SMALL_CLUSTER} --state-dirs --seed 2 --duration 20s --faults false-alarm");
+    let mut run = CapturedRun::start(torture(&flags, &out))?;
+    let log = run.wait_for("node0\n")?;
+    let state_dir = log.lines().find_map(|line| line.split_once("state directory is "));
+    let (_, state_dir) = state_dir.context("it names no state directory")?;
+    fs::write(format!("{state_dir}/leaked"), vec![1; 64 << 20])?;
+    ensure!(!run.finish()?.success(), "{}", run.process.log());
+    ensure!(run.process.log().contains("lanes that the map gave it"), "{}", run.process.log());
+    Ok(())
+}
+
 #[cfg(debug_assertions)]
 mod planted {
-    use anyhow::Context;
-
     use super::*;
 
     const WRONG_ANSWER: &str = "not linearizable";

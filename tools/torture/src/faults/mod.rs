@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use testkit::{ClusterClient, ClusterPlan, StoreKind, TEST_TIMEOUT, TestCluster};
+use testkit::{ClusterClient, ClusterPlan, StatusJson, StoreKind, TEST_TIMEOUT, TestCluster};
 
 use crate::RunningLoad;
 pub use damage::ExcusedDamage;
@@ -127,6 +127,11 @@ impl<'a> Nemesis<'a> {
             load,
         };
         Ok(Self { injector, episodes, round: Vec::new(), rng })
+    }
+
+    /// The status when the cluster had last recovered.
+    pub fn healthy_status(&self) -> &StatusJson {
+        &self.injector.healthy_status
     }
 
     /// Runs one episode. Returns its name, and how long the cluster took to recover once healed.

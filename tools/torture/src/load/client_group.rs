@@ -64,6 +64,8 @@ impl KeyUnderTest {
         op: Op,
     ) -> HistoryEntry {
         let node = client.route(self.key.slot);
+        let bytes = request::most_bytes_after(&self.key, self.kind, op);
+        context.record.note_key_size(&self.key.name, self.key.slot, bytes as u64);
         let start = context.record.now();
         let outcome = request::perform(client, &node, &self.key, self.kind, op);
         let mut entries = self.entries.lock().unwrap();

@@ -10,12 +10,13 @@ use fastrand::Rng;
 use redis::{Cmd, Value, cmd};
 use testkit::{ClusterClient, RequestError, Slot, SlotSet, wait_for};
 
-use super::LoadContext;
 use super::client_group::SHORT_TIMEOUT;
-use super::value::{encode, ordinary};
+use super::value::{encode, encoded_length, ordinary};
+use super::{LoadContext, Workload};
 use crate::history::WriteStamp;
 
 const KEYS_PER_BATCH: u64 = 16;
+const MAX_KEY_BYTES: usize = 48;
 const MEAN_BATCH_BYTES: u64 = KEYS_PER_BATCH * 1100;
 /// Shares no factor with the number of slots, so that batches spread evenly.
 const SLOT_STRIDE: u64 = 10_125;
@@ -38,6 +39,20 @@ impl ColdBatch {
     }
 }
 
+impl Workload {
+    fn cold_batch_count(&self) -> u64 {
+        (self.cold_data_bytes / MEAN_BATCH_BYTES).max(1)
+    }
+
+    /// The slot of each batch, and the size of its keys and values.
+    pub(crate) fn cold_bytes_by_batch(&self) -> impl Iterator<Item = (Slot, u64)> {
+        (0..self.cold_batch_count()).map(ColdBatch).map(|batch| {
+            let sizes = batch.stamps().map(|stamp| MAX_KEY_BYTES + encoded_length(stamp));
+            (batch.slot(), sizes.sum::<usize>() as u64)
+        })
+    }
+}
+
 /// The cold data of a load.
 #[derive(Clone, Copy)]
 pub struct ColdData<'a>(pub(super) &'a LoadContext);
@@ -49,7 +64,7 @@ impl ColdData<'_> {
     }
 
     fn batch_count(self) -> u64 {
-        (self.0.workload.cold_data_bytes / MEAN_BATCH_BYTES).max(1)
+        self.0.workload.cold_batch_count()
     }
 
     /// Writes the batches that belong in `slots`. These writes are idempotent, so they alone are

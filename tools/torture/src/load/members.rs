@@ -27,9 +27,23 @@ const RUN: &str = "return redis.call(unpack(ARGV))";
 const UNLESS_IN_SECOND: &str =
     "if redis.call('SISMEMBER', KEYS[2], ARGV[3]) == 1 then return 0 end ";
 
+fn is_large(key: &Key) -> bool {
+    key.slot.0.is_multiple_of(2)
+}
+
+/// What a key's fillers count for. The promise on memory is for values of 100 B and more, so each counts as that.
+pub fn filler_bytes(key: &Key, kind: KeyKind) -> usize {
+    let collections = match kind {
+        _ if !is_large(key) || !kind.is_member() => 0,
+        KeyKind::Friends => 2,
+        _ => 1,
+    };
+    collections * 1100 * 100
+}
+
 /// The commands that perform `op`.
 pub fn commands(key: &Key, op: Op) -> Vec<Cmd> {
-    let is_large = key.slot.0.is_multiple_of(2);
+    let is_large = is_large(key);
     let on_key = |name| cmd(name).arg(&key.name).clone();
     let adding = |name| match is_large {
         true => cmd("EVAL")

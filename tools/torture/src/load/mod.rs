@@ -62,6 +62,11 @@ impl Default for Workload {
 }
 
 impl Workload {
+    /// How many clients run all along: the groups, the spot checkers, and the one that closes retired keys.
+    pub(crate) fn client_count(&self) -> usize {
+        self.client_groups * RetryPolicy::GROUP.len() + SPOT_CHECKERS + 1
+    }
+
     fn mean_pause(&self) -> Duration {
         Duration::from_secs((self.client_groups * RetryPolicy::GROUP.len()) as u64) / self.rate
     }

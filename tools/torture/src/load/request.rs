@@ -3,7 +3,7 @@
 use redis::{Cmd, Value, cmd};
 use testkit::{ClusterClient, RequestError, Slot};
 
-use super::value::{decode, encode, ordinary};
+use super::value::{decode, encode, encoded_length, ordinary};
 use super::{KeyKind, members};
 use crate::history::{FLAG_COUNT, Item, ModelAnswer, MoveMethod, Op};
 
@@ -51,6 +51,23 @@ pub fn perform(
     let reply = client.send_to(node, &commands)?;
     let answer = members::understand(kind, op, &reply).or_else(|| understand(op, &reply));
     Ok(answer.unwrap_or_else(|| malformed(&reply)))
+}
+
+/// The most raw data that `op` can leave in a key, or in the pair that holds its items.
+pub fn most_bytes_after(key: &Key, kind: KeyKind, op: Op) -> usize {
+    let value_bytes = match op {
+        Op::Set(value)
+        | Op::Swap(value)
+        | Op::SetIfAbsent(value)
+        | Op::SetIfEqual { value, .. }
+        | Op::LogIn(value, _) => encoded_length(value),
+        Op::SetFlag(..) => LAST_FLAG_OFFSET as usize / 8 + 1,
+        Op::Mint(_) if kind == KeyKind::Inventory => {
+            (0..Item::COUNT).map(|item| body(Item(item)).len()).sum()
+        }
+        _ => 0,
+    };
+    key.name.len() + value_bytes + members::filler_bytes(key, kind)
 }
 
 fn commands(key: &Key, op: Op) -> Vec<Cmd> {

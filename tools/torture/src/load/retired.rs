@@ -90,8 +90,9 @@ fn close(
         client.refresh();
         return false;
     }
-    if check(context, key_under_test) {
-        client.ask(key_under_test.key.slot, &key_under_test.key.removal()).ok();
+    let key = &key_under_test.key;
+    if check(context, key_under_test) && client.ask(key.slot, &key.removal()).is_ok() {
+        context.record.note_key_deleted(&key.name);
     }
     true
 }

@@ -21,13 +21,22 @@ pub fn ordinary(index: u64) -> WriteStamp {
     WriteStamp(index * GIANT_RARITY)
 }
 
+fn draw_length(stamp: WriteStamp, noise: &mut fastrand::Rng) -> usize {
+    match stamp.0 % GIANT_RARITY {
+        1 => noise.usize(GIANT_BYTES),
+        _ => (SMALLEST_BYTES * (LARGEST_BYTES / SMALLEST_BYTES).powf(noise.f64())) as usize,
+    }
+}
+
+/// The length of what [`encode`] returns.
+pub fn encoded_length(stamp: WriteStamp) -> usize {
+    draw_length(stamp, &mut fastrand::Rng::with_seed(stamp.0))
+}
+
 /// The value for a stamp: the stamp itself, then noise or records that are seeded by it.
 pub fn encode(stamp: WriteStamp) -> Vec<u8> {
     let mut noise = fastrand::Rng::with_seed(stamp.0);
-    let length = match stamp.0 % GIANT_RARITY {
-        1 => noise.usize(GIANT_BYTES),
-        _ => (SMALLEST_BYTES * (LARGEST_BYTES / SMALLEST_BYTES).powf(noise.f64())) as usize,
-    };
+    let length = draw_length(stamp, &mut noise);
     let mut bytes = Vec::new();
     if noise.bool() {
         let schema = (stamp.0 / STAMPS_PER_SCHEMA) as u8;
