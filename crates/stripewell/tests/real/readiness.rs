@@ -162,7 +162,7 @@ fn a_controller_that_has_lost_its_store_calls_no_node_ready() {
         cluster.kill_machine(3)?;
         cluster.restart(CONTROLLER)?;
         cluster.restart(ProcessId::Node(3))?;
-        check_is_held_back(http_port(cluster, 3), "has lost the map")?;
+        check_is_held_back(http_port(cluster, 3), "the --members-file names cluster")?;
         (0..3).for_each(|node| cluster.resume(ProcessId::Node(node)));
         await_all_ready(cluster)?;
         oracle.disconnect();
