@@ -4,9 +4,11 @@
 //! node that is only silent, which may be paused. So the word that nodes have stopped then covers only
 //! those whose ports are closed.
 
-use cluster::NodeId;
+use std::collections::BTreeSet;
 
-use crate::plan::Liveness;
+use cluster::{NodeId, StripeId};
+
+use crate::plan::{self, Liveness};
 use crate::{Controller, LossList};
 
 #[derive(Debug, Default)]
@@ -28,6 +30,12 @@ impl Controller {
         if !has_loss && (had_loss || is_map_new) {
             self.consent.shown = None;
         }
+    }
+
+    /// The stripes whose surviving lanes may be out of date, as of now.
+    pub(crate) fn unverified_stripes(&self) -> BTreeSet<StripeId> {
+        let Some(map) = self.map() else { return BTreeSet::new() };
+        plan::find_unverified(map, &self.voters, self.electorate(map))
     }
 
     /// The silent nodes of `list` whose ports bear the operator out.

@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use cluster::{MemberState, NodeId, SlotRange};
-use controller::{AdminReply, AdminRequest, LossList};
+use controller::{AdminReply, AdminRequest, LossList, UnverifiedKeys};
 use status::{ClusterStatus, NodeStatus, format};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -41,6 +42,14 @@ pub struct ConsentArgs {
     /// Also give up the slots that have a damaged page, with all their keys that can still be read
     #[arg(long)]
     delete_readable_keys: bool,
+    /// What to do with the listed keys that have survived, but may be out of date: serve them, or give them up too
+    #[arg(long, value_name = "CHOICE", value_parser = unverified_keys_parser())]
+    unverified_keys: Option<UnverifiedKeys>,
+}
+
+fn unverified_keys_parser() -> impl TypedValueParser<Value = UnverifiedKeys> {
+    PossibleValuesParser::new(["keep", "drop"])
+        .map(|word| if word == "keep" { UnverifiedKeys::Keep } else { UnverifiedKeys::Drop })
 }
 
 /// A loss, as a controller has listed it.
@@ -96,8 +105,8 @@ impl Loss {
     }
 
     pub fn is_empty(&self) -> bool {
-        let LossList { slots, saved_slots, readable_slots, .. } = &self.list;
-        slots.is_empty() && saved_slots.is_empty() && readable_slots.is_empty()
+        let LossList { slots, saved_slots, readable_slots, unverified_slots, .. } = &self.list;
+        [slots, saved_slots, readable_slots, unverified_slots].into_iter().all(Vec::is_empty)
     }
 
     pub fn list(&self) -> &LossList {
@@ -131,6 +140,17 @@ impl Loss {
                 describe(readable_slots)
             ));
         }
+        if !self.list.unverified_slots.is_empty() {
+            print_line(format!(
+                "Nothing can vouch for the keys that are left in {}\n\
+                 Most nodes have lost their memory. If the controllers' store has also been emptied, \
+                 restored or replaced, these keys may lack writes that were acknowledged.\n\
+                 `--unverified-keys keep` serves them as they are, which is right if the store has been \
+                 left alone. `--unverified-keys drop` gives them up with the rest.\n",
+                describe(&self.list.unverified_slots)
+            ));
+            flags += " --unverified-keys keep (or drop)";
+        }
         let restartable = status.restartable_nodes();
         if !restartable.is_empty() {
             print_line(format!(
@@ -159,6 +179,13 @@ impl Loss {
         client: &ControllerClient,
         status: &ClusterStatus,
     ) -> anyhow::Result<LossList> {
+        if args.unverified_keys.is_none() && !self.list.unverified_slots.is_empty() {
+            bail!(
+                "nothing was changed, because nothing can vouch for the keys that are left in {}\n\
+                 List the loss to see why, and then add --unverified-keys keep or --unverified-keys drop",
+                describe(&self.list.unverified_slots)
+            );
+        }
         let list = self.agree(args, status).await?;
         let is_silent = |node: &NodeStatus| !node.living && node.state != MemberState::Dead;
         let are_all_silent = status.nodes.iter().filter(|node| node.lanes() > 0).all(is_silent);
@@ -192,7 +219,8 @@ impl Loss {
         ensure!(
             args.delete_readable_keys
                 || !self.list.slots.is_empty()
-                || !self.list.saved_slots.is_empty(),
+                || !self.list.saved_slots.is_empty()
+                || !self.list.unverified_slots.is_empty(),
             "nothing was changed, because most keys of the damaged slots can still be read. To give \
              those up too, add --delete-readable-keys"
         );
@@ -213,13 +241,19 @@ impl Loss {
             let spared = std::mem::take(&mut list.readable_slots);
             print_line(format!("For their readable keys, this spares {}", describe(&spared)));
         }
+        list.unverified_keys = args.unverified_keys;
+        if list.unverified_keys == Some(UnverifiedKeys::Drop) {
+            // They are lost like the others, so a restore must bring them back too.
+            list.slots.extend(&list.unverified_slots);
+            list.slots.sort_by_key(|range| range.first);
+        }
         Ok(list)
     }
 
     /// A name for the list, which outlasts changes of the map that leave the loss as it is.
     fn id(&self) -> String {
         let mut hasher = DefaultHasher::new();
-        for slots in [&self.list.slots, &self.list.readable_slots] {
+        for slots in [&self.list.slots, &self.list.readable_slots, &self.list.unverified_slots] {
             Vec::from_iter(slots.iter().map(|range| range.lane)).hash(&mut hasher);
         }
         (self.list.version, &self.list.silent_nodes).hash(&mut hasher);

@@ -193,6 +193,7 @@ impl ClusterSettings {
         crate::ClusterSettings {
             repair_bytes_per_s: self.repair_bytes_per_s,
             scrub_round: self.scrub_round,
+            unverified_stripes: BTreeSet::new(),
             cluster_version: CONVERTED.newest,
             compression: self.compression,
             backup: self.backup,

@@ -97,6 +97,19 @@ pub struct LossList {
     pub readable_slots: Vec<SlotRange>,
     /// The nodes that must have stopped, and are not known to have, each with its client address.
     pub silent_nodes: Vec<(NodeId, String)>,
+    /// The slots whose keys have survived, but may lack writes that nothing remembers.
+    pub unverified_slots: Vec<SlotRange>,
+    /// What the operator wants done with those keys. A controller's own list never says.
+    pub unverified_keys: Option<UnverifiedKeys>,
+}
+
+/// An operator's word on keys that may be out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnverifiedKeys {
+    /// Serve them as they are.
+    Keep,
+    /// Give them up with the rest of their stripes.
+    Drop,
 }
 
 impl LossList {
@@ -110,6 +123,7 @@ impl LossList {
         self.version = self.version.min(other.version);
         self.slots.retain(|it| other.slots.contains(it));
         self.readable_slots.retain(|it| other.readable_slots.contains(it));
+        self.unverified_slots.retain(|it| other.unverified_slots.contains(it));
         self.silent_nodes.retain(|it| other.silent_nodes.contains(it));
         self
     }

@@ -4,5 +4,5 @@
 mod admin;
 mod store;
 
-pub use admin::{AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope};
+pub use admin::{AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope, UnverifiedKeys};
 pub use store::{StoreReply, StoreRequest};

@@ -296,7 +296,7 @@ fn after_three_failures() -> TestCluster {
 }
 
 /// Both requests that give lanes up.
-fn requests(list: &LossList) -> [AdminRequest; 2] {
+pub fn requests(list: &LossList) -> [AdminRequest; 2] {
     let source = RestoreSource {
         url: "there".to_owned(),
         cluster: ClusterId(1),
@@ -318,7 +318,7 @@ fn requests(list: &LossList) -> [AdminRequest; 2] {
 }
 
 #[track_caller]
-fn assert_refused(cluster: &mut TestCluster, list: &LossList, words: &str) {
+pub fn assert_refused(cluster: &mut TestCluster, list: &LossList, words: &str) {
     for request in requests(list) {
         let stripes = cluster.map().stripes.clone();
         let reply = cluster.admin_request(request);

@@ -20,5 +20,6 @@ mod stalls;
 mod status;
 mod stores;
 mod timings;
+mod unverified;
 mod voters;
 mod voting;

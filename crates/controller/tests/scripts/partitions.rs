@@ -407,11 +407,17 @@ fn a_disaster_that_only_a_node_which_was_away_survives_is_still_told() {
     let status = cluster.status();
     assert!(status.health >= Health::Unknown && !status.voters.has_quorum);
     assert_eq!(status.voters.missing, ["n1:7000", "n2:7000", "n3:7000", "n4:7000", "n5:7000"]);
-    assert_eq!(status.slots_at_stake(), cluster.list_loss().slots);
+    let list = cluster.list_loss();
+    let mut listed = [list.slots, list.unverified_slots].concat();
+    listed.sort_by_key(|range| range.first);
+    assert_eq!(status.slots_at_stake(), listed);
 
     (1..6).for_each(|_| cluster.join());
     cluster.run(ms(1000));
-    assert!(matches!(cluster.accept_loss(), AdminReply::LossAccepted(_)));
+    let mut list = cluster.list_loss();
+    list.unverified_keys = Some(stripewell_controller::UnverifiedKeys::Keep);
+    let reply = cluster.admin_request(stripewell_controller::AdminRequest::AcceptLoss(list));
+    assert!(matches!(reply, AdminReply::LossAccepted(_)));
     cluster.settle();
 }
 

@@ -190,7 +190,9 @@ fn the_status_names_the_missing_voters_and_tells_of_a_loss_that_no_quorum_can_re
 
     (0..3).for_each(|_| cluster.join());
     cluster.run(ms(2000));
-    assert_eq!(cluster.accept_loss(), AdminReply::LossAccepted(status.lost_slots));
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..cluster.list_loss() };
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert_eq!(reply, AdminReply::LossAccepted(status.lost_slots));
     cluster.hold_rebuilds(false);
     cluster.settle();
     assert_eq!(cluster.status().describe_missing_voters(), None);

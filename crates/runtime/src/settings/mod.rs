@@ -16,7 +16,8 @@ use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
 /// These commands take flags alone, so that a stray variable cannot alter a measurement.
 const FLAGS_ONLY_COMMANDS: [&str; 1] = ["bench"];
 /// These settings are flags alone too: a confirmation or an output format should not be inherited.
-const FLAGS_ONLY_SETTINGS: [&str; 6] = ["yes", "json", "replace", "lost", "skip-damaged", "cancel"];
+const FLAGS_ONLY_SETTINGS: [&str; 7] =
+    ["unverified-keys", "yes", "json", "replace", "lost", "skip-damaged", "cancel"];
 /// What the name of every environment variable starts with.
 pub const ENV_PREFIX: &str = "STRIPEWELL_";
 

@@ -44,6 +44,7 @@ mod stock_tools;
 mod tls;
 mod torture_runs;
 mod unauthenticated;
+mod unverified;
 mod up;
 mod upgrade;
 mod upgrade_in_place;

@@ -296,7 +296,7 @@ fn a_directory_in_a_newer_format_is_refused_and_left_alone() {
         kill_at_once(cluster, cluster.nodes());
         let dir = dir_of(cluster, 0);
         set_format(&dir, 4)?;
-        expect_failure(node_on(cluster, &dir), "start the release that wrote them")?;
+        expect_failure(node_on(cluster, &dir), "start the build that wrote them")?;
         set_format(&dir, 3)?;
         restart_all_and_lose(cluster, 1)?;
         oracle.disconnect();

@@ -45,6 +45,7 @@ pub struct Nemesis {
     roles: Option<ScenarioRoles>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a run has few steps, and most are faults")]
 enum PlannedFault {
     /// A pattern and its victim. With `None`, the victim is a random holder.
     Pattern(FaultPattern, Option<NodeAddress>),

@@ -1,5 +1,7 @@
 //! Every process loses its memory, but for one node that is cut off.
 
+use controller::{AdminReply, AdminRequest, UnverifiedKeys};
+
 use super::quorum::list_loss;
 use super::{CONTROLLERS, cluster};
 use crate::actor::ActorId;
@@ -12,14 +14,14 @@ const CONTROLLER: ActorId = CONTROLLERS[0];
 const PARTITION_MS: u64 = 7000;
 
 /// Cuts the first lane's owner off, and then every other process loses its memory. If the owner `was_replaced`
-/// before that, its heir has saved a later value, and the store is set back. Returns what the controller lists
-/// as lost, and what the key reads once that is accepted.
-fn outlive_every_other_node(was_replaced: bool) -> (Vec<cluster::SlotRange>, String) {
+/// before that, its heir has saved a later value, and the store is set back. Nothing is left that could tell
+/// the two histories apart. Returns what the key reads once the loss is accepted with this `choice`.
+fn outlive_every_other_node(was_replaced: bool, choice: UnverifiedKeys) -> String {
     let mut world = cluster("4+2", 8, |it| {
         it.controllers = 1;
     });
     world.stop_clients().unwrap();
-    let key = DirectClient::tag_of_every_lane(&world)[0].clone();
+    let key = world.key_at(0);
     let set = |world: &mut World, value| {
         assert_eq!(DirectClient::connect(world, &key).ask(world, &["SET", &key, value]), "+OK\r\n");
     };
@@ -38,23 +40,30 @@ fn outlive_every_other_node(was_replaced: bool) -> (Vec<cluster::SlotRange>, Str
     }
     others.iter().for_each(|&it| world.inject(Fault::Start(it)));
     world.wait(2 * PARTITION_MS);
-    let lost = list_loss(&mut world).slots;
-    world.accept_loss().unwrap();
+    let get = |world: &mut World| DirectClient::connect(world, &key).ask(world, &["GET", &key]);
+    let list = list_loss(&mut world);
+    assert!(list.slots.len() == 3 && list.slots.iter().all(|it| it.lane.place != 0), "{list:?}");
+    assert_eq!(Vec::from_iter(list.unverified_slots.iter().map(|it| it.lane.place)), [0]);
+    let (index, id) = world.admin_request(AdminRequest::AcceptLoss(list)).unwrap();
+    world.wait(6000);
+    let reply = &world.processes.controllers[&index].replies[&id];
+    assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    assert!(
+        get(&mut world).starts_with("-CLUSTERDOWN"),
+        "the key is served with no operator's word"
+    );
+
+    world.accept_loss_with(choice).unwrap();
     world.wait(1000);
-    (lost, DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]))
+    get(&mut world)
 }
 
 #[test]
 fn the_only_node_that_outlives_a_blackout_keeps_its_keys() {
-    let (lost, reply) = outlive_every_other_node(false);
-    assert!(lost.len() == 3 && lost.iter().all(|it| it.lane.place != 0), "{lost:?}");
-    assert_eq!(reply, "$3\r\nold\r\n");
+    assert_eq!(outlive_every_other_node(false, UnverifiedKeys::Keep), "$3\r\nold\r\n");
 }
 
-/// Nothing is left that could tell this from the test above (journal/627).
 #[test]
-#[should_panic(expected = "a stale lane is kept")]
-fn known_bug_a_replaced_owner_is_trusted_if_the_store_and_all_other_nodes_forget_its_heir() {
-    let (lost, reply) = outlive_every_other_node(true);
-    assert!(reply != "$3\r\nold\r\n", "a stale lane is kept, and only these are listed: {lost:?}");
+fn a_replaced_owner_is_not_trusted_if_the_store_and_all_other_nodes_forget_its_heir() {
+    assert_eq!(outlive_every_other_node(true, UnverifiedKeys::Drop), "$-1\r\n");
 }

@@ -1,0 +1,112 @@
+//! Holds back the stripes whose surviving lanes may be out of date (`journal/722`).
+//!
+//! If most votes have lost their memory, the map goes on by the vote's last resort. The lost voters may have
+//! chosen later versions before that, which the store has forgotten too. In those, any k of a stripe's places
+//! could have replaced the other holders and saved writes, and nothing is left that could tell.
+//!
+//! Such a stripe is **unverified**. It is halted, and otherwise stays exactly as it is. Its survivors are then
+//! too few for a lease, so they serve nothing until enough holders are back with their memory, or an operator
+//! says whether to keep or drop their lanes.
+
+use std::collections::BTreeSet;
+
+use cluster::{ClusterMap, NodeId, NodeProfile, Stripe, StripeId, Voters};
+
+use super::MapBuilder;
+
+/// The stripes of `map` that are unverified, if just these processes are `heard`.
+pub(crate) fn find_unverified<'a>(
+    map: &ClusterMap,
+    voters: &Voters,
+    heard: impl IntoIterator<Item = &'a NodeProfile>,
+) -> BTreeSet<StripeId> {
+    let heard = Vec::from_iter(heard);
+    // Exactly half of the votes are no quorum, but neither were the other half.
+    let may_lack_versions = 2 * voters.count(heard.iter().copied()) < voters.total_votes();
+    // The next version may have other voters, whose majority says nothing of this one. So the doubt is stored.
+    let mut stripes = map.settings.unverified_stripes.clone();
+    if may_lack_versions {
+        stripes.extend(map.stripes_with_ids().map(|(id, _)| id));
+    }
+    let memories = BTreeSet::from_iter(heard.iter().map(|profile| profile.vote_id));
+    let is_forgotten = |node: NodeId| !memories.contains(&map.members[&node].profile.vote_id);
+    stripes.retain(|&id| count_forgotten_places(map.stripe(id), is_forgotten) >= map.code.k.into());
+    stripes
+}
+
+/// Records the `unverified` stripes, and halts them.
+pub(crate) fn halt_unverified(builder: &mut MapBuilder, unverified: BTreeSet<StripeId>) {
+    for &id in &unverified {
+        // Unlike other halts, this leaves a planned move in the map. Its target may have taken the place over,
+        // and a lease needs the grants of both.
+        if !builder.map.stripe(id).halted {
+            builder.stripe_mut(id).halted = true;
+        }
+    }
+    builder.map.settings.unverified_stripes = unverified;
+}
+
+/// How many places could have served in a later version with only forgotten nodes knowing of it.
+fn count_forgotten_places(stripe: &Stripe, is_forgotten: impl Fn(NodeId) -> bool) -> usize {
+    let holders = stripe.holders().filter(|(_, holder)| is_forgotten(holder.node));
+    let mut places = BTreeSet::from_iter(holders.map(|(place, _)| place));
+    // A former holder needs its heir in order to return, but it does not need a stand-in.
+    let could_return = |&place: &u8| stripe.layers_of(place).all(|layer| is_forgotten(layer.node));
+    places.extend(stripe.provisional_places().filter(could_return));
+    places.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{Holder, Layer, MapVersion, PlannedMove, PodId};
+
+    use super::*;
+
+    fn holder(node: u64) -> Holder {
+        let version = MapVersion(1);
+        Holder {
+            node: NodeId(node),
+            incarnation: version,
+            whole: true,
+            has_resumed: false,
+            stand_in: false,
+            origin: version,
+        }
+    }
+
+    /// Node 6 is about to take the first place from node 0, or has been given it.
+    #[test]
+    fn a_place_is_forgotten_if_its_forgotten_nodes_could_have_served_it_alone() {
+        let plain = Stripe {
+            epoch: MapVersion(1),
+            pod: PodId(0),
+            group: None,
+            places: (0..6).map(|node| Some(holder(node))).collect(),
+            layers: Vec::new(),
+            incoming: None,
+            halted: false,
+        };
+        let replaced = |stand_in| {
+            let Holder { node, incarnation, origin, .. } = holder(0);
+            let mut stripe = plain.clone();
+            stripe.layers.push(Layer {
+                place: 0,
+                node,
+                incarnation,
+                origin,
+                stand_in: false,
+                may_resume: false,
+            });
+            stripe.places[0] = Some(Holder { whole: false, stand_in, ..holder(6) });
+            stripe
+        };
+        let moving =
+            Stripe { incoming: Some(PlannedMove { place: 0, holder: holder(6) }), ..plain.clone() };
+        let counts =
+            |stripe: &Stripe| [0, 6].map(|it| count_forgotten_places(stripe, |node| node.0 == it));
+        assert_eq!(counts(&plain), [1, 0]);
+        assert_eq!(counts(&moving), [1, 1]);
+        assert_eq!(counts(&replaced(false)), [0, 1]);
+        assert_eq!(counts(&replaced(true)), [1, 1]);
+    }
+}

@@ -1,0 +1,137 @@
+//! Lanes that outlive the memory of most votes, so that nothing can vouch for them.
+
+use cluster::*;
+use stripewell_controller::*;
+
+use crate::loss::{assert_refused, requests};
+use crate::rig::ProcessState::Killed;
+use crate::rig::*;
+
+/// A cluster in which some nodes have died and been started again, empty.
+fn after_restarts(nodes: usize, restarted: usize) -> TestCluster {
+    let mut cluster = TestCluster::of(nodes);
+    cluster.set(0..restarted, Killed);
+    (0..restarted).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    cluster
+}
+
+#[test]
+fn without_the_operators_word_on_each_unverified_lane_nothing_changes() {
+    let mut cluster = after_restarts(8, 6);
+    let list = cluster.list_loss();
+    assert_eq!(list.unverified_keys, None);
+    assert!(list.unverified_slots.iter().all(|range| !list.slots.contains(range)));
+    assert!(cluster.status().warnings.concat().contains("may be out of date"));
+    assert_refused(&mut cluster, &list, "--unverified-keys");
+
+    for choice in [UnverifiedKeys::Keep, UnverifiedKeys::Drop] {
+        let mut partial = LossList { unverified_keys: Some(choice), ..list.clone() };
+        partial.unverified_slots.pop().expect("some lanes have survived");
+        assert_refused(&mut cluster, &partial, "--unverified-keys");
+    }
+}
+
+#[test]
+fn unverified_lanes_are_kept_or_dropped_as_the_operator_says() {
+    for (choice, request) in
+        [UnverifiedKeys::Keep, UnverifiedKeys::Drop].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let mut cluster = after_restarts(8, 6);
+        let before = cluster.map();
+        let list = LossList { unverified_keys: Some(choice), ..cluster.list_loss() };
+        let reply = cluster.admin_request(requests(&list)[request].clone());
+        let AdminReply::LossAccepted(emptied) = reply else { panic!("{reply:?}") };
+
+        let after = cluster.map();
+        assert!(!list.unverified_slots.is_empty() && after.settings.unverified_stripes.is_empty());
+        for range in &list.unverified_slots {
+            let is_dropped = choice == UnverifiedKeys::Drop;
+            assert_eq!(emptied.contains(range), is_dropped);
+            assert_eq!(
+                after.owner(range.lane).origin != before.owner(range.lane).origin,
+                is_dropped
+            );
+            if let Some(job) = &after.settings.restore {
+                assert_eq!(job.closed.contains(range.lane), is_dropped);
+            }
+        }
+    }
+}
+
+/// The nodes that have lost their memory were too few to have changed the map by themselves.
+#[test]
+fn nothing_new_is_asked_while_half_of_the_votes_remember() {
+    for (nodes, restarted) in [(8, 3), (12, 5), (6, 3)] {
+        let mut cluster = after_restarts(nodes, restarted);
+        let list = cluster.list_loss();
+        assert!(list.unverified_slots.is_empty() && !list.slots.is_empty());
+        let reply = cluster.admin_request(AdminRequest::AcceptLoss(list.clone()));
+        assert_eq!(reply, AdminReply::LossAccepted(list.slots));
+    }
+}
+
+/// With no quorum, the survivor cannot even join until the loss is accepted.
+#[test]
+fn a_survivor_that_waits_to_join_has_its_lanes_listed_as_unverified() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    let map = cluster.map();
+    cluster.set(0..6, Killed);
+    cluster.restart(5);
+    (0..5).for_each(|_| cluster.join());
+    cluster.run(ms(12_000));
+
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..cluster.list_loss() };
+    let (survived, lost): (Vec<SlotRange>, _) =
+        map.slots.iter().partition(|range| map.owner(range.lane).node == cluster.nodes[5].id);
+    assert_eq!((&list.unverified_slots, &list.slots), (&survived, &lost));
+    assert_eq!(
+        cluster.admin_request(AdminRequest::AcceptLoss(list)),
+        AdminReply::LossAccepted(lost)
+    );
+}
+
+/// They were first started without their state directories.
+#[test]
+fn the_doubt_ends_by_itself_when_the_holders_are_back_with_their_memory() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    cluster.set(0..5, Killed);
+    (0..5).for_each(|node| cluster.start(profile(node, 1, None)));
+    cluster.until("it is in doubt", |it| !it.map().settings.unverified_stripes.is_empty());
+
+    cluster.set(6..11, Killed);
+    (0..5).for_each(|node| _ = cluster.restart(node));
+    cluster.settle();
+    assert!(cluster.map().settings.unverified_stripes.is_empty());
+}
+
+/// The stripe has k whole holders left, so it could go on with no operator. But so could the target of its move
+/// and the two holders that have lost their memory.
+#[test]
+fn a_stripe_is_held_back_if_the_target_of_its_move_may_have_gone_on() {
+    let code = ErasureCode { k: 3, m: 2 };
+    let mut cluster = TestCluster::formed(code, (0..9).map(|n| profile(n, 1, None)));
+    cluster.hold_rebuilds(true);
+    cluster.join();
+    cluster.until("a move begins", |it| !moves(it).is_empty());
+    let map = cluster.map();
+    let (id, before) = map.stripes_with_ids().find(|(_, it)| it.incoming.is_some()).unwrap();
+    let mut holders = Vec::from_iter(before.placed());
+    holders.sort_by_key(|&(place, _)| place != before.incoming.unwrap().place);
+    let survivors = Vec::from_iter(holders[..3].iter().map(|(_, it)| it.node.0 as usize));
+    let forgetful = Vec::from_iter((0..10).filter(|node| !survivors.contains(node)));
+    cluster.set(forgetful.clone(), Killed);
+    forgetful.into_iter().for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(10_000));
+    let after = cluster.map().stripe(id).clone();
+    assert!(after.halted && (&after.places, after.incoming) == (&before.places, before.incoming));
+
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..cluster.list_loss() };
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    let AdminReply::LossAccepted(emptied) = reply else { panic!("{reply:?}") };
+    assert!(emptied.iter().all(|range| range.lane.stripe != id));
+    cluster.hold_rebuilds(false);
+    cluster.settle();
+}
