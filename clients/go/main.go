@@ -13,6 +13,10 @@ import (
 )
 
 func main() {
+	if os.Args[1] == "--workload" {
+		runWorkload(os.Args[2:])
+		return
+	}
 	ctx := context.Background()
 	cluster := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs:                      os.Args[1:],

@@ -132,6 +132,16 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
+    /// Whether a client has watches that no transaction has ended yet.
+    pub fn is_watching(&self, client: ClientId) -> bool {
+        self.shared.sessions.get(&client).is_some_and(|session| session.watches.iter().len() > 0)
+    }
+
+    /// The name that a client has given for its library, or an empty one.
+    pub fn library(&self, client: ClientId) -> &str {
+        self.shared.sessions.get(&client).map_or("", |session| &session.library)
+    }
+
     /// The bytes held for clients between requests: queues, watches, unfinished scans and tracked keys.
     pub fn held_bytes(&self) -> usize {
         self.shared.session_bytes + self.shared.observers.tracker.held_bytes()

@@ -62,7 +62,9 @@ pub use client_id::ClientId;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
-pub use host::{CommandHost, HostCounters, HostError, LaneMoves, TxnBody};
+pub use host::{
+    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
+};
 pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use screening::ScreeningResult;

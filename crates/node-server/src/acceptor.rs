@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use auth::ACCEPT_RETRY;
@@ -12,6 +11,8 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use runtime::clock;
 use runtime::logging::LogThrottle;
+
+use crate::tcp::tcp_info;
 
 /// Above the length of any listen queue, which the kernel's `somaxconn` bounds.
 const MAX_QUEUED_CONNECTIONS: usize = 1 << 16;
@@ -95,9 +96,7 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
                     Some((_, older)) => *older -= 1,
                     None => {}
                 }
-                let handshake = tcp_info(&socket).map_or(Duration::ZERO, |it| {
-                    handshake_time(it.tcpi_total_retrans, it.tcpi_rtt, it.tcpi_rttvar)
-                });
+                let handshake = handshake_time_of(&socket);
                 return Some((socket, from, self.stamp_after(handshake)));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -135,6 +134,13 @@ impl<Stamp: Copy + Default + PartialEq> Acceptor<Stamp> {
     }
 }
 
+/// The most that the handshake of a connection that has just been accepted can have taken.
+pub fn handshake_time_of(socket: &TcpStream) -> Duration {
+    tcp_info(socket).map_or(Duration::ZERO, |it| {
+        handshake_time(it.tcpi_total_retrans, it.tcpi_rtt, it.tcpi_rttvar)
+    })
+}
+
 /// The most that a handshake can have taken, by the kernel's figures for the new connection.
 fn handshake_time(resends: u32, rtt_us: u32, rtt_variance_us: u32) -> Duration {
     match resends {
@@ -150,20 +156,6 @@ fn handshake_time(resends: u32, rtt_us: u32, rtt_variance_us: u32) -> Duration {
 /// The kernel waits a second before it answers again, and twice as long each time after that.
 fn longest_handshake(resends: u32) -> Duration {
     Duration::from_secs(3 << resends)
-}
-
-#[allow(unsafe_code)]
-fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
-    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
-    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let start = info.as_mut_ptr().cast();
-    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
-    unsafe {
-        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
-            0 => Ok(info.assume_init()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
 }
 
 #[cfg(test)]

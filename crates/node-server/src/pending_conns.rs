@@ -46,6 +46,11 @@ impl PendingConns {
         self.classes[key.class as usize].remove(&(key.deadline, token));
     }
 
+    /// Lets every connection that waits go on without a limit.
+    pub fn clear(&mut self) {
+        self.classes = Default::default();
+    }
+
     /// A connection to drop: one that has timed out, or the oldest of too many closing clients.
     pub fn next_expired(&self, now: MonoTime) -> Option<Token> {
         [PendingClass::Closing, PendingClass::Dials].into_iter().find_map(|class| {

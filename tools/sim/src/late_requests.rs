@@ -9,7 +9,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::{MachineState, SocketId};
-use crate::regressions::cluster;
+use crate::scripts::cluster;
 use crate::time::millis;
 use crate::world::World;
 
@@ -18,7 +18,7 @@ const LATE_CLIENT: ActorId = ActorId::SCRIPTED_CLIENT;
 
 /// An idle cluster, whose rebuilds outlast any absence.
 fn idle_cluster(nodes: usize) -> World {
-    let mut world = cluster(nodes, |it| it.network.buffer_bytes = 1 << 16);
+    let mut world = cluster("3+2", nodes, |it| it.network.buffer_bytes = 1 << 16);
     world.set_load_level(LoadLevel::Idle);
     let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
     stopwatches.for_each(|it| it.stop_stalling());
@@ -33,6 +33,12 @@ fn slow_repairs(world: &mut World) {
 fn owner_in(map: &ClusterMap) -> ActorId {
     let node = map.owner(map.lane_of(commands::slot_of(KEY.as_bytes()))).node;
     ActorId::Node(NodeAddress::of(node, map))
+}
+
+/// The one node of six that holds no lane.
+fn spare(world: &World) -> ActorId {
+    let holders = [0, 1, 2, 3, 4].map(|place| world.holder(place));
+    (0..6).map(|it| ActorId::Node(NodeAddress(it))).find(|it| !holders.contains(it)).unwrap()
 }
 
 fn await_owner(world: &mut World, is_wanted: impl Fn(ActorId) -> bool) {
@@ -122,18 +128,18 @@ fn move_home(world: &mut World, home: ActorId) {
 
 #[test]
 fn a_late_write_undoes_nothing_once_a_frozen_node_has_its_lane_back() {
-    for nodes in [4, 6] {
+    for nodes in [5, 7] {
         let mut world = idle_cluster(nodes);
         slow_repairs(&mut world);
         let owner = owner_in(&world.map());
         send_late_writes(&mut world, owner);
         world.inject(Fault::Pause(vec![owner], millis(1900)));
         await_owner(&mut world, |it| it != owner);
-        if nodes > 4 {
+        if nodes > 5 {
             write_again(&mut world);
         }
         await_owner(&mut world, |it| it == owner);
-        if nodes == 4 {
+        if nodes == 5 {
             write_again(&mut world);
         }
         assert_nothing_is_undone(&mut world);
@@ -142,7 +148,7 @@ fn a_late_write_undoes_nothing_once_a_frozen_node_has_its_lane_back() {
 
 #[test]
 fn a_late_write_undoes_nothing_once_its_lane_has_moved_home() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     let home = owner_in(&world.map());
     send_late_writes(&mut world, home);
     drain(&mut world, home);
@@ -155,26 +161,168 @@ fn a_late_write_undoes_nothing_once_its_lane_has_moved_home() {
     assert_nothing_is_undone(&mut world);
 }
 
-#[test]
-fn a_connection_that_is_older_than_a_return_is_read_from_and_then_sent_to_connect_again() {
-    let mut world = idle_cluster(5);
+/// A cluster whose lane has left its owner and come back, with so many connections from before.
+fn after_a_return<const COUNT: usize>() -> (World, [SocketId; COUNT]) {
+    let mut world = idle_cluster(6);
     let home = owner_in(&world.map());
-    let socket = connect(&mut world, LATE_CLIENT, home);
-    drain(&mut world, home);
-    write_again(&mut world);
-    move_home(&mut world, home);
-    assert_eq!(ask(&mut world, socket, &["GET", KEY]), "$6\r\nlatest\r\n");
+    let sockets = [0; COUNT].map(|_| connect(&mut world, LATE_CLIENT, home));
+    leave_and_return(&mut world);
+    (world, sockets)
+}
 
-    send(&mut world, socket, &encode(&[&["SET", KEY, "v"], &["GET", KEY], &["PING"]]));
-    let (slot, address) = (commands::slot_of(KEY.as_bytes()), home.address(PortKind::Client));
-    let moved = format!("-MOVED {slot} {address}\r\n");
-    assert_eq!(receive(&mut world, socket), (format!("{moved}{moved}+PONG\r\n"), true));
-    write_again(&mut world);
+fn leave_and_return(world: &mut World) {
+    let home = owner_in(&world.map());
+    drain(world, home);
+    write_again(world);
+    let address = owner_in(&world.map()).address(PortKind::Client);
+    move_home(world, home);
+    world.repeat_admin_request(&AdminRequest::CancelDrain { address }).unwrap();
+}
+
+/// Sends requests in one write, and returns the first word of each line of the replies. `@` stands for the key.
+fn exchange(world: &mut World, socket: SocketId, requests: &str) -> String {
+    let lines = format!("{requests}; ").replace('@', KEY).replace("; ", "\r\n");
+    send(world, socket, lines.as_bytes());
+    let (replies, has_ended) = receive(world, socket);
+    let words = replies.lines().filter_map(|line| line.split(' ').next());
+    Vec::from_iter(words.chain(has_ended.then_some("closed"))).join(" ")
+}
+
+#[test]
+fn a_refused_write_runs_once_it_follows_asking_on_any_connection() {
+    let (world, [first, second]) = &mut after_a_return();
+    let address = owner_in(&world.map()).address(PortKind::Client);
+    let refusal = format!("-ASK {} {address}\r\n", commands::slot_of(KEY.as_bytes()));
+    assert_eq!(exchange(world, *first, "GET @"), "$6 latest");
+    assert_eq!(ask(world, *first, &["SET", KEY, "never"]), refusal);
+    assert_eq!(exchange(world, *first, "SET @ a; GET @; PING"), "-ASK -ASK +PONG");
+    assert_eq!(exchange(world, *second, "ASKING; SET @ a; SET @ b"), "+OK +OK +OK");
+    assert_eq!(exchange(world, *first, "ASKING; GET @"), "+OK $1 b");
+}
+
+#[test]
+fn asking_that_was_sent_before_a_refusal_or_for_another_request_proves_nothing() {
+    let (world, [first, second]) = &mut after_a_return();
+    assert_eq!(exchange(world, *first, "SET @ a; ASKING; SET @ a"), "-ASK +OK -ASK");
+    assert_eq!(exchange(world, *first, "ASKING; SET @ b"), "+OK -ASK");
+    assert_eq!(exchange(world, *first, "SET @ a"), "-ASK");
+    assert_eq!(exchange(world, *second, "ASKING; SET @ c"), "+OK -ASK");
+    assert_nothing_is_undone(world);
+}
+
+#[test]
+fn an_answer_to_a_refusal_is_late_too_once_the_lane_has_come_back_again() {
+    for delay_ms in [0, 15_000] {
+        let (world, [slow, pooled, other]) = &mut after_a_return();
+        assert_eq!(exchange(world, *slow, "SET @ a; SET @ a"), "-ASK -ASK");
+        leave_and_return(world);
+        wait(world, delay_ms);
+        assert_eq!(exchange(world, *other, "SET @ a"), "-ASK");
+        assert_eq!(exchange(world, *slow, "SET @ a"), "-ASK");
+        assert_eq!(exchange(world, *slow, "ASKING; SET @ a"), "+OK -ASK");
+        assert_eq!(exchange(world, *pooled, "ASKING; SET @ a"), "+OK -ASK");
+        assert_nothing_is_undone(world);
+        for socket in [other, slow] {
+            assert_eq!(exchange(world, *socket, "ASKING; SET @ a"), "+OK +OK");
+        }
+    }
+}
+
+#[test]
+fn no_request_overtakes_a_refused_one_for_the_same_key() {
+    let (world, [socket]) = &mut after_a_return();
+    assert_eq!(exchange(world, *socket, "SET @ a; SET @ b"), "-ASK -ASK");
+    // A client that shares its connection sends new requests between its answers.
+    let interleaved = "ASKING; SET @ a; SET @ c; ASKING; SET @ b";
+    assert_eq!(exchange(world, *socket, interleaved), "+OK +OK -ASK +OK +OK");
+    assert_eq!(exchange(world, *socket, "ASKING; SET @ c; GET @"), "+OK +OK $1 c");
+}
+
+#[test]
+fn a_lane_that_arrives_in_the_middle_of_a_pipeline_lets_no_write_overtake_a_redirected_one() {
+    let mut world = idle_cluster(6);
+    let (owner, heir) = (owner_in(&world.map()), spare(&world));
+    let socket = connect(&mut world, LATE_CLIENT, heir);
+    send(&mut world, socket, format!("SET {KEY} a\r\nSET ").as_bytes());
+    assert!(receive(&mut world, socket).0.starts_with("-MOVED"));
+    drain(&mut world, owner);
+    assert_eq!(exchange(&mut world, socket, "@ b"), "-MOVED");
+    assert_eq!(exchange(&mut world, socket, "SET @ a; SET @ b"), "+OK +OK");
+}
+
+#[test]
+fn a_refused_transaction_runs_after_asking_before_it_or_inside_it() {
+    let (world, [first, second, third]) = &mut after_a_return();
+    for _ in 0..2 {
+        assert_eq!(exchange(world, *first, "MULTI; SET @ a; EXEC"), "+OK +QUEUED -ASK");
+    }
+    assert_eq!(exchange(world, *first, "ASKING; MULTI; SET @ b; EXEC"), "+OK +OK +QUEUED -ASK");
+    assert_nothing_is_undone(world);
+    assert_eq!(exchange(world, *second, "ASKING; MULTI; SET @ a; EXEC"), "+OK +OK +QUEUED *1 +OK");
+    let replies = exchange(world, *third, "MULTI; ASKING; SET @ a; EXEC");
+    assert_eq!(replies, "+OK +QUEUED +QUEUED *2 +OK +OK");
+}
+
+#[test]
+fn a_watched_transaction_runs_on_an_old_connection_only_if_it_waited_for_its_watch() {
+    let (world, [socket]) = &mut after_a_return();
+    assert_eq!(exchange(world, *socket, "WATCH @; MULTI; SET @ a; EXEC"), "+OK +OK +QUEUED *-1");
+    assert_eq!(exchange(world, *socket, "SET @ a"), "-ASK");
+    assert_eq!(exchange(world, *socket, "WATCH @"), "+OK");
+    assert_eq!(exchange(world, *socket, "GET @"), "$6 latest");
+    assert_eq!(exchange(world, *socket, "MULTI; SET @ b; EXEC"), "+OK +QUEUED *1 +OK");
+    assert_eq!(exchange(world, *socket, "SET @ c"), "-ASK");
+
+    assert_eq!(exchange(world, *socket, "WATCH @"), "+OK");
+    leave_and_return(world);
+    assert_eq!(exchange(world, *socket, "MULTI; SET @ d; EXEC"), "+OK +QUEUED *-1");
+    assert_nothing_is_undone(world);
+}
+
+/// ioredis would send it to the new owner without its watch.
+#[test]
+fn a_watched_transaction_whose_lane_has_left_fails_and_is_not_redirected() {
+    let mut world = idle_cluster(6);
+    let former = owner_in(&world.map());
+    let socket = connect(&mut world, LATE_CLIENT, former);
+    assert_eq!(exchange(&mut world, socket, "WATCH @"), "+OK");
+    drain(&mut world, former);
+    assert_eq!(exchange(&mut world, socket, "MULTI; SET @ a; EXEC"), "+OK +QUEUED *-1");
+    assert_eq!(exchange(&mut world, socket, "WATCH @"), "-MOVED");
+}
+
+#[test]
+fn a_refused_flush_runs_if_it_is_sent_again_after_the_refusal() {
+    let (world, [socket]) = &mut after_a_return();
+    wait(world, 5000);
+    assert_eq!(exchange(world, *socket, "FLUSHALL; FLUSHALL"), "-UNCERTAIN -TRYAGAIN");
+    assert_nothing_is_undone(world);
+    assert_eq!(exchange(world, *socket, "FLUSHALL"), "+OK");
+    assert_eq!(exchange(world, *socket, "GET @"), "$-1");
+}
+
+#[test]
+fn a_refused_write_of_jedis_runs_if_it_is_sent_again_after_the_refusal() {
+    let (world, [socket]) = &mut after_a_return();
+    let requests = "CLIENT SETINFO LIB-NAME jedis; SET @ a; SET @ a";
+    assert_eq!(exchange(world, *socket, requests), "+OK -ASK -ASK");
+    assert_eq!(exchange(world, *socket, "SET @ a; SET @ b"), "+OK +OK");
+}
+
+#[test]
+fn a_connection_is_closed_only_if_its_client_keeps_ignoring_refusals() {
+    let (world, [deaf, pooled, other]) = &mut after_a_return();
+    for expected in ["-ASK", "-ASK", "-ASK", "-ASK closed"] {
+        assert_eq!(exchange(world, *deaf, "SET @ a"), expected);
+        assert_eq!(exchange(world, *pooled, "APPEND @ b"), "-ASK");
+        assert!(exchange(world, *other, "ASKING; APPEND @ b").starts_with("+OK :"));
+        wait(world, 1000);
+    }
 }
 
 #[test]
 fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     let home = owner_in(&world.map());
     let sockets = [0; 3].map(|_| connect(&mut world, LATE_CLIENT, home));
     drain(&mut world, home);
@@ -190,19 +338,18 @@ fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_noth
     let set = encode(&[&["SET", KEY, "late", "PXAT", "1"]]);
     for (request, &socket) in [restore, set].iter().zip(&sockets[1..]) {
         send(&mut world, socket, request);
-        assert!(receive(&mut world, socket).0.starts_with("-MOVED"));
+        assert!(receive(&mut world, socket).0.starts_with("-ASK"));
     }
     assert_nothing_is_undone(&mut world);
 }
 
 #[test]
 fn a_lane_that_is_new_to_a_node_takes_writes_from_old_connections_unless_they_have_hung_up() {
-    let mut world = idle_cluster(5);
-    let holders = [0, 1, 2, 3].map(|place| world.holder(place));
-    let spare = (0..5).map(|it| ActorId::Node(NodeAddress(it))).find(|it| !holders.contains(it));
-    let bystander = connect(&mut world, ActorId::Nemesis, spare.unwrap());
-    let gone = connect(&mut world, LATE_CLIENT, spare.unwrap());
-    world.network.hold(LATE_CLIENT, spare.unwrap());
+    let mut world = idle_cluster(6);
+    let spare = spare(&world);
+    let bystander = connect(&mut world, ActorId::Nemesis, spare);
+    let gone = connect(&mut world, LATE_CLIENT, spare);
+    world.network.hold(LATE_CLIENT, spare);
     send(&mut world, gone, &encode(&[&["SET", KEY, "late"]]));
     world.network.close(gone);
 
@@ -214,7 +361,7 @@ fn a_lane_that_is_new_to_a_node_takes_writes_from_old_connections_unless_they_ha
 
 #[test]
 fn a_late_write_undoes_nothing_after_a_long_pause_that_no_controller_saw() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     let owner = owner_in(&world.map());
     send_late_writes(&mut world, owner);
     let controllers = (0..world.scenario.controllers).map(ActorId::Controller);
@@ -226,7 +373,7 @@ fn a_late_write_undoes_nothing_after_a_long_pause_that_no_controller_saw() {
 
 #[test]
 fn a_late_write_undoes_nothing_once_its_lane_is_back_at_an_address_that_was_restarted_empty() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     slow_repairs(&mut world);
     let home = owner_in(&world.map());
     world.inject(Fault::End(home, MachineState::Stopped));
@@ -242,15 +389,13 @@ fn a_late_write_undoes_nothing_once_its_lane_is_back_at_an_address_that_was_rest
     assert_nothing_is_undone(&mut world);
 }
 
-/// Nothing tells this request from one that was sent just now, in Redis either (journal/202).
 #[test]
-#[should_panic(expected = "delayed")]
-fn known_bug_a_write_that_the_network_has_delayed_undoes_nothing_while_its_lane_stays() {
-    let mut world = idle_cluster(5);
+fn a_delayed_write_whose_client_has_hung_up_undoes_nothing_while_its_lane_stays() {
+    let mut world = idle_cluster(6);
     let owner = owner_in(&world.map());
-    let socket = connect(&mut world, LATE_CLIENT, owner);
-    world.network.hold(LATE_CLIENT, owner);
-    send(&mut world, socket, &encode(&[&["SET", KEY, "delayed"]]));
+    let socket = send_late_writes(&mut world, owner);
+    wait(&mut world, 1000);
+    world.network.close(socket);
     write_again(&mut world);
     assert_nothing_is_undone(&mut world);
 }
@@ -267,7 +412,7 @@ fn cut_off(world: &mut World, node: ActorId) {
 
 #[test]
 fn a_request_that_had_partly_arrived_needs_a_lease_from_after_its_last_byte() {
-    let mut world = idle_cluster(6);
+    let mut world = idle_cluster(7);
     let owner = owner_in(&world.map());
     assert_eq!(ask_owner(&mut world, &["SET", KEY, "old"]), "+OK\r\n");
     let socket = connect(&mut world, LATE_CLIENT, owner);
@@ -286,7 +431,7 @@ fn a_request_that_had_partly_arrived_needs_a_lease_from_after_its_last_byte() {
 
 #[test]
 fn a_node_that_is_cut_off_sends_its_clients_to_look_elsewhere() {
-    let mut world = idle_cluster(6);
+    let mut world = idle_cluster(7);
     let owner = owner_in(&world.map());
     let socket = connect(&mut world, LATE_CLIENT, owner);
     cut_off(&mut world, owner);
@@ -309,7 +454,7 @@ fn a_node_that_is_cut_off_sends_its_clients_to_look_elsewhere() {
 
 #[test]
 fn a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     let former = owner_in(&world.map());
     let flush = |world: &mut World| {
         let socket = connect(world, LATE_CLIENT, former);
@@ -325,9 +470,9 @@ fn a_flush_that_a_move_has_overtaken_fails_once_on_a_new_connection() {
 
 #[test]
 fn a_connection_that_has_outlived_its_nodes_lane_fails_one_flush_however_late() {
-    let mut world = idle_cluster(5);
+    let mut world = idle_cluster(6);
     let former = owner_in(&world.map());
-    let holders = [0, 1, 2, 3].map(|place| world.holder(place));
+    let holders = [0, 1, 2, 3, 4].map(|place| world.holder(place));
     let bystander = holders.into_iter().find(|it| *it != former).unwrap();
     let [slow, other] = [former, bystander].map(|node| connect(&mut world, LATE_CLIENT, node));
     drain(&mut world, former);

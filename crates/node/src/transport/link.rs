@@ -51,6 +51,8 @@ pub struct PeerLink {
     /// connection.
     crossed_since: Option<MonoTime>,
     tiebreak_delay: Duration,
+    /// When the connection that carried the link last ended.
+    lost_at: Option<MonoTime>,
     redial_backoff: Duration,
     /// The least timeout for a stall that begins soon after `adopted_at`.
     reconnect_backoff: Duration,
@@ -76,6 +78,7 @@ impl PeerLink {
             is_receiving_long_frame: false,
             crossed_since: None,
             tiebreak_delay,
+            lost_at: None,
             redial_backoff: Duration::ZERO,
             reconnect_backoff: MIN_RECONNECT_TIMEOUT,
             adopted_at: now,
@@ -134,8 +137,14 @@ impl PeerLink {
             (self.redial_backoff * 2).clamp(MIN_REDIAL_BACKOFF, MAX_REDIAL_BACKOFF);
         self.dial.take_if(|dial| *dial == conn);
         self.conn.take_if(|current| *current == conn)?;
+        self.lost_at = Some(now);
         self.crossed_since = None;
         self.previous_conn.take()
+    }
+
+    /// Whether the connection has ended too lately for a dial to have shown if the peer is gone.
+    pub fn is_just_lost(&self, now: MonoTime) -> bool {
+        self.conn.is_none() && self.lost_at.is_some_and(|at| now - at < MAX_REDIAL_BACKOFF)
     }
 
     /// When to dial next, if at all. The peer has owed an acknowledgement since `waiting_since`, and

@@ -1,4 +1,4 @@
-//! The processes of a cluster. They end with `up`: killed here if it has the chance, and by the
+//! The processes of a cluster. They end with `up`: stopped here if it has the chance, and by the
 //! kernel if it has not.
 
 use std::ffi::OsString;
@@ -7,9 +7,11 @@ use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use runtime::{logging, process, settings};
+use rustix::process::{Pid, Signal as ProcessSignal, kill_process};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::work_dir::WorkDir;
@@ -18,6 +20,7 @@ use super::work_dir::WorkDir;
 const INHERITED_VARS: [&str; 4] =
     [auth::SECRET_VAR, auth::PASSWORD_VAR, logging::FILTER_VAR, process::PLANT_BUG_VAR];
 const LOG_TAIL_LINES: usize = 4;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The living children, by name.
 pub struct ChildProcesses<'a> {
@@ -88,10 +91,28 @@ impl<'a> ChildProcesses<'a> {
             self.exits.recv().await;
         }
     }
+
+    /// Lets the nodes answer all that they have run, while the controller still runs.
+    fn stop_nodes(&mut self) {
+        let mut nodes = Vec::from_iter(self.living.iter_mut().filter(|it| it.words[0] == "node"));
+        for node in &nodes {
+            // A user may have frozen a node, to see what happens.
+            for signal in [ProcessSignal::TERM, ProcessSignal::CONT] {
+                _ = kill_process(Pid::from_child(&node.process), signal);
+            }
+        }
+        let deadline = Instant::now() + 2 * node_server::STOP_TIMEOUT;
+        while !nodes.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(STOP_POLL_INTERVAL);
+            nodes.retain_mut(|node| matches!(node.process.try_wait(), Ok(None)));
+        }
+        nodes.iter().for_each(|node| eprintln!("{} does not stop, and is killed.", node.name));
+    }
 }
 
 impl Drop for ChildProcesses<'_> {
     fn drop(&mut self) {
+        self.stop_nodes();
         // Either call fails only if the child has gone already.
         self.living.iter_mut().for_each(|child| drop(child.process.kill()));
         self.living.iter_mut().for_each(|child| drop(child.process.wait()));

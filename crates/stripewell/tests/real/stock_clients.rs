@@ -213,7 +213,7 @@ fn redis_py() -> Result<Command> {
     python("clients/python/client.py")
 }
 
-fn go_redis() -> Result<Command> {
+pub fn go_redis() -> Result<Command> {
     Ok(Command::new(installed("go")?.join("client")))
 }
 
@@ -229,7 +229,7 @@ fn node_redis() -> Result<Command> {
     node("clients/node/with-node-redis.js")
 }
 
-fn node(script: &str) -> Result<Command> {
+pub fn node(script: &str) -> Result<Command> {
     let mut command = Command::new("node");
     command.arg(root().join(script));
     command.env("NODE_PATH", installed("node")?.join("node_modules"));
@@ -257,14 +257,14 @@ fn redis_rs() -> Result<Command> {
     Ok(Command::new(installed("rust")?.join("bin/with-redis-rs")))
 }
 
-fn python(script: &str) -> Result<Command> {
+pub fn python(script: &str) -> Result<Command> {
     let mut command = Command::new("python3");
     command.arg(root().join(script)).env("PYTHONPATH", installed("python")?);
     Ok(command)
 }
 
 /// `program` is a source file, or a class that is among the `libraries`.
-fn java(libraries: &str, program: &str) -> Result<Command> {
+pub fn java(libraries: &str, program: &str) -> Result<Command> {
     let (home, mut command) = (installed(libraries)?, Command::new("java"));
     command.arg("--class-path").arg(std::env::join_paths([home.join("*"), home])?);
     command.arg(program).current_dir(root());
@@ -281,14 +281,14 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-struct StockClient {
+pub struct StockClient {
     child: Child,
     replies: Receiver<String>,
     errors: usize,
 }
 
 impl StockClient {
-    fn start(command: &mut Command) -> Result<Self> {
+    pub fn start(command: &mut Command) -> Result<Self> {
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         let (sender, replies) = channel();
@@ -304,7 +304,7 @@ impl StockClient {
         Ok(Self { child, replies, errors: 0 })
     }
 
-    fn ask(&mut self, line: &str) -> Result<String> {
+    pub fn ask(&mut self, line: &str) -> Result<String> {
         writeln!(self.child.stdin.as_ref().expect("it is piped"), "{line}")?;
         self.replies.recv_timeout(TEST_TIMEOUT).with_context(|| format!("no reply to `{line}`"))
     }

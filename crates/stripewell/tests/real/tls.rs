@@ -21,13 +21,13 @@ use crate::memory_bound::{check_peak, promised_bytes};
 use crate::program::{small_plan, stripewell};
 
 /// An authority, and a certificate that it has signed.
-struct TestCertificates {
+pub struct TestCertificates {
     dir: TempDir,
     authority: CertificateDer<'static>,
 }
 
 impl TestCertificates {
-    fn naming(host: &str) -> Result<Self> {
+    pub fn naming(host: &str) -> Result<Self> {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.distinguished_name.push(DnType::CommonName, "A test's authority");
@@ -54,7 +54,7 @@ impl TestCertificates {
         Ok(std::fs::read_to_string(self.path(file))?)
     }
 
-    fn cluster(&self) -> Result<TestCluster> {
+    pub fn cluster(&self) -> Result<TestCluster> {
         self.cluster_with(&[])
     }
 
@@ -75,7 +75,10 @@ impl TestCertificates {
         Ok(ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?)
     }
 
-    fn client(&self, address: &str) -> Result<RawClient<StreamOwned<ClientConnection, TcpStream>>> {
+    pub fn client(
+        &self,
+        address: &str,
+    ) -> Result<RawClient<StreamOwned<ClientConnection, TcpStream>>> {
         Ok(RawClient::over(StreamOwned::new(self.session()?, connect(address)?)))
     }
 }

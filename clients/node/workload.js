@@ -1,0 +1,91 @@
+// The part of ioredis and node-redis in the test of planned operations: see planned_operations.rs.
+
+const readline = require("node:readline");
+const { Cluster } = require("ioredis");
+const { createCluster } = require("redis");
+
+const WORKERS = 3;
+const KEYS = 30;
+const SCRIPT = "return redis.call('INCR', KEYS[1])";
+const [library, address] = process.argv.slice(2);
+
+/** @typedef {(key: string, isCalm: boolean) => Promise<unknown[]>} Work Raises a counter, and returns its values. */
+
+/** @param {[Error | null, unknown][] | null} replies */
+const valuesOf = (replies) => (replies ?? []).map(([error, value]) => error ?? value);
+
+/** @returns {Promise<Record<string, Work>>} */
+async function withIoredis() {
+  const connect = () => new Cluster([address], { slotsRefreshInterval: 1000 });
+  const [commands, scripts, pipelines, transactions] = [connect(), connect(), connect(), connect()];
+  // A watch belongs to a connection, so each worker needs a client of its own.
+  const watchers = Array.from({ length: WORKERS }, connect);
+  return {
+    command: async (key) => [await commands.incr(key)],
+    script: async (key) => [await scripts.eval(SCRIPT, 1, key)],
+    pipeline: async (key) => valuesOf(await pipelines.pipeline().incr(key).incr(key).incr(key).exec()),
+    transaction: async (key) => valuesOf(await transactions.multi().incr(key).incr(key).exec()),
+    // ioredis routes a transaction apart from its WATCH, so no server can keep a watch that spans a move.
+    watch: async (key, isCalm) => {
+      const watcher = watchers[Number(key.split(":")[2])];
+      /** @type {number[]} */
+      const values = [];
+      while (isCalm) {
+        await watcher.watch(key);
+        const value = Number(await watcher.get(key)) + 1;
+        await watcher.set(`{${key}}:seen`, value);
+        // A rival breaks the first try, which must therefore fail.
+        if (values.length === 0) values.push(await commands.incr(key));
+        if (await watcher.multi().set(key, value).exec()) return [...values, value];
+      }
+      return values;
+    },
+  };
+}
+
+/** @returns {Promise<Record<string, Work>>} */
+async function withNodeRedis() {
+  const connect = () => createCluster({ rootNodes: [{ url: `redis://${address}` }] }).connect();
+  const [commands, scripts, pipelines, transactions] = await Promise.all([connect(), connect(), connect(), connect()]);
+  return {
+    command: async (key) => [await commands.incr(key)],
+    script: async (key) => [await scripts.eval(SCRIPT, { keys: [key] })],
+    pipeline: (key) => Promise.all([pipelines.incr(key), pipelines.incr(key), pipelines.incr(key)]),
+    transaction: (key) => transactions.multi().incr(key).incr(key).exec(),
+  };
+}
+
+/** @type {Map<string, number>} */
+const counters = new Map();
+
+/**
+ * @param {string} prefix
+ * @param {Work} work
+ * @param {boolean} isCalm
+ */
+async function run(prefix, work, isCalm) {
+  for (let number = 0; number < KEYS; number++) {
+    const key = `${prefix}:${number}`;
+    const values = await work(key, isCalm);
+    if (!isCalm) values.sort((one, other) => Number(one) - Number(other));
+    for (const value of values) {
+      const expected = (counters.get(key) ?? 0) + 1;
+      if (value !== expected) throw new Error(`${key} is ${value}, not ${expected}`);
+      counters.set(key, expected);
+    }
+  }
+}
+
+async function main() {
+  const works = Object.entries(await (library === "ioredis" ? withIoredis() : withNodeRedis()));
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const runs = works.flatMap(([name, work]) =>
+      Array.from({ length: WORKERS }, (_, worker) => run(`${library}:${name}:${worker}`, work, line === "calm")),
+    );
+    const errors = (await Promise.allSettled(runs)).flatMap((it) => (it.status === "rejected" ? [it.reason] : []));
+    console.log(errors.length > 0 ? `ERROR ${errors.join("; ")}` : "OK");
+  }
+  process.exit();
+}
+
+main();

@@ -1,0 +1,78 @@
+"""redis-py's part of the test of planned operations: see planned_operations.rs."""
+
+import sys
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from redis.backoff import ConstantBackoff
+from redis.cluster import RedisCluster
+from redis.exceptions import WatchError
+from redis.retry import Retry
+
+WORKERS = 3
+KEYS = 30
+
+# Raises a counter, and returns the values that it went through.
+Work = Callable[[Any, str], list[int]]
+
+
+def command(cluster: Any, key: str) -> list[int]:
+    return [cluster.incr(key)]
+
+
+def script(cluster: Any, key: str) -> list[int]:
+    return [cluster.eval("return redis.call('INCR', KEYS[1])", 1, key)]
+
+
+def pipeline(cluster: Any, key: str) -> list[int]:
+    return list(cluster.pipeline().incr(key).incr(key).incr(key).execute())
+
+
+def transaction(cluster: Any, key: str) -> list[int]:
+    return list(cluster.pipeline(transaction=True).incr(key).incr(key).execute())
+
+
+def watch(cluster: Any, key: str) -> list[int]:
+    """A rival breaks the first try, which must therefore fail."""
+    values: list[int] = []
+    while True:
+        with cluster.pipeline(transaction=True) as watcher:
+            try:
+                watcher.watch(key)
+                value = int(watcher.get(key) or 0) + 1
+                values = values or [cluster.incr(key)]
+                watcher.multi()
+                watcher.set(key, value).execute()
+                return [*values, value]
+            except WatchError:
+                continue
+
+
+def run(cluster: Any, work: Work, worker: int, is_calm: bool) -> None:
+    for key in (f"redis-py:{work.__name__}:{worker}:{number}" for number in range(KEYS)):
+        values = work(cluster, key)
+        for value in values if is_calm else sorted(values):
+            counters[key] += 1
+            if value != counters[key]:
+                raise ValueError(f"{key} is {value} among {values}, not {counters[key]}")
+
+
+def connect() -> RedisCluster:
+    host, port = sys.argv[1].rsplit(":", 1)
+    retry = Retry(ConstantBackoff(0.1), 10)
+    return RedisCluster(host, int(port), retry=retry, require_full_coverage=False)
+
+
+counters: Counter[str] = Counter()
+clusters = {work: connect() for work in (command, script, pipeline, transaction, watch)}
+with ThreadPoolExecutor(WORKERS * len(clusters)) as pool:
+    for line in sys.stdin:
+        runs = [
+            pool.submit(run, cluster, work, worker, line.strip() == "calm")
+            for work, cluster in clusters.items()
+            for worker in range(WORKERS)
+        ]
+        errors = [it.exception() for it in runs if it.exception()]
+        print(f"ERROR {errors!r}" if errors else "OK", flush=True)

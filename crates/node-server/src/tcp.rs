@@ -1,0 +1,70 @@
+//! What the kernel knows of a TCP connection, and the probes that it can send on one.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use node::Probe;
+use socket2::SockRef;
+
+/// The state in which the other end has acknowledged all that was sent, and the end of it.
+const TCP_FIN_WAIT2: u8 = 5;
+
+/// Sends a probe, and returns the connection's round trip.
+pub fn send_probe(socket: &TcpStream, probe: Probe) -> io::Result<Duration> {
+    match probe {
+        Probe::Acknowledge => SockRef::from(socket).set_tcp_quickack(true)?,
+        Probe::UrgentByte => match SockRef::from(socket).send_out_of_band(b"\n") {
+            // A full socket has replies on their way, which a closed one answers in the same way.
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        },
+    }
+    // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
+    let info = tcp_info(socket)?;
+    Ok(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
+}
+
+/// Whether the other end has all that a socket had sent when its sending side was shut down.
+pub fn is_delivered(socket: &TcpStream) -> bool {
+    tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
+}
+
+#[allow(unsafe_code)]
+pub fn tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
+    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
+    let (file, mut bytes) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let start = info.as_mut_ptr().cast();
+    // SAFETY: the kernel writes at most `bytes`, and any bytes are valid for a struct of integers.
+    unsafe {
+        match libc::getsockopt(file, libc::IPPROTO_TCP, libc::TCP_INFO, start, &raw mut bytes) {
+            0 => Ok(info.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn a_probe_sends_the_acknowledgement_that_a_used_connection_delays() -> io::Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let mut client = std::net::TcpStream::connect(listener.local_addr()?)?;
+        let (mut server, _) = listener.accept()?;
+        // A prompt reply to an earlier request leaves a socket so.
+        SockRef::from(&server).set_tcp_quickack(false)?;
+        let packets_sent = tcp_info(&server)?.tcpi_segs_out;
+        client.write_all(b"x")?;
+        server.read_exact(&mut [0])?;
+
+        let server = TcpStream::from_std(server);
+        send_probe(&server, Probe::Acknowledge)?;
+        assert!(tcp_info(&server)?.tcpi_segs_out > packets_sent);
+        Ok(())
+    }
+}

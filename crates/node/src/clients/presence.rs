@@ -1,0 +1,153 @@
+//! Whether a client still waits for the write that it has sent (journal/732).
+//!
+//! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
+//! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
+//! a write that follows a silence first waits for a [`Probe`].
+
+use std::time::Duration;
+
+use cluster::MonoTime;
+
+/// Linux sends a lost packet again no sooner than this.
+const MIN_SILENCE: Duration = Duration::from_millis(200);
+/// Looking for a hangup that has yet to arrive costs a write two round trips. Many healthy connections are
+/// silent for less than this, and few clients time out sooner.
+const LONG_SILENCE: Duration = Duration::from_secs(1);
+/// What the two kernels may take over a probe, besides two round trips.
+const ACKNOWLEDGE_SLACK: Duration = Duration::from_micros(200);
+const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
+const MAX_PROBE_TIME: Duration = Duration::from_millis(500);
+/// TCP doubles what it sends in each round trip, so a few of them bring any pipeline that a node buffers.
+const MAX_PROBE_EXTENSIONS: u8 = 8;
+
+/// What the driver sends a client to learn whether it is still there. Its program sees neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Probe {
+    /// TCP's acknowledgement, without its usual delay. After a loss, the client's kernel sends one packet,
+    /// and keeps a hangup back until that is acknowledged.
+    Acknowledge,
+    /// A byte of TCP's urgent data, for a client that has hung up. A closed socket answers it with a reset.
+    /// One that has only shut down its sending side skips it.
+    UrgentByte,
+}
+
+#[derive(Default)]
+pub struct Presence {
+    /// When the connection was made, or last brought input.
+    heard_at: MonoTime,
+    state: State,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Present,
+    /// The input came after a silence. It is in doubt only if a hangup shows before it has run.
+    Resumed,
+    /// The next write must wait for a probe.
+    InDoubt(Probe),
+    /// The driver has been asked for the probe.
+    Requested(Probe),
+    Probing {
+        until: MonoTime,
+        wait: Duration,
+        extensions_left: u8,
+    },
+}
+
+impl Presence {
+    pub fn new(now: MonoTime) -> Self {
+        Self { heard_at: now, state: State::Present }
+    }
+
+    /// The connection was made this long before it was accepted.
+    pub fn backdate(&mut self, by: Duration) {
+        self.heard_at = MonoTime(self.heard_at.0.saturating_sub(by.as_micros() as u64));
+    }
+
+    #[inline]
+    pub fn handle_input(&mut self, now: MonoTime) {
+        let silence = now - std::mem::replace(&mut self.heard_at, now);
+        match &mut self.state {
+            State::Present if silence < MIN_SILENCE => {}
+            // The hangup has shown ahead of the input.
+            State::InDoubt(_) | State::Requested(_) => {}
+            _ if silence >= LONG_SILENCE => self.state = State::InDoubt(Probe::Acknowledge),
+            State::Present => self.state = State::Resumed,
+            // A hangup would be behind this input too.
+            State::Probing { until, wait, extensions_left } if *extensions_left > 0 => {
+                *until = now + *wait;
+                *extensions_left -= 1;
+            }
+            _ => {}
+        }
+    }
+
+    /// Every request that has arrived has run.
+    #[inline]
+    pub fn handle_input_drained(&mut self) {
+        self.state = State::Present;
+    }
+
+    pub fn handle_hangup(&mut self, now: MonoTime) {
+        if self.state != State::Present || now - self.heard_at >= MIN_SILENCE {
+            self.state = State::InDoubt(Probe::UrgentByte);
+        }
+    }
+
+    #[inline]
+    pub fn is_in_doubt(&self, now: MonoTime) -> bool {
+        match self.state {
+            State::Present | State::Resumed => false,
+            State::InDoubt(_) | State::Requested(_) => true,
+            State::Probing { until, .. } => now < until,
+        }
+    }
+
+    /// When a write that is in doubt may run, unless the probe has yet to be sent.
+    pub fn deadline(&self) -> Option<MonoTime> {
+        match self.state {
+            State::Probing { until, .. } => Some(until),
+            _ => None,
+        }
+    }
+
+    /// A write is in doubt. Returns the probe to send for it, once.
+    pub fn request_probe(&mut self) -> Option<Probe> {
+        let State::InDoubt(probe) = self.state else { return None };
+        self.state = State::Requested(probe);
+        Some(probe)
+    }
+
+    pub fn handle_probe_sent(&mut self, round_trip: Duration, now: MonoTime) {
+        let slack = match self.state {
+            State::Requested(Probe::Acknowledge) => ACKNOWLEDGE_SLACK,
+            State::Requested(Probe::UrgentByte) => URGENT_BYTE_SLACK,
+            _ => return,
+        };
+        let wait = MAX_PROBE_TIME.min(2 * round_trip + slack);
+        self.state =
+            State::Probing { until: now + wait, wait, extensions_left: MAX_PROBE_EXTENSIONS };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_write_after_a_long_silence_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
+        let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(0) + LONG_SILENCE);
+        presence.handle_input(arrival);
+        assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
+        presence.handle_probe_sent(ROUND_TRIP, arrival);
+        assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
+        assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
+
+        presence.handle_hangup(arrival + ROUND_TRIP);
+        assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
+        assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
+    }
+}

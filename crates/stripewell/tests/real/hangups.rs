@@ -1,0 +1,84 @@
+//! Writes whose clients hang up: after a timeout, or because they have no more to say.
+
+use std::io::Write;
+use std::net::{Shutdown, TcpStream};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::net::sockopt::set_tcp_cork;
+use testkit::raw_client::{RawClient, connect, read_until_closed};
+use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
+
+use crate::program::small_plan;
+
+const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1500)];
+
+/// Leaves a request in the client's kernel, which sends it in one packet with the hangup.
+fn write_with_hangup(mut socket: &TcpStream, request: &str) -> Result<()> {
+    set_tcp_cork(socket, true)?;
+    Ok(socket.write_all(request.as_bytes())?)
+}
+
+fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
+    let mut client = RawClient::connect(cluster.address(0))?;
+    client.call(&["PING"])?;
+    Ok(client.stream)
+}
+
+#[test]
+fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let set = format!("SET {key} late\r\n");
+    let script = format!("EVAL \"return redis.call('DEL', KEYS[1])\" 1 {key}\r\n");
+    let requests = [
+        format!("GET {key}\r\n{set}"),
+        format!("MULTI\r\n{set}EXEC\r\n"),
+        "FLUSHALL\r\n".into(),
+        script,
+        set,
+    ];
+    for silence in SILENCES {
+        let sockets: Vec<_> =
+            requests.iter().map(|_| used_connection(&cluster)).collect::<Result<_>>()?;
+        sleep(silence);
+        assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+        for (socket, request) in sockets.into_iter().zip(&requests) {
+            write_with_hangup(&socket, request)?;
+        }
+        wait_for("the node to close them", TEST_TIMEOUT, || {
+            ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));
+            Ok(())
+        })?;
+        assert_eq!(client.call(&["GET", &key])?, "latest");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_only_shuts_down_its_sending_side_is_answered_after_any_silence() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let key = RawClient::connect(cluster.address(0))?.own_key()?;
+    for (count, silence) in (1..).zip([Duration::ZERO].into_iter().chain(SILENCES)) {
+        let socket = used_connection(&cluster)?;
+        sleep(silence);
+        write_with_hangup(&socket, &format!("INCR {key}\r\n"))?;
+        socket.shutdown(Shutdown::Write)?;
+        assert_eq!(read_until_closed(socket)?, format!(":{count}\r\n").as_bytes());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_may_connect_write_and_close_without_reading() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    write_with_hangup(&connect(cluster.address(0))?, &format!("SET {key} sent\r\n"))?;
+    wait_for("the write to be applied", TEST_TIMEOUT, || {
+        ensure!(client.call(&["GET", &key])? == "sent");
+        Ok(())
+    })
+}
