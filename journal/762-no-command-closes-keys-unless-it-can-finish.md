@@ -17,7 +17,8 @@ A restore, an import or a flush is refused unless its lanes take writes, and a c
 **The cancel.** A prototype only dropped the demand that a lane be writable before it is inspected. That had two flaws.
 
 - A lane with a client's write in flight at the death retracts it, and never saves everything. It stayed closed. It is now inspected once it has retracted.
-- An owner may take the restore's first step, and die before it sends it. Its stand-in finds the lane whole, and the cancel opens it. The owner then returns on its state directory with that step, and the open lane has no superblock.
+- A parity may get the restore's first step, and go away before it answers. The owner retracts the step and finds the lane whole, so the cancel opens it. If that parity then returns while the owner and the other parity are away, its step is the cut. The open lane has no superblock, and all its keys are refused as damaged.
+  The first guess was that an owner could bring such a step back in the same way. It cannot, since its stand-in is the later author, and a test of only that history passed without the cure.
 
 Three cures for the second were weighed.
 

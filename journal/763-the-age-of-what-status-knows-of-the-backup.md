@@ -11,4 +11,6 @@ So a node reports the oldest such time among the owners, or that of its last lis
 
 To add the age to the lag would have made a healthy backup look 15 s behind, and hidden the figure that the promise is about. There is no warning for a high age, since a backup of thousands of lanes is listed less often by design. A metric has it.
 
+A node also reports at once when a lane has caught up after an outage of the store. It did so only when a lane was first copied, so an old lag could be shown for a second more.
+
 **Test.** `status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_store`.

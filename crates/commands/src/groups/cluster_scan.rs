@@ -3,8 +3,8 @@
 //! Each request is a read of its cursor's lane. So it is held, redirected or refused exactly as a read of
 //! a key there would be, and the cursor passes no key that has not been returned.
 //!
-//! Neighbouring lanes are on different nodes, so a nearly empty cluster would take a round trip for each
-//! lane. A request that has some of its `COUNT` left therefore reads this node's later lanes too, if
+//! Failures and moves scatter each node's lanes, so a nearly empty cluster could take a round trip for
+//! each lane. A request that has some of its `COUNT` left therefore reads this node's later lanes too, if
 //! they are small, and the cursor remembers them (journal/760).
 
 use cluster::{ClusterMap, HashSlot, LaneRoute, SlotRange};

@@ -168,9 +168,10 @@ impl RestoreScheduler {
             }
             data.restore = Some(step);
             if has_lost_keys {
-                // No request has seen the keys go. A new generation breaks the watches and drops the caches.
-                let generation = table.generations.issue();
-                table.data_mut(id).expect("it is closed").0.generation = generation;
+                // No request has seen the keys go, so a new generation has clients drop their caches. The lane
+                // keeps its own, or replies that are about to be sent would fail. `EXEC` finds by itself
+                // that a watched key is gone.
+                table.generations.issue();
             }
         }
         // Lanes that keep failing must not keep the others from their turn.

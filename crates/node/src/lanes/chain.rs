@@ -31,8 +31,8 @@ pub struct LaneBackup {
     generation: u64,
     /// Whether the store was found to lack this owner's last chain, or to prefer another's to it.
     pub is_void: bool,
-    /// Whether the lane counted as copied at the last tick.
-    pub was_copied: bool,
+    /// Whether the lane was copied, and hardly behind, at the last tick.
+    pub was_current: bool,
 }
 
 /// Whether a restore would take this owner's checkpoints, rather than some other's.

@@ -42,6 +42,11 @@ fn read_every_lane(world: &mut World) -> Vec<String> {
     tags.iter().map(read).collect()
 }
 
+fn restore(world: &World, scope: RestoreScope) -> AdminRequest {
+    let (source, loss) = (world.restore_source(None), LossList::default());
+    AdminRequest::Restore { id: 1, replaces: None, source, scope, loss }
+}
+
 fn cancel(world: &mut World) {
     world.repeat_admin_request(&AdminRequest::CancelRestore { id: 2 }).unwrap();
     world.wait(2000);
@@ -53,13 +58,9 @@ fn beside_a_dead_host_no_restore_or_flush_begins_and_a_dry_run_says_so() {
         let mut world = cluster_with_no_spare(false);
         world.kill(&[victim]);
         world.wait(3000);
-        let restore = |scope| {
-            let (source, loss) = (world.restore_source(None), LossList::default());
-            AdminRequest::Restore { id: 1, replaces: None, source, scope, loss }
-        };
         for request in [
-            restore(RestoreScope::Everything),
-            restore(RestoreScope::EverythingIfEmpty),
+            restore(&world, RestoreScope::Everything),
+            restore(&world, RestoreScope::EverythingIfEmpty),
             AdminRequest::CheckRestore(RestoreScope::Everything),
             AdminRequest::Flush { id: 1 },
         ] {
@@ -102,17 +103,19 @@ fn a_cancel_opens_every_untouched_lane_though_a_host_has_died_since_the_start() 
     }
 }
 
-/// The victim's last messages never arrive. So an owner may take a step that its stand-in cannot see, and
-/// that it brings back in its state directory.
+/// The victim's last messages never arrive. So it may hold a step that the others have retracted or never
+/// seen. It brings that step back in its state directory, while all that know better are away.
 #[test]
 fn a_lane_that_a_cancel_has_opened_stays_whole_when_the_dead_host_returns() {
     let (mut opened, mut emptied) = (0, 0);
     for (victim, delay_ms) in
-        [OWNER, PARITY].into_iter().flat_map(|it| (0..30).map(move |ms| (it, ms)))
+        [OWNER, PARITY].into_iter().flat_map(|it| (0..16).map(move |ms| (it, ms)))
     {
         let mut world = cluster_with_no_spare(true);
+        let mut others = Vec::from([OWNER, PARITY, PARITY + 1].map(|place| world.holder(place)));
         let victim = world.holder(victim);
-        world.replace_everything(world.restore_source(None));
+        others.retain(|&node| node != victim);
+        world.admin_request(restore(&world, RestoreScope::Everything));
         world.wait(delay_ms);
         let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node).collect();
         world.inject(Fault::Stall(vec![victim], nodes, Duration::from_secs(3)));
@@ -122,7 +125,10 @@ fn a_lane_that_a_cancel_has_opened_stays_whole_when_the_dead_host_returns() {
         cancel(&mut world);
         let before = read_every_lane(&mut world);
 
+        others.iter().for_each(|&node| world.inject(Fault::End(node, MachineState::Stopped)));
         world.inject(Fault::Start(victim));
+        world.wait(5000);
+        others.iter().for_each(|&node| world.inject(Fault::Start(node)));
         world.await_recovery().unwrap();
         let (after, skipped) = (read_every_lane(&mut world), world.restore_job().skipped);
         for ((before, after), range) in before.iter().zip(after).zip(&world.map().slots) {

@@ -163,3 +163,18 @@ fn a_flush_that_is_held_up_can_be_ended_with_no_help_from_the_owners() {
     world.wait(2000);
     assert_eq!(scan(&mut world, |_, _| {}).len(), 4 * KEYS_PER_LANE);
 }
+
+#[test]
+fn a_flush_has_a_tracking_client_drop_its_cache() {
+    let mut world = filled_cluster(6);
+    let client = DirectClient::connect(&mut world, "{0}0");
+    client.ask(&mut world, &["HELLO", "3"]);
+    client.ask(&mut world, &["CLIENT", "TRACKING", "ON"]);
+    assert_eq!(client.ask(&mut world, &["GET", "{0}0"]), "$3\r\nold\r\n");
+    world.repeat_admin_request(&AdminRequest::Flush { id: 1 }).unwrap();
+    world.wait(500);
+    assert_eq!(
+        client.ask_briefly(&mut world, &["GET", "{0}0"], millis(100)),
+        ">2\r\n$10\r\ninvalidate\r\n_\r\n_\r\n"
+    );
+}

@@ -43,6 +43,8 @@ const MAX_OBJECT_BYTES: usize = 8 << 20;
 const OBJECTS_PER_LOG: usize = 4;
 /// Old objects are removed this many times within the log's retention. Each time lists every manifest.
 const PRUNINGS_PER_RETENTION: u32 = 4;
+/// In calm, a lane is at most this many intervals between segments behind.
+const INTERVALS_OF_CALM_LAG: u32 = 2;
 
 /// The backup to one URL, by one node id.
 pub struct BackupWriter {
@@ -288,14 +290,16 @@ impl BackupWriter {
         self.requests.size_bytes(|_| true) + self.checkpoints.buffer_bytes()
     }
 
-    /// Whether a lane has come to count as copied since the last call. Until the controllers hear of that,
-    /// they go by an older report, whose lag grows.
+    /// Whether a lane has been copied, or has caught up, since the last call. Until the controllers hear of
+    /// that, they go by an older report, whose lag grows.
     pub fn take_news(&self, table: &mut LaneTable, now: MonoTime) -> bool {
         let (is_shared, mut has_news) = (self.surveyor.is_shared(), false);
+        let calm_lag_ms = (table.limits.backup_interval * INTERVALS_OF_CALM_LAG).as_millis() as u64;
         for (id, data) in table.data_lanes_mut() {
-            let is_copied = is_shared && data.backup.stats(id, now).is_some();
-            has_news |= is_copied && !data.backup.was_copied;
-            data.backup.was_copied = is_copied;
+            let is_current =
+                is_shared && data.backup.stats(id, now).is_some_and(|it| it.lag_ms <= calm_lag_ms);
+            has_news |= is_current && !data.backup.was_current;
+            data.backup.was_current = is_current;
         }
         has_news
     }
