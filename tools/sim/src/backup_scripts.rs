@@ -411,11 +411,13 @@ fn status_says_how_old_its_knowledge_is_until_it_notices_a_rival_or_a_swapped_st
 #[test]
 fn status_shows_a_lanes_lag_as_soon_as_its_new_owner_has_copied_it() {
     for outage_ms in [3000, 3250, 3500, 3750] {
-        let mut world = backed_up_cluster(7);
+        let mut world = backed_up_cluster(8);
         world.backup_checked_at = TrueTime::MAX;
         world.backup_store.down_until = world.network.now + millis(outage_ms);
         world.kill(&[0, 1]);
-        world.wait(outage_ms);
+        world.wait(1000);
+        world.kill(&[2]);
+        world.wait(outage_ms - 1000);
         assert!(world.backup_status().lag_ms > Some(1000));
         let deadline = world.network.now + millis(5000);
         let is_copied = |world: &mut World, place| {
@@ -541,13 +543,14 @@ fn cluster_that_loses_a_stripe_in_a_check() -> World {
     let victims =
         Vec::from_iter(map.stripes[1 - kept].nodes().filter(|&it| !is_shared(it)).take(3));
     assert_eq!(victims.len(), 3);
-    for node in victims {
-        world.inject(Fault::End(ActorId::Node(NodeAddress::of(node, &map)), MachineState::Stopped));
-    }
     let (source, scope) = (world.restore_source(Some(until_us)), RestoreScope::EverythingIfEmpty);
     let request =
         AdminRequest::Restore { id: 1, replaces: None, source, scope, loss: LossList::default() };
-    assert_eq!(world.repeat_admin_request(&request).unwrap(), AdminReply::Done);
+    world.inject(Fault::AdminRequest(request));
+    world.wait_until(|it| it.map().settings.restore.is_some());
+    for node in victims {
+        world.inject(Fault::End(ActorId::Node(NodeAddress::of(node, &map)), MachineState::Stopped));
+    }
     world.wait(5000);
     assert!(world.map().stripes[1 - kept].halted);
     world

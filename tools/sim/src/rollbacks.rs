@@ -103,8 +103,10 @@ fn pause(world: &mut World, places: &[u8]) {
 fn kill_the_owner_and_the_second_parity(world: &mut World) {
     let nodes = world.scenario.layout.node_addresses().map(ActorId::Node);
     let senders = nodes.chain([ActorId::Controller(0)]).collect();
-    world.inject(Fault::Stall(senders, vec![world.holder(PARITIES[0])], millis(60)));
+    let owner = world.holder(0);
     world.kill(&[0, PARITIES[1]]);
+    world.wait_until(|it| it.holder(0) != owner);
+    world.inject(Fault::Stall(senders, vec![world.holder(PARITIES[0])], millis(60)));
     world.run_until(world.network.now + millis(50)).unwrap();
 }
 

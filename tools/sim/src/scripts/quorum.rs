@@ -247,3 +247,23 @@ fn status_names_the_slots_of_every_dead_owner_while_the_map_stands() {
     world.wait(1000);
     assert_eq!(world.check_lanes_are_named(&orphans), Ok(()));
 }
+
+/// Release 0.1.0 doubted the votes of such nodes, and so never ended some repairs (`journal/713`).
+#[test]
+fn repair_ends_though_m_holders_die_and_all_others_restart_while_the_store_is_away() {
+    for (code, dead) in [("2+1", &[0][..]), ("3+2", &[0, 4]), ("4+3", &[0, 1, 6]), ("6+2", &[0, 7])]
+    {
+        let mut world = cluster(code, 10, |it| it.keeps_lanes = true);
+        world.wait(2000);
+        let (before, dead) = (world.map().version(), world.holders(dead.iter().copied()));
+        world.cut(&CONTROLLERS, &[ActorId::Store], 3000);
+        world.end_all(&dead, MachineState::PoweredOff);
+        for _ in 0..2 {
+            world.restart_all(&world.nodes_except(&dead));
+            world.wait(1000);
+        }
+        world.inject(Fault::SetStoreBack(Some(before)));
+        world.wait(20_000);
+        world.assert_has_healed();
+    }
+}
