@@ -79,3 +79,36 @@ impl ClusterLayout {
         self.racks.map(|racks| self.host(node_address) % racks)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use cluster::{ClusterMap, MapVersion, NodeId, VersionRange};
+
+    use crate::run::draw_scenario;
+
+    fn first_map(seed: u64) -> ClusterMap {
+        let (scenario, _) = draw_scenario(seed);
+        let nodes = scenario.layout.initial_nodes();
+        let nodes =
+            nodes.map(|it| (NodeId(it.0 as u64), scenario.profile(it, VersionRange::SUPPORTED)));
+        scenario.bootstrap_config(seed).first_map(&nodes.collect(), seed, MapVersion(1)).unwrap()
+    }
+
+    #[test]
+    fn most_seeds_have_a_recommended_layout_and_none_a_code_that_is_refused() {
+        let maps = Vec::from_iter((0..1000).map(first_map));
+        let count = |test: &dyn Fn(&ClusterMap) -> bool| maps.iter().filter(|it| test(it)).count();
+        let is_default = |map: &ClusterMap| map.code.to_string() == "6+2";
+        let has_parity_nodes = |map: &ClusterMap| map.members.values().any(|it| it.role.is_some());
+        let has_racks = |map: &ClusterMap| map.members.values().any(|it| it.profile.rack.is_some());
+        assert_eq!(count(&|it| it.code.k <= it.code.m), 0);
+        assert!(count(&|it| it.code.k >= 4 && it.code.k >= it.code.m + 2) > 580);
+        assert!(count(&is_default) > 300);
+        assert!(count(&|it| is_default(it) && has_parity_nodes(it)) > 50);
+        assert!(count(&|it| is_default(it) && has_parity_nodes(it) && has_racks(it)) > 10);
+        let codes = BTreeSet::from_iter(maps.iter().map(|it| it.code.to_string()));
+        assert_eq!(codes.len(), super::CODE_SHARES.len());
+    }
+}

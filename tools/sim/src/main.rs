@@ -29,7 +29,7 @@ struct SimArgs {
     /// Logs more in a replay: each request and rare path, or if given twice, everything.
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
-    /// Breaks this rule of the design, so that seeds should fail.
+    /// Breaks this rule of the design, so that seeds should fail. Seeds with no fault that tests it are skipped.
     #[arg(long, global = true, value_name = "RULE", value_parser = rules())]
     plant: Option<Rule>,
     /// Stops once this many seeds or histories have failed.

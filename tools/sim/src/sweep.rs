@@ -7,16 +7,19 @@ use std::thread;
 
 use probes::Rule;
 
+use crate::aim::is_aimed_at;
 use crate::{SeedReport, run};
 
-/// Runs `seeds` and passes each report to `visit`, roughly in order, until `visit` breaks.
+/// Runs `seeds` and passes each report to `visit`, roughly in order, until `visit` breaks. With a `bug`,
+/// it runs only the seeds that are aimed at that bug.
 pub fn sweep<T>(
     seeds: Range<u64>,
     bug: Option<Rule>,
     threads: usize,
-    visit: impl FnMut(SeedReport) -> ControlFlow<T>,
+    mut visit: impl FnMut(SeedReport) -> ControlFlow<T>,
 ) -> Option<T> {
-    in_parallel(seeds, threads, |seed| run(seed, bug), visit)
+    let work = |seed| bug.is_none_or(|rule| is_aimed_at(seed, rule)).then(|| run(seed, bug));
+    in_parallel(seeds, threads, work, |report| report.map_or(ControlFlow::Continue(()), &mut visit))
 }
 
 /// Does `work` for each of `numbers`, and passes the results to `visit` until it breaks.

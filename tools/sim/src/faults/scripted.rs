@@ -21,6 +21,10 @@ use crate::time::millis;
 pub enum ScriptedScenario {
     /// An owner that its peers cannot reach is replaced, with its lease freshly renewed.
     ReplaceLeasedOwner,
+    /// An owner is cut off together with m - 1 other holders, which are one too few for a lease.
+    CutOffWithPeers,
+    /// A healthy owner is replaced, and hears from its peers but from no controller.
+    UnannouncedReplacement,
     /// The grants that an owner asked for reach it only after it has been replaced.
     LateGrant,
     /// An owner is replaced for a silence that has just ended, so it is taking writes again. The
@@ -92,6 +96,8 @@ impl ScriptedScenario {
     /// Some scenarios are listed twice, because they reach their goal less often.
     pub const ALL: &[Self] = &[
         Self::ReplaceLeasedOwner,
+        Self::CutOffWithPeers,
+        Self::UnannouncedReplacement,
         Self::LateGrant,
         Self::LookBackPastCut,
         Self::LeaseWithoutStore,
@@ -107,6 +113,7 @@ impl ScriptedScenario {
         Self::ReplacedParityAsks,
         Self::LateRequests,
         Self::DroppedNodeReturns,
+        Self::TamperedRestart(Tampering::OverwriteLanesWithCopy),
         Self::TamperedRestart(Tampering::ForgeOldLanes),
         Self::TamperedRestart(Tampering::OverwritePagesWithCopy),
         Self::TamperedRestart(Tampering::ScribbleOnPages),
@@ -138,6 +145,17 @@ impl ScriptedScenario {
         let (owner, whole_run) = (roles.owner, self.lengths().1);
         match self {
             Self::ReplaceLeasedOwner => script.partition(vec![owner], script.nodes(), whole_run),
+            Self::CutOffWithPeers => {
+                let few = [&[owner], &roles.others[1..roles.parities.len()]].concat();
+                let rest = [script.nodes(), script.controllers()].concat();
+                let rest = rest.into_iter().filter(|it| !few.contains(it)).collect();
+                script.partition(few, rest, whole_run);
+            }
+            Self::UnannouncedReplacement => {
+                let ActorId::Node(address) = owner else { unreachable!("holders are nodes") };
+                script.now(Fault::Stall(script.controllers(), vec![owner], millis(1000)));
+                script.now(Fault::Suspect(address, millis(1000)));
+            }
             Self::LateGrant => {
                 let (held_up, cut_off) = (millis(1200), millis(30) + script.trips(2, 4));
                 script.load_burst(Duration::ZERO, 20);
@@ -228,6 +246,14 @@ impl ScriptedScenario {
             Self::ReplaceLeasedOwner | Self::ReplaceAfterHalt => {
                 script.now(Fault::Stall(script.controllers(), vec![roles.owner], millis(500)));
                 script.load_burst(Duration::ZERO, 60);
+            }
+            Self::CutOffWithPeers => script.load_burst(millis(300), 60),
+            Self::UnannouncedReplacement => {
+                // One peer's grant would be followed by its map, if the owner's request for that got through.
+                let (asks_at, rest) = (script.rng.millis(350, 500), script.nodes());
+                script.now(Fault::Stall(rest.clone(), vec![roles.owner], asks_at));
+                script.at(asks_at, Fault::Stall(vec![roles.owner], rest, millis(400)));
+                script.load_burst(asks_at - millis(60), 60);
             }
             Self::LookBackPastCut => {
                 let informers = [script.controllers(), script.nodes()].concat();
