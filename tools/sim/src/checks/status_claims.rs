@@ -78,7 +78,7 @@ impl World {
         };
         let mut since = BTreeMap::new();
         let is_judged =
-            |it: &Claim| self.is_in_doubt(it, &map) && !self.is_halt_behind_firewall(it, index);
+            |it: &Claim| self.is_in_doubt(it, &map) && !self.is_unrecorded_halt(it, index);
         for claim in claims_of(&status).into_iter().filter(is_judged) {
             let first_at = earlier.since.get(&claim).copied().unwrap_or(now);
             let is_false = match claim {
@@ -178,16 +178,22 @@ impl World {
     }
 
     /// Whether a claim only repeats a halt that the controller would have written into the store's map, if it had a
-    /// quorum. The owner's port is closed to that controller, which cannot be told from a death (`journal/712`).
-    fn is_halt_behind_firewall(&self, claim: &Claim, index: usize) -> bool {
+    /// quorum. The owner's port is closed to it, or the owner is silent while it reaches most members. Neither can be
+    /// told from a death (`journal/712`).
+    fn is_unrecorded_halt(&self, claim: &Claim, index: usize) -> bool {
         let &Claim::Refused(lane) = claim else { return false };
         let standstill = self.processes.controllers[&index].standstill.as_ref();
-        let view = standstill.zip(self.store.map()).and_then(|(it, map)| it.view_of(map));
-        view.is_some_and(|view| {
-            let owner = ActorId::Node(NodeAddress::of(view.owner(lane).node, &view));
-            view.route(lane) == LaneRoute::Lost
-                && self.network.is_rejected(ActorId::Controller(index), owner)
-        })
+        let Some(map) = self.store.map() else { return false };
+        let Some(view) = standstill.and_then(|it| it.view_of(map)) else { return false };
+        let controller = ActorId::Controller(index);
+        let actor = |node| ActorId::Node(NodeAddress::of(node, map));
+        let is_closed = |node| self.network.is_rejected(controller, actor(node));
+        let is_silent = |node| self.network.stall_ends(actor(node), controller).is_some();
+        let is_reached = |&&node: &&_| !is_silent(node) && !is_closed(node);
+        let reaches_most = 2 * map.members.keys().filter(is_reached).count() >= map.members.len();
+        let owner = map.owner(lane).node;
+        view.route(lane) == LaneRoute::Lost
+            && (is_closed(owner) || (is_silent(owner) && reaches_most))
     }
 
     /// Whether k places of a stripe would be left after the failure of any so many `hosts`.
