@@ -112,8 +112,10 @@ fn load(path: &Path) -> anyhow::Result<Option<FormerMembers>> {
     };
     let is_own = found.is_file() && runtime::private_dir::has_trusted_owner(&found);
     ensure!(is_own && found.mode() & 0o022 == 0, "it is not a file that only this user controls");
-    let text = fs::read_to_string(path)?;
-    let mut lines = text.lines().peekable();
+    let text = runtime::text_file::read(path)?;
+    // An operator may have saved the file again, or added a remark.
+    let is_data = |line: &&str| !line.is_empty() && !line.starts_with('#');
+    let mut lines = text.lines().map(str::trim).filter(is_data).peekable();
     if let Some(line) = lines.next_if(|line| line.starts_with(FORMAT_PREFIX)) {
         let format = line[FORMAT_PREFIX.len()..].parse().context("it names no format")?;
         ensure!(format == FORMAT, UnknownFormat(format));
@@ -138,4 +140,21 @@ fn save(path: &Path, members: &FormerMembers) -> io::Result<()> {
     )?;
     file.sync_all()?;
     fs::rename(draft, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_members_file_that_an_editor_has_saved_again_reads_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("members");
+        let members =
+            FormerMembers { keeps_lanes: true, ..FormerMembers::of(&testkit::samples::map(8, 4)) };
+        save(&path, &members).unwrap();
+        let lines = fs::read_to_string(&path).unwrap().replace('\n', " \r\n\r\n");
+        fs::write(&path, format!("\u{feff}# production\r\n{lines}")).unwrap();
+        assert_eq!(load(&path).unwrap(), Some(members));
+    }
 }
