@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{NodeId, NodeProfile, UnsupportedClusterVersion};
+use cluster::stored::{self, UnusableMap};
+use cluster::{NodeId, NodeProfile};
 
 use crate::Controller;
 use crate::plan::Liveness;
@@ -115,9 +116,11 @@ impl Controller {
             && record.map_relation(self.map().map(Arc::as_ref)) == MapRelation::Forked
     }
 
-    /// Checks that the node's release can hold the map.
-    fn check_versions(&self, record: &NodeRecord) -> Result<(), UnsupportedClusterVersion> {
-        self.map().map_or(Ok(()), |map| record.profile.versions.check(map.settings.cluster_version))
+    /// Checks that the node's build can hold the map and the lanes.
+    fn check_versions(&self, record: &NodeRecord) -> Result<(), UnusableMap> {
+        let Some(map) = self.map() else { return Ok(()) };
+        record.profile.versions.check(map.settings.cluster_version)?;
+        stored::check_lane_format(map, record.profile.lane_format)
     }
 
     /// Whether the node has just been started, and claims an address from which a member still sends

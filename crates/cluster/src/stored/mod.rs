@@ -30,6 +30,22 @@ pub enum UnusableMap {
         advice = TooFewDataLanes::HOW_TO_MOVE_DATA
     )]
     Code(TooFewDataLanes),
+    /// The cluster's lanes have a format that the node's build does not read.
+    #[error(
+        "another build of Stripewell wrote the cluster's lanes, in format {written}, and this build \
+         reads format {read}. Nothing was changed: start the build that wrote them"
+    )]
+    #[allow(missing_docs, reason = "the message explains them")]
+    LaneFormat { written: u32, read: u32 },
+}
+
+/// Checks that a build which reads lanes of this format can hold those of `map`. If it joined all the same,
+/// it would take every lane for damaged while the cluster seemed protected.
+pub fn check_lane_format(map: &ClusterMap, read: u32) -> Result<(), UnusableMap> {
+    match map.members.values().map(|it| it.profile.lane_format).find(|&format| format != read) {
+        Some(written) => Err(UnusableMap::LaneFormat { written, read }),
+        None => Ok(()),
+    }
 }
 
 /// Decodes a map that was stored in `version`, for a process that supports these `versions`.

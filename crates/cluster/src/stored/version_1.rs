@@ -24,6 +24,8 @@ use crate::{
 pub const VERSION: ProtocolVersion = ProtocolVersion(1);
 /// The cluster version of a converted map, which its members are taken to support.
 const CONVERTED: VersionRange = VersionRange::new(2, 2);
+/// The only format of lanes that release 0.1.0 read and wrote.
+const LANE_FORMAT: u32 = 2;
 
 /// A whole map.
 #[derive(Serialize, Deserialize)]
@@ -250,6 +252,7 @@ impl NodeProfile {
             // been restarted is in the map twice, or under another id in a store that is a version ahead.
             // Their node ids differ, but their socket is the same.
             vote_id: self.socket_id,
+            lane_format: LANE_FORMAT,
         }
     }
 }

@@ -8,6 +8,7 @@ mod formation;
 mod groups;
 mod growth;
 mod hiccups;
+mod lane_formats;
 mod log;
 mod loss;
 mod partitions;

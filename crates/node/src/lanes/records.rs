@@ -33,11 +33,11 @@ pub enum UnusableRecord {
     OtherBuild(NodeRecord),
 }
 
-/// Checks that a node with these `versions` can read every record in a state directory, and changes
-/// nothing. A node that took an unreadable record for a missing one would write over it.
+/// Checks that a node with these `versions` can read the records and lanes of a state directory, and
+/// changes nothing. A node that took an unreadable record for a missing one would write over it.
 pub fn check_records(path: &Path, versions: VersionRange) -> Result<(), UnusableRecord> {
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Map) {
-        decode_map(&bytes, versions)?;
+        stored::check_lane_format(&decode_map(&bytes, versions)?, keyspace::LANE_FORMAT)?;
     }
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Vote) {
         decode_vote(&bytes, versions)?;

@@ -229,10 +229,16 @@ fn the_map_of_an_unreleased_build_is_called_another_builds() -> Result<()> {
 #[test]
 fn each_record_of_a_later_build_keeps_a_node_from_starting() -> Result<()> {
     let later = [&LATER_VERSION[..], b"some other layout"].concat();
-    let saves: [&dyn Fn(&mut StateDir); 3] =
-        [&|dir| dir.save_map(&later).unwrap(), &|dir| dir.save_vote(&later), &|dir| {
-            dir.save_tenancy(&[dir.load_tenancy().unwrap(), vec![3, 0]].concat())
-        }];
+    let mut map = testkit::samples::map(8, 16);
+    map.members.values_mut().for_each(|member| member.profile.lane_format += 1);
+    let mut other_lanes = ProtocolVersion::NEWEST.0.to_le_bytes().to_vec();
+    cluster::wire::encode(&map, ProtocolVersion::NEWEST, &mut other_lanes)?;
+    let saves: [&dyn Fn(&mut StateDir); 4] = [
+        &|dir| dir.save_map(&later).unwrap(),
+        &|dir| dir.save_map(&other_lanes).unwrap(),
+        &|dir| dir.save_vote(&later),
+        &|dir| dir.save_tenancy(&[dir.load_tenancy().unwrap(), vec![3, 0]].concat()),
+    ];
     for save in saves {
         let dir = state_dir_with(&copy_of("0.1.0/folder")?.path().join("state-dir"))?;
         save(&mut open_state_dir(dir.path())?);
