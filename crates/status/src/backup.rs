@@ -239,7 +239,19 @@ impl RestoreStatus {
         self.closed_slots.iter().map(SlotRange::count).sum()
     }
 
+    /// Whether this is a cancel that has opened every slot, and whose end no command has seen.
+    pub fn is_finished_cancel(&self) -> bool {
+        self.phase == RestorePhase::Loading && self.source.is_none() && self.closed_slots.is_empty()
+    }
+
     pub(crate) fn warning(&self) -> Option<String> {
+        if self.is_finished_cancel() && !self.skipped_slots.is_empty() {
+            return Some(format!(
+                "A cancelled restore has left slots {} empty. `stripewell restore --cancel` lists them \
+                 all, and ends this warning.",
+                format::slots(&self.skipped_slots, 8)
+            ));
+        }
         if self.closed_slots.is_empty() {
             return None;
         }

@@ -131,6 +131,8 @@ fn a_lane_that_a_cancel_has_opened_stays_whole_when_the_dead_host_returns() {
         others.iter().for_each(|&node| world.inject(Fault::Start(node)));
         world.await_recovery().unwrap();
         let (after, skipped) = (read_every_lane(&mut world), world.restore_job().skipped);
+        let warnings = world.processes.controllers[&0].controller.status().warnings.concat();
+        assert_eq!(warnings.contains("A cancelled restore has left slots"), !skipped.is_empty());
         for ((before, after), range) in before.iter().zip(after).zip(&world.map().slots) {
             if skipped.contains(range) {
                 assert!(before.starts_with("-LOADING") && after == "$-1\r\n", "{before} {after}");
