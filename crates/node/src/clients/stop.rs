@@ -12,8 +12,10 @@ use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 
+/// A client may leave a watch open for ever.
+const MAX_WATCH_TIME: Duration = Duration::from_millis(500);
 /// Other nodes may have been told to stop at the same moment. Their last writes need this one's parities.
-const MIN_QUIETING_TIME: Duration = Duration::from_millis(100);
+const MIN_FINISHING_TIME: Duration = Duration::from_millis(100);
 /// How long the other nodes get to find this one gone. Until then they would send its clients back.
 const LEAVING_TIME: Duration = Duration::from_millis(20);
 /// The longest pause within one pipeline that is waited for. It covers a lost packet.
@@ -27,9 +29,9 @@ pub enum StopPhase {
     /// The node has not been told to stop.
     #[default]
     Serving,
-    /// Requests wait, but for those of a connection with a watch. ioredis would send its transaction to the
-    /// next owner without the watch.
-    Quieting,
+    /// Every request runs but a new `WATCH`, until the open watches have ended. ioredis would send such a
+    /// transaction to the next owner without its watch.
+    EndingWatches,
     /// No request runs. The node goes on as a member until those that have run are saved.
     Finishing,
     /// The driver closes the port for peers, and all connections to the cluster. Requests still wait.
@@ -88,7 +90,7 @@ impl ClientConns {
 
     pub fn begin_stop(&mut self, now: MonoTime) {
         if self.runner.stop_phase == StopPhase::Serving {
-            self.enter_phase(StopPhase::Quieting, now);
+            self.enter_phase(StopPhase::EndingWatches, now);
             self.advance_stop(now);
         }
     }
@@ -101,8 +103,10 @@ impl ClientConns {
         }
         let elapsed = now - self.stop_phase_since;
         let next = match self.runner.stop_phase {
-            StopPhase::Quieting if self.is_quiet(elapsed, now) => StopPhase::Finishing,
-            StopPhase::Finishing if !self.holds_replies() => StopPhase::Leaving,
+            StopPhase::EndingWatches if elapsed >= MAX_WATCH_TIME || !self.has_watches() => {
+                StopPhase::Finishing
+            }
+            StopPhase::Finishing if self.has_finished(elapsed, now) => StopPhase::Leaving,
             StopPhase::Leaving if elapsed >= LEAVING_TIME => StopPhase::Redirecting,
             // The requests that have waited are all sent on, unless costly ones without keys keep coming.
             StopPhase::Redirecting
@@ -117,17 +121,18 @@ impl ClientConns {
 
     /// Pauses in pipelines are waited out here if they can be. Once the node has left, the wait would stall
     /// every stripe that it is a parity of, and use up the time that the cluster allows for a restart.
-    fn is_quiet(&self, elapsed: Duration, now: MonoTime) -> bool {
+    fn has_finished(&self, elapsed: Duration, now: MonoTime) -> bool {
+        let may_await_pipelines = elapsed < MIN_FINISHING_TIME + MAX_PIPELINE_PAUSE;
+        // A held reply needs no limit here, since it waits for its parities only so long.
         let is_awaited = |ClientConn { pipeline, .. }: &ClientConn| {
-            pipeline.progress.may_go_on(now) || self.runner.engine.is_watching(pipeline.client)
+            pipeline.replies.held_count() > 0
+                || (may_await_pipelines && pipeline.progress.may_go_on(now))
         };
-        elapsed >= MIN_QUIETING_TIME + MAX_PIPELINE_PAUSE
-            || (elapsed >= MIN_QUIETING_TIME && !self.conns.values().any(is_awaited))
+        elapsed >= MIN_FINISHING_TIME && !self.conns.values().any(is_awaited)
     }
 
-    /// This ends by itself, since a reply waits for its parities only so long.
-    fn holds_replies(&self) -> bool {
-        self.conns.values().any(|conn| conn.pipeline.replies.held_count() > 0)
+    fn has_watches(&self) -> bool {
+        self.conns.values().any(|conn| self.runner.engine.is_watching(conn.pipeline.client))
     }
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {

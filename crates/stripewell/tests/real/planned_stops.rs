@@ -97,6 +97,27 @@ fn a_stopping_node_refuses_the_rest_of_a_pipeline_that_has_partly_arrived() -> R
     Ok(())
 }
 
+/// ioredis would send the transaction to the next owner without its watch.
+#[test]
+fn a_stopping_node_lets_an_open_watch_end_and_begins_no_other() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    assert_eq!(client.call(&["WATCH", &key])?, "OK");
+    // The node finds the signal and the requests together, however slow this test is.
+    cluster.pause(ProcessId::Controller(0));
+    cluster.pause(NODE);
+    send_sigterm(&cluster, NODE)?;
+    let requests = format!("MULTI\r\nINCR {key}\r\nEXEC\r\nWATCH {key}\r\n");
+    client.stream.write_all(requests.as_bytes())?;
+    cluster.resume(NODE);
+    for expected in ["OK", "QUEUED", "Array([Integer(1)])", "-MOVED"] {
+        let reply = client.reply()?;
+        ensure!(reply.starts_with(expected), "{reply} is not {expected}");
+    }
+    cluster.terminate(NODE)
+}
+
 /// The client has more replies coming than the sockets hold, and reads none until well after the signal.
 fn gets_large_replies<Stream: Read + Write>(
     connect: impl Fn() -> Result<RawClient<Stream>>,
@@ -198,15 +219,9 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> usize
 fn thirty_restarts_double_no_increment() -> Result<()> {
     let plan = ClusterPlan { nodes: 8, nodes_per_host: 2, keeps_lanes: true, ..small_plan() };
     let mut cluster = TestCluster::start(plan)?;
-    let mut counters = Vec::new();
-    let owners = cluster.statuses()?.nodes.into_iter().filter(|it| it.data_lanes > 0);
-    for (address, depth) in owners.map(|it| it.address).cycle().zip([3000, 10, 10, 1, 1, 1, 1, 1]) {
-        counters.push((
-            format!("{{{}}}{}", RawClient::connect(&address)?.own_key()?, counters.len()),
-            address,
-            depth,
-        ));
-    }
+    let depths = [3000, 10, 10, 10, 1, 1, 1, 1];
+    let counter = |node: usize| (format!("counter:{node}"), cluster.address(node), depths[node]);
+    let counters = Vec::from_iter(cluster.nodes().map(counter));
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
         let writers = Vec::from_iter(counters.iter().map(|(key, address, depth)| {
