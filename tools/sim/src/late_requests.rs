@@ -311,9 +311,11 @@ fn a_refused_write_of_jedis_runs_if_it_is_sent_again_after_the_refusal() {
 
 #[test]
 fn a_connection_is_closed_only_if_its_client_keeps_ignoring_refusals() {
-    let (world, [deaf, pooled, other]) = &mut after_a_return();
+    let (world, [deaf, pooled, other, slow]) = &mut after_a_return();
+    assert_eq!(exchange(world, *slow, "CLIENT SETINFO LIB-NAME redis-py"), "+OK");
     for expected in ["-ASK", "-ASK", "-ASK", "-ASK closed"] {
         assert_eq!(exchange(world, *deaf, "SET @ a"), expected);
+        assert_eq!(exchange(world, *slow, "SET @ c"), "-ASK");
         assert_eq!(exchange(world, *pooled, "APPEND @ b"), "-ASK");
         assert!(exchange(world, *other, "ASKING; APPEND @ b").starts_with("+OK :"));
         wait(world, 1000);

@@ -72,6 +72,8 @@ struct Doubt {
     /// Whether the client sends a refused request again without `ASKING`, and resets its connection when it
     /// times out.
     repeats_without_asking: bool,
+    /// Whether the client follows `ASK`, but only once it has sent a whole pipeline, however long that takes.
+    reads_late: bool,
     unanswered: Option<Unanswered>,
     refusals: FxHashMap<Fingerprint, SentReply>,
     /// How much input had arrived at the last refusal.
@@ -129,9 +131,11 @@ impl Recency {
         self.doubt.as_ref().is_none_or(|it| !it.is_asking && !it.blocked_slots.contains_key(&slot))
     }
 
-    /// Jedis's pipelines hand `ASK` to the application, which can only send the request again.
     pub fn handle_library(&mut self, library: &str) {
-        self.doubt.get_or_insert_default().repeats_without_asking = library.starts_with("jedis");
+        let doubt = self.doubt.get_or_insert_default();
+        // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
+        doubt.repeats_without_asking = library.starts_with("jedis");
+        doubt.reads_late = ["redis-py", "valkey-py"].iter().any(|it| library.starts_with(it));
     }
 
     pub fn handle_asking(&mut self) {
@@ -327,7 +331,8 @@ impl Doubt {
 
     fn count_ignored(&mut self, request: KeyedRequest, challenges: &Challenges, now: MonoTime) {
         let count = match self.ignored {
-            // One pipeline may take long, and its client reads nothing until it has sent it all.
+            // A client cannot answer while it is still sending the same pipeline.
+            _ if self.reads_late => return,
             Some(_) if request.position.drained < self.refused_input => return,
             Some(ignored) if now - ignored.sampled_at < IGNORED_REFUSAL_INTERVAL => return,
             Some(ignored) if challenges.may_be_unanswered(ignored.sample) => ignored.count + 1,
