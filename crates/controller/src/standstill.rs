@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
 use cluster::{ClusterMap, MemberState, MonoTime, Standstill, ToNode};
 
-use crate::{Controller, ControllerOutput, MapQuorum, plan};
+use crate::{Controller, ControllerOutput, MapQuorum, SessionId, plan};
 
 /// What a controller with no quorum has found.
 pub(crate) struct StandstillReport {
@@ -47,14 +47,26 @@ impl Controller {
             view.map(|view| StandstillReport { standstill, view, announced_at: self.now });
     }
 
-    fn find_standstill(&self, map: &ClusterMap) -> Standstill {
-        // Otherwise the missing nodes may well be serving, under a map that this controller cannot see.
-        let lacks_only_votes = !self.hears_quorum()
+    /// Ends a node's standstill if this controller hears a quorum. The one that began it may have died.
+    pub(crate) fn refute_standstill(&mut self, session: SessionId) {
+        let Some(map) = self.map().filter(|_| self.hears_quorum()) else { return };
+        let ended = Standstill { base: (map.cluster, map.version()), away: Vec::new() };
+        self.outputs.push_back(ControllerOutput::Send(session, ToNode::Standstill(ended.into())));
+    }
+
+    /// Whether nothing but the lack of a quorum keeps this controller from changing the map. Otherwise the
+    /// missing nodes may well be serving, under a map that it cannot see.
+    pub(crate) fn lacks_only_votes(&self) -> bool {
+        !self.hears_quorum()
             && self.map_quorum == MapQuorum::Confirmed
             && self.timeline.is_unchallenged()
             && !self.detector.is_overruled()
             && !self.store.is_unreachable(self.now)
-            && self.is_store_writable();
+            && self.is_store_writable()
+    }
+
+    fn find_standstill(&self, map: &ClusterMap) -> Standstill {
+        let lacks_only_votes = self.lacks_only_votes();
         let mut away = Vec::new();
         for (&node, member) in map.members.iter().take_while(|_| lacks_only_votes) {
             let state = plan::next_state(member.state, self.detector.liveness(node));

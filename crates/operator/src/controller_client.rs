@@ -93,7 +93,8 @@ impl ControllerClient {
             AdminReply::Refused(reason) => bail!("nothing was changed: {reason}"),
             AdminReply::Uncertain => {
                 bail!(
-                    "the store did not confirm it, so it may or may not be done: see `stripewell status`"
+                    "the voters or the store did not confirm it in time, so it may or may not be done, now or \
+                     once they are back: see `stripewell status`"
                 )
             }
             reply => Ok(reply),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterMap, NodeProfile, Voters};
+use cluster::{ClusterMap, NodeId, NodeProfile, SlotRange, Voters};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterStatus;
@@ -47,6 +47,28 @@ impl ClusterStatus {
             heard_votes: voters.count(heard()),
             missing,
         };
+    }
+
+    /// Adds what follows from a map that cannot change: an owner that `is_away` gets no heir, however many
+    /// lanes its stripe has left. Nor can another controller refute this one, as it could a written verdict.
+    pub fn add_standstill(&mut self, map: &ClusterMap, is_away: impl Fn(NodeId) -> bool) {
+        let lanes_of = |slots: &[SlotRange]| BTreeSet::from_iter(slots.iter().map(|it| it.lane));
+        let (stranded, lost, doubtful) = (
+            lanes_of(&self.stranded_slots),
+            lanes_of(&self.lost_slots),
+            lanes_of(&self.doubtful_slots),
+        );
+        let is_stranded = |lane| {
+            let is_listed = lost.contains(&lane) || doubtful.contains(&lane);
+            stranded.contains(&lane) || (is_away(map.owner(lane).node) && !is_listed)
+        };
+        self.stranded_slots = map.slots.iter().filter(|it| is_stranded(it.lane)).copied().collect();
+        if !self.lost_slots.is_empty() {
+            self.summary.push_str(
+                " A firewall or a partition would look the same from here, and the missing nodes \
+                 may then still be serving.",
+            );
+        }
     }
 
     /// Names the missing voters, if there are any, and says whether the map can change without them.

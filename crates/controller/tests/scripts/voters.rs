@@ -197,3 +197,26 @@ fn the_status_names_the_missing_voters_and_tells_of_a_loss_that_no_quorum_can_re
     cluster.settle();
     assert_eq!(cluster.status().describe_missing_voters(), None);
 }
+
+#[test]
+fn a_standstill_ends_as_soon_as_the_nodes_are_back_though_its_controller_has_died() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set(0..3, Paused);
+    cluster.until("the stripes halt", |it| it.halted_at(5) > 0);
+    cluster.restart_controllers();
+    cluster.set(0..3, Running);
+    assert!(cluster.until("they resume", |it| it.halted_at(5) == 0) < ms(300));
+}
+
+#[test]
+fn with_no_quorum_the_status_lists_the_slots_of_every_dead_owner() {
+    let mut cluster = TestCluster::of(10);
+    cluster.set(0..6, Killed);
+    cluster.run(ms(2000));
+    let (map, status) = (cluster.map(), cluster.status());
+    assert!(!status.stranded_slots.is_empty(), "every stripe is short");
+    for range in &map.slots {
+        let is_listed = status.lost_slots.contains(range) || status.stranded_slots.contains(range);
+        assert_eq!(is_listed, map.owner(range.lane).node.0 < 6);
+    }
+}

@@ -73,11 +73,13 @@ fn a_node_that_a_peer_has_forgotten_takes_a_new_id_once_it_has_that_peers_map() 
 fn an_acknowledgement_of_bytes_never_sent_proves_a_snapshot_on_a_new_link_too() {
     let target = &mut FuzzNode::new();
     let (id, mut frame) = (target.node.id(), frame(0, &PING));
+    let vote_id = target.node.profile().vote_id;
     frame[16] = 25;
     let checksum = XxHash3_64::oneshot(&frame[4..]) as u32;
     frame[..4].copy_from_slice(&checksum.to_le_bytes());
     call(target, 2, SPOKEN, &frame);
     assert_ne!(target.node.id(), id);
+    assert_ne!(target.node.profile().vote_id, vote_id, "it may have forgotten a promise");
 }
 
 /// The peer was paused with a map that listed both, and has been dropped since. No link to it is needed.

@@ -143,6 +143,7 @@ impl FakeNode {
             followed: None,
             lacks_room_to_return: false,
             has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
+            is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.away.is_empty()),
             sequence: now.0,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
