@@ -4,7 +4,7 @@
 //! its lane. Only the heir's own memory, or its own state directory, can tell that lane from one whose
 //! pages are lost.
 
-use cluster::{ClusterMap, MapVersion, NodeId, VersionHistory};
+use cluster::{ClusterMap, MapVersion, NodeId};
 
 /// A node that is restarted more often than this without ever joining forgets its earliest ids. A
 /// place that counted on one is then rebuilt.
@@ -102,14 +102,8 @@ impl Tenancy {
     }
 
     /// Whether the lane that `node` was given in version `origin` is ours, and has never been begun.
-    pub fn has_missed(
-        &self,
-        node: NodeId,
-        origin: MapVersion,
-        followed: Option<&VersionHistory>,
-    ) -> bool {
-        (self.is_unrecorded(origin) || followed.is_some_and(|it| !it.includes(origin)))
-            && self.nodes.contains(&node)
+    pub fn has_missed(&self, node: NodeId, origin: MapVersion) -> bool {
+        self.is_unrecorded(origin) && self.nodes.contains(&node)
     }
 
     pub fn encode(&self) -> Vec<u8> {
