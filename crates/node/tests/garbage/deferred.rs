@@ -8,7 +8,7 @@ use stripewell_node::{ConnId, ConnKind, IoAction};
 use crate::fuzz_node::{FuzzNode, InputFraming, frame};
 
 /// A message that needs version 2 of the map.
-const NOTICE: [u8; 3] = [1, 0, 2];
+const NOTICE: [u8; 2] = [1, 2];
 /// A request for the map, from a node that has version 1.
 const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
@@ -26,7 +26,7 @@ fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
 
     let mut notices = Vec::new();
     for _ in 0..10_000 {
-        notices.extend(frame(notices.len() as u64, &NOTICE.repeat(10)));
+        notices.extend(frame(notices.len() as u64, &NOTICE.repeat(15)));
     }
     let map = frame(notices.len() as u64, &[&[MAP_TAG], &update[..]].concat());
     (notices, map)
