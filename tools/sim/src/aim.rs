@@ -32,17 +32,18 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::CheckRecovered => stages(&[TamperedRestart(Tampering::OverwritePagesWithCopy)]),
         Rule::VerifyRecovered => stages(&[TamperedRestart(Tampering::ScribbleOnPages)]),
         Rule::RefuseOldPages => stages(&[TamperedRestart(Tampering::ForgeOldLanes)]),
-        Rule::BackupUnderLease => scenario.backup.is_some() && cuts_an_owner_off,
+        Rule::BackupUnderLease | Rule::BackupRanksByMap => {
+            scenario.backup.is_some() && cuts_an_owner_off
+        }
         Rule::BackupOnlySaved
         | Rule::BackupReplayOnce
-        | Rule::BackupRanksByMap
         | Rule::BackupKeepsPending
         | Rule::RestoreClosesLanes
         | Rule::RestoreChecksEmpty => scenario.backup.is_some(),
-        Rule::LeaseNeeded | Rule::OutwaitLease => cuts_an_owner_off,
+        Rule::LeaseNeeded => cuts_an_owner_off,
         Rule::LeaseFromRequest => stages(&[LateGrant]),
         Rule::LeaseQuorum => stages(&[CutOffWithPeers]),
-        Rule::LeaseSameEpoch => stages(&[UnannouncedReplacement]),
+        Rule::LeaseSameEpoch | Rule::OutwaitLease => stages(&[UnannouncedReplacement]),
         Rule::HearMajority => scenario.fault_patterns.contains(&FaultPattern::SplitAndForget),
         Rule::KeepPromise => stages(&[OvertakenProposal]),
         Rule::SaveVote => scenario.keeps_lanes && stages(&[ForgottenChange]),

@@ -250,10 +250,11 @@ impl ScriptedScenario {
             Self::CutOffWithPeers => script.load_burst(millis(300), 60),
             Self::UnannouncedReplacement => {
                 // One peer's grant would be followed by its map, if the owner's request for that got through.
-                let (asks_at, rest) = (script.rng.millis(350, 500), script.nodes());
+                let (asks_at, rest) = (script.rng.millis(150, 350), script.nodes());
                 script.now(Fault::Stall(rest.clone(), vec![roles.owner], asks_at));
                 script.at(asks_at, Fault::Stall(vec![roles.owner], rest, millis(400)));
-                script.load_burst(asks_at - millis(60), 60);
+                script.load_burst(Duration::ZERO, 30);
+                script.load_burst(millis(270), 50);
             }
             Self::LookBackPastCut => {
                 let informers = [script.controllers(), script.nodes()].concat();
