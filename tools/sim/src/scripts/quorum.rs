@@ -1,7 +1,7 @@
 //! When the map may change and when it must stand still, as nodes die, leave and return.
 
 use cluster::{LaneId, StripeId};
-use controller::{AdminReply, AdminRequest, LossList};
+use controller::{AdminReply, AdminRequest, LossList, UnverifiedKeys};
 
 use super::splits::even_cluster;
 use super::{CONTROLLERS, cluster};
@@ -10,6 +10,7 @@ use crate::clients::LoadLevel;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::state_dirs::{Filler, Tampering};
 use crate::time::millis;
 use crate::world::World;
 
@@ -20,8 +21,9 @@ pub fn list_loss(world: &mut World) -> LossList {
     }
 }
 
-/// Sends the request only once.
+/// Sends the request only once. No store has been set back, so the operator keeps all keys that are left.
 fn accept_loss_once(world: &mut World, list: LossList) -> AdminReply {
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..list };
     let (index, id) = world.admin_request(AdminRequest::AcceptLoss(list)).unwrap();
     world.wait(6000);
     world.processes.controllers[&index].replies[&id].clone()
@@ -266,4 +268,40 @@ fn repair_ends_though_m_holders_die_and_all_others_restart_while_the_store_is_aw
         world.wait(20_000);
         world.assert_has_healed();
     }
+}
+
+/// Neither a full tmpfs nor a restart is a failure, so m holders may die beside them.
+#[test]
+fn votes_that_are_cast_on_a_full_tmpfs_outlast_a_restart_of_every_node() {
+    for dead in [&[][..], &[3, 4]] {
+        let mut world = cluster("3+2", 7, |it| it.keeps_lanes = true);
+        for address in world.scenario.layout.initial_nodes() {
+            world.inject(Fault::FillTmpfs(address, Some(Filler::Greedy)));
+        }
+        world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+        world.wait(500);
+        let dead = world.holders(dead.iter().copied());
+        world.end_all(&dead, MachineState::PoweredOff);
+        world.restart_all(&world.nodes_except(&dead));
+        world.wait(2000);
+        world.processes.state_dirs.free_all();
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn m_voters_may_come_back_on_old_votes_while_every_node_is_restarted() {
+    let mut world = cluster("3+2", 7, |it| it.keeps_lanes = true);
+    let (nodes, map) = (world.nodes_except(&[]), world.map());
+    let voters = Vec::from_iter(map.stripes[0].nodes().take(2).map(|it| NodeAddress::of(it, &map)));
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    voters.iter().for_each(|&it| world.inject(Fault::CopyStateDir(it)));
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    world.end_all(&nodes, MachineState::Stopped);
+    voters.iter().for_each(|&it| world.inject(Fault::Tamper(it, Tampering::OverwriteVoteWithCopy)));
+    world.inject(Fault::SetStoreBack(Some(map.version())));
+    world.restart_all(&CONTROLLERS);
+    world.start_all(&nodes);
+    world.wait(3000);
+    world.assert_has_healed();
 }
