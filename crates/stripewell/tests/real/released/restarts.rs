@@ -4,6 +4,7 @@
 use std::convert::identity;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -61,8 +62,20 @@ fn upgrade_whole(store: StoreKind, stop: Stop) {
         await_rest(cluster)?;
         let taken_back = cluster.lanes_taken_back() - taken_back;
         ensure!(taken_back >= lanes as u64, "only {taken_back} of {lanes} lanes were taken back");
+        if store == ETCD {
+            expect_new_snapshot(cluster)?;
+        }
         oracle.churn()
     });
+}
+
+/// Checks that etcd's snapshot is no longer the one that the release wrote.
+fn expect_new_snapshot(cluster: &TestCluster) -> Result<()> {
+    let mut etcdctl = Command::new("etcdctl");
+    etcdctl.args(["--endpoints", &cluster.etcd_urls(), "get", "--print-value-only"]);
+    let snapshot = etcdctl.arg("/stripewell/snapshot").output()?.stdout;
+    ensure!(snapshot.starts_with(b"stripewell\x02\0"), "the snapshot is not in version 2");
+    Ok(())
 }
 
 #[test]
