@@ -63,7 +63,7 @@ Ten hosts at 6+2 held 1 GB in 128,000 keys, as processes on four cores of a busy
 |the release to this build, by `kill -9`|0.79, 0.78 and 0.82 s|
 |the release to itself, by `SIGTERM`|0.71, 0.71 and 0.75 s|
 
-So the conversion adds nothing that shows. The tests, with eight nodes under load that are stopped one after another, took 1.0 s with a folder, and 1.0 to 1.3 s with etcd. Nothing was measured at the size of a real server.
+So the conversion adds nothing that shows. The tests, with eight nodes under load that are stopped one after another, took 0.9 to 1.1 s with a folder, and 0.9 to 1.3 s with etcd. Nothing was measured at the size of a real server.
 On the vote's prototype, one run with etcd after `kill -9` took 5.5 s. I did not find the cause. The roll call between two controllers had a timeout of 5 s, and has since been deleted.
 
 ## Wrong guesses
