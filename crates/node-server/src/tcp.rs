@@ -1,4 +1,4 @@
-//! What the kernel knows of a TCP connection, and the probes that it can send on one.
+//! What the kernel knows of a TCP connection, how soon it resends, and the probes that it can send.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -10,6 +10,37 @@ use socket2::SockRef;
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
 const TCP_FIN_WAIT2: u8 = 5;
+/// Socket options of Linux 6.15, which `libc` does not name yet.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+const TCP_DELACK_MAX_US: libc::c_int = 46;
+/// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
+/// its ticks, which is 20 ms if it was built with `HZ=100`.
+const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
+
+/// Has TCP resend a lost packet within milliseconds. Its own floor of 200 ms outlasts a lease, so each
+/// timeout would stall reads as well as writes (journal/790). The timeout still grows with the round trip.
+///
+/// A kernel before 6.15 refuses the options, and the connection then follows its route's `rto_min`.
+pub fn shorten_timeouts(socket: &impl AsRawFd) {
+    for floor_us in PEER_TIMEOUT_FLOORS_US {
+        // The other end has the same floor, and would take a longer delay of an acknowledgement for a loss.
+        if set_option(socket, TCP_DELACK_MAX_US, floor_us).is_ok()
+            && set_option(socket, TCP_RTO_MIN_US, floor_us).is_ok()
+        {
+            return;
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (start, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `bytes` from `value`, which outlives the call.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, start, bytes) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
 
 /// Sends a probe, and returns the connection's round trip.
 pub fn send_probe(socket: &TcpStream, probe: Probe) -> io::Result<Duration> {
@@ -50,6 +81,25 @@ mod tests {
     use std::io::{Read, Write};
 
     use super::*;
+
+    #[test]
+    fn a_peer_s_lost_packet_is_resent_sooner_than_tcp_s_own_floor() -> io::Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let mut dialler = std::net::TcpStream::connect(listener.local_addr()?)?;
+        let (mut acceptor, _) = listener.accept()?;
+        shorten_timeouts(&dialler);
+        shorten_timeouts(&acceptor);
+        // The timeout comes down to its floor by a quarter in each round trip.
+        for _ in 0..100 {
+            dialler.write_all(b"x")?;
+            acceptor.read_exact(&mut [0])?;
+            acceptor.write_all(b"x")?;
+            dialler.read_exact(&mut [0])?;
+        }
+        let kernel_has_option = set_option(&listener, TCP_RTO_MIN_US, 200_000).is_ok();
+        assert_eq!(tcp_info(&dialler)?.tcpi_rto < 200_000, kernel_has_option);
+        Ok(())
+    }
 
     #[test]
     fn a_probe_sends_the_acknowledgement_that_a_used_connection_delays() -> io::Result<()> {
