@@ -178,8 +178,8 @@ impl World {
     }
 
     /// Whether a claim only repeats a halt that the controller would have written into the store's map, if it had a
-    /// quorum. The owner's port is closed to it, or the owner is silent while it reaches most members. Neither can be
-    /// told from a death (`journal/712`).
+    /// quorum. Some of the stripe's nodes are cut off from it, and it reaches half of the members whose ports are not
+    /// closed. That cannot be told from deaths (`journal/712`).
     fn is_unrecorded_halt(&self, claim: &Claim, index: usize) -> bool {
         let &Claim::Refused(lane) = claim else { return false };
         let standstill = self.processes.controllers[&index].standstill.as_ref();
@@ -189,11 +189,11 @@ impl World {
         let actor = |node| ActorId::Node(NodeAddress::of(node, map));
         let is_closed = |node| self.network.is_rejected(controller, actor(node));
         let is_silent = |node| self.network.stall_ends(actor(node), controller).is_some();
-        let is_reached = |&&node: &&_| !is_silent(node) && !is_closed(node);
-        let reaches_most = 2 * map.members.keys().filter(is_reached).count() >= map.members.len();
-        let owner = map.owner(lane).node;
-        view.route(lane) == LaneRoute::Lost
-            && (is_closed(owner) || (is_silent(owner) && reaches_most))
+        let open = map.members.keys().copied().filter(|&node| !is_closed(node));
+        let reaches_half =
+            2 * open.clone().filter(|&node| !is_silent(node)).count() >= open.count();
+        let is_cut_off = map.stripe(lane.stripe).nodes().any(|it| is_closed(it) || is_silent(it));
+        view.route(lane) == LaneRoute::Lost && is_cut_off && reaches_half
     }
 
     /// Whether k places of a stripe would be left after the failure of any so many `hosts`.
