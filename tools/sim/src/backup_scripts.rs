@@ -448,14 +448,18 @@ fn a_clock_that_is_ahead_prunes_nothing_that_is_within_the_retention() {
     world.assert_backup_has("good", until_us);
 }
 
+fn replacement(source: RestoreSource) -> AdminRequest {
+    let (scope, loss) = (RestoreScope::Everything, LossList::default());
+    AdminRequest::Restore { id: 1, replaces: None, source, scope, loss }
+}
+
 impl World {
     fn restore_job(&self) -> RestoreJob {
         self.map().settings.restore.clone().unwrap()
     }
 
     fn replace_everything(&mut self, source: RestoreSource) {
-        let (scope, loss) = (RestoreScope::Everything, LossList::default());
-        let request = AdminRequest::Restore { id: 1, replaces: None, source, scope, loss };
+        let request = replacement(source);
         assert_eq!(self.repeat_admin_request(&request).unwrap(), AdminReply::Done);
     }
 
@@ -636,10 +640,8 @@ fn a_lane_is_not_restored_again_if_its_owner_dies_and_the_store_forgets_that_it_
     world.backup_store.down_until = world.network.now + millis(100);
     world.replace_everything(world.restore_source(Some(until_us)));
     world.wait(30);
+    world.wait_until(|it| !it.restore_job().closed.contains(it.map().slots[0].lane));
     world.tell_only_key_owner();
-    while !world.restore_job().closed.is_empty() {
-        world.wait(5);
-    }
     world.wait(20);
     world.set("new");
     world.lose_key_owner_and_maps_since(world.restore_job().began);
@@ -657,8 +659,9 @@ fn a_half_written_lane_is_not_served_if_its_owner_dies_and_the_store_forgets_the
     let (version, ActorId::Node(owner)) = (world.map().version(), world.key_owner()) else {
         unreachable!()
     };
+    world.inject(Fault::AdminRequest(replacement(world.restore_source(None))));
+    world.wait_until(|it| it.map().settings.restore.is_some());
     world.tell_only_key_owner();
-    world.replace_everything(world.restore_source(None));
     let loaded_bytes = |world: &mut World| {
         let stats = world.processes.nodes.get_mut(&owner).unwrap().node.stats();
         stats.restore.map_or(0, |it| it.loaded_bytes)
