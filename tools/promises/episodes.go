@@ -573,6 +573,10 @@ func (r *run) pods() {
 	}
 }
 
+// What only an operator can know of a loss. No episode with a loss sets the store back, so the keys that
+// survive are current, and they are held to that.
+var operatorsWord = []string{"--silent-nodes-are-stopped", "--unverified-keys", "keep"}
+
 func (r *run) beyond() {
 	r.round([]string{"pause", "restart", "cut"}, r.rng.Intn(3))
 	r.rec.BeyondAt = now()
@@ -603,7 +607,7 @@ func (r *run) beyond() {
 			sleep(3)
 		}
 		if !ok {
-			out, ok = r.operate(2*time.Minute, append(words, "--silent-nodes-are-stopped")...)
+			out, ok = r.operate(2*time.Minute, append(words, operatorsWord...)...)
 		}
 		if !ok {
 			r.rec.breach("P21", "the lost slots could not be reopened", "%v: %.400s", words, out)

@@ -116,7 +116,7 @@ func (r *run) restoreAgain() {
 		r.destroySome(hosts, 0)
 		each(r.deadHosts(), r.revive)
 		sleep(5)
-		r.operate(time.Minute, "accept-loss", "--yes", "--silent-nodes-are-stopped")
+		r.operate(time.Minute, append([]string{"accept-loss", "--yes"}, operatorsWord...)...)
 		r.settle(false)
 	case 2:
 		awaitEnd()

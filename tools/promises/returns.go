@@ -97,7 +97,7 @@ func (r *run) judgeAdviceOnWait(late *machine) {
 	}
 	// Whatever these say, every key is read back at the end.
 	words := oneOf(r.rng, []string{"accept-loss", "--yes"}, []string{"restore", "--lost"})
-	r.operate(20*time.Second, append(words, "--silent-nodes-are-stopped")...)
+	r.operate(20*time.Second, append(words, operatorsWord...)...)
 }
 
 func (r *run) awaitResumption() {

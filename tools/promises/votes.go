@@ -47,9 +47,10 @@ func contested(episode func(*run)) func(*run) {
 func sometimesContested(episode func(*run)) func(*run) {
 	return func(r *run) {
 		if r.rec.Seed%2 == 0 {
-			episode = contested(episode)
+			contested(episode)(r)
+		} else {
+			episode(r)
 		}
-		episode(r)
 	}
 }
 
