@@ -37,6 +37,7 @@ var episodes = []episode{
 	{"game-moves", "stock clients across joins, drains and their cancels", withSpares, withGame((*run).gameMoves)},
 	{"game-restarts", "stock clients across rolling restarts by SIGTERM", anyLayout, withGame((*run).gameRestarts)},
 	{"game-update", "stock clients across a rolling update with empty directories that waits for /readyz, and then m deaths", anyLayout, withGame((*run).rollingUpdate)},
+	{"game-deaths", "stock clients while up to m hosts die and come back empty, with no spare host", noSpares, withGame((*run).gameDeaths)},
 	{"voters", "amid votes, up to m voters die or come back empty or on old copies, and any number are away", forVotes, contested((*run).hitVoters)},
 	{"voter-rack", "the rack with the most votes is lost, or m such hosts, and the map must still change", append([]string{"4+2/12r3", "3+2/9r3", "6+2/16r4", "3+2/5", "6+2/12"}, inRacks...), sometimesContested((*run).loseVoterRack)},
 	{"voter-split", "a bare majority votes, and then etcd and up to m of that majority forget it and join the minority", forVotes, contested((*run).splitVoters)},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -36,7 +37,7 @@ func (r *run) fillPools() {
 func (r *run) awaitCalm() {
 	for deadline, before := now()+90*second, (status{}); now() < deadline; sleep(1) {
 		s := r.status()
-		if s.Health == "protected" && s.Repair.Moves == 0 && s.Version == before.Version {
+		if s.Health == "protected" && s.Repair.Moves == 0 && reflect.DeepEqual(s.Stripes, before.Stripes) && slices.Equal(s.Nodes, before.Nodes) {
 			return
 		}
 		before = s
@@ -158,6 +159,20 @@ func (r *run) gameMix() {
 	endAftermath()
 	r.awaitCalm()
 	everyOperation()
+}
+
+// gameDeaths destroys hosts that no other can replace, and starts them again. While they return, a living node
+// refuses the writes of some of its lanes and takes those of others.
+func (r *run) gameDeaths() {
+	r.rec.tested("P56")
+	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
+		hosts := r.someHosts(1 + r.rng.Intn(r.m))
+		r.game.startRush(hosts[0], 0.3)
+		sleep(0.1)
+		r.destroySome(hosts, 0)
+		sleep(oneOf(r.rng, 0.3, 3))
+		r.game.startRush(nil, 1.5)
+	}
 }
 
 func (r *run) isReady(host *machine) bool {

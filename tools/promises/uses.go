@@ -15,7 +15,7 @@ import (
 type Use struct {
 	Span
 	Cell, Library, Error string
-	Remark               string // What the library's program could tell of the connection.
+	Remark               string // How ioredis left the connection that had the watch, if it did.
 	How                  way
 	Type                 CellType
 	Kind                 Kind
@@ -43,9 +43,15 @@ const (
 	noTrouble trouble = iota
 	// A node was stopped by SIGTERM. A request may fail, but none may run twice.
 	plannedStop
-	// Any other fault. An answer may be lost, so a library's retry may run a write twice.
+	// Any other fault, but the request cannot have lost its answer to it. The same holds.
+	afterCrash
+	// The request was under way as a machine died, or timed out after that. Its answer may have been lost, so
+	// a library's retry may run a write twice.
 	crash
 )
+
+// How long the libraries wait for a reply.
+const libraryTimeout = 2 * second
 
 func (r *Record) troubleIn(span Span) (worst trouble) {
 	for _, f := range r.Faults {
@@ -53,10 +59,13 @@ func (r *Record) troubleIn(span Span) (worst trouble) {
 		if f.Class == harmless || f.Start > span.End || isOver {
 			continue
 		}
-		if f.Class != stopped {
-			return crash
+		if worst = max(worst, plannedStop); f.Class != stopped {
+			worst = afterCrash
 		}
-		worst = plannedStop
+	}
+	meetsKill := slices.ContainsFunc(r.Kills, func(kill Span) bool { return span.Start <= kill.End && kill.Start <= span.End })
+	if worst == afterCrash && (meetsKill || span.End-span.Start >= libraryTimeout) {
+		return crash
 	}
 	return worst
 }
@@ -152,7 +161,11 @@ func (r *Record) judgeUses() (breaches []Breach) {
 			cells[u.Cell] = &expectation{}
 		}
 		during := r.troubleIn(u.Span)
-		if what, proof := cells[u.Cell].follow(u, during); what != "" {
+		what, proof := cells[u.Cell].follow(u, during)
+		if what == lostWatch && during >= afterCrash && u.Remark != "" {
+			// The watch died with its node, and ioredis sent the transaction to another, which cannot know of it.
+			r.Notes["watches that ioredis lost with their connection in a crash (X27)"]++
+		} else if what != "" {
 			detail := u.Cell
 			for _, it := range append(proof, u) {
 				if it == (Use{}) {
@@ -164,7 +177,7 @@ func (r *Record) judgeUses() (breaches []Breach) {
 			if what += ", through " + u.Library; u.Remark != "" {
 				what += " (" + u.Remark + ")"
 			}
-			promise := [...]string{noTrouble: "P54", plannedStop: "P55", crash: "P56"}[during]
+			promise := [...]string{noTrouble: "P54", plannedStop: "P55", afterCrash: "P56", crash: "P56"}[during]
 			breaches = append(breaches, Breach{promise, what, detail, u.Start, -1})
 		}
 		if u.Error != "" && during == noTrouble {

@@ -60,7 +60,7 @@ async function watch(order) {
   return { results };
 }
 
-// The remark says what became of the watch's connection. It explains a lost watch, and excuses none.
+// The remark says what became of the watch's connection.
 /** @type {(order: Order) => Promise<Answer>} */
 async function exec(order) {
   const { address, socket } = watchedAt[order.worker];
