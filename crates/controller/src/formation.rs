@@ -115,6 +115,11 @@ impl Controller {
         }
     }
 
+    /// The cluster in whose place no other may form.
+    pub(crate) fn awaited_cluster(&self) -> Option<ClusterId> {
+        self.own_cluster().filter(|_| self.describe_named_cluster().is_some())
+    }
+
     /// Whether the node's map is worth asking for.
     pub(crate) fn wants_map_of(&self, record: &NodeRecord) -> bool {
         record.reported_map.is_some_and(|(cluster, _)| match self.map() {

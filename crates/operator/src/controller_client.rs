@@ -128,7 +128,12 @@ impl ControllerClient {
                 Err(error) => failures.push(format!("{error:#}")),
             }
         }
-        (doubtful.into_iter().max_by_key(|(_, status)| (status.version, living(status))))
+        // If none has a map, one that remembers a cluster comes first. `init` would otherwise form a new
+        // cluster by way of a controller that has just been added.
+        let rank = |status: &ClusterStatus| {
+            (status.version, status.awaited_cluster.is_some(), living(status))
+        };
+        (doubtful.into_iter().max_by_key(|(_, status)| rank(status)))
             .with_context(|| format!("no controller answers ({})", failures.join("; ")))
     }
 }

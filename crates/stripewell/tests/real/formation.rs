@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cluster::timeouts::BOOTSTRAP_DELAY;
 use status::{ClusterStatus, Health};
 use tempfile::TempDir;
-use testkit::program::CapturedRun;
+use testkit::program::{CapturedRun, expect_failure};
 use testkit::{ClusterPlan, ProcessId, ReservedPort, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_status, with_cluster};
@@ -162,6 +162,30 @@ fn stopped_members_get_their_cluster_back_though_the_store_is_lost_and_fresh_nod
         (0..NODES).try_for_each(|node| cluster.restart(ProcessId::Node(node)))?;
         await_reunion(cluster, &before)
     });
+}
+
+#[test]
+fn init_forms_no_cluster_while_any_controller_names_another() -> Result<()> {
+    let (ports, dir) = (ReservedPort::reserve_run(4)?, TempDir::new()?);
+    let controller = |(index, port): (usize, &ReservedPort)| {
+        let name = if index == 0 { "--cluster 0123456789abcdef" } else { "" };
+        let dir = dir.path().join(index.to_string());
+        let words = format!("controller --listen {port} --dir {} --code 2+1 {name}", dir.display());
+        CapturedRun::start(stripewell(&words))
+    };
+    let _controllers = ports.iter().enumerate().map(controller).collect::<Result<Vec<_>>>()?;
+    let all = Vec::from_iter(ports.iter().map(ToString::to_string)).join(",");
+    let node = |host| stripewell(&format!("node --listen 0 --controller {all} --host {host}"));
+    let _nodes = ["a", "b", "c"].map(|host| CapturedRun::start(node(host)));
+    for port in &ports {
+        wait_for("the nodes to call", TEST_TIMEOUT, || {
+            let status = status_of(stripewell(&format!("status --json --controller {port}")))?;
+            ensure!(status.waiting.len() == 3);
+            Ok(())
+        })?;
+    }
+    let init = stripewell(&format!("init --nodes 3 --controller {all}"));
+    expect_failure(init, "names cluster 0123456789abcdef").map(drop)
 }
 
 #[test]
