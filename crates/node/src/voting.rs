@@ -1,7 +1,9 @@
 //! A node's side of [the vote](cluster::Vote) on each version of the map. It answers proposals, and relays those
 //! for the peers that a controller does not hear.
 
-use cluster::{ClusterMap, FromNode, NodeId, Proposal, Vote, VoteAnswer};
+use cluster::{
+    ClusterId, ClusterMap, FromNode, MapUpdate, MapVersion, NodeId, Proposal, Vote, VoteAnswer,
+};
 use probes::{Rule, follows_rule};
 
 use crate::transport::PeerMessage;
@@ -39,10 +41,24 @@ impl Node {
     /// The vote is saved before it is answered. If there is no room for it, the answer is still true of this
     /// process, and the next one finds no vote at all. [save-vote]
     fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
+        if self.membership.latest_map().is_none() {
+            self.take_up_later_saved_map(proposal.base);
+        }
         let answer = self.membership.answer(proposal)?;
         if follows_rule(Rule::SaveVote) {
             self.save_vote();
         }
         Some(answer)
+    }
+
+    /// A node that has kept no lanes starts with no map, so that it may join any cluster. But it may be the last
+    /// to know that `base` already has a successor, and must then show that rather than help to choose another.
+    fn take_up_later_saved_map(&mut self, (cluster, base): (ClusterId, MapVersion)) {
+        let is_later = |map: &ClusterMap| {
+            map.cluster == cluster && map.history.includes(base) && map.version() != base
+        };
+        if let Some(map) = self.lanes.saved_map().filter(is_later) {
+            self.handle_update(MapUpdate::Snapshot(map.into()));
+        }
     }
 }

@@ -8,6 +8,7 @@ use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::state_dirs::Tampering;
 use crate::world::World;
 
 const CONTROLLER: ActorId = CONTROLLERS[0];
@@ -66,4 +67,29 @@ fn the_only_node_that_outlives_a_blackout_keeps_its_keys() {
 #[test]
 fn a_replaced_owner_is_not_trusted_if_the_store_and_all_other_nodes_forget_its_heir() {
     assert_eq!(outlive_every_other_node(true, UnverifiedKeys::Drop), "$-1\r\n");
+}
+
+/// The holders' successors and the spares are a last resort for the store's old version.
+#[test]
+fn a_restarted_spare_shows_the_latest_map_though_it_has_no_lanes() {
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 1;
+        it.keeps_lanes = true;
+    });
+    world.stop_clients().unwrap();
+    let (holders, old) = (world.holders(0..6), world.map().version());
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    world.wait(500);
+    let latest = world.map();
+    let nodes = world.scenario.layout.initial_nodes().map(ActorId::Node);
+    let processes = Vec::from_iter(nodes.chain([CONTROLLER]));
+    processes.iter().for_each(|&it| world.inject(Fault::End(it, MachineState::Stopped)));
+    for holder in holders {
+        let ActorId::Node(address) = holder else { unreachable!("a holder is a node") };
+        world.inject(Fault::Tamper(address, Tampering::Remove));
+    }
+    world.inject(Fault::SetStoreBack(Some(old)));
+    processes.iter().for_each(|&it| world.inject(Fault::Start(it)));
+    world.wait(3000);
+    assert!(world.store.map().unwrap().descends_from(&latest), "the map has forked");
 }
