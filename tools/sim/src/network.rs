@@ -330,9 +330,9 @@ impl SimNetwork {
         }
     }
 
-    /// Whether a firewall refuses connections between two actors.
-    pub fn is_rejected(&self, one: ActorId, other: ActorId) -> bool {
-        self.rejected_until.get(&(one, other)).is_some_and(|&until| until > self.now)
+    /// When the last firewall between two actors ends or has ended, if there ever was one.
+    pub fn rejection_ends(&self, one: ActorId, other: ActorId) -> Option<TrueTime> {
+        self.rejected_until.get(&(one, other)).copied()
     }
 
     /// When the stall of the path from one actor to another ends, if there is one.
@@ -377,7 +377,7 @@ impl SimNetwork {
                 .events
                 .add(self.now + RETRANSMIT_DELAY, NetworkEvent::Connect { socket, port, give_up });
         }
-        let is_rejected = self.is_rejected(from, to);
+        let is_rejected = self.rejection_ends(from, to).is_some_and(|until| until > self.now);
         if unheard || is_rejected || self.machine_state(to) == MachineState::Stopped {
             let ending = if unheard { CloseReason::Broken } else { CloseReason::Refused };
             self.ends[socket.0].state = SocketState::Ended(ending);

@@ -187,8 +187,14 @@ impl World {
         let Some(view) = standstill.and_then(|it| it.view_of(map)) else { return false };
         let controller = ActorId::Controller(index);
         let actor = |node| ActorId::Node(NodeAddress::of(node, map));
-        let is_closed = |node| self.network.is_rejected(controller, actor(node));
-        let is_silent = |node| self.network.stall_ends(actor(node), controller).is_some();
+        let is_stalled = |from, to| self.network.stall_ends(from, to).is_some();
+        let is_silent =
+            |node| is_stalled(actor(node), controller) || is_stalled(controller, actor(node));
+        // A port that was closed when the silence began stays so, for all that the controller can tell.
+        let is_closed = |node| {
+            let closed_until = self.network.rejection_ends(controller, actor(node));
+            closed_until.is_some_and(|until| until > self.network.now || is_silent(node))
+        };
         let open = map.members.keys().copied().filter(|&node| !is_closed(node));
         let reaches_half =
             2 * open.clone().filter(|&node| !is_silent(node)).count() >= open.count();
