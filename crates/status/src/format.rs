@@ -6,6 +6,17 @@ use cluster::{MemberState, SlotRange};
 
 use crate::{ClusterStatus, Health, NodeStatus};
 
+/// The node that will be the first to refuse writes for lack of memory, if any has a limit.
+pub fn fullest_node(status: &ClusterStatus) -> Option<String> {
+    let living = status.nodes.iter().filter(|node| node.living);
+    let fills = living.filter_map(|node| Some((node.stats.as_ref()?.memory.fill_percent?, node)));
+    let (percent, node) = fills.max_by_key(|&(percent, _)| percent)?;
+    Some(format!(
+        "{} on {} is {percent}% full, and limits what the cluster holds",
+        node.address, node.host
+    ))
+}
+
 /// The answer to "is my data safe?".
 pub fn headline(status: &ClusterStatus) -> &'static str {
     match status.health {

@@ -7,35 +7,55 @@ use cluster::{LaneId, LaneKind, PodId, Stripe, StripeId};
 
 use super::Placement;
 use super::moves::{LaneMove, may_join_move};
-use super::placement::{Fit, MemberLoad};
+use super::placement::{Fit, MemberLoad, mean_load};
 
 /// The band reaches this far from the mean.
 const BAND_SHARE: f64 = 0.07;
 /// Where lanes are few it reaches this many of them instead, so that two even nodes can trade lanes of
 /// slightly different weights.
 const BAND_LANES: f64 = 1.2;
+/// Nodes whose sizes differ by less than this share hold equal parts of their group.
+const SIZE_TOLERANCE: f64 = 0.03;
 
 /// The loads that count as even in one pod.
 #[derive(Clone, Copy)]
 pub(super) struct EvenBand {
     least: f64,
+    mean: f64,
     most: f64,
 }
 
 impl EvenBand {
     pub fn of(placement: &Placement, pod: PodId) -> Self {
-        let loads = || placement.pod_nodes(pod).map(|it| f64::from(it.load(None)));
-        let mean = loads().sum::<f64>() / loads().count() as f64;
-        let reach = (BAND_LANES * f64::from(placement.heaviest_lane())).max(BAND_SHARE * mean);
+        let mean = mean_load(placement.pod_nodes(pod), None);
+        let lanes = placement.pod_nodes(pod).map(|it| it.load_of(placement.heaviest_lane()));
+        let one_lane = lanes.min().unwrap_or(0);
+        let reach = (BAND_LANES * f64::from(one_lane)).max(BAND_SHARE * mean);
         // Light nodes may each hold a lane that bars another's from its home, so one must give before it
         // gets. That evens out only if every lane has a home to go to.
-        let loan = if placement.has_vacancies(pod) { 0 } else { placement.heaviest_lane() };
-        Self { least: mean - reach - f64::from(loan), most: mean + reach }
+        let loan = if placement.has_vacancies(pod) { 0 } else { one_lane };
+        Self { least: mean - reach - f64::from(loan), mean, most: mean + reach }
     }
 
     fn allows(self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {
-        f64::from(from.load(None)) - f64::from(weight) >= self.least
-            && f64::from(to.load(None) + weight) <= self.most
+        f64::from(from.load(None)) - f64::from(from.load_of(weight)) >= self.least
+            && f64::from(to.load(None) + to.load_of(weight)) <= self.most
+    }
+
+    /// Whether `node` is too small for its share of the stripe's group, and would be above the mean with
+    /// `weight` more. At the top of the band, it would be full before the rest of its pod.
+    pub fn is_outgrown(
+        self,
+        placement: &Placement,
+        node: &MemberLoad,
+        stripe: &Stripe,
+        weight: u32,
+    ) -> bool {
+        let is_larger = |other: &MemberLoad| {
+            f64::from(other.load_of(1)) < (1.0 - SIZE_TOLERANCE) * f64::from(node.load_of(1))
+        };
+        f64::from(node.load(None) + node.load_of(weight)) > self.mean
+            && placement.group_nodes(stripe).any(is_larger)
     }
 
     /// Whether a move from one node to the other would relieve a node that is outside the band.
@@ -96,6 +116,12 @@ impl Homecoming<'_> {
     fn may_move(&self, from: &MemberLoad, to: &MemberLoad) -> bool {
         may_join_move(from)
             && may_join_move(to)
+            && !self.band.is_outgrown(
+                self.placement,
+                to,
+                self.stripe,
+                self.placement.weight(self.id),
+            )
             && self.band.allows(from, to, self.placement.weight(self.id))
     }
 }

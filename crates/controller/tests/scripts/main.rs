@@ -15,6 +15,7 @@ mod partitions;
 mod placement;
 mod returns;
 mod rig;
+mod sizes;
 mod slowness;
 mod soak;
 mod stalls;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cluster::{
-    COVERED_LANES, ClusterMap, LANE_OVERHEAD_BYTES, MemberState, NodeId, PodId, SPARE_HOSTS,
-    Stripe, nodes_after_losses,
+    COVERED_LANES, ClusterMap, LANE_OVERHEAD_BYTES, MemberState, NodeId, NodeProfile, NodeSizes,
+    PodId, SPARE_HOSTS, Stripe, lane_share, nodes_after_losses,
 };
 use stripe::Geometry;
 
@@ -176,15 +176,23 @@ impl NodeLimits {
         let (Some(lane_bytes), Some(me)) = (self.lane_bytes, map.members.get(&node)) else {
             return GrowthLimits::UNBOUNDED;
         };
-        let sizes = host_sizes(map, me.pod);
+        let node_sizes = NodeSizes::of(map);
+        let own_size = u64::from(node_sizes.size(&me.profile));
+        // The map forgets the memory of a node that has departed, so that counts as one like this.
+        let sizes =
+            host_sizes(map, me.pod, |it| it.map_or(own_size, |it| node_sizes.size(it).into()));
         let survivors = &sizes[..sizes.len().saturating_sub(SPARE_HOSTS)];
-        let (surviving, nodes) = (survivors.iter().sum::<u64>(), sizes.iter().sum::<u64>());
-        let lane_bytes =
-            lane_bytes.saturating_sub(self.overhead_of(lanes_after_losses(map, node, &sizes)));
+        let surviving: u64 = survivors.iter().sum();
+        let pod_size = sizes.iter().sum::<u64>().max(own_size);
+        let lane_bytes = lane_bytes
+            .saturating_sub(self.overhead_of(lanes_after_losses(map, node, own_size, &sizes)));
         let usable_bytes = fillable_share(lane_bytes);
-        let pod_bytes = usable_bytes * surviving.max(1) / nodes.max(1);
+        let pod_bytes = usable_bytes * surviving.max(own_size) / pod_size;
         let even_bytes = nodes_outside_a_group(map, me.pod, &sizes).map_or(pod_bytes, |outside| {
-            pod_bytes.min(usable_bytes * outside / (outside + SPARE_HOSTS as u64))
+            pod_bytes.min(
+                usable_bytes * outside
+                    / (outside + SPARE_HOSTS as u64 * u64::from(NodeSizes::FULL)),
+            )
         });
 
         // Slots seldom divide evenly: in a large cluster a few lanes have two where the others have one.
@@ -197,8 +205,8 @@ impl NodeLimits {
         let (held_slots, most_slots) = (held().sum::<u64>().max(1), held().max().unwrap_or(1));
         let in_pod = stripes().filter(|(stripe, _)| stripe.pod == me.pod).map(|(_, slots)| slots);
         let pod_slots = in_pod.sum::<u64>().max(1) * map.code.width() as u64;
-        let mut total_bytes =
-            (even_bytes * nodes / pod_slots * held_slots).clamp(even_bytes, lane_bytes);
+        let mut total_bytes = (even_bytes * pod_size / own_size / pod_slots * held_slots)
+            .clamp(even_bytes, lane_bytes);
         let inherited_slots = reserve.inherited_slots(map, node, &weights, SPARE_HOSTS);
         if inherited_slots > 0.0 {
             let own_part = held_slots as f64 / (held_slots as f64 + inherited_slots);
@@ -209,8 +217,8 @@ impl NodeLimits {
         GrowthLimits {
             total_bytes,
             lane_bytes: (share_bytes + share_bytes.max(spare_bytes) / 4).min(spare_bytes),
-            parity_bytes: (usable_bytes as f64 * parity_share(map, node, parities, survivors))
-                as u64,
+            parity_bytes: (usable_bytes as f64 * parity_share(map, node, parities, survivors)
+                / own_size as f64) as u64,
             first_parity: map.code.k,
         }
     }
@@ -233,26 +241,33 @@ fn places_in(stripe: &Stripe, node: NodeId) -> impl Iterator<Item = u8> + use<> 
 
 /// How many lanes a node has to reckon with: its share of its pod's after the loss of [`SPARE_HOSTS`], or
 /// those that it has now if they are more.
-fn lanes_after_losses(map: &ClusterMap, node: NodeId, host_sizes: &[u64]) -> u64 {
+fn lanes_after_losses(map: &ClusterMap, node: NodeId, own_size: u64, host_sizes: &[u64]) -> u64 {
     let pod_lanes = pod_stripe_count(map, map.members[&node].pod) * map.code.width();
     let held = map.stripes.iter().filter(|it| is_in(it, node)).flat_map(|it| places_in(it, node));
-    (pod_lanes as u64).div_ceil(nodes_after_losses(host_sizes, map.code)).max(held.count() as u64)
+    (pod_lanes as u64 * own_size)
+        .div_ceil(nodes_after_losses(host_sizes, map.code))
+        .max(held.count() as u64)
 }
 
-/// The number of nodes on each host of a pod, the smallest first, counting the departed.
-fn host_sizes(map: &ClusterMap, pod: PodId) -> Vec<u64> {
+/// The [size](NodeSizes) of each host of a pod, the smallest first, counting the departed, which have no profile.
+fn host_sizes(
+    map: &ClusterMap,
+    pod: PodId,
+    size: impl Fn(Option<&NodeProfile>) -> u64,
+) -> Vec<u64> {
     let up = map.members.values().filter(|it| it.pod == pod && it.state == MemberState::Up);
     let departed = map.settings.departures.values().filter(|it| it.pod == pod);
     let mut hosts = BTreeMap::<&str, u64>::new();
-    for host in up.map(|it| &it.profile.host).chain(departed.map(|it| &it.host)) {
-        *hosts.entry(host).or_default() += 1;
+    let up = up.map(|it| (&it.profile.host, Some(&it.profile)));
+    for (host, profile) in up.chain(departed.map(|it| (&it.host, None))) {
+        *hosts.entry(host).or_default() += size(profile);
     }
     let mut sizes: Vec<u64> = hosts.into_values().collect();
     sizes.sort_unstable();
     sizes
 }
 
-/// The nodes that could take the lanes of two lost nodes of one group. The hosts of that group cannot, since
+/// The size of the nodes that could take the lanes of two lost nodes of one group. The hosts of that group cannot, since
 /// each has a lane of every one of those stripes. It is `None` without groups, or if there is so
 /// little choice that [`parity_share`] applies.
 fn nodes_outside_a_group(map: &ClusterMap, pod: PodId, host_sizes: &[u64]) -> Option<u64> {
@@ -265,12 +280,6 @@ fn pod_stripe_count(map: &ClusterMap, pod: PodId) -> usize {
     map.stripes.iter().filter(|stripe| stripe.pod == pod).count().max(1)
 }
 
-/// An eighth of a node's memory is for buffers: two shares for clients, one for deltas in links and one
-/// for undo logs. Lanes get the rest, less 16 MiB for the program and 1/256 for the checksums of pages.
-fn lane_share(memory_bytes: u64) -> u64 {
-    (memory_bytes / 8 * 7).saturating_sub(16 << 20) / 256 * 255
-}
-
 fn fillable_share(lane_bytes: u64) -> u64 {
     lane_bytes / 20 * 19
 }
@@ -281,7 +290,7 @@ pub fn room_for_lanes(memory_bytes: u64, pod_hosts: u64) -> u64 {
     fillable_share(lane_share(memory_bytes)) * survivors / pod_hosts
 }
 
-/// How much of a node's room its parity lanes may take, given the nodes on each of the hosts that
+/// The [size](NodeSizes) that a node's parity lanes may take, given that of each of the hosts that
 /// its pod would be left with.
 ///
 /// With just k+m hosts left there is no choice of placement. Each host must hold one lane of every
@@ -291,10 +300,9 @@ pub fn room_for_lanes(memory_bytes: u64, pod_hosts: u64) -> u64 {
 /// meets this bound.
 fn parity_share(map: &ClusterMap, node: NodeId, parities: usize, survivors: &[u64]) -> f64 {
     let stripes = pod_stripe_count(map, map.members[&node].pod);
-    let nodes_per_host =
-        survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
+    let host_size = survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
     let choices = 1 + survivors.len().saturating_sub(map.code.width());
-    (parities * choices) as f64 / stripes as f64 * nodes_per_host
+    (parities * choices) as f64 / stripes as f64 * host_size
 }
 
 /// What a node may take however little data it has.

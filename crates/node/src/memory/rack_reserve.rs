@@ -2,7 +2,7 @@
 //!
 //! A rack holds at most m lanes of a stripe. At 6+2 in four racks, a lost lane can so go only to its own
 //! rack, however much room the others have (`journal/206`). A node finds the hosts whose loss would bring
-//! it the most, if each lost lane were shared evenly among the nodes that may take it, and keeps room for that.
+//! it the most, if each lost lane were shared by size among the nodes that may take it, and keeps room for that.
 //!
 //! Every node needs that for every map. So it is worked out again only if a lane or a member has changed places,
 //! and a stripe's racks are then counted once for all the hosts that are tried (`journal/345`).
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use arrayvec::ArrayVec;
-use cluster::{ClusterMap, ErasureCode, MemberState, NodeId, Stripe};
+use cluster::{ClusterMap, ErasureCode, MemberState, NodeId, NodeSizes, Stripe};
 use rustc_hash::{FxHashMap, FxHasher};
 
 const MAX_WIDTH: usize = (ErasureCode::MAX_K + ErasureCode::MAX_M) as usize;
@@ -66,13 +66,15 @@ fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_hosts:
     }
 }
 
-/// The nodes that are up, by host and rack, and the stripes of one node's pod.
+/// The nodes that are up, by host and rack, and the stripes of one node's pod. Each node counts by its
+/// [size](NodeSizes).
 struct Layout<'a> {
     code: ErasureCode,
     numbers: BTreeMap<&'a str, usize>,
     hosts: Vec<Host>,
     nodes_by_rack: Vec<usize>,
     own_host: usize,
+    own_size: u32,
     /// The hosts of each stripe's proper holders that are up, and the stripe's weight.
     stripes: Vec<(ArrayVec<usize, MAX_WIDTH>, u32)>,
 }
@@ -94,6 +96,7 @@ struct RackUse {
 impl<'a> Layout<'a> {
     /// It is `None` unless some rack has more hosts than a stripe may use.
     fn around(map: &'a ClusterMap, node: NodeId, weights: &[u32]) -> Option<Self> {
+        let sizes = NodeSizes::of(map);
         let (mut numbers, mut racks) = (BTreeMap::new(), BTreeMap::new());
         let (mut hosts, mut host_of) = (Vec::new(), FxHashMap::default());
         for (&id, member) in map.members.iter().filter(|(_, it)| it.state == MemberState::Up) {
@@ -103,7 +106,7 @@ impl<'a> Layout<'a> {
                 hosts.push(Host { rack: *racks.entry(name).or_insert(next), nodes: 0 });
                 hosts.len() - 1
             });
-            hosts[host].nodes += 1;
+            hosts[host].nodes += sizes.size(&member.profile) as usize;
             host_of.insert(id, host);
         }
         let (mut hosts_by_rack, mut nodes_by_rack) = (vec![0; racks.len()], vec![0; racks.len()]);
@@ -120,7 +123,8 @@ impl<'a> Layout<'a> {
         let (own_host, pod) = (*host_of.get(&node)?, map.members[&node].pod);
         let in_pod = map.stripes.iter().zip(weights).filter(|(stripe, _)| stripe.pod == pod);
         let stripes = in_pod.map(|(stripe, &weight)| (hosts_of(stripe), weight)).collect();
-        Some(Self { code: map.code, numbers, hosts, nodes_by_rack, own_host, stripes })
+        let own_size = sizes.size(&map.members[&node].profile);
+        Some(Self { code: map.code, numbers, hosts, nodes_by_rack, own_host, own_size, stripes })
     }
 
     /// What the node would inherit if these hosts were `lost`. If it `tries_more`, also what it would with each
@@ -132,7 +136,8 @@ impl<'a> Layout<'a> {
         let nodes: usize = self.nodes_by_rack.iter().sum();
         // A host takes one lane of a stripe at most.
         let share = |lanes: usize, barred: usize| {
-            lanes as f64 / nodes.saturating_sub(barred).max(lanes * own.nodes).max(1) as f64
+            lanes as f64 * f64::from(self.own_size)
+                / nodes.saturating_sub(barred).max(lanes * own.nodes).max(1) as f64
         };
         let barred_in = |rack: usize, it: RackUse| match it.lanes < m {
             true => it.nodes,

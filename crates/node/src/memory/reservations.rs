@@ -82,6 +82,23 @@ impl MemoryReservations {
         self.total_bytes
     }
 
+    /// How near the node is to the first of its limits, in percent, if it has any.
+    pub fn fill_percent(&self, longest_lane_bytes: u64) -> Option<u8> {
+        let parities = self.bytes_by_place.iter().skip(self.limits.first_parity.into());
+        let uses = [
+            (
+                self.total_bytes.saturating_sub(self.transient_bytes),
+                self.limits.total_bytes.min(self.file_limit_bytes),
+            ),
+            (parities.sum(), self.limits.parity_bytes),
+            (longest_lane_bytes, self.limits.lane_bytes),
+        ];
+        let bounded = uses.into_iter().filter(|&(_, limit)| limit != u64::MAX);
+        bounded
+            .map(|(used, limit)| (100 * used).checked_div(limit).unwrap_or(100).min(100) as u8)
+            .max()
+    }
+
     /// Raises the reservation of a lane from `held` bytes towards `wanted`, as far as
     /// the limits allow. Returns the new reservation.
     pub fn reserve(&mut self, lane @ LaneId { place, .. }: LaneId, held: u32, wanted: u32) -> u32 {

@@ -1,0 +1,39 @@
+//! How large a share of the data each node should hold. Controllers place lanes by it, and nodes keep room by it.
+
+use crate::{ClusterMap, NodeProfile};
+
+/// What a node with this much memory has for lanes.
+///
+/// An eighth is for buffers: two shares for clients, one for deltas in links and one for undo logs. Lanes get
+/// the rest, less 16 MiB for the program and 1/256 for the checksums of pages.
+pub fn lane_share(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8 * 7).saturating_sub(16 << 20) / 256 * 255
+}
+
+/// Measures the members of one map against the largest.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeSizes {
+    largest_bytes: u64,
+}
+
+impl NodeSizes {
+    /// The size of the largest node, and of any whose memory has no bound.
+    pub const FULL: u32 = 256;
+
+    /// The sizes of `map`'s members.
+    pub fn of(map: &ClusterMap) -> Self {
+        let rooms = map.members.values().filter_map(|member| room_bytes(&member.profile));
+        Self { largest_bytes: rooms.max().unwrap_or(1) }
+    }
+
+    /// A member's room for lanes, from 1 to [`Self::FULL`].
+    pub fn size(self, member: &NodeProfile) -> u32 {
+        let share = room_bytes(member).map_or(1.0, |it| it as f64 / self.largest_bytes as f64);
+        ((share * f64::from(Self::FULL)).round() as u32).clamp(1, Self::FULL)
+    }
+}
+
+fn room_bytes(profile: &NodeProfile) -> Option<u64> {
+    // Simulated nodes have less memory than a real program takes.
+    profile.memory_bytes.map(|bytes| lane_share(bytes).max(bytes / 8).max(1))
+}
