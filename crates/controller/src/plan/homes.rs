@@ -75,10 +75,24 @@ pub(super) struct Homecoming<'a> {
 impl Homecoming<'_> {
     /// The next lane of this kind to go home. One on a host of the group goes first, since it bars that
     /// host from any other. Then the heaviest node gives.
+    ///
+    /// Neighbouring stripes must choose alike, so a data lane waits for the node that has its seat. Only if
+    /// all are barred from their seats does one take another.
     pub fn move_home(&self, kind: LaneKind) -> Option<LaneMove> {
-        let moves = self.away(kind).filter_map(|(lane, from)| {
-            let homes = self.placement.homes(lane, self.stripe);
-            let homes = homes.filter(|to| self.may_move(from, to));
+        let homes = |lane| self.placement.homes(lane, self.stripe);
+        let lanes = || self.away(kind).chain(self.in_wrong_seats(kind));
+        let has_open_seat =
+            lanes().any(|(lane, _)| homes(lane).any(|to| to.seat == Some(lane.place)));
+        let last_resort = (self.away(kind).filter(|_| !has_open_seat))
+            .flat_map(|(lane, from)| homes(lane).map(move |to| (lane, from, to)))
+            .min_by_key(|(lane, from, to)| (to.host != from.host, lane.place, to.seat));
+        let is_due = |lane: LaneId, to: &MemberLoad| {
+            kind == LaneKind::Parity
+                || to.seat == Some(lane.place)
+                || last_resort.is_some_and(|it| (it.0, it.2.node) == (lane, to.node))
+        };
+        let moves = lanes().filter_map(|(lane, from)| {
+            let homes = homes(lane).filter(|to| is_due(lane, to) && self.may_move(from, to));
             let to = homes.min_by_key(|to| (to.host != from.host, to.load(None)))?;
             let priority =
                 (self.placement.kind_at_home_on(from, self.stripe).is_some(), from.total());
@@ -106,11 +120,26 @@ impl Homecoming<'_> {
 
     /// The lanes of this kind that are not at home, with their holders.
     fn away(&self, kind: LaneKind) -> impl Iterator<Item = (LaneId, &MemberLoad)> {
+        self.lanes(kind)
+            .filter(|(lane, from)| self.placement.fit(from, lane.place, self.stripe) != Fit::Home)
+    }
+
+    /// The data lanes that are at home, but on another node than has their seat. Those are not worth a move
+    /// in a stripe that is otherwise at rest.
+    fn in_wrong_seats(&self, kind: LaneKind) -> impl Iterator<Item = (LaneId, &MemberLoad)> {
+        let is_on_its_way = || LaneKind::ALL.into_iter().any(|it| self.away(it).next().is_some());
+        self.lanes(kind).filter(move |(lane, from)| {
+            from.seat.is_some_and(|seat| seat != lane.place)
+                && self.placement.fit(from, lane.place, self.stripe) == Fit::Home
+                && is_on_its_way()
+        })
+    }
+
+    fn lanes(&self, kind: LaneKind) -> impl Iterator<Item = (LaneId, &MemberLoad)> {
         let of_kind = self.stripe.placed().filter(move |it| self.placement.code.kind(it.0) == kind);
-        let lanes = of_kind.map(|(place, holder)| {
+        of_kind.map(|(place, holder)| {
             (LaneId { stripe: self.id, place }, self.placement.member_load(holder.node))
-        });
-        lanes.filter(|(lane, from)| self.placement.fit(from, lane.place, self.stripe) != Fit::Home)
+        })
     }
 
     fn may_move(&self, from: &MemberLoad, to: &MemberLoad) -> bool {

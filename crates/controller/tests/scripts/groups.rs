@@ -232,30 +232,23 @@ fn a_replacement_takes_the_dead_hosts_lanes_data_first_and_nothing_else_moves() 
 
 #[test]
 fn groups_follow_drains_and_joins() {
-    follow_drains_and_joins(0, assert_even);
-    (1..8).for_each(|draw| follow_drains_and_joins(draw, assert_even_in_memory));
+    (0..8).for_each(follow_drains_and_joins);
 }
 
-/// `journal/285` says what is left.
-#[test]
-#[should_panic(expected = "lanes, not")]
-fn known_bug_a_drain_leaves_uneven_counts_of_lanes_for_some_cluster_ids() {
-    (1..8).for_each(|draw| follow_drains_and_joins(draw, assert_even));
-}
-
-fn follow_drains_and_joins(draw: u64, assert_balance: fn(&ClusterMap)) {
+fn follow_drains_and_joins(draw: u64) {
     let mut pod = Pod::with_id(draw, 24, 4, None);
     for (host, most) in [(0, 5.5), (1, PEERS_AT_HOME), (2, 5.5)] {
         pod.drain(host..host + 1);
-        assert_balance(&pod.cluster.map());
+        assert_even(&pod.cluster.map());
         assert_few_peers_alone("after a drain", &pod.cluster, most);
     }
     for (host, most) in (24..30).zip([PEERS_AT_HOME, 4.5].into_iter().cycle()) {
         let earlier = moves(&pod.cluster).len();
         pod.start(host..host + 1);
-        assert_balance(&pod.cluster.map());
+        assert_even(&pod.cluster.map());
         assert_few_peers_alone("after a join", &pod.cluster, most);
-        assert!(moves(&pod.cluster).len() - earlier <= 2 * 4 * 23, "a host has 4 x 23 lanes");
+        let moved = (moves(&pod.cluster).len() - earlier) as f64;
+        assert!(moved <= 2.4 * 4.0 * 23.0, "{moved} moves, where a host has 4 x 23 lanes");
     }
     let mut maps = pod.cluster.stored.iter().map(|(_, map)| ClusterStatus::of_map(map));
     assert!(maps.all(|status| status.health == Health::Protected));

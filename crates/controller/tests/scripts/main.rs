@@ -16,6 +16,7 @@ mod placement;
 mod returns;
 mod rig;
 mod sizes;
+mod slot_map;
 mod slowness;
 mod soak;
 mod stalls;

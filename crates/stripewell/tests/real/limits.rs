@@ -150,6 +150,12 @@ fn stay_full(cluster: &mut TestCluster) -> Result<()> {
     let raw_bytes = raw_bytes(&saved);
     println!("full at {} MiB raw", raw_bytes >> 20);
     ensure!(raw_bytes > 9 * MEMORY_BYTES / 5, "it is full at only {} MiB", raw_bytes >> 20);
+    wait_for("status to name a full node", TEST_TIMEOUT, || {
+        let report = cluster.run(&["status"])?;
+        let is_named = (85..=100).any(|percent| report.contains(&format!(" is {percent}% full")));
+        ensure!(is_named, "{report}");
+        Ok(())
+    })?;
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     saved.iter().try_for_each(|batch| batch.check(&mut client))?;
 
