@@ -264,6 +264,17 @@ fn add_keys(rights: &mut AclRights, glob: &str, access: KeyAccess) -> Result<(),
     Ok(())
 }
 
+impl Default for AclRights {
+    /// No command and no key.
+    fn default() -> Self {
+        Self {
+            allowed_commands: vec![false; COMMAND_TABLE.all_with_subcommands().count()],
+            command_rules: vec!["-@all".into()],
+            key_patterns: Vec::new(),
+        }
+    }
+}
+
 /// Applies `+` or `-` and a command, a subcommand or a category.
 fn set_commands(rights: &mut AclRights, rule: &str) -> Result<(), &'static str> {
     let is_allowed = rule.starts_with('+');

@@ -2,7 +2,6 @@
 
 use crate::failure::CommandResult;
 use crate::glob::GlobPattern;
-use crate::groups::COMMAND_TABLE;
 use crate::meter::RequestMeter;
 use crate::statistics::CommandId;
 
@@ -26,17 +25,6 @@ pub struct AclRights {
     /// The rules that led to `allowed_commands`, for showing.
     pub command_rules: Vec<String>,
     pub key_patterns: Vec<KeyPattern>,
-}
-
-impl Default for AclRights {
-    /// No command and no key.
-    fn default() -> Self {
-        Self {
-            allowed_commands: vec![false; COMMAND_TABLE.all_with_subcommands().count()],
-            command_rules: vec!["-@all".into()],
-            key_patterns: Vec::new(),
-        }
-    }
 }
 
 impl AclRights {
