@@ -13,7 +13,7 @@ use crate::rig::*;
 const NODES_PER_HOST: usize = 4;
 const MOST_RANGES_PER_MASTER: f64 = 4.0;
 /// A pod of fewer nodes has more ranges while a group has vacancies, whose lanes lie all over the pod.
-const SMALL_POD_NODES: usize = 80;
+const SMALL_POD_NODES: usize = 88;
 const MOST_RANGES_WITH_VACANCIES: f64 = 7.0;
 
 /// Servers of four nodes at 6+2. Each step waits for the moves to end, and checks the slot map.
