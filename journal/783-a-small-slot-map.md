@@ -51,7 +51,7 @@ So a single join at 24 hosts now moves up to 2.3 times the new host's lanes, and
 - *Placing a new cluster's data lanes before its parities,* so that no parity barred a run from its host. A node in a pod of 17 then had 8.5 peers in a turn, where the test allows 7.5. Parities now keep to their neighbours too, which gives 5.3.
 - *Filling a neighbour to 1.5% over its share.* The last nodes then got nothing, and a drain took 595 moves instead of 540.
 - *Rebalancing to within one lane while there are vacancies.* It cut runs: 4.7 ranges after a drain instead of 3.1.
-- *Runs in the order of the stripes' ids.* The first stripes have a slot more, so one group got all the light ones. They are now spread by the golden ratio. That also ended the known issue of uneven counts of lanes after a drain ([285](285-layouts-that-depended-on-the-clusters-id.md)), in all eight ids that its test tries.
+- *Runs in the order of the stripes' ids.* The first stripes have a slot more, so one group got all the light ones. They are now spread by the golden ratio. That also ended the known issue of uneven counts of lanes after a drain ([285](285-layouts-that-depended-on-the-cluster-id.md)), in all eight ids that its test tries.
 
 **Still missed.**
 

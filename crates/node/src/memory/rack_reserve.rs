@@ -211,7 +211,7 @@ mod tests {
             let most = 1.0 / layout.hosts[layout.own_host].nodes as f64;
             if may_take(&layout.own_host) { f64::from(*weight) * even.min(most) } else { 0.0 }
         });
-        slots.sum()
+        slots.sum::<f64>() * f64::from(layout.own_size)
     }
 
     #[test]
