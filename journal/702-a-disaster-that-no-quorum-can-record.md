@@ -21,10 +21,11 @@ A controller sends none while it cannot use its store or defers to another, and 
 **What the simulator found in my first version.**
 
 - The hint outlived its controller, and a healthy cluster refused keys for seconds. Heartbeats now say that a node has one, and any controller that hears a quorum ends it.
-- The keys of a dead owner are out even if its stripe is not short, since it gets no heir. The status listed them nowhere, in one seed of 400. They are now `stranded_slots`.
+- The keys of a dead owner are out even if its stripe is not short, since it gets no heir. The status listed them nowhere, in one seed of 400. They are now `stranded_slots`, as are those of a restarted owner that cannot join.
+- A controller that heard exactly half of the members told of a disaster, though another had just called all of those dead. One that hears only such members now says `unknown`.
 - When a returning holder brought the quorum back, the stripe counted as about to be whole, so the halt was never written. If the return stuck, no slots were named. A stripe that was short before that plan is now halted.
 
 **What is left.** A controller on the lesser side of a firewall that rejects sees what it would see after a disaster. If no controller runs on the other side, it calls served keys refused. Release 0.1.0 did the same, and also halted their stripes. The status now says that it cannot tell the two apart.
 If the only survivors are nodes that the map already called away, their word on closed ports does not count. The health is then `unknown`, with the slots listed as doubtful, where 0.1.0 went on to `unavailable`.
 
-**Tests.** `keys_beyond_repair_are_refused_and_named_though_no_quorum_is_left_to_halt_their_stripes`, on real processes, and the last three of `controller/tests/scripts/voters.rs`.
+**Tests.** `keys_beyond_repair_are_refused_and_named_though_no_quorum_is_left_to_halt_their_stripes`, on real processes, and the later scripts of `controller/tests/scripts/voters.rs`.

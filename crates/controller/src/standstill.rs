@@ -61,8 +61,18 @@ impl Controller {
             && self.map_quorum == MapQuorum::Confirmed
             && self.timeline.is_unchallenged()
             && !self.detector.is_overruled()
+            && !self.hears_only_absent_members()
             && !self.store.is_unreachable(self.now)
             && self.is_store_writable()
+    }
+
+    /// Whether the map calls every member away that this controller hears. The others have then gone on without
+    /// these, and it is most likely this side that is cut off.
+    fn hears_only_absent_members(&self) -> bool {
+        let Some(map) = self.map() else { return false };
+        let heard = self.nodes.heard(self.now).filter_map(|(node, _)| map.members.get(&node));
+        let mut heard = heard.peekable();
+        heard.peek().is_some() && heard.all(|member| member.state != MemberState::Up)
     }
 
     fn find_standstill(&self, map: &ClusterMap) -> Standstill {

@@ -53,14 +53,9 @@ impl ClusterStatus {
     /// lanes its stripe has left. Nor can another controller refute this one, as it could a written verdict.
     pub fn add_standstill(&mut self, map: &ClusterMap, is_away: impl Fn(NodeId) -> bool) {
         let lanes_of = |slots: &[SlotRange]| BTreeSet::from_iter(slots.iter().map(|it| it.lane));
-        let (stranded, lost, doubtful) = (
-            lanes_of(&self.stranded_slots),
-            lanes_of(&self.lost_slots),
-            lanes_of(&self.doubtful_slots),
-        );
+        let (stranded, lost) = (lanes_of(&self.stranded_slots), lanes_of(&self.lost_slots));
         let is_stranded = |lane| {
-            let is_listed = lost.contains(&lane) || doubtful.contains(&lane);
-            stranded.contains(&lane) || (is_away(map.owner(lane).node) && !is_listed)
+            stranded.contains(&lane) || (is_away(map.owner(lane).node) && !lost.contains(&lane))
         };
         self.stranded_slots = map.slots.iter().filter(|it| is_stranded(it.lane)).copied().collect();
         if !self.lost_slots.is_empty() {

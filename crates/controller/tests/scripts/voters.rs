@@ -220,3 +220,33 @@ fn with_no_quorum_the_status_lists_the_slots_of_every_dead_owner() {
         assert_eq!(is_listed, map.owner(range.lane).node.0 < 6);
     }
 }
+
+#[test]
+fn the_slots_of_a_restarted_owner_that_cannot_join_are_listed_as_stranded() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    cluster.set(0..6, Killed);
+    cluster.restart(0);
+    cluster.run(ms(2000));
+    let map = cluster.map();
+    let owned = map.slots.iter().filter(|range| map.owner(range.lane).node == NodeId(0));
+    assert_eq!(cluster.status().stranded_slots, Vec::from_iter(owned.copied()));
+}
+
+/// Those nodes are half of the members, but hold no lanes.
+#[test]
+fn a_controller_that_hears_only_nodes_which_another_has_called_dead_calls_no_key_refused() {
+    let mut cluster = TestCluster::of(6);
+    (0..6).for_each(|_| cluster.join());
+    cluster.hold_rebuilds(true);
+    cluster.add_controller();
+    cluster.run(ms(1000));
+    cluster.cuts_refuse = true;
+    cluster.cut_between(0..6, 6..12);
+    cluster.controllers[0].deaf_to.extend(6..12);
+    cluster.controllers[1].deaf_to.extend(0..6);
+    cluster.run(ms(3000));
+    assert_eq!(cluster.member_state(6), Some(MemberState::Dead));
+    let status = cluster.controllers[1].controller.status();
+    assert_eq!(status.health, Health::Unknown, "{}", status.summary);
+}
