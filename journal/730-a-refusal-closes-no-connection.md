@@ -50,9 +50,7 @@ This is from the sources of the pinned versions, and from Jedis's class files. L
 
 - Waiting for a reply is weaker proof than `ASKING`. A client that sends `MULTI` without waiting for its `WATCH`, or a second flush behind an unanswered one, passes if the network delays both and then delivers them apart.
   go-redis offers no other proof for a watch. promises.md states the assumption.
-- **A watch that spans a move.** ioredis routes `MULTI` by its latest map, so the new owner runs it with no watch and cannot know. A separate check saw that twice in drains, with the prototype.
-  A plain command inside go-redis's `Watch` then gets `MOVED`, which it does not follow: 4 in an episode of 260,000 requests. Redis has both faults.
-  The cure is for the old owner to hold new watches and end the open ones before the controller switches the map, as a stop does (731). That needs one more exchange in each move, and is not built.
+- A watch that spans a move needs more than this: see 733.
 - Clients route each command of a pipeline by itself, so order is checked only while the map is current. One run in 13 of redis-py's test gave a pipeline's third value first during a move.
   Whether the client or the node caused that was not established. The node's way to cause it is closed, and has a script.
 - ioredis sends `ASKING` with no handler for its failure. If that times out, Node.js ends the process on an unhandled rejection. develop.md says so.

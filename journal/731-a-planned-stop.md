@@ -11,7 +11,7 @@ It also closed with input unread, which sends a reset. A separate check saw iore
 
 ## The phases
 
-1. Serve everything but a new `WATCH`, until the open watches have ended or 0.5 s has passed.
+1. Serve everything but a new `WATCH`, until the open watches have ended or 0.7 s has passed.
 2. Run nothing, and stay a member until every held reply is released. This lasts at least 0.1 s, for the last writes of other nodes that stop at the same moment.
 3. Close the port for peers and the connections to the cluster, which starts the failover or the wait for a restart.
 4. Answer requests for keys with `MOVED` to another holder of their stripe, which holds them until the lane has an owner. This lasts until every pipeline that has written has ended.

@@ -27,6 +27,9 @@ On used connections, a separate check saw the prototype let 85 of 120 delayed wr
 
 The same check now sees 0 of 120. No write is ever dropped and answered.
 
+The first build let 5 of 20 through in one run on starved cores. By reading, there were two races: a turn could run out of time before it read the socket whose hangup had shown, and a probe's time could pass between the wait for events and the turn.
+Hangups are now passed on with the event, and a probe ends only after a later look at the sockets. Fifteen runs, three at a time beside other load, then gave 0 of 300.
+
 |option|verdict|
 |---|---|
 |Wait after every silence of 200 ms.|By arithmetic, 45% of the writes on connections with four requests a second would wait, against 2% at 1 s.|

@@ -55,6 +55,9 @@ func watch(ctx context.Context, cluster *redis.ClusterClient, key string) ([]int
 			if hasRival {
 				rival = cluster.Incr(ctx, key)
 			}
+			if err := watcher.Exists(ctx, key).Err(); err != nil {
+				return err
+			}
 			batch := watcher.TxPipeline()
 			own = batch.Incr(ctx, key)
 			_, err := batch.Exec(ctx)

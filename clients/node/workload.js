@@ -9,7 +9,7 @@ const KEYS = 30;
 const SCRIPT = "return redis.call('INCR', KEYS[1])";
 const [library, address] = process.argv.slice(2);
 
-/** @typedef {(key: string, isCalm: boolean) => Promise<unknown[]>} Work Raises a counter, and returns its values. */
+/** @typedef {(key: string) => Promise<unknown[]>} Work Raises a counter, and returns its values. */
 
 /** @param {[Error | null, unknown][] | null} replies */
 const valuesOf = (replies) => (replies ?? []).map(([error, value]) => error ?? value);
@@ -25,12 +25,11 @@ async function withIoredis() {
     script: async (key) => [await scripts.eval(SCRIPT, 1, key)],
     pipeline: async (key) => valuesOf(await pipelines.pipeline().incr(key).incr(key).incr(key).exec()),
     transaction: async (key) => valuesOf(await transactions.multi().incr(key).incr(key).exec()),
-    // ioredis routes a transaction apart from its WATCH, so no server can keep a watch that spans a move.
-    watch: async (key, isCalm) => {
+    watch: async (key) => {
       const watcher = watchers[Number(key.split(":")[2])];
       /** @type {number[]} */
       const values = [];
-      while (isCalm) {
+      for (;;) {
         await watcher.watch(key);
         const value = Number(await watcher.get(key)) + 1;
         await watcher.set(`{${key}}:seen`, value);
@@ -38,7 +37,6 @@ async function withIoredis() {
         if (values.length === 0) values.push(await commands.incr(key));
         if (await watcher.multi().set(key, value).exec()) return [...values, value];
       }
-      return values;
     },
   };
 }
@@ -66,7 +64,7 @@ const counters = new Map();
 async function run(prefix, work, isCalm) {
   for (let number = 0; number < KEYS; number++) {
     const key = `${prefix}:${number}`;
-    const values = await work(key, isCalm);
+    const values = await work(key);
     if (!isCalm) values.sort((one, other) => Number(one) - Number(other));
     for (const value of values) {
       const expected = (counters.get(key) ?? 0) + 1;

@@ -132,9 +132,10 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
-    /// Whether a client has watches that no transaction has ended yet.
-    pub fn is_watching(&self, client: ClientId) -> bool {
-        self.shared.sessions.get(&client).is_some_and(|session| session.watches.iter().len() > 0)
+    /// The slot of each key that any client watches.
+    pub fn watched_slots(&self) -> impl Iterator<Item = cluster::HashSlot> {
+        let watches = self.shared.sessions.values().flat_map(|session| session.watches.iter());
+        watches.map(|(key, _)| crate::slot::slot_of(key))
     }
 
     /// The name that a client has given for its library, or an empty one.

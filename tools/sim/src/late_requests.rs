@@ -279,6 +279,36 @@ fn a_watched_transaction_runs_on_an_old_connection_only_if_it_waited_for_its_wat
     assert_nothing_is_undone(world);
 }
 
+#[test]
+fn a_lane_is_neither_moved_nor_given_back_until_its_open_watch_has_ended() {
+    for is_given_back in [false, true] {
+        let mut world = idle_cluster(6);
+        let home = owner_in(&world.map());
+        let mut leaves_at = world.network.now;
+        if is_given_back {
+            slow_repairs(&mut world);
+            leaves_at = world.network.now + millis(4000);
+            world.inject(Fault::Pause(vec![home], millis(4000)));
+            await_owner(&mut world, |it| it != home);
+        }
+        let owner = owner_in(&world.map());
+        let [early, late] = [0; 2].map(|_| connect(&mut world, LATE_CLIENT, owner));
+        assert_eq!(exchange(&mut world, early, "WATCH @"), "+OK");
+        if is_given_back {
+            world.run_until(leaves_at).unwrap();
+        } else {
+            let address = owner.address(PortKind::Client);
+            world.repeat_admin_request(&AdminRequest::Drain { address }).unwrap();
+        }
+        wait(&mut world, 600);
+        assert_eq!(owner_in(&world.map()), owner);
+        send(&mut world, late, &encode(&[&["WATCH", KEY]]));
+        assert_eq!(exchange(&mut world, early, "MULTI; SET @ a; EXEC"), "+OK +QUEUED *1 +OK");
+        assert_ne!(owner_in(&world.map()), owner);
+        assert!(receive(&mut world, late).0.starts_with("-MOVED"));
+    }
+}
+
 /// ioredis would send it to the new owner without its watch.
 #[test]
 fn a_watched_transaction_whose_lane_has_left_fails_and_is_not_redirected() {
@@ -452,6 +482,21 @@ fn a_node_that_is_cut_off_sends_its_clients_to_look_elsewhere() {
     world.network.release_holds();
     wait(&mut world, 5000);
     assert!(ask(&mut world, socket, &["CLUSTER", "SLOTS"]).starts_with('*'));
+}
+
+/// It would send the whole pipeline again, with the writes that other lanes have applied.
+#[test]
+fn go_redis_finds_no_error_to_retry_at_the_head_of_a_pipeline() {
+    let mut world = idle_cluster(7);
+    let owner = owner_in(&world.map());
+    let [piped, single, other] = [0; 3].map(|_| connect(&mut world, LATE_CLIENT, owner));
+    for socket in [piped, single] {
+        assert_eq!(exchange(&mut world, socket, "CLIENT SETINFO LIB-NAME go-redis(,go1)"), "+OK");
+    }
+    cut_off(&mut world, owner);
+    assert_eq!(exchange(&mut world, piped, "GET @; PING"), "-CLUSTERDOWN: +PONG");
+    assert_eq!(exchange(&mut world, single, "GET @"), "-CLUSTERDOWN");
+    assert_eq!(exchange(&mut world, other, "GET @; PING"), "-CLUSTERDOWN +PONG");
 }
 
 #[test]

@@ -7,13 +7,12 @@
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::OPEN_WATCH_TIMEOUT;
 
 use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 
-/// A client may leave a watch open for ever.
-const MAX_WATCH_TIME: Duration = Duration::from_millis(500);
 /// Other nodes may have been told to stop at the same moment. Their last writes need this one's parities.
 const MIN_FINISHING_TIME: Duration = Duration::from_millis(100);
 /// How long the other nodes get to find this one gone. Until then they would send its clients back.
@@ -103,7 +102,7 @@ impl ClientConns {
         }
         let elapsed = now - self.stop_phase_since;
         let next = match self.runner.stop_phase {
-            StopPhase::EndingWatches if elapsed >= MAX_WATCH_TIME || !self.has_watches() => {
+            StopPhase::EndingWatches if elapsed >= OPEN_WATCH_TIMEOUT || !self.has_watches() => {
                 StopPhase::Finishing
             }
             StopPhase::Finishing if self.has_finished(elapsed, now) => StopPhase::Leaving,
@@ -132,7 +131,7 @@ impl ClientConns {
     }
 
     fn has_watches(&self) -> bool {
-        self.conns.values().any(|conn| self.runner.engine.is_watching(conn.pipeline.client))
+        self.runner.engine.watched_slots().next().is_some()
     }
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {

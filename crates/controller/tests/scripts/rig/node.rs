@@ -108,6 +108,7 @@ impl FakeNode {
             | ToNode::Propose(..)
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
+            | ToNode::EndWatches(_)
             | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
         }
@@ -142,6 +143,7 @@ impl FakeNode {
             number: 0,
             followed: None,
             lacks_room_to_return: false,
+            unwatched_lanes: None,
             has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
             is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.away.is_empty()),
             sequence: now.0,
