@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, LaneRoute, StripeId};
+use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, StripeId};
 use status::{ClusterStatus, Health, format};
 
 use super::quiescence::is_spare;
@@ -194,6 +194,7 @@ impl World {
         let is_closed = |node| {
             let closed_until = self.network.rejection_ends(controller, actor(node));
             closed_until.is_some_and(|until| until > self.network.now || is_silent(node))
+                || map.members[&node].state == MemberState::Dead
         };
         let open = map.members.keys().copied().filter(|&node| !is_closed(node));
         let reaches_half =
