@@ -305,3 +305,37 @@ fn m_voters_may_come_back_on_old_votes_while_every_node_is_restarted() {
     world.wait(3000);
     world.assert_has_healed();
 }
+
+#[test]
+fn lanes_whose_nodes_have_all_lost_their_votes_are_served_once_the_operator_keeps_them() {
+    let mut world = cluster("3+2", 7, |it| it.keeps_lanes = true);
+    let (nodes, layout) = (world.nodes_except(&[]), world.scenario.layout);
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    layout.initial_nodes().for_each(|it| world.inject(Fault::CopyStateDir(it)));
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    world.end_all(&nodes, MachineState::Stopped);
+    for address in layout.initial_nodes() {
+        world.inject(Fault::Tamper(address, Tampering::OverwriteVoteWithCopy));
+    }
+    world.start_all(&nodes);
+    world.wait(2000);
+    world.accept_loss().unwrap();
+    world.assert_heals();
+}
+
+/// The write can never be saved, so a read must not wait for it, any more than in a halt that the map records.
+#[test]
+fn a_key_with_an_unsaved_write_is_read_while_the_map_stands() {
+    for expiry_ms in ["1000", "600000"] {
+        let mut world = cluster("6+2", 10, |it| it.skew = millis(0));
+        let key = world.key_at(0);
+        let client = DirectClient::connect(&mut world, &key);
+        assert_eq!(client.ask(&mut world, &["SET", &key, "a", "PX", expiry_ms]), "+OK\r\n");
+        world.end_all(&world.holders(4..8), MachineState::PoweredOff);
+        client.send_and_forget(&mut world, &["SET", &key, "b"]);
+        world.wait(8000);
+        let reader = DirectClient::connect(&mut world, &key);
+        let reply = reader.ask_briefly(&mut world, &["GET", &key], millis(5000));
+        assert!(reply.starts_with('$'), "{reply:?}, with an expiry of {expiry_ms} ms");
+    }
+}
