@@ -195,7 +195,7 @@ func count(p player, item string) action {
 
 // do makes one request through a library, and records a use for each action. It tells whether all succeeded.
 func (w *gameWorker) do(through *library, how way, actions ...action) bool {
-	order := libraryOrder{Worker: w.index, How: how, Key: actions[0].command[1], Slot: slotOf(actions[0].command[1])}
+	order := libraryOrder{Worker: w.index, How: how, Key: actions[0].command[1]}
 	if through != w.library {
 		order.Worker += gameWorkers
 	}

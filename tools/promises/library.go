@@ -36,7 +36,6 @@ type libraryOrder struct {
 	Worker   int       `json:"worker"`
 	How      way       `json:"how"`
 	Key      string    `json:"key"`
-	Slot     uint16    `json:"slot"` // Of the key.
 	Commands []command `json:"commands"`
 }
 

@@ -4,7 +4,7 @@ const readline = require("node:readline");
 const { Cluster } = require("ioredis");
 
 /**
- * @typedef {{worker: number, how: string, key: string, slot: number, commands: string[][]}} Order
+ * @typedef {{worker: number, how: string, key: string, commands: string[][]}} Order
  * @typedef {{value?: string | null, error?: string}} Result
  * @typedef {{results?: Result[], error?: string, isConflict?: boolean, remark?: string}} Answer
  */
@@ -22,14 +22,21 @@ const shared = connect();
 /** @type {Cluster[]} */
 const watchers = [];
 
-/** @type {{address: string, socket?: import("node:net").Socket}[]} */
-const watchedAt = [];
+// For each of those, the connections that its last WATCH and its last EXEC were sent on. In a cluster, ioredis
+// never connects one of these objects a second time.
+/** @type {Record<string, import("ioredis").Redis>[]} */
+const lastSentOn = [];
 
-/** @type {(order: Order) => (typeof watchedAt)[number]} */
-function routeOf({ worker, slot }) {
-  const address = watchers[worker].slots[slot]?.[0];
-  const node = watchers[worker].nodes().find(({ options }) => `${options.host}:${options.port}` === address);
-  return { address, socket: node?.stream };
+/** @type {(worker: number) => Cluster} */
+function connectWatcher(worker) {
+  lastSentOn[worker] = {};
+  return connect().on("+node", (/** @type {import("ioredis").Redis} */ node) => {
+    const send = node.sendCommand.bind(node);
+    node.sendCommand = (command, stream) => {
+      lastSentOn[worker][command.name] = node;
+      return send(command, stream);
+    };
+  });
 }
 
 /** @type {(outcome: [Error | null, unknown]) => Result} */
@@ -50,9 +57,8 @@ async function pipelined(order, client, method) {
 
 /** @type {(order: Order) => Promise<Answer>} */
 async function watch(order) {
-  watchers[order.worker] ??= connect();
+  watchers[order.worker] ??= connectWatcher(order.worker);
   await watchers[order.worker].watch(order.key);
-  watchedAt[order.worker] = routeOf(order);
   const results = [];
   for (const words of order.commands) {
     results.push(await call(watchers[order.worker], words));
@@ -60,18 +66,14 @@ async function watch(order) {
   return { results };
 }
 
-// The remark says what became of the watch's connection.
 /** @type {(order: Order) => Promise<Answer>} */
 async function exec(order) {
-  const { address, socket } = watchedAt[order.worker];
-  /** @type {(when: string) => string | undefined} */
-  const change = (when) => {
-    if (socket?.destroyed) return `the connection closed ${when}`;
-    return routeOf(order).address === address ? undefined : `the slot moved ${when}`;
-  };
-  const before = change("before MULTI");
   const answer = await pipelined(order, watchers[order.worker], "multi");
-  return { ...answer, remark: before ?? change("after MULTI") };
+  const { watch, exec } = lastSentOn[order.worker];
+  if (watch !== exec) {
+    answer.remark = watch.status === "ready" ? "sent to another node" : "the watch's connection had closed";
+  }
+  return answer;
 }
 
 /** @type {(order: Order) => Promise<Answer>} */
