@@ -13,7 +13,7 @@ It needs no such race if a firewall rejects. The lesser side then takes the othe
 
 No rule among a stripe's holders can do better. The owners cannot tell the partition from the deaths of both parities, which they must outlive. To keep waiting for a replaced holder was tried, and left the stripe unrepaired for good.
 
-**Fix.** The other nodes decide, as [the design](../docs/design.md#narrow-codes) tells. That replaces an earlier rule for the end of a move. A first version was broken four times:
+**Fix.** The other nodes decide, as the design tells. That replaces an earlier rule for the end of a move. A first version was broken four times:
 
 |how|now|
 |---|---|

@@ -96,17 +96,20 @@ What was decided.
 - [331 A snapshot that a controller could have told, and did not](331-a-snapshot-that-went-unnoticed.md). Only a controller that was listening confirms, and the map is a proof too.
 - [350 A predecessor that was taken for a successor](350-a-predecessor-taken-for-a-successor.md). With no record of its earlier ids, a node takes no map for proof of a snapshot.
 - [410 A stand-in that was promoted after its end](410-a-stand-in-that-was-promoted-after-its-end.md). Its lane, which nobody had, kept the owner from coming back.
-- [411 An heir that keeps crashing](411-an-heir-that-keeps-crashing.md). Its layers are harmless, unless they fill the only spare.
+- [411 An heir that keeps crashing](411-an-heir-that-keeps-crashing.md). Its layers are harmless, unless they fill the only spare. *Replaced by [781](781-an-heir-goes-on-with-its-lane.md).*
 - [412 A probation with nothing to compare](412-a-probation-with-nothing-to-compare.md). A node with one peer calls none slow.
 - [414 Layers that kept idle hosts from a narrow stripe](414-layers-that-kept-idle-hosts-from-a-narrow-stripe.md). Those of ended processes give way.
 - [442 A node that stalls most of the time](442-a-node-that-stalls-most-of-the-time.md). It is never blamed, but it is found slow.
-- [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s.
+- [485 A controller that deferred for ever](485-a-controller-that-deferred-for-ever.md). One that cannot call the roll stops waiting after 30 s. *Replaced by [700](700-a-vote-on-each-version.md).*
 - [486 A cut that congestion excused](486-a-cut-that-congestion-excused.md). A stall that is older than the congestion still keeps a node out.
 - [500 Living layers above an ended one](500-living-layers-above-an-ended-one.md). They give way too, in a stripe with no quorum.
 - [502 A halt that waited for a silent node](502-a-halt-that-waited-for-a-silent-node.md). A link to it keeps no other node out.
 - [629 A place went back to an ended process](629-a-place-went-back-to-an-ended-process.md). Open: a narrow stripe can have two places on a host. *Open.*
-- [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write.
+- [655 A snapshot that passed for a merge](655-a-snapshot-that-passed-for-a-merge.md). An owner aligns with a parity only if it knows of every saved write. *Replaced by [700](700-a-vote-on-each-version.md).*
 - [666 A far node was never admitted](666-a-far-node-was-never-admitted.md). The read need only follow its first call.
+- [720 k must be greater than m](720-k-must-be-greater-than-m.md). The codes 2+2, 2+3 and 3+3 are refused, with advice on what to use for the hosts at hand.
+- [722 Lanes that nothing can vouch for](722-lanes-that-nothing-can-vouch-for.md). If the nodes that have lost their memory could have gone on without the survivors, the survivors' lanes are served only on an operator's word.
+- [781 An heir goes on with its lane](781-an-heir-goes-on-with-its-lane.md). An heir that comes back opens its own layer again, so a restart costs neither the rebuild's progress nor a second lane's room.
 
 ## State directories
 
@@ -153,6 +156,7 @@ What was decided.
 - [581 The scrub kept the borrowed room](581-the-scrub-kept-the-borrowed-room.md). Only reads prolong what a cache borrows.
 - [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
+- [780 A read that a stand-in never finished](780-a-read-that-a-stand-in-never-finished.md). A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
 
 ## The map and placement
 
@@ -168,29 +172,36 @@ What was decided.
 - [128 Parity nodes](128-parity-nodes.md). Cut a wide pod into groups of k data nodes and m parity nodes, so that a data node has two peers.
 - [135 A backup that remembered versions which the cluster had forgotten](135-versions-that-outlive-a-timeline.md). Versions follow the clock in nanoseconds, so that they pass those of a timeline that nobody remembers.
 - [206 The reserve follows the racks](206-the-reserve-follows-the-racks.md). A full cluster in four racks was never repaired.
-- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing. The living speak for the dead.
-- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members.
+- [207 A fork of the map cost places, or whole nodes](207-a-fork-cost-places.md). The side that never ran yields, and has freed nothing. The living speak for the dead. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [219 A cluster in the place of another](219-a-cluster-in-the-place-of-another.md). A new cluster needs `init`, and a node's map needs half of its members. *Replaced by [721](721-an-empty-store-takes-only-a-named-cluster.md).*
 - [260 Pods that a restart dissolved](260-pods-that-a-restart-dissolved.md). A pod is not merged while its nodes may be restarting.
 - [285 Layouts that depended on the cluster's id](285-layouts-that-depended-on-the-cluster-id.md). A new pod takes the best of several rosters.
 - [345 The reserve for racks starved a large pod](345-the-reserve-for-racks-starved-large-pods.md). A stripe's racks are counted once for each map.
 - [487 Strangers on the recorded ports](487-strangers-on-the-recorded-ports.md). `up` removes the members file with the map.
-- [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait.
-- [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). A stripe goes on without k of its holders only once half of the nodes know.
-- [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields.
+- [495 A refused request that ended a fork](495-a-refused-request-that-ended-a-fork.md). The list names what the merge would drop, and only a request for all of it ends the wait. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [522 A forgotten move and a narrow code](522-a-forgotten-move-and-a-narrow-code.md). A stripe goes on without k of its holders only once half of the nodes know. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [588 A narrow fork that was never merged](588-a-narrow-fork-that-was-never-merged.md). A side that has won no vote yields. *Replaced by [700](700-a-vote-on-each-version.md).*
 - [589 A node that a merge lists again](589-a-node-that-a-merge-lists-again.md). A peer that has forgotten it says so, and it takes a new id. No stream is begun twice.
-- [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays.
-- [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against.
-- [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote.
-- [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout. *Open.*
-- [640 Voters that came back too soon](640-voters-that-came-back-too-soon.md). To undo a change of the voters is a change too.
-- [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields.
-- [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer.
-- [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too.
-- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, even if it was restarted in the fork.
-- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner. *Open.*
-- [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too.
-- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run.
-- [670 A move that only the lesser side ended](670-a-move-that-only-the-lesser-side-ended.md). Open: a narrow fork is then never merged. *Open.*
+- [591 The lesser side's map was written back](591-the-lesser-sides-map-was-written-back.md). One that has won a vote stays. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [594 A node that voted twice](594-a-node-that-voted-twice.md). After a gap in the store's reads, a restarted node counts against. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [595 A merge that undid a vote](595-a-merge-that-undid-a-vote.md). A node's map shows nothing of a later vote. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [627 A timeline that nothing remembered](627-a-timeline-that-nothing-remembered.md). Open: no rule can tell it from a blackout. *Replaced by [722](722-lanes-that-nothing-can-vouch-for.md).*
+- [640 Voters that came back too soon](640-voters-that-came-back-too-soon.md). To undo a change of the voters is a change too. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [641 A side that concedes](641-a-side-that-concedes.md). The store's side gives up its votes before it yields. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [642 A fork that was merged only once](642-a-fork-that-was-merged-only-once.md). An unsettled place goes by its lowest layer. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [643 A merge hid that a lane had left](643-a-merge-hid-that-a-lane-had-left.md). A node looks for missed versions below its own too. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [644 An owner behind a lost heir](644-an-owner-behind-a-lost-heir.md). It keeps its pages, even if it was restarted in the fork. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [667 A dead holder cannot concede](667-a-dead-holder-cannot-concede.md). A parity need not. Open if it is an owner. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [668 A replaced owner had not conceded](668-a-replaced-owner-had-not-conceded.md). An owner's layer must report too. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [669 A witness of the side that yielded](669-a-witness-of-the-side-that-yielded.md). No cut is chosen while a fork may run. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [670 A move that only the lesser side ended](670-a-move-that-only-the-lesser-side-ended.md). Open: a narrow fork is then never merged. *Replaced by [700](700-a-vote-on-each-version.md).*
+- [700 A vote on each version of the map](700-a-vote-on-each-version.md). Nodes choose each version's successor by single-decree Paxos before it is stored, so the map has one timeline and the merge of forks is gone.
+- [701 One vote for each place](701-one-vote-for-each-place.md). Each place of each stripe is one vote, so any failure that the stripes survive leaves a majority, and the voters need no placement of their own.
+- [702 A disaster that no quorum can record](702-a-disaster-that-no-quorum-can-record.md). With no quorum, a controller tells the status and the nodes which members are away, so that both behave as in a halt though the map stands still.
+- [713 A repair that waited for doubted nodes](713-a-repair-that-waited-for-doubted-nodes.md). Seed 91008099 of release 0.1.0 was stuck in the old vote of narrow codes, which the vote on each version has replaced.
+- [721 An empty store takes only a named cluster](721-an-empty-store-takes-only-a-named-cluster.md). A controller with no map takes only the cluster that `--cluster`, its store or its members file names, and forms a new one only on an operator's word and with no trace of another.
+- [782 Nodes are weighed by their memory](782-nodes-are-weighed-by-their-memory.md). A node's load is its slots over its room for lanes, so a server with smaller nodes adds to a cluster's capacity.
+- [783 A small slot map](783-a-small-slot-map.md). Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies. *Open.*
 
 ## Memory
 
@@ -250,6 +261,7 @@ What was decided.
 - [295 Writes that queued for a minute on an overloaded network](295-writes-that-queued-for-a-minute.md). A slow lane keeps in flight only what it can save in time.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
 - [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
+- [790 Short retransmission timeouts between peers](790-short-timeouts-between-peers.md). Peers' sockets resend a lost packet after 8 ms and not 200 ms, always, and there is no UDP transport.
 
 ## Commands and clients
 
@@ -262,7 +274,7 @@ What was decided.
 - [075 Invalidations without a table that moves](075-invalidations-without-a-moving-table.md). The table of tracked keys never moves: a change of owner invalidates everything.
 - [077 Counting for dashboards, without a clock](077-counting-without-a-clock.md). Sample commands' times, rather than read the clock for each.
 - [105 Expiry that keeps pace](105-expiry-that-keeps-pace.md). Inserts reclaim expired keys, and expired fields go a leaf at a time.
-- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made.
+- [202 A late write undid later ones](202-a-late-write-undid-later-ones.md). A connection writes to no lane that has come back since it was made. *Replaced by [730](730-a-refusal-closes-no-connection.md).*
 - [215 A flush or a scan missed a lane that moved](215-a-flush-or-a-scan-missed-a-lane-that-moved.md). After any move, each connection's next sweep fails.
 - [216 Scans and counts in a halt passed over the missing keys](216-scans-in-a-halt-passed-over-missing-keys.md). The node that shows lost slots says `CLUSTERDOWN`.
 - [217 A limit on size left a script or a transaction half applied](217-a-limit-on-size-tore-a-script.md). Every limit rolls the request back.
@@ -274,6 +286,12 @@ What was decided.
 - [320 A node that was restarted empty answered for its address](320-a-node-restarted-empty-answered-for-its-address.md). It flushes and counts nothing while its predecessor still has lanes.
 - [475 redis-py hid the warning of a move](475-redis-py-hid-the-warning-of-a-move.md). It is shown an error first, and how many tries each client needs.
 - [490 Many names in a packed set](490-many-names-in-a-packed-set.md). They are searched for in sorted order, so `SINTER` has time again.
+- [730 A refusal closes no connection](730-a-refusal-closes-no-connection.md). A write that may be older than its lane's return gets `ASK`, and the same request after `ASKING` proves its connection recent.
+- [731 A planned stop answers all that it has run](731-a-planned-stop.md). On SIGTERM a node finishes its writes, sends the rest of each pipeline to another node, and closes each connection in good order.
+- [732 The write of a client that has hung up](732-the-write-of-a-client-that-has-hung-up.md). A write that follows a silence first probes its connection, and is dropped with that connection if the client has closed it.
+- [733 Watches end before a lane leaves](733-watches-end-before-a-lane-leaves.md). Before a planned change of owner, the controller gives the owner notice, and the owner holds new watches until the open ones have ended.
+- [734 go-redis resends a whole pipeline](734-go-redis-resends-a-whole-pipeline.md). The first reply of a go-redis pipeline has a colon after `TRYAGAIN`, `CLUSTERDOWN`, `NOREPLICAS` or `LOADING`, so that go-redis does not send the applied writes again.
+- [760 A scan of the whole cluster](760-a-scan-of-the-whole-cluster.md). `CLUSTERSCAN` has a cursor that names lanes and hashes and never a node, while `KEYS`, `SCAN` and `FLUSHALL` stay per node, with their guards.
 
 ## Credentials and hostile input
 
@@ -292,6 +310,7 @@ What was decided.
 - [265 A pipe stopped every reload](265-a-pipe-stopped-every-reload.md). What a pipe gave is kept.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
+- [752 Typed files are read as they were meant, or refused](752-typed-files-are-read-as-meant.md). One reader decodes every typed file, a secret is never tidied, and an ambiguous line is refused by its number.
 
 ## Backups, and moving in
 
@@ -337,9 +356,13 @@ What was decided.
 - [650 An heir missed a step of a restore](650-an-heir-missed-a-step-of-a-restore.md). To close or open a lane begins a new epoch.
 - [651 A merge opened a given-up lane empty](651-a-merge-opened-a-given-up-lane-empty.md). To give it up asks for it anew.
 - [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
+- [762 No command closes keys unless it can finish](762-no-command-closes-keys-unless-it-can-finish.md). A restore, an import or a flush is refused unless its lanes take writes, and a cancel opens the untouched lanes even if they take none.
+- [763 The age of what status knows of the backup](763-the-age-of-what-status-knows-of-the-backup.md). `status` says how long ago the store was checked, beside how far the backup is behind.
 
 ## Stored formats and upgrades
 
+- [740 The upgrade from the first release](740-the-upgrade-from-the-first-release.md). The protocol breaks once, and each process converts the map that release 0.1.0 stored as it reads it, so the upgrade is to stop everything and start the new build on the same directories.
+- [741 Everything stored has a version](741-everything-stored-has-a-version.md). Bytes whose checksum is right and which cannot be read are another build's, so a process says that and stops before it changes anything.
 
 ## Operating
 
@@ -369,9 +392,12 @@ What was decided.
 - [593 A stripe that was called beyond repair](593-a-stripe-that-was-called-beyond-repair.md). It only waited for a lane to catch up.
 - [596 Keys called refused on the lesser side](596-keys-called-refused-on-the-lesser-side.md). Under a narrow code, k unheard holders may serve.
 - [615 A discarded lane was still awaited](615-a-discarded-lane-was-still-awaited.md). `status` goes by what the node has kept.
-- [628 Keys that were read were called refused](628-keys-that-were-read-were-called-refused.md). An owner says whether it has a lease while a vote is awaited.
+- [628 Keys that were read were called refused](628-keys-that-were-read-were-called-refused.md). An owner says whether it has a lease while a vote is awaited. *Replaced by [700](700-a-vote-on-each-version.md).*
 - [660 Refused keys were called readable](660-refused-keys-were-called-readable.md). `status` doubts the owner while a holder is unheard, or its link stalled.
 - [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
+- [751 Ready means that the next server may stop](751-ready-means-the-next-may-stop.md). A controller decides a node's `/readyz` with the check of `safe-to-stop`, and a node that is ready stays ready.
+- [761 A flush of the whole cluster](761-a-flush-of-the-whole-cluster.md). `stripewell flush` is a job in the map that closes every lane, empties each by one write, and opens any that it cannot write.
+- [764 No live move by replaying the stream](764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Open.*
 
 ## Testing and measuring
 
@@ -403,6 +429,13 @@ What was decided.
 - [520 A flip in unused bytes counted as a failure](520-a-flip-in-unused-bytes-counted-as-a-failure.md). The simulator knows which lane a damaged file costs, if any.
 - [561 Two copies of a lane were taken for one](561-two-copies-of-a-lane-taken-for-one.md). The simulator's oracle follows each origin.
 - [565 A cut before the node had served](565-a-cut-before-the-node-had-served.md). A test failed by chance, and could pass by chance.
+- [710 The simulator draws the recommended layouts](710-the-simulator-draws-the-recommended-layouts.md). Most seeds now have a layout that the guide recommends, no seed has k ≤ m, and each planted bug is hunted only in the seeds that can catch it.
+- [711 The scripts of forks, after the vote](711-the-scripts-of-forks-after-the-vote.md). Each history that once forked the map is still played, at the nearest allowed code, and must now show that no fork happens.
+- [712 The simulator attacks the vote](712-the-simulator-attacks-the-vote.md). Seeds now aim faults at each vote, a fork of the map fails the run, and the oracles have lost their allowances for merges.
+- [750 Counts of the default flags](750-counts-of-the-default-flags.md). `cargo xtask counts` takes its nodes' settings from the parser of `stripewell node`, and so pins a read that is verified.
+- [753 Torture judges memory from outside the node](753-memory-judged-from-outside.md). Torture also holds each node to a bound that it works out from the controllers' map and its own writes.
+- [771 Stock clients in the recorded check](771-stock-clients-in-the-recorded-check.md). The recorded check plays a game through go-redis, ioredis and redis-py, and judges what those libraries return.
+- [772 The vote's faults in the recorded check](772-the-vote-in-the-recorded-check.md). Four episodes aim at the vote, and the check finds a fork from outside by putting marks on the map.
 
 ## Runs on separate machines
 
@@ -420,3 +453,4 @@ What was decided.
 - [049 Formats with versions that code acts on](049-formats-with-versions.md). Every codec acts on a protocol version, and its bytes are pinned.
 - [095 Imports that run one way](095-imports-that-run-one-way.md). A lane carries its schedulers' progress, in types that lie below both; each verb has one meaning.
 - [131 Documents for their readers, and a release](131-documents-for-readers.md). A page for each reader, generated or tested wherever it repeats the code; one tree in two packages.
+- [770 Every language is linted and type-checked](770-every-language-is-linted.md). `cargo xtask lint` finds Python, JavaScript, Go and Java files by their extensions, and checks them with pinned tools.
