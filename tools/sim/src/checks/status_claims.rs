@@ -199,7 +199,11 @@ impl World {
         let open = map.members.keys().copied().filter(|&node| !is_closed(node));
         let reaches_half =
             2 * open.clone().filter(|&node| !is_silent(node)).count() >= open.count();
-        let is_cut_off = map.stripe(lane.stripe).nodes().any(|it| is_closed(it) || is_silent(it));
+        let is_suspect = |node| self.suspects.iter().any(|it| ActorId::Node(it.0) == actor(node));
+        let is_cut_off = map
+            .stripe(lane.stripe)
+            .nodes()
+            .any(|it| is_closed(it) || is_silent(it) || is_suspect(it));
         view.route(lane) == LaneRoute::Lost && is_cut_off && reaches_half
     }
 

@@ -9,6 +9,7 @@ use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::state_dirs::Tampering;
+use crate::time::millis;
 use crate::world::World;
 
 const CONTROLLER: ActorId = CONTROLLERS[0];
@@ -92,4 +93,22 @@ fn a_restarted_spare_shows_the_latest_map_though_it_has_no_lanes() {
     processes.iter().for_each(|&it| world.inject(Fault::Start(it)));
     world.wait(3000);
     assert!(world.store.map().unwrap().descends_from(&latest), "the map has forked");
+}
+
+/// The empty nodes vote on the successor of a version that no node has received. The store then forgets that version.
+#[test]
+fn empty_nodes_that_have_voted_on_a_forgotten_version_still_vote_on_the_one_before() {
+    let mut world = cluster("4+2", 8, |it| it.controllers = 1);
+    let (nodes, old) = (world.nodes_except(&[]), world.map().version());
+    world.inject(Fault::AdminRequest(AdminRequest::Scrub));
+    world.wait_until(|it| it.map().version() != old);
+    world.restart_all(&nodes);
+    world.wait_until(|it| !it.processes.controllers[&0].asked_voters.is_empty());
+    world.inject(Fault::Stall(nodes, vec![CONTROLLER], millis(100)));
+    world.wait(50);
+    world.inject(Fault::SetStoreBack(Some(old)));
+    world.restart_all(&[CONTROLLER]);
+    world.await_recovery().unwrap();
+    world.accept_loss().unwrap();
+    world.assert_heals();
 }
