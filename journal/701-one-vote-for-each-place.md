@@ -30,6 +30,9 @@ But it broke a promise that is far easier to meet: after a restart of every node
 A copy of the directory already failed the check of its identity. The vote alone now fails its second count.
 What is left is a forgery of both that file and the count, or a snapshot of the machine, which the prototype's rule did not cover either. To fork the map, such a node must also be all that two majorities share, in a partition in which the store is set back.
 
+A node that keeps its lanes and loses its vote file has no votes until it is given a lane back. If that happens to most nodes in one restart, nothing is lost, but their stripes wait for `accept-loss --unverified-keys keep`.
+Seed 7000941 showed that this command then changed nothing: it left the lanes with their dead holders, and the next plan found them unverified again. It now gives them back in the same change.
+
 **Cost,** when one host dies. These are single runs of `cost_of_the_vote_when_a_host_dies`, in the optimised test build on a busy machine. The vote's time includes that of the scripted voters, and no encoding or sockets.
 
 |nodes|hosts|proposals|bytes in each|the vote|the plan|

@@ -250,3 +250,20 @@ fn a_controller_that_hears_only_nodes_which_another_has_called_dead_calls_no_key
     let status = cluster.controllers[1].controller.status();
     assert_eq!(status.health, Health::Unknown, "{}", status.summary);
 }
+
+#[test]
+fn nodes_that_have_lost_only_their_votes_get_every_lane_back_on_the_operators_word() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    cluster.set(0..6, Killed);
+    for node in 0..6 {
+        let restarted = cluster.restart(node);
+        cluster.nodes[restarted].profile.vote_id = restarted as u64;
+        cluster.nodes[restarted].vote = Vote::default();
+    }
+    cluster.run(ms(3000));
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..cluster.list_loss() };
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert_eq!(reply, AdminReply::LossAccepted(Vec::new()));
+    cluster.settle();
+}
