@@ -36,7 +36,7 @@ This is from the sources of the pinned versions, and from Jedis's class files. L
 |An unwatched `EXEC` and a flush still closed.|See above.|
 |An identical request that was refused after a second return renewed the stamp, so a delayed answer to the first refusal passed.|The table counts the refusals of each hash, and credits an answer with the oldest stamp. What it drops goes into a Bloom filter for 20 minutes. In doubt, only the refused connection can answer.|
 |`SET; ASKING; SET` in one delayed packet proved itself.|Input that had arrived before a refusal is no answer to it.|
-|Every watched `EXEC` passed, so a delayed `WATCH; MULTI; SET; EXEC` undid later writes.|The `MULTI` must arrive after the `WATCH` was answered. That proves one slot, until the watch ends.|
+|Every watched `EXEC` passed, so a delayed `WATCH; MULTI; SET; EXEC` undid later writes.|The `MULTI` must arrive after the `WATCH` was answered. That proves one slot, until the watch ends. For go-redis it proves the connection: that library always waits, and a write after its `EXEC` follows no `ASK`.|
 |A pooled connection stayed challenged when its answer went elsewhere. Its `WATCH` then got `ASK`, and a separate check saw 26 go-redis purchases succeed without running.|Only the slot is blocked, and never for `WATCH`.|
 
 ## Options that lost, by reasoning

@@ -51,5 +51,7 @@ The price is that a stop takes about 0.15 s, for which the node's keys wait. The
   The lanes return within that second. So the cause is the closed port and not the refusal of late writes. The cure is to hand the lanes over first, and redirect until clients have refreshed their maps. That fits between phases 1 and 2.
 - A client that pauses for 0.5 s between two requests of a pipeline, or writes it in small pieces, can still be cut. All that ran is answered even then.
 - A write whose parity does not answer within 3 s gets `UNCERTAIN`, as at any time.
+- With eight clusters on four cores, 2 of 24 runs of the thirty restarts saw `UNCERTAIN`. The test had counted that as not applied, and the surplus matched those replies. It now allows for them, and for no lost reply.
+  What caused them was not traced. A lane that is given back has no handover if its heir has skipped a version of the map, which is the first suspect.
 
 **Tests.** `planned_stops.rs` has seven, which all fail on d1a272ec: slow parities, half a pipeline, an open watch, large replies through TLS, `up`, a client that never reads, and thirty restarts of two nodes at a time.

@@ -280,6 +280,15 @@ fn a_watched_transaction_runs_on_an_old_connection_only_if_it_waited_for_its_wat
 }
 
 #[test]
+fn go_redis_may_go_on_writing_after_its_watched_transaction() {
+    let (world, [socket]) = &mut after_a_return();
+    assert_eq!(exchange(world, *socket, "CLIENT SETINFO LIB-NAME go-redis; SET @ a"), "+OK -ASK");
+    assert_eq!(exchange(world, *socket, "WATCH @"), "+OK");
+    assert_eq!(exchange(world, *socket, "MULTI; SET @ b; EXEC"), "+OK +QUEUED *1 +OK");
+    assert_eq!(exchange(world, *socket, "EXPIRE @ 100"), ":1");
+}
+
+#[test]
 fn a_lane_is_neither_moved_nor_given_back_until_its_open_watch_has_ended() {
     for is_given_back in [false, true] {
         let mut world = idle_cluster(6);

@@ -74,6 +74,9 @@ struct Doubt {
     repeats_without_asking: bool,
     /// Whether the client follows `ASK`, but only once it has sent a whole pipeline, however long that takes.
     reads_late: bool,
+    /// Whether the client always waits for the reply to its `WATCH`, and follows no `ASK` on that connection
+    /// even after `EXEC`.
+    waits_for_watch: bool,
     unanswered: Option<Unanswered>,
     refusals: FxHashMap<Fingerprint, SentReply>,
     /// How much input had arrived at the last refusal.
@@ -135,6 +138,7 @@ impl Recency {
         let doubt = self.doubt.get_or_insert_default();
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
         doubt.repeats_without_asking = library.starts_with("jedis");
+        doubt.waits_for_watch = library.starts_with("go-redis");
         doubt.reads_late = ["redis-py", "valkey-py"].iter().any(|it| library.starts_with(it));
     }
 
@@ -146,7 +150,12 @@ impl Recency {
 
     /// A `WATCH` has been answered.
     pub fn handle_watch(&mut self, slot: HashSlot, at: InputPosition, latest: OwnershipStamp) {
-        let watch = &mut self.doubt.get_or_insert_default().watch;
+        let doubt = self.doubt.get_or_insert_default();
+        if doubt.waits_for_watch {
+            // The connection has come from the pool, so its earlier pipelines have ended.
+            doubt.blocked_slots.clear();
+        }
+        let watch = &mut doubt.watch;
         if watch.is_none_or(|(watched, reply)| (watched, reply.stamp) != (slot, latest)) {
             *watch = Some((slot, SentReply { stamp: latest, received: at.received }));
         }
@@ -175,6 +184,12 @@ impl Recency {
         let doubt = self.doubt.get_or_insert_default();
         let KeyedRequest { slot, position, .. } = request;
         self.stamp = self.stamp.max(doubt.take_proof(request, challenges).unwrap_or_default());
+        if let Some((_, reply)) = doubt.watch
+            && doubt.waits_for_watch
+            && position.drained >= reply.received
+        {
+            self.stamp = self.stamp.max(reply.stamp);
+        }
         let follows_watch = |(watched, reply): (HashSlot, SentReply)| {
             watched == slot && position.start >= reply.received && !is_late(reply.stamp)
         };
@@ -189,6 +204,13 @@ impl Recency {
             }
             _ if may_be_late => Verdict::MayBeLate,
             _ => Verdict::Recent,
+        }
+    }
+
+    /// `request` is sent to another node without being judged. It may still be the answer to a refusal.
+    pub fn handle_redirect(&mut self, request: KeyedRequest, challenges: &mut Challenges) {
+        if let Some(doubt) = &mut self.doubt {
+            self.stamp = self.stamp.max(doubt.take_proof(request, challenges).unwrap_or_default());
         }
     }
 

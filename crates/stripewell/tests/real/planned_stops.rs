@@ -1,6 +1,7 @@
 //! A node that is told to stop answers all that it has run, and cuts no pipeline that has written.
 
 use std::io::{Read, Write};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -187,10 +188,10 @@ fn a_stopping_node_says_so_when_it_gives_up_on_a_client_that_never_reads() -> Re
     Ok(())
 }
 
-/// Sends pipelines until `is_over`, and returns how many increments were acknowledged. Like redis-py and
-/// go-redis, it takes a pipeline for failed as a whole if its connection ends.
-fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> usize {
-    let (mut acknowledged, mut address) = (0, seed.to_owned());
+/// Sends pipelines until `is_over`, and returns the counts that the replies allow. Only `UNCERTAIN` leaves a
+/// choice. Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
+fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> RangeInclusive<usize> {
+    let (mut acknowledged, mut uncertain, mut address) = (0, 0, seed.to_owned());
     while !is_over.load(Ordering::Relaxed) {
         let Ok(mut client) = RawClient::connect(std::mem::replace(&mut address, seed.into()))
         else {
@@ -205,6 +206,7 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> usize
             && let Ok(replies) = exchange()
         {
             acknowledged += replies.iter().filter(|it| !it.starts_with('-')).count();
+            uncertain += replies.iter().filter(|it| it.starts_with("-UNCERTAIN")).count();
             if let Some(error) = replies.iter().find(|it| it.starts_with('-')) {
                 let owner = error.strip_prefix("-MOVED ").and_then(|it| it.split(' ').nth(1));
                 address = owner.unwrap_or(seed).into();
@@ -212,7 +214,7 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> usize
             }
         }
     }
-    acknowledged
+    acknowledged..=acknowledged + uncertain
 }
 
 #[test]
@@ -231,8 +233,9 @@ fn thirty_restarts_double_no_increment() -> Result<()> {
         is_over.store(true, Ordering::Relaxed);
         restarts?;
         for (writer, (key, address, _)) in writers.into_iter().zip(&counters) {
-            let acknowledged = writer.join().expect("a writer does not panic");
-            assert_eq!(stored_count(address, key)?, acknowledged);
+            let allowed = writer.join().expect("a writer does not panic");
+            let stored = stored_count(address, key)?;
+            assert!(allowed.contains(&stored), "{key} is {stored}, not in {allowed:?}");
         }
         Ok(())
     })
