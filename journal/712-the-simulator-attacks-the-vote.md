@@ -54,14 +54,18 @@ A controller cannot tell a rejecting firewall from deaths, nor silence from a lo
 Such a controller may now have no quorum, and can only announce the halt. Eight scripts failed on the same claim in the same history.
 
 To have `status` say `unknown` there would stop it naming lost slots after real deaths, which is promised. So the allowance now also covers a halt that the controller has announced, under the old release's condition for writing one:
-it is of the store's present map, some node of the stripe is cut off from the controller, and the controller reaches half of the members whose ports are not closed to it.
+it is of the store's present map, some node of the stripe is cut off from the controller or made suspect by the simulator, and the controller reaches half of the members whose ports are not closed to it.
 
 ## What the seeds found
 
-A calm with no quorum is now audited before any node is restarted. That and the new faults found these, within a few thousand seeds:
+A calm with no quorum is now audited before any node is restarted. That and the new faults found these, within some 25,000 seeds:
 
 - Nodes kept a standstill whose controller had died, so a healthy cluster answered `CLUSTERDOWN` for over 5 s.
 - In a standstill, `status` did not name the slots of dead owners whose own stripes were not short.
 - A restarted spare ignored its saved map, and so let the last resort fork the map after more than m failures.
+- A controller behind a firewall advised `accept-loss`, although another had just written a map that refuted it.
+- `accept-loss` left a stripe halted if it was told to keep lanes whose nodes had all lost their votes.
+- [Empty nodes refused an earlier version](714-empty-nodes-refused-an-earlier-version.md), and the map stood still for good.
+- A restarted node was turned away as a duplicate, when its predecessor's relayed heartbeats arrived seconds late. The two must now be heard side by side for 2 s. The old allowance for set-backs would have hidden this.
 
 A wrong guess: an old vote that is put back was first counted as no failure, since the lanes stay. Seeds then demanded a repair with no operator after three such nodes of five. The promises count a spoiled directory as a failure, and so does the simulator now.

@@ -128,8 +128,11 @@ impl Controller {
     fn is_duplicate(&self, record: &NodeRecord) -> bool {
         let occupant =
             self.member_at_same_address(&record.profile).and_then(|it| self.nodes.records.get(&it));
+        // A burst of heartbeats that the network has held back may be from a process that has ended since.
+        let has_run_alongside = |it: &NodeRecord| {
+            it.last_heard_at >= record.steady_since.max(it.steady_since) + NEW_NODE_GRACE_PERIOD
+        };
         (record.reported_map.is_none() || !record.kept.is_empty())
-            && occupant
-                .is_some_and(|it| it.last_heard_at >= record.steady_since + NEW_NODE_GRACE_PERIOD)
+            && occupant.is_some_and(has_run_alongside)
     }
 }

@@ -113,16 +113,23 @@ impl World {
     /// After an audit, succeeds if every controller names the slot of each key that could not be read.
     pub fn check_refusals_are_named(&self, map: &ClusterMap) -> Result<(), String> {
         let lane_of = |key: KeyId| map.lane_of(self.workload.keys[key.0].slot);
-        self.check_lanes_are_named(&self.refused_keys().into_iter().map(lane_of).collect())
+        self.check_lanes_are_named(
+            &self.refused_keys().into_iter().map(lane_of).collect(),
+            &BTreeSet::new(),
+        )
     }
 
-    /// Succeeds if every controller says that the keys of these lanes are refused.
-    pub fn check_lanes_are_named(&self, refused: &BTreeSet<LaneId>) -> Result<(), String> {
-        let indexes = self.processes.controllers.keys().filter(|_| !refused.is_empty());
-        for status in indexes.filter_map(|&index| self.status_at(index)) {
+    /// Succeeds if every controller says that the `refused` lanes are, and that the `doubtful` ones at least may be.
+    pub fn check_lanes_are_named(
+        &self,
+        refused: &BTreeSet<LaneId>,
+        doubtful: &BTreeSet<LaneId>,
+    ) -> Result<(), String> {
+        for status in self.processes.controllers.keys().filter_map(|&index| self.status_at(index)) {
             let named = [status.lost_slots, status.damaged_slots, status.stranded_slots].concat();
-            let named = named.iter().map(|it| it.lane).collect();
-            if let Some(lane) = refused.difference(&named).next() {
+            let doubted = status.doubtful_slots.iter().filter(|it| doubtful.contains(&it.lane));
+            let named = BTreeSet::from_iter(named.iter().chain(doubted).map(|it| it.lane));
+            if let Some(lane) = refused.union(doubtful).find(|lane| !named.contains(lane)) {
                 return Err(format!("the status does not say that lane {lane} is refused"));
             }
         }

@@ -247,7 +247,7 @@ fn status_names_the_slots_of_every_dead_owner_while_the_map_stands() {
         |lane: &LaneId| dead.contains(&ActorId::Node(NodeAddress::of(map.owner(*lane).node, &map)));
     let orphans = map.slots.iter().map(|range| range.lane).filter(is_orphan).collect();
     world.wait(1000);
-    assert_eq!(world.check_lanes_are_named(&orphans), Ok(()));
+    assert_eq!(world.check_lanes_are_named(&orphans, &[].into()), Ok(()));
 }
 
 /// Release 0.1.0 doubted the votes of such nodes, and so never ended some repairs (`journal/713`).
