@@ -115,11 +115,11 @@ fn files_that_are_overwritten_with_their_own_bytes_are_no_failure() {
 /// Peers relay the old process's last heartbeats, which reach the controller seconds after its successor has called.
 #[test]
 fn late_heartbeats_of_an_ended_process_do_not_make_its_successor_a_duplicate() {
-    for cut_ms in (400..1000).step_by(100) {
+    for cut_ms in (2500..3000).step_by(100) {
         let mut world = cluster("4+2", 7, |it| it.controllers = 1);
         world.wait(2000);
         let (node, controller) = (world.holders([0]), vec![ActorId::Controller(0)]);
-        world.inject(Fault::FreezeStore(millis(5000)));
+        world.inject(Fault::FreezeStore(millis(7000)));
         world.cut(&node, &controller, cut_ms + 310);
         world.wait(cut_ms);
         world.inject(Fault::Stall(world.nodes_except(&node), controller.clone(), millis(3300)));
