@@ -36,6 +36,9 @@ The planner would have cancelled the move and served the source's keys, with no 
 
 One more fault showed on the way. With no quorum a restarted survivor cannot join, so its lanes were listed as lost. The list now counts the nodes that wait to join.
 
+And the first version listed the lanes of nodes that were unheard, but not yet missed, as unverified survivors. A `restore --lost` that was repeated kept within that early list, and was refused for good.
+Only a run on real processes showed it (`the_lanes_of_nodes_that_have_yet_to_be_missed_are_not_listed_as_survivors`).
+
 ## What is left
 
 `--silent-nodes-are-stopped` is still the operator's word that those nodes will not come back. If half of the votes or more do, after the store was set back and everything else was lost, they are the cluster as far as anything can tell.

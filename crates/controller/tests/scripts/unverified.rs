@@ -135,3 +135,17 @@ fn a_stripe_is_held_back_if_the_target_of_its_move_may_have_gone_on() {
     cluster.hold_rebuilds(false);
     cluster.settle();
 }
+
+/// A command with no `--list` keeps within the last list. So an early list must not pass such lanes off as
+/// survivors, or they could not be given up once their nodes are known to be away.
+#[test]
+fn the_lanes_of_nodes_that_have_yet_to_be_missed_are_not_listed_as_survivors() {
+    let mut cluster = TestCluster::of(6);
+    cluster.set(0..6, ProcessState::Paused);
+    cluster.restart_controllers();
+    (0..6).for_each(|_| cluster.join());
+    cluster.run(ms(1000));
+    let list = cluster.list_loss();
+    assert_eq!(list.unverified_slots, []);
+    assert_eq!(list.slots, cluster.map().slots);
+}
