@@ -62,6 +62,7 @@ A calm with no quorum is now audited before any node is restarted. That and the 
 
 - Nodes kept a standstill whose controller had died, so a healthy cluster answered `CLUSTERDOWN` for over 5 s.
 - In a standstill, `status` did not name the slots of dead owners whose own stripes were not short.
+- In a standstill, `status` called a lane lost whose heir had finished, since no map could say so.
 - A restarted spare ignored its saved map, and so let the last resort fork the map after more than m failures.
 - A controller behind a firewall advised `accept-loss`, although another had just written a map that refuted it.
 - `accept-loss` left a stripe halted if it was told to keep lanes whose nodes had all lost their votes.

@@ -100,3 +100,22 @@ fn accepting_a_loss_gives_up_no_owner_that_is_back_for_its_stand_in() {
     assert_eq!(world.holder(1), paused);
     world.audit().unwrap();
 }
+
+/// Too few voters are left to call the heir whole.
+#[test]
+fn status_does_not_call_a_lane_lost_whose_heir_has_finished_while_the_map_stands() {
+    let mut world = cluster("6+2", 10, |it| it.controllers = 1);
+    let (owner, key) = (world.holder(0), world.key_at(0));
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != owner);
+    let doomed = world.holders(1..4);
+    world.inject(Fault::Stall(doomed.clone(), vec![ActorId::Controller(0)], millis(350)));
+    world.wait(300);
+    doomed.iter().for_each(|&it| world.inject(Fault::Reset(it, ActorId::Controller(0))));
+    world.end_all(&doomed, MachineState::Stopped);
+    world.wait(3000);
+    assert!(!world.map().stripes[0].places[0].unwrap().whole);
+    assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]), "$-1\r\n");
+    let lost = world.ask_status().lost_slots;
+    assert_eq!(BTreeSet::from_iter(lost.iter().map(|it| it.lane.place)), [1, 2, 3].into());
+}
