@@ -28,6 +28,9 @@ The outside one also judges a node that has not joined, or does not report, whic
 |12 nodes with state directories, 128 MiB, 5 minutes of 511's seed at 4,000 requests a second|80%|95%|
 |8 nodes patched to leak 2 MiB a second, and to add that to `peak_lane_bytes`|**102%, failing after 18 s**|65%|
 
+**A false alarm.** Two runs with planted bugs then failed for memory, at 65 MiB against 52. In a repeat, the node was in the middle of its panic, and had mapped the program's debug information for a backtrace.
+The reported bound had never judged a node's last second. Those runs now ask for no backtrace.
+
 **What is left.** The cause of 511's failure is still not proved. An excess that a node hides, and that is smaller than the gap between the two bounds, goes unseen.
 
 **Test.** `a_node_that_takes_too_much_memory_is_caught_without_its_own_reports`.

@@ -144,6 +144,8 @@ mod planted {
         let out = TempDir::new()?;
         let mut command =
             torture(&format!("{SMALL_CLUSTER} --seed 2 --duration 5m --faults {faults}"), &out);
+        // A node that prints a backtrace first reads its debug information, and would fail for its memory.
+        command.env("RUST_BACKTRACE", "0");
         let output = command.env("STRIPEWELL_PLANT", rule).output()?;
         let failure = fs::read_to_string(out.path().join("failure-0.txt"))
             .with_context(|| printed(&output))?;
