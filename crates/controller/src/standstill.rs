@@ -80,7 +80,9 @@ impl Controller {
         let mut away = Vec::new();
         for (&node, member) in map.members.iter().take_while(|_| lacks_only_votes) {
             let state = plan::next_state(member.state, self.detector.liveness(node));
-            if state != member.state && state != MemberState::Up {
+            // A node that is only blamed for some bad links may well hold its leases.
+            let is_heard = self.nodes.records.get(&node).is_some_and(|it| it.is_heard(self.now));
+            if state != member.state && state != MemberState::Up && !is_heard {
                 away.push((node, state));
             }
         }

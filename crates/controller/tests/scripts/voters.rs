@@ -267,3 +267,13 @@ fn nodes_that_have_lost_only_their_votes_get_every_lane_back_on_the_operators_wo
     assert_eq!(reply, AdminReply::LossAccepted(Vec::new()));
     cluster.settle();
 }
+
+#[test]
+fn with_no_quorum_the_keys_of_a_blamed_node_that_is_heard_are_not_called_lost() {
+    let mut cluster = TestCluster::of(12);
+    cluster.set(0..7, Killed);
+    cluster.cut_between([7], 8..10);
+    cluster.run(ms(5000));
+    let (map, lost) = (cluster.map(), cluster.status().lost_slots);
+    assert!(!lost.is_empty() && lost.iter().all(|range| map.owner(range.lane).node.0 < 7));
+}
