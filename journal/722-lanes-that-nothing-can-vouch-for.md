@@ -26,7 +26,7 @@ The mark goes when under k places are forgotten, as when nodes that were started
 |option|why not|
 |---|---|
 |Ask wherever k places are gone, as a prototype's notes proposed.|It asks after any four deaths in one 4+2 stripe of a large cluster, though most votes can vouch for the map.|
-|Ask whenever the last resort was used.|Four deaths among eight nodes need the last resort, but four could not have chosen a version.|
+|Ask whenever the last resort was used.|Three deaths among six nodes at 4+2 need the last resort, but exactly half of the votes could not have chosen a version.|
 |Work it out when `accept-loss` runs, with nothing in the map.|The last resort has made new versions by then. Other stripes have been repaired, and the new voters are a majority that vouches for nothing.|
 |Allow the last resort only under `accept-loss`.|Stripes that are in no doubt would wait for the operator too, unrepaired.|
 |Trust a controller that has run all along.|It may have been paused or cut off while another changed the map.|
@@ -40,6 +40,8 @@ And the first version listed the lanes of nodes that were unheard, but not yet m
 Only a run on real processes showed it (`the_lanes_of_nodes_that_have_yet_to_be_missed_are_not_listed_as_survivors`).
 
 ## What is left
+
+The death of exactly half of the nodes may or may not need the word, since their counts of places can differ by one. Four of eight did in a run on real processes.
 
 `--silent-nodes-are-stopped` is still the operator's word that those nodes will not come back. If half of the votes or more do, after the store was set back and everything else was lost, they are the cluster as far as anything can tell.
 
