@@ -25,7 +25,7 @@ The mark goes when under k places are forgotten, as when nodes that were started
 
 |option|why not|
 |---|---|
-|Ask wherever k places are gone, as a prototype's notes proposed.|It asks after any four deaths in one 4+2 stripe of a large cluster, though most votes can vouch for the map.|
+|Ask wherever k places are gone, as was first proposed.|It asks after any four deaths in one 4+2 stripe of a large cluster, though most votes can vouch for the map.|
 |Ask whenever the last resort was used.|Three deaths among six nodes at 4+2 need the last resort, but exactly half of the votes could not have chosen a version.|
 |Work it out when `accept-loss` runs, with nothing in the map.|The last resort has made new versions by then. Other stripes have been repaired, and the new voters are a majority that vouches for nothing.|
 |Allow the last resort only under `accept-loss`.|Stripes that are in no doubt would wait for the operator too, unrepaired.|
