@@ -96,19 +96,38 @@ fn a_restarted_spare_shows_the_latest_map_though_it_has_no_lanes() {
 }
 
 /// The empty nodes vote on the successor of a version that no node has received. The store then forgets that version.
-#[test]
-fn empty_nodes_that_have_voted_on_a_forgotten_version_still_vote_on_the_one_before() {
-    let mut world = cluster("4+2", 8, |it| it.controllers = 1);
+fn vote_on_a_version_that_is_then_forgotten(keeps_lanes: bool) -> World {
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 1;
+        it.keeps_lanes = keeps_lanes;
+    });
     let (nodes, old) = (world.nodes_except(&[]), world.map().version());
     world.inject(Fault::AdminRequest(AdminRequest::Scrub));
     world.wait_until(|it| it.map().version() != old);
-    world.restart_all(&nodes);
+    world.end_all(&nodes, MachineState::PoweredOff);
+    world.start_all(&nodes);
     world.wait_until(|it| !it.processes.controllers[&0].asked_voters.is_empty());
     world.inject(Fault::Stall(nodes, vec![CONTROLLER], millis(100)));
     world.wait(50);
     world.inject(Fault::SetStoreBack(Some(old)));
     world.restart_all(&[CONTROLLER]);
+    world
+}
+
+#[test]
+fn empty_nodes_that_have_voted_on_a_forgotten_version_still_vote_on_the_one_before() {
+    let mut world = vote_on_a_version_that_is_then_forgotten(false);
     world.await_recovery().unwrap();
     world.accept_loss().unwrap();
     world.assert_heals();
+}
+
+/// A restarted process has only its latest vote, so it cannot answer about the version before (journal/714).
+#[test]
+#[should_panic(expected = "the loss cannot be accepted")]
+fn known_bug_empty_nodes_that_are_restarted_after_a_vote_on_a_forgotten_version_stop_the_map() {
+    let mut world = vote_on_a_version_that_is_then_forgotten(true);
+    world.restart_all(&world.nodes_except(&[]));
+    world.wait(5000);
+    assert!(world.accept_loss().is_ok(), "the loss cannot be accepted");
 }

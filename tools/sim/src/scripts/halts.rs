@@ -119,3 +119,19 @@ fn status_does_not_call_a_lane_lost_whose_heir_has_finished_while_the_map_stands
     let lost = world.ask_status().lost_slots;
     assert_eq!(BTreeSet::from_iter(lost.iter().map(|it| it.lane.place)), [1, 2, 3].into());
 }
+
+/// With no quorum there is no later change, which could show that the store works again.
+#[test]
+fn a_controller_trusts_its_store_again_once_another_has_written_the_map_back() {
+    let mut world = cluster("4+2", 9, |_| ());
+    let before = world.map().version();
+    world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    world.wait(2000);
+    world.kill(&[1, 2, 3]);
+    world.inject(Fault::FreezeStore(millis(3000)));
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.wait(2900);
+    world.inject(Fault::Pause(vec![ActorId::Controller(0)], millis(500)));
+    world.wait(8000);
+    assert!(world.processes.controllers[&0].controller.is_store_writable());
+}
