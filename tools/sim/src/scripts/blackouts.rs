@@ -106,7 +106,10 @@ fn vote_on_a_version_that_is_then_forgotten(keeps_lanes: bool) -> World {
     world.wait_until(|it| it.map().version() != old);
     world.end_all(&nodes, MachineState::PoweredOff);
     world.start_all(&nodes);
-    world.wait_until(|it| !it.processes.controllers[&0].asked_voters.is_empty());
+    world.wait_until(|it| {
+        let asked = &it.processes.controllers[&0].asked_voters;
+        asked.iter().any(|&node| it.processes.address_of(node).is_some())
+    });
     world.inject(Fault::Stall(nodes, vec![CONTROLLER], millis(100)));
     world.wait(50);
     world.inject(Fault::SetStoreBack(Some(old)));
