@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, LaneRoute, MemberState, StripeId};
+use cluster::{ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, StripeId};
 use status::{ClusterStatus, Health, format};
 
 use super::quiescence::is_spare;
@@ -54,6 +54,8 @@ pub struct StatusClaims {
 #[derive(Default)]
 struct StandingClaims {
     asked_at: TrueTime,
+    /// The version of its map then.
+    version: Option<MapVersion>,
     /// Since when each claim has been made, and been in doubt, without a break.
     since: BTreeMap<Claim, TrueTime>,
 }
@@ -63,7 +65,11 @@ impl World {
     pub fn check_status_claims(&mut self, index: usize) -> Result<(), Violation> {
         let now = self.network.now;
         let standing = self.status_claims.by_controller.entry(index).or_default();
-        if now < standing.asked_at + ASKING_INTERVAL {
+        let map = self.processes.controllers.get(&index).and_then(|it| it.controller.map());
+        let version = map.map(|map| map.version());
+        // A new map may end a claim for less than an interval, after which it is made afresh.
+        let may_have_changed = version != standing.version && !standing.since.is_empty();
+        if now < standing.asked_at + ASKING_INTERVAL && !may_have_changed {
             return Ok(());
         }
         let mut earlier = std::mem::take(standing);
@@ -94,7 +100,9 @@ impl World {
             }
             since.insert(claim, first_at);
         }
-        self.status_claims.by_controller.insert(index, StandingClaims { asked_at: now, since });
+        self.status_claims
+            .by_controller
+            .insert(index, StandingClaims { asked_at: now, version, since });
         Ok(())
     }
 

@@ -135,3 +135,19 @@ fn a_controller_trusts_its_store_again_once_another_has_written_the_map_back() {
     world.wait(8000);
     assert!(world.processes.controllers[&0].controller.is_store_writable());
 }
+
+/// The owner reaches m holders. But the map has called one of them dead, and no quorum is left to take that back.
+#[test]
+#[should_panic(expected = "a living owner is not read")]
+fn known_bug_a_holder_that_was_taken_for_dead_grants_no_lease_while_the_map_stands() {
+    let mut world = cluster("4+2", 8, |it| it.keeps_lanes = true);
+    world.wait(2000);
+    let (key, version, holder) = (world.key_at(0), world.map().version(), world.holders([1]));
+    world.reject(&holder, &[&world.nodes_except(&holder)[..], &super::CONTROLLERS].concat(), 1000);
+    world.wait_until(|it| it.map().version() != version);
+    world.kill(&[3, 4, 5]);
+    world.wait(8000);
+    let client = DirectClient::connect(&mut world, &key);
+    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(5000));
+    assert_eq!(reply, "$-1\r\n", "a living owner is not read");
+}
