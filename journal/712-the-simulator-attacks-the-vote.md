@@ -63,6 +63,7 @@ A calm with no quorum is now audited before any node is restarted. That and the 
 - Nodes kept a standstill whose controller had died, so a healthy cluster answered `CLUSTERDOWN` for over 5 s.
 - In a standstill, `status` did not name the slots of dead owners whose own stripes were not short.
 - In a standstill, `status` called a lane lost whose heir had finished, since no map could say so.
+- A controller whose write-back had failed distrusted its store for as long as the map stood still.
 - A restarted spare ignored its saved map, and so let the last resort fork the map after more than m failures.
 - A controller behind a firewall advised `accept-loss`, although another had just written a map that refuted it.
 - `accept-loss` left a stripe halted if it was told to keep lanes whose nodes had all lost their votes.
@@ -70,3 +71,13 @@ A calm with no quorum is now audited before any node is restarted. That and the 
 - A restarted node was turned away as a duplicate, when its predecessor's relayed heartbeats arrived seconds late. The two must now be heard side by side for 2 s. The old allowance for set-backs would have hidden this.
 
 A wrong guess: an old vote that is put back was first counted as no failure, since the lanes stay. Seeds then demanded a repair with no operator after three such nodes of five. The promises count a spoiled directory as a failure, and so does the simulator now.
+
+One false alarm was the check's own. A lane was lost, reopened and lost again within 110 ms, between two looks at the status. The check now also looks at each new map.
+
+## Still open
+
+These seeds failed at d9d97a4f, all after more than m failures. None lost a key or gave a wrong value.
+
+- 7100981 and 7601645 are in the known issues.
+- 8100795: the store forgot that an heir was whole, before any node had that map. The older version had no quorum, and `status` advised `accept-loss` though k lanes were at hand.
+- 7101831: in a standstill, reads beside an expired key and some unsaved writes got `TRYAGAIN` or no answer for 5 s. The cause is not known, and no script has shown it.
