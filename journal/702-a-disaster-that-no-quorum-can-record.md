@@ -23,7 +23,7 @@ A controller sends none while it cannot use its store or defers to another, and 
 - The hint outlived its controller, and a healthy cluster refused keys for seconds. Heartbeats now say that a node has one, and any controller that hears a quorum ends it.
 - The keys of a dead owner are out even if its stripe is not short, since it gets no heir. The status listed them nowhere, in one seed of 400. They are now `stranded_slots`, as are those of a restarted owner that cannot join.
 - A controller that heard exactly half of the members told of a disaster, though another had just called all of those dead. One that hears only such members now says `unknown`.
-- The keys of a node that was heard, and only blamed for bad links, were called lost while it served them (seed 7000068). Such a node is no longer listed.
+- The keys of a node that was heard, and only blamed for bad links, were called lost while it served them (seed 7000068). They are now doubtful. I first left such a node out of the hint, but then its peers no longer reported the leases that they had lost.
 - When a returning holder brought the quorum back, the stripe counted as about to be whole, so the halt was never written. If the return stuck, no slots were named. A stripe that was short before that plan is now halted.
 
 **What is left.** A controller on the lesser side of a firewall that rejects sees what it would see after a disaster. If no controller runs on the other side, it calls served keys refused. Release 0.1.0 did the same, and also halted their stripes. The status now says that it cannot tell the two apart.

@@ -80,9 +80,7 @@ impl Controller {
         let mut away = Vec::new();
         for (&node, member) in map.members.iter().take_while(|_| lacks_only_votes) {
             let state = plan::next_state(member.state, self.detector.liveness(node));
-            // A node that is only blamed for some bad links may well hold its leases.
-            let is_heard = self.nodes.records.get(&node).is_some_and(|it| it.is_heard(self.now));
-            if state != member.state && state != MemberState::Up && !is_heard {
+            if state != member.state && state != MemberState::Up {
                 away.push((node, state));
             }
         }
