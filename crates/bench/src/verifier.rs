@@ -12,8 +12,8 @@ use crate::version_oracle::{Millis, MinVersion, PendingWrite, WriteOutcome, Wron
 use crate::workload::Workload;
 
 /// The errors that mean *not applied*. After any other, a write may yet land.
-const REFUSALS: [&str; 7] =
-    ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING"];
+const REFUSALS: [&str; 8] =
+    ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "OVERLOADED"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Operation {

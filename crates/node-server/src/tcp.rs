@@ -16,6 +16,8 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The floors to try for a peer's retransmission timeout, best first. The kernel takes no less than two of
 /// its ticks, which is 20 ms if it was built with `HZ=100`.
 const PEER_TIMEOUT_FLOORS_US: [libc::c_int; 2] = [8_000, 20_000];
+/// Many networks lose some packets all the time. A full link that starves a connection loses far more.
+const PACKETS_PER_HARMLESS_LOSS: u32 = 100;
 
 /// Has TCP resend a lost packet within milliseconds. Its own floor of 200 ms outlasts a lease, so each
 /// timeout would stall reads as well as writes (journal/790). The timeout still grows with the round trip.
@@ -57,6 +59,44 @@ pub fn send_probe(socket: &TcpStream, probe: Probe) -> io::Result<Duration> {
     Ok(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
 }
 
+/// Tells whether the network is holding a connection back. Its fields are as of the last call.
+#[derive(Default)]
+pub struct StrainMeter {
+    sent_packets: u32,
+    lost_packets: u32,
+    sent_bytes: u64,
+    unsent_bytes: u64,
+    receiver_limited_us: u64,
+}
+
+impl StrainMeter {
+    /// Whether, since the last call, the connection has lost many packets or has been kept from sending.
+    pub fn is_strained(&mut self, socket: &TcpStream) -> bool {
+        tcp_info(socket).is_ok_and(|info| self.judge(&info))
+    }
+
+    fn judge(&mut self, info: &libc::tcp_info) -> bool {
+        let latest = Self {
+            sent_packets: info.tcpi_segs_out,
+            // A busy receiver acknowledges late, so packets are resent that it then reports as duplicates.
+            lost_packets: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
+            sent_bytes: info.tcpi_bytes_sent,
+            unsent_bytes: info.tcpi_notsent_bytes.into(),
+            receiver_limited_us: info.tcpi_rwnd_limited,
+        };
+        let earlier = std::mem::replace(self, latest);
+        let is_losing = self.lost_packets.saturating_sub(earlier.lost_packets)
+            > self.sent_packets.wrapping_sub(earlier.sent_packets) / PACKETS_PER_HARMLESS_LOSS;
+
+        // A full queue on this host loses nothing, and only keeps TCP from sending. So does a receiver that
+        // is too busy to read or to acknowledge, but that is no fault of the network's.
+        let has_standing_queue = self.sent_bytes < earlier.sent_bytes + earlier.unsent_bytes;
+        let awaits_receiver = self.receiver_limited_us > earlier.receiver_limited_us
+            || info.tcpi_unacked >= info.tcpi_snd_cwnd;
+        is_losing || (has_standing_queue && !awaits_receiver)
+    }
+}
+
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
 pub fn is_delivered(socket: &TcpStream) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
@@ -81,6 +121,26 @@ mod tests {
     use std::io::{Read, Write};
 
     use super::*;
+
+    #[test]
+    fn heavy_loss_and_a_local_queue_are_strains_but_a_busy_receiver_is_not() -> io::Result<()> {
+        let mut info = tcp_info(&std::net::TcpListener::bind("127.0.0.1:0")?)?;
+        let mut meter = StrainMeter::default();
+        for (resent, duplicates, is_strained) in [(50, 50, false), (5, 0, false), (50, 0, true)] {
+            info.tcpi_segs_out += 1000;
+            info.tcpi_total_retrans += resent;
+            info.tcpi_dsack_dups += duplicates;
+            assert_eq!(meter.judge(&info), is_strained);
+        }
+        info.tcpi_notsent_bytes = 1000;
+        assert!(!meter.judge(&info), "the bytes may just have been written");
+        assert!(meter.judge(&info));
+        info.tcpi_rwnd_limited += 4000;
+        assert!(!meter.judge(&info));
+        info.tcpi_unacked = info.tcpi_snd_cwnd;
+        assert!(!meter.judge(&info));
+        Ok(())
+    }
 
     #[test]
     fn a_peer_s_lost_packet_is_resent_sooner_than_tcp_s_own_floor() -> io::Result<()> {

@@ -109,6 +109,10 @@ pub struct SimNetwork {
     rejected_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     /// The extra latency of each slow path, and until when it is slow.
     delays: FxHashMap<(ActorId, ActorId), (Duration, TrueTime)>,
+    /// The narrow links out of machines: their bytes a second, and when their queues will be empty.
+    uplinks: FxHashMap<ActorId, (u64, TrueTime)>,
+    /// Until when each machine has a slow path or a queue, in which its TCP would lose packets.
+    strained_until: FxHashMap<ActorId, TrueTime>,
     /// The paths that carry nothing until they are released, and the sockets that wait for them.
     held_paths: Vec<(ActorId, ActorId)>,
     held_sockets: Vec<SocketId>,
@@ -134,6 +138,8 @@ impl SimNetwork {
             stalled_until: FxHashMap::default(),
             rejected_until: FxHashMap::default(),
             delays: FxHashMap::default(),
+            uplinks: FxHashMap::default(),
+            strained_until: FxHashMap::default(),
             held_paths: Vec::new(),
             held_sockets: Vec::new(),
             is_lockstep: false,
@@ -240,6 +246,11 @@ impl SimNetwork {
             self.digest.write(sent);
             let path = (self.ends[socket.0].actor, self.remote(socket));
             self.peer_writes += u64::from(matches!(path, (ActorId::Node(_), ActorId::Node(_))));
+            if let Some((bytes_per_s, empty_at)) = self.uplinks.get_mut(&path.0) {
+                let sending = Duration::from_micros(1_000_000 * sent.len() as u64 / *bytes_per_s);
+                *empty_at = self.now.max(*empty_at) + sending;
+                self.strained_until.insert(path.0, *empty_at);
+            }
             self.ends[socket.other().0].input.extend(sent);
             self.schedule_delivery(socket.other());
         }
@@ -309,6 +320,23 @@ impl SimNetwork {
     /// Makes what `from` sends to `to` take `delay` longer, until `until`.
     pub fn delay(&mut self, from: ActorId, to: ActorId, delay: Duration, until: TrueTime) {
         self.delays.insert((from, to), (delay, until));
+        self.strained_until.insert(from, until);
+    }
+
+    /// Makes all that `actor` sends share one queue, which drains at this rate.
+    #[cfg(test)]
+    pub fn limit_uplink(&mut self, actor: ActorId, bytes_per_s: u64) {
+        self.uplinks.insert(actor, (bytes_per_s, self.now));
+    }
+
+    pub fn is_strained(&self, actor: ActorId) -> bool {
+        self.strained_until.get(&actor).is_some_and(|&until| until > self.now)
+    }
+
+    /// The bytes that have arrived at a socket, unless the other end has left it no room to write.
+    pub fn unread_bytes(&self, socket: SocketId) -> Option<usize> {
+        let end = &self.ends[socket.0];
+        (!end.wants_room).then_some(end.arrived)
     }
 
     /// Resets every connection between two actors.
@@ -394,7 +422,8 @@ impl SimNetwork {
         if !std::mem::replace(&mut self.ends[to.0].delivery_scheduled, true) {
             let path = (self.remote(to), self.ends[to.0].actor);
             let (delay, until) = self.delays.get(&path).copied().unwrap_or_default();
-            let due = (self.now + delay).min(until).max(self.now) + self.latency();
+            let sent_at = self.uplinks.get(&path.0).map_or(self.now, |it| it.1.max(self.now));
+            let due = (self.now + delay).min(until).max(sent_at) + self.latency();
             self.events.add(due, NetworkEvent::Deliver { to });
         }
     }

@@ -16,13 +16,14 @@ pub struct Scheduler {
 struct ScheduledActor {
     alarm: Option<TrueTime>,
     paused_until: TrueTime,
+    occupied_until: TrueTime,
 }
 
 impl Scheduler {
     /// Gives `actor` a turn by `at`, or at the end of its pause if that is later.
     pub fn wake(&mut self, actor: ActorId, at: TrueTime) {
         let scheduled = self.actors.entry(actor).or_default();
-        let at = at.max(scheduled.paused_until);
+        let at = at.max(scheduled.paused_until).max(scheduled.occupied_until);
         if scheduled.alarm.is_none_or(|alarm| at < alarm) {
             scheduled.alarm = Some(at);
             self.agenda.add(at, actor);
@@ -34,6 +35,15 @@ impl Scheduler {
         scheduled.paused_until = scheduled.paused_until.max(until);
         scheduled.alarm = None;
         self.wake(actor, until);
+    }
+
+    /// Puts off the turns of `actor`, and unlike a pause gives it no turn of its own.
+    pub fn occupy(&mut self, actor: ActorId, until: TrueTime) {
+        let scheduled = self.actors.entry(actor).or_default();
+        scheduled.occupied_until = until;
+        if let Some(alarm) = scheduled.alarm.take() {
+            self.wake(actor, alarm);
+        }
     }
 
     /// When the last pause ends.

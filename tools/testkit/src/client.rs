@@ -13,8 +13,17 @@ use redis::{Cmd, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisResul
 use crate::{Slot, SlotSet};
 
 /// The errors that guarantee that a request was not applied.
-const NOT_APPLIED: [&str; 8] =
-    ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
+const NOT_APPLIED: [&str; 9] = [
+    "MOVED",
+    "ASK",
+    "TRYAGAIN",
+    "CLUSTERDOWN",
+    "NOREPLICAS",
+    "OOM",
+    "LOADING",
+    "OVERLOADED",
+    "EXECABORT",
+];
 
 /// How to reach a cluster.
 #[derive(Clone, Debug)]

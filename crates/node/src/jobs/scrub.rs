@@ -132,7 +132,7 @@ impl ScrubScheduler {
             return self.pending.push_back(lane);
         }
         if !self.ticks.is_multiple_of(TICKS_PER_SPAN)
-            || table.resources.outbox.time_since_stall() < SCRUB_BACKOFF
+            || table.resources.outbox.time_since_congestion() < SCRUB_BACKOFF
         {
             return;
         }

@@ -24,6 +24,7 @@ mod memory_bound;
 mod migration;
 mod monitoring;
 mod operator;
+mod overload;
 mod package;
 mod parity_nodes;
 mod planned_operations;

@@ -8,8 +8,17 @@ use crate::checks::{CallOutcome, ITEM_BYTES, ModelAnswer, Op, Value, VaultSide, 
 use crate::time::{TrueTime, unix_ms};
 
 /// The errors that guarantee that a request was not applied.
-const REFUSALS: [&str; 8] =
-    ["MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "NOREPLICAS", "OOM", "LOADING", "EXECABORT"];
+const REFUSALS: [&str; 9] = [
+    "MOVED",
+    "ASK",
+    "TRYAGAIN",
+    "CLUSTERDOWN",
+    "NOREPLICAS",
+    "OOM",
+    "LOADING",
+    "OVERLOADED",
+    "EXECABORT",
+];
 
 const TRADE: &str = "\
     local from, size = tonumber(ARGV[1]), tonumber(ARGV[2])

@@ -34,6 +34,9 @@ pub struct NodeProcess {
     /// Sockets to serve in the next turn, even if they have no new event.
     backlog: Vec<SocketId>,
     input: Vec<u8>,
+    /// A turn takes no time, unless a script makes the node short of CPU by setting this.
+    pub time_per_sent_byte: Duration,
+    sent_bytes: usize,
     /// What the backup's store has answered, by request, for the next turn.
     pub store_outcomes: Vec<(u64, StoreOutcome)>,
 }
@@ -67,6 +70,8 @@ impl NodeProcess {
             sockets: FxHashMap::default(),
             backlog: Vec::new(),
             input: Vec::new(),
+            time_per_sent_byte: Duration::ZERO,
+            sent_bytes: 0,
             store_outcomes: Vec::new(),
         }
     }
@@ -77,6 +82,10 @@ impl NodeProcess {
             Some(kill) => kill.watch(|| self.take_turn(network)),
             None => self.take_turn(network),
         }));
+        let busy = self.time_per_sent_byte * std::mem::take(&mut self.sent_bytes) as u32;
+        if !busy.is_zero() {
+            network.scheduler.occupy(self.actor, network.now + busy);
+        }
     }
 
     /// Has every connection break, as for a machine that has been set back to a snapshot.
@@ -122,6 +131,7 @@ impl NodeProcess {
         while let Some(action) = self.node.poll_action() {
             self.act(action, network);
         }
+        self.report_queues(network, now.instant);
         self.train(now.instant);
         if let Some(since) = &mut self.busy_since {
             self.node.handle_busy(now.instant - std::mem::replace(since, now.instant), now.instant);
@@ -129,6 +139,17 @@ impl NodeProcess {
         let idle = self.backlog.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
         network.wake(self.actor, next);
+    }
+
+    fn report_queues(&mut self, network: &SimNetwork, now: MonoTime) {
+        if self.node.wants_survey(!self.backlog.is_empty()) {
+            let sockets = self.sockets.iter();
+            let unread = sockets.filter_map(|(&conn, &it)| Some((conn, network.unread_bytes(it)?)));
+            self.node.handle_survey(unread, now);
+        }
+        if network.is_strained(self.actor) {
+            self.node.handle_tcp_strain();
+        }
     }
 
     /// Training takes up to 0.3 s. Zstandard's trainer would take most of a run's real time, so the
@@ -204,7 +225,10 @@ impl NodeProcess {
         while !self.is_killed() {
             match network.write(socket, self.node.output(conn)) {
                 0 => return,
-                sent => self.node.handle_written(conn, sent),
+                sent => {
+                    self.sent_bytes += sent;
+                    self.node.handle_written(conn, sent);
+                }
             }
         }
     }

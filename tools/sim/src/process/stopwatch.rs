@@ -19,6 +19,8 @@ pub struct Stopwatch {
     gap_chance: f64,
     /// For how many more readings the node is slow at every step.
     slow_readings: usize,
+    /// The time between two ordinary readings.
+    pub usual_step_us: u64,
     rng: SimRng,
     /// What another program does in the middle of a turn, and after how many more readings.
     pub intrusion: Option<(usize, Box<dyn FnOnce()>)>,
@@ -28,7 +30,15 @@ impl Stopwatch {
     pub fn new(seed: u64) -> Self {
         let mut rng = SimRng::new(seed);
         let gap_chance = rng.pick(&[0.0, 0.0, 0.001, 0.01]);
-        Self { now_us: 0, cpu_time_us: 0, gap_chance, slow_readings: 0, rng, intrusion: None }
+        Self {
+            now_us: 0,
+            cpu_time_us: 0,
+            gap_chance,
+            slow_readings: 0,
+            usual_step_us: 1,
+            rng,
+            intrusion: None,
+        }
     }
 
     pub fn stop_stalling(&mut self) {
@@ -50,7 +60,7 @@ impl Stopwatch {
         let is_gap = self.rng.chance(self.gap_chance);
         let step_us = match self.slow_readings {
             _ if is_gap => self.rng.magnitude(2_000, 60_000) as u64,
-            0 => 1,
+            0 => self.usual_step_us,
             _ => 4_000,
         };
         let slows_down = is_gap && self.rng.chance(0.2);

@@ -12,6 +12,7 @@ mod expiry;
 mod fewest_holders;
 mod forgetful_store;
 mod halts;
+mod overload;
 mod quorum;
 mod random_splits;
 mod repair;

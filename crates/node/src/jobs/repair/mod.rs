@@ -105,7 +105,7 @@ impl RepairScheduler {
 
         let outbox = &mut table.resources.outbox;
         if !self.is_idle(scrub) {
-            outbox.record_repair_traffic();
+            outbox.record_queue();
         }
         if requested > 0 {
             outbox.ping_urgent_frames();

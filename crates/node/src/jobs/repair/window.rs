@@ -140,14 +140,21 @@ mod tests {
         /// The round trip while no background page is queued.
         delay: Duration,
         is_urgent: bool,
+        clients_need_room: bool,
         nodes: Vec<(BackgroundWindow, RttEstimator)>,
         now: MonoTime,
     }
 
     impl SharedLink {
         fn new(pages_per_ms: f32, delay: Duration, nodes: usize) -> Self {
-            let mut link =
-                Self { pages_per_ms, delay, is_urgent: false, nodes: Vec::new(), now: MonoTime(0) };
+            let mut link = Self {
+                pages_per_ms,
+                delay,
+                is_urgent: false,
+                clients_need_room: false,
+                nodes: Vec::new(),
+                now: MonoTime(0),
+            };
             (0..nodes).for_each(|_| link.add_node());
             link
         }
@@ -179,6 +186,9 @@ mod tests {
                     for (window, rtt) in &mut self.nodes {
                         rtt.tick(false);
                         window.tick(rtt.round_trip().unwrap(), true);
+                        if self.clients_need_room {
+                            rtt.cancel_rise();
+                        }
                     }
                 }
             }
@@ -229,6 +239,17 @@ mod tests {
             link.run(1000 * MS);
             assert!(link.run(1000 * MS).1 < 4 * MS);
         }
+    }
+
+    #[test]
+    fn a_repair_yields_for_as_long_as_clients_are_refused_and_still_advances() {
+        let mut link = SharedLink::new(100.0, MS, 2);
+        link.delay = 30 * MS;
+        assert!(link.run(60_000 * MS).0 > 0.5);
+        link.clients_need_room = true;
+        link.run(2000 * MS);
+        let (used, _) = link.run(60_000 * MS);
+        assert!(used > 0.0 && used < 0.05, "{used}");
     }
 
     #[test]

@@ -1,0 +1,251 @@
+//! Keeps overload from becoming an outage, by one rule: **a node that is overloaded refuses the requests
+//! that have queued for too long**, before they run (journal/791).
+//!
+//! Without that rule a queue grows until every reply comes after its client's timeout, and the retries
+//! then keep it so. There are two ways to run short, and both end in the same queue:
+//!
+//! - When CPU is short, requests queue in the node's sockets and buffers by themselves.
+//! - When links are full, they would queue in the network, where nothing can be refused and where deltas
+//!   and leases starve. So `pacer` lets requests run only as fast as the links carry them, and the rest
+//!   queue here. The pacer only delays requests.
+//!
+//! `backlogs` dates the queue, tells an overload from a burst or a bulk load, and says which requests are
+//! too old. `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
+//! but [`Admission::is_engaged`].
+
+mod backlogs;
+mod hot_slot;
+mod pacer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use cluster::{HashSlot, MonoTime, OverloadStats};
+use rustc_hash::FxHashMap;
+
+use self::backlogs::Backlogs;
+pub use self::backlogs::{BacklogCause, BacklogSample};
+use self::hot_slot::HotSlotFinder;
+pub use self::pacer::LinkReading;
+use self::pacer::Pacer;
+use crate::ConnId;
+
+/// How many bytes of requests and replies one turn at the links is good for. An ordinary pipeline fits.
+const TURN_BYTES: usize = 16 << 10;
+/// What a turn costs until its first request has run. Without a deposit, the first byte of credit would
+/// release every connection in line.
+const DEPOSIT_BYTES: usize = 2 << 10;
+/// While a hot slot fills the line, this many requests for other slots may go ahead of each turn.
+const MAX_OVERTAKERS: u64 = 4;
+
+/// What to do with a request for keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Run,
+    /// The request waits for [`Admission::poll_released`], once it has been passed to [`Admission::hold`].
+    Hold,
+    Refuse,
+}
+
+/// A request that has been answered.
+#[derive(Clone, Copy)]
+pub struct AnsweredRequest {
+    pub slot: HashSlot,
+    pub outcome: RequestOutcome,
+    pub request_bytes: usize,
+    pub reply_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RequestOutcome {
+    Read,
+    Wrote,
+    Refused,
+}
+
+/// A connection's place in the line for the links.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    InLine,
+    /// It is still in the line, with no request. If another comes in time, that takes the place.
+    Left,
+    /// Its turn has come, and its deposit has been paid.
+    Released,
+    Running {
+        used_bytes: usize,
+    },
+}
+
+/// Invariant: a connection whose place is [`Place::InLine`] or [`Place::Left`] is in `line` exactly once.
+#[derive(Default)]
+pub struct Admission {
+    is_engaged: bool,
+    backlogs: Backlogs,
+    hot_slot: HotSlotFinder,
+    pacer: Pacer,
+    line: VecDeque<ConnId>,
+    places: FxHashMap<ConnId, Place>,
+    /// The requests that have run without a turn, since the last turn began.
+    overtakers: u64,
+    stats: OverloadStats,
+}
+
+impl Admission {
+    /// Whether requests must go through [`Self::decide`] and [`Self::handle_answered`].
+    #[inline]
+    pub fn is_engaged(&self) -> bool {
+        self.is_engaged
+    }
+
+    /// Decides on the request that begins at `offset` in its connection's input.
+    pub fn decide(&self, conn: ConnId, offset: u64, slot: HashSlot) -> Decision {
+        let hot_slot = self.hot_slot.get().filter(|_| self.is_overloaded());
+        if self.backlogs.is_too_old(conn, offset, hot_slot == Some(slot)) {
+            return Decision::Refuse;
+        }
+        if hot_slot.is_some_and(|hot| hot != slot) && self.overtakers < MAX_OVERTAKERS {
+            return Decision::Run;
+        }
+        match self.places.get(&conn) {
+            Some(Place::Released | Place::Running { .. }) => Decision::Run,
+            None if self.line.is_empty() && self.pacer.has_credit() => Decision::Run,
+            None | Some(Place::InLine | Place::Left) => Decision::Hold,
+        }
+    }
+
+    /// Puts a connection in line for the links, unless it is there already.
+    pub fn hold(&mut self, conn: ConnId) {
+        if self.places.insert(conn, Place::InLine).is_none() {
+            self.line.push_back(conn);
+            self.stats.paced += 1;
+        }
+    }
+
+    /// The next connection whose turn at the links has come.
+    pub fn poll_released(&mut self, now: MonoTime) -> Option<ConnId> {
+        self.pacer.refill(now);
+        while self.pacer.has_credit() {
+            let conn = self.line.pop_front()?;
+            if self.places.remove(&conn) == Some(Place::InLine) {
+                self.places.insert(conn, Place::Released);
+                self.pacer.spend(DEPOSIT_BYTES);
+                self.overtakers = 0;
+                return Some(conn);
+            }
+        }
+        None
+    }
+
+    /// When [`Self::poll_released`] will have a connection.
+    #[inline]
+    pub fn deadline(&self) -> Option<MonoTime> {
+        (!self.line.is_empty()).then(|| self.pacer.credit_due_at())
+    }
+
+    pub fn handle_answered(&mut self, conn: ConnId, request: AnsweredRequest) {
+        self.hot_slot.record(request.slot);
+        let mut bytes = 0;
+        match request.outcome {
+            RequestOutcome::Refused if self.pacer.is_on() => self.stats.refused_for_links += 1,
+            RequestOutcome::Refused => self.stats.refused_for_cpu += 1,
+            RequestOutcome::Read | RequestOutcome::Wrote => {
+                bytes = request.request_bytes + request.reply_bytes;
+                self.pacer.handle_served(request.request_bytes, request.reply_bytes);
+            }
+        }
+        if request.outcome == RequestOutcome::Read {
+            self.backlogs.handle_read(conn);
+        }
+        let used_bytes = match self.places.get(&conn) {
+            None | Some(Place::InLine | Place::Left) => {
+                self.overtakers += u64::from(request.outcome != RequestOutcome::Refused);
+                return;
+            }
+            Some(Place::Released) => {
+                self.pacer.refund(DEPOSIT_BYTES);
+                bytes
+            }
+            Some(Place::Running { used_bytes }) => used_bytes + bytes,
+        };
+        if used_bytes >= TURN_BYTES {
+            self.places.remove(&conn);
+        } else {
+            self.places.insert(conn, Place::Running { used_bytes });
+        }
+    }
+
+    /// Every request of a connection has been answered, which ends its turn.
+    pub fn handle_drained(&mut self, conn: ConnId) {
+        if let Some(Place::InLine | Place::Left) = self.places.remove(&conn) {
+            self.places.insert(conn, Place::Left);
+        }
+    }
+
+    /// A connection has been reset, as happens when replies come to a client that has timed out.
+    pub fn handle_reset(&mut self, conn: ConnId) {
+        self.backlogs.handle_reset(conn);
+    }
+
+    pub fn handle_close(&mut self, conn: ConnId) {
+        self.places.remove(&conn);
+    }
+
+    /// Whether it is time for [`Self::handle_survey`]. The turn `is_behind` if it has left requests over.
+    #[inline]
+    pub fn wants_survey(&mut self, is_behind: bool, now: MonoTime) -> bool {
+        self.backlogs.wants_survey(is_behind || !self.line.is_empty(), now)
+    }
+
+    /// Takes every connection that has a backlog, and returns those that have requests to refuse.
+    pub fn handle_survey(
+        &mut self,
+        samples: impl Iterator<Item = BacklogSample>,
+        now: MonoTime,
+    ) -> Vec<ConnId> {
+        let was_overloaded = self.backlogs.is_overloaded();
+        let has_hot_slot = self.hot_slot.get().is_some();
+        let too_old =
+            self.backlogs.handle_survey(samples, self.pacer.calm_delay(), has_hot_slot, now);
+        if self.backlogs.is_overloaded() && !was_overloaded {
+            let short_of = if self.pacer.is_on() { "bandwidth" } else { "CPU" };
+            tracing::warn!("short of {short_of}: requests that have queued too long are refused");
+        }
+        self.update_engagement();
+        too_old
+    }
+
+    pub fn tick(&mut self, links: LinkReading, now: MonoTime) {
+        self.pacer.tick(links, now);
+        self.update_engagement();
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.backlogs.is_overloaded()
+    }
+
+    /// Whether the peers' round trips include a queue of the clients' making.
+    pub fn are_links_full(&self) -> bool {
+        self.pacer.is_on()
+    }
+
+    /// Whether requests are being refused, or soon will be unless background work makes room.
+    pub fn needs_room(&self) -> bool {
+        self.backlogs.is_under_pressure()
+    }
+
+    pub fn stats(&self) -> OverloadStats {
+        let hot_slot = self.hot_slot.get().filter(|_| self.backlogs.is_overloaded());
+        OverloadStats { hot_slot, ..self.stats }
+    }
+
+    fn update_engagement(&mut self) {
+        self.is_engaged =
+            self.backlogs.has_long_queue() || self.pacer.is_on() || !self.line.is_empty();
+        if !self.is_engaged {
+            self.hot_slot = HotSlotFinder::default();
+            self.line = VecDeque::new();
+            self.places = FxHashMap::default();
+        }
+    }
+}

@@ -1,0 +1,256 @@
+use std::time::Duration;
+
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+
+use super::*;
+use crate::ConnKind;
+use crate::io::ActionQueue;
+
+const MS: Duration = Duration::from_millis(1);
+const SLOT: HashSlot = HashSlot(7);
+const SURVEY_MS: u32 = 50;
+
+fn conn_ids(count: usize) -> Vec<ConnId> {
+    let mut actions = ActionQueue::default();
+    (0..count).map(|_| actions.next_conn_id(ConnKind::Client)).collect()
+}
+
+/// Connections that all send alike, and are each served [`Self::SERVED_BYTES`] between two surveys.
+struct Queues {
+    admission: Admission,
+    conns: Vec<ConnId>,
+    cause: BacklogCause,
+    do_read: bool,
+    offset: u64,
+    bytes: usize,
+    now: MonoTime,
+}
+
+impl Queues {
+    const SERVED_BYTES: usize = 2000;
+
+    fn new(conns: usize) -> Self {
+        Self {
+            admission: Admission::default(),
+            conns: conn_ids(conns),
+            cause: BacklogCause::Cpu,
+            do_read: true,
+            offset: 0,
+            bytes: 0,
+            now: MonoTime(0),
+        }
+    }
+
+    fn is_refused(&self, offset: u64) -> bool {
+        self.admission.decide(self.conns[0], offset, SLOT) == Decision::Refuse
+    }
+
+    /// Sends this `percent` of what is served, and returns whether a request would ever have been refused.
+    fn refuses_in(&mut self, ms: u32, percent: usize) -> bool {
+        let mut has_refused = false;
+        for _ in 0..ms / SURVEY_MS {
+            self.now = self.now + SURVEY_MS * MS;
+            self.bytes += Self::SERVED_BYTES * percent / 100;
+            let served_bytes = self.bytes.min(Self::SERVED_BYTES);
+            self.bytes -= served_bytes;
+            self.offset += served_bytes as u64;
+            let Self { offset, bytes, cause, .. } = *self;
+            let samples =
+                self.conns.iter().map(|&conn| BacklogSample { conn, offset, bytes, cause });
+            self.admission.handle_survey(samples.filter(|it| it.bytes > 0), self.now);
+            for &conn in self.conns.iter().filter(|_| self.do_read) {
+                self.admission.backlogs.handle_read(conn);
+            }
+            has_refused |= self.is_refused(offset);
+        }
+        has_refused
+    }
+
+    fn reset(&mut self, count: usize) {
+        (0..count).for_each(|_| self.admission.handle_reset(self.conns.pop().unwrap()));
+    }
+}
+
+#[test]
+fn a_crowd_that_outruns_the_node_loses_only_its_old_requests_until_it_slows_down() {
+    let mut queues = Queues::new(100);
+    assert!(!queues.refuses_in(1200, 200));
+    assert!(queues.admission.needs_room(), "background work yields before any refusal");
+    assert!(queues.refuses_in(500, 200));
+    assert!(!queues.is_refused(queues.offset + queues.bytes as u64 - 1));
+
+    queues.refuses_in(5000, 0);
+    assert!(!queues.admission.is_engaged() && !queues.admission.needs_room());
+    assert!(!queues.admission.wants_survey(false, queues.now + 1000 * MS));
+}
+
+#[test]
+fn a_burst_is_served_however_long_it_takes_to_drain() {
+    for cause in [BacklogCause::Cpu, BacklogCause::Links] {
+        let mut queues = Queues { cause, ..Queues::new(100) };
+        assert!(!queues.refuses_in(400, 800) && !queues.refuses_in(10_000, 20));
+    }
+}
+
+#[test]
+fn clients_that_send_only_as_fast_as_they_are_served_are_not_refused() {
+    let mut queues = Queues { bytes: 100_000, ..Queues::new(100) };
+    assert!(!queues.refuses_in(20_000, 100));
+}
+
+#[test]
+fn a_queue_behind_a_failover_is_no_overload_even_if_clients_give_up() {
+    let mut queues = Queues { cause: BacklogCause::Recovery, ..Queues::new(100) };
+    assert!(!queues.refuses_in(5000, 300));
+    queues.reset(50);
+    assert!(!queues.refuses_in(5000, 300));
+}
+
+#[test]
+fn a_pause_of_the_node_does_not_count_as_a_lasting_queue() {
+    let mut queues = Queues::new(100);
+    assert!(!queues.refuses_in(700, 200));
+    queues.now = queues.now + 10_000 * MS;
+    assert!(!queues.refuses_in(200, 200));
+}
+
+#[test]
+fn a_few_clients_are_refused_only_once_several_have_given_up() {
+    let mut queues = Queues::new(6);
+    assert!(!queues.refuses_in(3000, 200));
+    queues.reset(1);
+    assert!(!queues.refuses_in(500, 200));
+    queues.reset(1);
+    assert!(queues.refuses_in(SURVEY_MS, 200));
+}
+
+#[test]
+fn bulk_loaders_are_refused_only_if_a_whole_crowd_of_them_gives_up() {
+    let mut queues = Queues { do_read: false, ..Queues::new(100) };
+    assert!(!queues.refuses_in(5000, 300));
+    queues.reset(15);
+    assert!(!queues.refuses_in(5000, 300));
+    queues.reset(16);
+    assert!(queues.refuses_in(SURVEY_MS, 300));
+}
+
+#[test]
+fn a_socket_that_may_hide_a_queue_is_flushed_until_it_has_caught_up() {
+    let mut queues = Queues::new(100);
+    assert!(queues.refuses_in(2000, 1000) && queues.is_refused(u64::MAX));
+    queues.offset += std::mem::take(&mut queues.bytes) as u64;
+    assert!(!queues.refuses_in(SURVEY_MS, 200));
+}
+
+#[test]
+fn a_slot_is_hot_only_while_it_has_much_of_the_load() {
+    let mut finder = HotSlotFinder::default();
+    let mut hot_after = |hot_in_five: u16| {
+        (0..1000)
+            .for_each(|it| finder.record(if it % 5 < hot_in_five { SLOT } else { HashSlot(it) }));
+        finder.get()
+    };
+    assert_eq!([0, 3, 2, 1].map(&mut hot_after), [None, Some(SLOT), Some(SLOT), None]);
+}
+
+/// A link of [`Self::BYTES_PER_MS`] with one queue, and a pacer in front of it.
+#[derive(Default)]
+struct Link {
+    pacer: Pacer,
+    reading: LinkReading,
+    /// The delay that the clients do not cause.
+    other_delay: Duration,
+    queued_bytes: u32,
+    now: MonoTime,
+}
+
+impl Link {
+    const BYTES_PER_MS: u32 = 10_000;
+    /// What the sockets hold.
+    const MAX_QUEUED_BYTES: u32 = 2000 * Self::BYTES_PER_MS;
+
+    fn calm_at(percent: u32) -> Self {
+        let mut link = Self { other_delay: MS, ..Self::default() };
+        link.run(20, percent);
+        link.reading.is_strained = true;
+        link
+    }
+
+    /// Offers this `percent` of the link. Returns the percent that was served, and the longest delay.
+    fn run(&mut self, seconds: u32, percent: u32) -> (u32, Duration) {
+        let (mut served, mut longest) = (0, Duration::ZERO);
+        for elapsed_ms in 1..=1000 * seconds {
+            self.now = self.now + MS;
+            self.pacer.refill(self.now);
+            for _ in 0..percent {
+                self.reading.input_bytes += 20;
+                if self.pacer.has_credit() {
+                    self.pacer.handle_served(20, 100);
+                    self.reading.output_bytes += 100;
+                    self.queued_bytes = (self.queued_bytes + 100).min(Self::MAX_QUEUED_BYTES);
+                    served += 1;
+                }
+            }
+            self.queued_bytes = self.queued_bytes.saturating_sub(Self::BYTES_PER_MS);
+            let delay = self.other_delay + self.queued_bytes / Self::BYTES_PER_MS * MS;
+            longest = longest.max(delay);
+            if elapsed_ms.is_multiple_of(HEARTBEAT_INTERVAL.as_millis() as u32) {
+                let reading = LinkReading { standing_delay: Some(delay), ..self.reading };
+                self.pacer.tick(reading, self.now);
+            }
+        }
+        (served / seconds / 1000, longest)
+    }
+}
+
+#[test]
+fn the_pace_keeps_a_link_full_with_a_short_queue_and_ends_with_the_surge() {
+    for (calm, surge) in [(0, 200), (70, 200), (70, 500), (95, 130)] {
+        let mut link = Link::calm_at(calm);
+        link.run(10, surge);
+        let (served, longest) = link.run(300, surge);
+        assert!(served >= 90 && longest < 150 * MS, "{calm}, {surge}: {served}%, {longest:?}");
+        link.run(5, 50);
+        assert!(!link.pacer.is_on());
+    }
+}
+
+#[test]
+fn nothing_is_held_for_delay_alone_or_for_loss_alone() {
+    let mut lossy = Link::calm_at(10);
+    assert_eq!(lossy.run(10, 90).0, 90);
+    let mut starved = Link { other_delay: 150 * MS, ..Link::calm_at(10) };
+    starved.reading.is_strained = false;
+    assert_eq!(starved.run(10, 90).0, 90);
+}
+
+#[test]
+fn clients_do_not_yield_to_congestion_that_others_cause() {
+    let mut link = Link { other_delay: 80 * MS, ..Link::calm_at(50) };
+    assert!(link.run(10, 50).0 >= 49);
+
+    // They are blamed at first if they ask for more at the same moment.
+    let mut link = Link { other_delay: 80 * MS, ..Link::calm_at(10) };
+    link.run(10, 50);
+    assert_eq!(link.run(10, 50).0, 50);
+}
+
+#[test]
+fn held_connections_are_released_in_order_as_the_pace_allows() {
+    let mut link = Link::calm_at(0);
+    link.run(2, 200);
+    let (conns, mut now) = (conn_ids(50), link.now);
+    let mut admission = Admission { pacer: link.pacer, ..Admission::default() };
+    for &conn in conns.iter().chain(&conns) {
+        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Hold);
+        admission.hold(conn);
+    }
+    admission.handle_close(conns[0]);
+    for &conn in &conns[1..] {
+        assert_eq!(admission.poll_released(now), None);
+        now = admission.deadline().unwrap();
+        assert_eq!(admission.poll_released(now), Some(conn));
+        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Run);
+    }
+    assert_eq!(admission.deadline(), None);
+}

@@ -1,0 +1,139 @@
+//! Connects the clients to [admission](crate::admission): what their backlogs wait for, and who to wake.
+
+use cluster::timeouts::PAUSE_THRESHOLD;
+use cluster::{HashSlot, MonoTime};
+
+use super::ClientConns;
+use super::conn::ClientConn;
+use super::pipeline::ClientState;
+use crate::ConnId;
+use crate::admission::{
+    Admission, AnsweredRequest, BacklogCause, BacklogSample, Decision, LinkReading, RequestOutcome,
+};
+use crate::transport::Outbox;
+
+/// Admission's decision on one attempt at a request.
+pub struct AdmissionCheck {
+    conn: ConnId,
+    /// A request that has waited for a lane has had its turn at the links, and must keep its deadline.
+    has_waited: bool,
+    decided: Option<(HashSlot, Decision)>,
+}
+
+impl AdmissionCheck {
+    pub fn new(conn: ConnId, has_waited: bool) -> Self {
+        Self { conn, has_waited, decided: None }
+    }
+
+    /// Decides on the request that begins at `offset`. A request with several steps is decided on once.
+    #[cold]
+    pub fn decide(&mut self, admission: &Admission, offset: u64, slot: HashSlot) -> Decision {
+        let decide = || match admission.decide(self.conn, offset, slot) {
+            Decision::Hold if self.has_waited => (slot, Decision::Run),
+            decision => (slot, decision),
+        };
+        self.decided.get_or_insert_with(decide).1
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.decided, Some((_, Decision::Hold)))
+    }
+
+    /// Reports that the request has been answered.
+    #[cold]
+    pub fn report(
+        &self,
+        admission: &mut Admission,
+        has_read: bool,
+        request_bytes: usize,
+        reply_bytes: usize,
+    ) {
+        let Some((slot, decision)) = self.decided else { return };
+        let outcome = match decision {
+            Decision::Refuse => RequestOutcome::Refused,
+            _ if has_read => RequestOutcome::Read,
+            _ => RequestOutcome::Wrote,
+        };
+        let request = AnsweredRequest { slot, outcome, request_bytes, reply_bytes };
+        admission.handle_answered(self.conn, request);
+    }
+}
+
+impl ClientConn {
+    /// What the connection's requests wait for, unless that is their own client or their own scan.
+    fn backlog_cause(&self, unread_bytes: usize, now: MonoTime) -> Option<BacklogCause> {
+        // Short waits for leases and parities are part of being busy. A long one is for a node that has failed.
+        let cause_of_wait = |since| {
+            if now - since < PAUSE_THRESHOLD { BacklogCause::Cpu } else { BacklogCause::Recovery }
+        };
+        match self.pipeline.state {
+            _ if self.pipeline.is_scanning => None,
+            ClientState::Stopping | ClientState::Closing => None,
+            ClientState::Idle => (unread_bytes > 0).then_some(BacklogCause::Cpu),
+            ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
+            ClientState::Paced => Some(BacklogCause::Links),
+            ClientState::Waiting { wait, .. } if wait.is_for_memory => Some(BacklogCause::Recovery),
+            ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),
+            ClientState::OutputFull => {
+                Some(cause_of_wait(self.pipeline.replies.held_since().unwrap_or(now)))
+            }
+        }
+    }
+}
+
+impl ClientConns {
+    #[inline]
+    pub fn wants_survey(&mut self, has_unread_input: bool, now: MonoTime) -> bool {
+        self.runner.admission.wants_survey(has_unread_input || self.runner.is_contended, now)
+    }
+
+    pub fn handle_survey(&mut self, unread: impl Iterator<Item = (ConnId, usize)>, now: MonoTime) {
+        let samples = unread.filter_map(|(conn, unread_bytes)| {
+            let client_conn = self.conns.get(&conn)?;
+            Some(BacklogSample {
+                conn,
+                offset: client_conn.pipeline.consumed_bytes(),
+                bytes: client_conn.input_bytes() + unread_bytes,
+                cause: client_conn.backlog_cause(unread_bytes, now)?,
+            })
+        });
+        for conn in self.runner.admission.handle_survey(samples, now) {
+            self.wake_if_paced(conn);
+        }
+    }
+
+    /// Tells admission how the links are, and has background work yield if clients need the room.
+    pub fn tick_admission(&mut self, outbox: &mut Outbox, is_strained: bool, now: MonoTime) {
+        let (admission, stats) = (&mut self.runner.admission, &mut self.runner.stats);
+        let reading = LinkReading {
+            standing_delay: outbox.take_standing_delay(),
+            is_strained,
+            input_bytes: stats.input_bytes,
+            output_bytes: stats.output_bytes,
+        };
+        admission.tick(reading, now);
+        stats.overload = admission.stats();
+        if admission.are_links_full() {
+            outbox.record_queue();
+        }
+        if admission.needs_room() {
+            outbox.yield_to_clients();
+        }
+    }
+
+    /// Wakes the connections whose turn at the links has come.
+    #[cold]
+    pub(super) fn release_paced(&mut self, now: MonoTime) {
+        while let Some(conn) = self.runner.admission.poll_released(now) {
+            self.wake_if_paced(conn);
+        }
+    }
+
+    fn wake_if_paced(&mut self, conn: ConnId) {
+        if let Some(client_conn) = self.conns.get_mut(&conn)
+            && client_conn.pipeline.state == ClientState::Paced
+        {
+            client_conn.wake(conn, &mut self.woken);
+        }
+    }
+}

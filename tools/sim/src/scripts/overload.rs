@@ -1,0 +1,211 @@
+//! A crowd that sends one node more than its CPU or its link can take.
+//!
+//! Every client counts with a transaction and reads its counter back. So a refused request that was
+//! applied, or a transaction that was refused in part, shows as a wrong count.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
+
+use super::cluster;
+use crate::actor::{ActorId, PortKind};
+use crate::direct_client::DirectClient;
+use crate::network::SocketId;
+use crate::time::{TrueTime, millis};
+use crate::world::World;
+
+const CLIENTS: usize = 48;
+/// If there is a hot slot, only one in this many pipelines is for its client's own slot.
+const PIPELINES_PER_COLD_ONE: usize = 7;
+const OWN_SLOT: usize = 0;
+const HOT_SLOT: usize = 1;
+const VALUE_BYTES: usize = 1000;
+/// About how many pipelines a second either shortage leaves room for.
+const CAPACITY: u64 = 200;
+
+#[derive(Clone, Copy, Debug)]
+enum Shortage {
+    Cpu,
+    Bandwidth,
+}
+
+struct Client {
+    socket: SocketId,
+    /// What the client's keys begin with, and how far it has counted, in its own slot and in the hot one.
+    prefixes: [String; 2],
+    counts: [u64; 2],
+    /// When each unanswered pipeline was sent, and for which of those slots.
+    unanswered: VecDeque<(TrueTime, usize)>,
+    unsent: Vec<u8>,
+    input: Vec<u8>,
+}
+
+/// What became of the pipelines that were answered in some period.
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    good: u64,
+    refused: u64,
+    refused_in_own_slots: u64,
+    late: u64,
+}
+
+impl Client {
+    fn send(&mut self, slot: usize, now: TrueTime) {
+        let tag = &self.prefixes[slot];
+        let pipeline =
+            format!("MULTI\r\nINCR {tag}a\r\nINCR {tag}b\r\nEXEC\r\nGET {tag}value\r\nPING\r\n");
+        self.unsent.extend(pipeline.bytes());
+        self.unanswered.push_back((now, slot));
+    }
+
+    fn exchange(&mut self, world: &mut World, tally: &mut Tally) {
+        self.unsent.drain(..world.network.write(self.socket, &self.unsent));
+        assert!(world.network.read(self.socket, &mut self.input).is_none(), "it was closed");
+        let input = String::from_utf8(std::mem::take(&mut self.input)).unwrap();
+        let mut rest = input.as_str();
+        while let Some((replies, after)) = rest.split_once("+PONG\r\n") {
+            rest = after;
+            let (sent_at, slot) = self.unanswered.pop_front().unwrap();
+            let is_served = self.check(slot, replies);
+            tally.refused_in_own_slots += u64::from(!is_served && slot == OWN_SLOT);
+            match world.network.now - sent_at {
+                waited if waited > SHORTEST_CLIENT_TIMEOUT => tally.late += 1,
+                _ if is_served => tally.good += 1,
+                _ => tally.refused += 1,
+            }
+        }
+        self.input = rest.into();
+    }
+
+    /// Checks the replies to one pipeline, and returns whether none was a refusal.
+    fn check(&mut self, slot: usize, replies: &str) -> bool {
+        const REFUSAL: &str = "-OVERLOADED nothing was changed\r\n";
+        let replies = replies.strip_prefix("+OK\r\n+QUEUED\r\n+QUEUED\r\n").expect(replies);
+        let value = replies.strip_prefix(REFUSAL).unwrap_or_else(|| {
+            self.counts[slot] += 1;
+            replies
+                .strip_prefix(&format!("*2\r\n:{0}\r\n:{0}\r\n", self.counts[slot]))
+                .expect(replies)
+        });
+        assert!(value == REFUSAL || value.starts_with(&format!("${VALUE_BYTES}\r\n")), "{value}");
+        !replies.contains(REFUSAL)
+    }
+}
+
+struct Crowd {
+    world: World,
+    node: ActorId,
+    clients: Vec<Client>,
+    has_hot_slot: bool,
+    sent: usize,
+}
+
+impl Crowd {
+    fn new(shortage: Shortage, has_hot_slot: bool) -> Self {
+        let mut world = cluster("3+2", 6, |scenario| scenario.clients = 1);
+        let (node, map) = (world.holder(0), world.map());
+        let lane_of = |key: &str| map.lane_of(commands::slot_of(key.as_bytes()));
+        let lane = lane_of(&world.key_at(0));
+        let tags = (0..).map(|it| format!("{{{it}}}")).filter(|tag| lane_of(tag) == lane);
+        let tags = Vec::from_iter(tags.take(CLIENTS + 1));
+        let loader = DirectClient::connect_to(&mut world, node);
+        let connect = |index: usize| {
+            let prefixes = [index, CLIENTS].map(|tag| format!("{}{index}", tags[tag]));
+            let key = |slot: usize| format!("{}value", prefixes[slot]);
+            loader.fill(&mut world, 2, key, &"v".repeat(VALUE_BYTES));
+            let socket = world.network.dial(ActorId::Nemesis, node, PortKind::Client);
+            let (counts, unanswered, unsent, input) = Default::default();
+            Client { socket, prefixes, counts, unanswered, unsent, input }
+        };
+        let clients = (0..CLIENTS).map(connect).collect();
+        let ActorId::Node(address) = node else { unreachable!("a holder is a node") };
+        let process = world.processes.nodes.get_mut(&address).unwrap();
+        let stopwatch = process.stopwatch.as_mut().unwrap();
+        stopwatch.stop_stalling();
+        match shortage {
+            Shortage::Cpu => {
+                // A slice then ends after a pipeline or two, which take about 5 ms each.
+                stopwatch.usual_step_us = 70;
+                process.time_per_sent_byte = Duration::from_nanos(3300);
+            }
+            Shortage::Bandwidth => world.network.limit_uplink(node, 300_000),
+        }
+        let mut crowd = Self { world, node, clients, has_hot_slot, sent: 0 };
+        crowd.assert_serves_all(CAPACITY / 2, 3000);
+        crowd
+    }
+
+    /// Sends `rate` pipelines a second, whatever comes back.
+    fn offer(&mut self, rate: u64, ms: u64) -> Tally {
+        let mut tally = Tally::default();
+        for elapsed_ms in 0..ms {
+            for _ in rate * elapsed_ms / 1000..rate * (elapsed_ms + 1) / 1000 {
+                let is_hot = self.has_hot_slot && !self.sent.is_multiple_of(PIPELINES_PER_COLD_ONE);
+                let slot = if is_hot { HOT_SLOT } else { OWN_SLOT };
+                self.clients[self.sent % CLIENTS].send(slot, self.world.network.now);
+                self.sent += 1;
+            }
+            self.clients.iter_mut().for_each(|it| it.exchange(&mut self.world, &mut tally));
+            self.world.wait(1);
+        }
+        tally
+    }
+
+    #[track_caller]
+    fn assert_serves_all(&mut self, rate: u64, ms: u64) {
+        let tally = self.offer(rate, ms);
+        assert!(tally.refused == 0 && tally.good >= rate * ms / 1000 * 9 / 10, "{tally:?}");
+    }
+
+    #[track_caller]
+    fn assert_status_warns(&mut self, words: &str) {
+        let warnings = self.world.ask_status().warnings;
+        assert!(warnings.iter().any(|it| it.contains(words)), "{warnings:?}");
+    }
+}
+
+#[test]
+fn an_overloaded_node_serves_what_it_can_in_time_and_applies_nothing_that_it_refuses() {
+    for (shortage, words) in [(Shortage::Cpu, "CPU is"), (Shortage::Bandwidth, "bandwidth is")] {
+        let mut crowd = Crowd::new(shortage, false);
+        let version = crowd.world.map().version();
+        crowd.offer(2 * CAPACITY, 5000);
+        let surge = crowd.offer(2 * CAPACITY, 10_000);
+        assert!(surge.good >= 8 * CAPACITY && surge.late == 0, "{shortage:?}: {surge:?}");
+        assert!(surge.refused >= 5 * CAPACITY, "{shortage:?} is no shortage: {surge:?}");
+        crowd.assert_status_warns(words);
+
+        crowd.offer(CAPACITY / 2, 3000);
+        crowd.assert_serves_all(CAPACITY / 2, 3000);
+        assert_eq!(crowd.world.map().version(), version, "{shortage:?} has changed the map");
+        crowd.world.assert_has_healed();
+    }
+}
+
+#[test]
+fn a_burst_a_pause_and_a_failover_are_not_refused() {
+    for shortage in [Shortage::Cpu, Shortage::Bandwidth] {
+        let mut crowd = Crowd::new(shortage, false);
+        assert_eq!(crowd.offer(4 * CAPACITY, 400).refused, 0);
+        crowd.assert_serves_all(CAPACITY / 4, 8000);
+
+        for (actor, ms) in [(crowd.node, 400), (crowd.world.holder(3), 5000)] {
+            crowd.world.network.scheduler.pause(actor, crowd.world.network.now + millis(ms));
+            crowd.assert_serves_all(CAPACITY / 2, 8000);
+        }
+    }
+}
+
+#[test]
+fn the_slot_that_causes_an_overload_is_refused_first() {
+    for shortage in [Shortage::Cpu, Shortage::Bandwidth] {
+        let mut crowd = Crowd::new(shortage, true);
+        crowd.offer(2 * CAPACITY, 5000);
+        let surge = crowd.offer(2 * CAPACITY, 3000);
+        assert!(surge.refused > CAPACITY && surge.good >= 2 * CAPACITY, "{shortage:?}: {surge:?}");
+        assert!(surge.refused_in_own_slots <= surge.refused / 100, "{shortage:?}: {surge:?}");
+        let slot = commands::slot_of(crowd.clients[0].prefixes[HOT_SLOT].as_bytes());
+        crowd.assert_status_warns(&format!("Slot {} gets", slot.0));
+    }
+}
