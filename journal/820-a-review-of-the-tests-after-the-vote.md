@@ -45,7 +45,6 @@ Two new sentences promised more than holds, and now have their conditions: the r
 - `thirty_restarts_double_no_increment` came to allow any number of `UNCERTAIN` replies, after 2 runs of 24 had them ([731](731-a-planned-stop.md)). Their cause was not traced.
   Each one that was not applied can hide a double. To check the value in each reply would close that gap.
 - The stock clients' order within a pipeline is checked only in calm, since one run of 13 broke it in a move (730). Nobody knows whether the client or the node did that.
-- The recorded check's P63 passes while up to a tenth of the delayed writes undo later ones. Its count must be read as well as its verdict.
 
 ## Documents and repeats
 

@@ -251,8 +251,8 @@ func (r *run) late() {
 }
 
 // hungUp holds writes back until their clients have timed out, hung up, and saved later values at the same
-// owner. A node can refuse such a write only if the hangup arrives with it. That is usual and not certain,
-// and the documents state the rest as a limit. So the promise is broken if over a tenth undo the later value.
+// owner. None may undo the later value. Each connection has been used before, as a pool's has, so its hangup
+// arrives well after its write.
 func (r *run) hungUp() {
 	var delayed, undone atomic.Int64
 	for _, host := range r.someHosts(4) {
@@ -294,7 +294,7 @@ func (r *run) hungUp() {
 	r.rec.tested("P63")
 	r.rec.note("writes that arrived after their clients had hung up", int(delayed.Load()))
 	r.rec.note("writes that arrived after their clients had hung up, and undid a later one", int(undone.Load()))
-	if undone.Load() > delayed.Load()/10 {
+	if undone.Load() > 0 {
 		r.rec.breach("P63", "writes of clients that had hung up undid later ones", "%d of %d", undone.Load(), delayed.Load())
 	}
 }
