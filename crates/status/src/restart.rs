@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use cluster::MemberState;
+
 use crate::format::addresses;
 use crate::{ClusterStatus, Health, NodeStatus, pluralize};
 
@@ -65,7 +67,10 @@ impl ClusterStatus {
             return Err(format!("lanes are being given back to {}", addresses(&catching_up)));
         }
         // A small node is rebuilt sooner than it is restarted. It stays listed for a few seconds.
-        if let Some(node) = self.awaited_nodes().find(|node| !node.draining) {
+        // A silent one has not been seen to stop, and stays listed for as long as only a controller reaches it.
+        let may_be_restarting =
+            |node: &&NodeStatus| !node.draining && node.state != MemberState::Silent;
+        if let Some(node) = self.awaited_nodes().find(may_be_restarting) {
             return Err(format!("{} has just stopped, and may be restarting", node.address));
         }
         Ok(())

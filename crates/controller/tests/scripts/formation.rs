@@ -108,6 +108,16 @@ fn a_stray_node_of_an_earlier_cluster_does_not_fill_an_empty_store() {
 }
 
 #[test]
+fn a_stray_node_of_an_earlier_cluster_holds_no_rolling_update_up() {
+    let mut rig = fresh_nodes_beside_paused_members(|_| Formation::Unasked);
+    rig.set([0], Running);
+    rig.run(ms(5000));
+    let status = rig.status();
+    assert!(status.warnings.concat().contains("n0:7000"), "the stray is not named");
+    assert_eq!(status.check_may_lose_a_host(), Ok(()));
+}
+
+#[test]
 fn no_cluster_forms_beside_a_node_that_has_lanes_and_has_lost_its_map() {
     let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
     for formation in [Formation::Unasked, Formation::OnRequest] {
