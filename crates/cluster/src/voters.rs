@@ -81,6 +81,29 @@ impl Voters {
         2 * self.count(processes) > self.total_votes || !follows_rule(Rule::HearMajority)
     }
 
+    /// The members that keep these `processes` from being a quorum of `map`, unless an operator gives them up.
+    ///
+    /// A successor on a member's socket shows that its process has ended, but not that its state directory is
+    /// gone. If the unheard directories have most votes, they could come back and choose another successor.
+    pub fn lacking_for_quorum<'a>(
+        &self,
+        map: &ClusterMap,
+        processes: impl IntoIterator<Item = &'a NodeProfile>,
+    ) -> BTreeSet<NodeId> {
+        let processes = Vec::from_iter(processes);
+        if self.is_majority(processes.iter().copied()) {
+            return BTreeSet::new();
+        }
+        let memories = BTreeSet::from_iter(processes.iter().map(|it| it.vote_id));
+        let may_return = |it: &NodeProfile| it.keeps_lanes && !memories.contains(&it.vote_id);
+        let returners = || map.members.iter().filter(|(_, member)| may_return(&member.profile));
+        let mut lacking = map.unaccounted_members(processes);
+        if self.is_majority(returners().map(|(_, member)| &member.profile)) {
+            lacking.extend(returners().map(|(&node, _)| node));
+        }
+        lacking
+    }
+
     fn add(&mut self, node: NodeId, votes: usize, map: &ClusterMap) {
         *self.by_node.entry(node).or_default() += votes;
         *self.by_vote_id.entry(map.members[&node].profile.vote_id).or_default() += votes;

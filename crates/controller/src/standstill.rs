@@ -42,7 +42,13 @@ impl Controller {
             self.outputs
                 .push_back(ControllerOutput::Send(session, ToNode::Standstill(standstill.clone())));
         }
-        let view = standstill.view_of(map);
+        let mut view = standstill.view_of(map);
+        // With a node at every socket, the missing votes are not merely out of reach.
+        if let Some(view) = &mut view
+            && map.unaccounted_members(self.electorate(map)).is_empty()
+        {
+            view.settings.unverified_stripes = self.unverified_stripes();
+        }
         self.standstill =
             view.map(|view| StandstillReport { standstill, view, announced_at: self.now });
     }

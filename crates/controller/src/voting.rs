@@ -4,7 +4,8 @@
 //! may never be one again, since a node that starts empty has no votes. The **last resort** is then that every
 //! member is accounted for: it grants the proposal, or a successor on its socket does, or an operator who
 //! accepts a loss says that it has stopped. No member can then be acting on another successor, and the store's
-//! compare-and-swap decides between any two that have won.
+//! compare-and-swap decides between any two that have won. If most votes are in state directories that are not
+//! heard, a successor is not enough: the plan must accept the loss too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -43,10 +44,7 @@ impl Controller {
     /// The members that must be heard, or be known to have stopped, for a quorum. There are none if the
     /// controller hears a majority.
     pub(crate) fn lacking_for_quorum(&self, map: &ClusterMap) -> BTreeSet<NodeId> {
-        if self.voters.is_majority(self.electorate(map)) {
-            return BTreeSet::new();
-        }
-        map.unaccounted_members(self.electorate(map))
+        self.voters.lacking_for_quorum(map, self.electorate(map))
     }
 
     /// Whether some node has long been waiting to learn whether the change that it accepted has won.
@@ -121,7 +119,7 @@ impl Controller {
             return true;
         }
         if self.turnout == Turnout::Majority
-            || !map.unaccounted_members(granted()).is_subset(poll.stopped())
+            || !self.voters.lacking_for_quorum(map, granted()).is_subset(poll.stopped())
         {
             return false;
         }

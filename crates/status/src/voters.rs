@@ -42,7 +42,7 @@ impl ClusterStatus {
             }
         }
         self.voters = VoterStatus {
-            has_quorum: voters.is_majority(heard()) || map.unaccounted_members(heard()).is_empty(),
+            has_quorum: voters.lacking_for_quorum(map, heard()).is_empty(),
             total_votes: voters.total_votes(),
             heard_votes: voters.count(heard()),
             missing,

@@ -13,8 +13,10 @@ use tracing::{info, warn};
 
 use crate::metrics::STORE_DOWN_AFTER;
 
-/// Short enough that one failed trial is followed by another within [`STORE_DOWN_AFTER`].
+/// The wait after a trial that has succeeded.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// Repairs wait for a trial to succeed, so one that has failed is soon repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the trial writes have shown. Clones share it.
 #[derive(Clone, Default)]
@@ -36,8 +38,9 @@ impl WriteProbe {
     pub async fn run(self, trial: impl Future<Output = anyhow::Result<()>>) {
         self.state().unproven_since.get_or_insert_with(clock::instant);
         let outcome = trial.await;
+        let interval = if outcome.is_ok() { TRIAL_INTERVAL } else { RETRY_INTERVAL };
         self.record(outcome);
-        sleep(TRIAL_INTERVAL).await;
+        sleep(interval).await;
     }
 
     fn record(&self, outcome: anyhow::Result<()>) {

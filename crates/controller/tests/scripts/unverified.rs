@@ -92,10 +92,33 @@ fn a_survivor_that_waits_to_join_has_its_lanes_listed_as_unverified() {
     );
 }
 
-/// They were first started without their state directories.
+/// Most voters are first started without their state directories. Those could outvote any change of the others.
+#[test]
+fn the_map_does_not_fork_when_most_state_directories_come_back_to_an_old_store() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    let before = cluster.map();
+    cluster.set(0..5, Killed);
+    (0..5).for_each(|node| cluster.start(profile(node, 1, None)));
+    cluster.run(ms(5000));
+    assert!(cluster.status().warnings.concat().contains("may be out of date"));
+    assert_eq!(cluster.map().version(), before.version(), "the last resort was taken unasked");
+
+    cluster.set(6..11, Killed);
+    cluster.set([5], ProcessState::Paused);
+    cluster.store = Some(before);
+    cluster.restart_controllers();
+    (0..5).for_each(|node| _ = cluster.restart(node));
+    cluster.run(ms(5000));
+    cluster.set([5], ProcessState::Running);
+    cluster.settle();
+    assert!(cluster.is_in_step(5) && cluster.map().settings.unverified_stripes.is_empty());
+}
+
+/// Three were first started without their state directories, and two never had any.
 #[test]
 fn the_doubt_ends_by_itself_when_the_holders_are_back_with_their_memory() {
-    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let keeping = |n| NodeProfile { keeps_lanes: n < 3, ..profile(n, 1, None) };
     let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
     cluster.set(0..5, Killed);
     (0..5).for_each(|node| cluster.start(profile(node, 1, None)));

@@ -261,6 +261,34 @@ fn a_request_that_a_full_store_has_refused_is_not_carried_out_once_it_has_room()
     assert_ne!(cluster.map().settings.repair_bytes_per_s, ODD_RATE);
 }
 
+/// A replacement that had won during the pause would give the owner's place to a node that has died since.
+#[test]
+fn a_pause_while_the_store_is_full_costs_no_place_once_it_has_room() {
+    let mut cluster =
+        TestCluster::new(BootstrapConfig { stripes: Some(1), ..bootstrap_config(FOUR_TWO, 7) });
+    (0..7).for_each(|_| cluster.join());
+    cluster.run(ms(5000));
+    let holders = Vec::from_iter(cluster.map().stripes[0].nodes());
+    let index_of = |place: usize| cluster.nodes.iter().position(|it| it.id == holders[place]);
+    let [owner, first_parity, second_parity] = [0, 4, 5].map(|place| index_of(place).unwrap());
+    let spare = (0..7).find(|&node| cluster.lanes(node) == 0).unwrap();
+
+    cluster.store_is_full = true;
+    cluster.controllers[0].controller.set_store_writable(false);
+    cluster.set([owner], Paused);
+    cluster.run(ms(3000));
+    cluster.set([owner], Running);
+    cluster.run(ms(3000));
+    cluster.set([spare, first_parity, second_parity], Killed);
+    cluster.run(ms(3000));
+
+    cluster.store_is_full = false;
+    cluster.controllers[0].controller.set_store_writable(true);
+    cluster.run(ms(3000));
+    assert_ne!(cluster.member_state(spare), Some(MemberState::Up), "the map stands still");
+    assert!(!cluster.map().stripes[0].halted, "a living owner has lost its place");
+}
+
 #[test]
 fn a_refused_loss_changes_nothing_though_its_operator_has_vouched_for_a_quorum() {
     let mut cluster = TestCluster::of(8);

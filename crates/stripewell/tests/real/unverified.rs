@@ -36,7 +36,7 @@ fn forget_an_heir(cluster: &mut TestCluster, oracle: &mut KeyOracle) -> Result<S
     fs::copy(copy.path().join("map"), store.join("map"))?;
     cluster.parts().into_iter().try_for_each(|part| cluster.restart(part))?;
     await_status(cluster, "a warning of unverified keys", |status| {
-        status.warnings.concat().contains("may be out of date") && status.waiting.is_empty()
+        status.warnings.concat().contains("may be out of date") && !status.voters.has_quorum
     })?;
     Ok(key)
 }

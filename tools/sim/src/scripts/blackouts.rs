@@ -92,6 +92,7 @@ fn a_restarted_spare_shows_the_latest_map_though_it_has_no_lanes() {
     world.inject(Fault::SetStoreBack(Some(old)));
     processes.iter().for_each(|&it| world.inject(Fault::Start(it)));
     world.wait(3000);
+    world.accept_loss().unwrap();
     assert!(world.store.map().unwrap().descends_from(&latest), "the map has forked");
 }
 
