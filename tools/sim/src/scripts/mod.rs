@@ -6,6 +6,7 @@
 mod blackouts;
 mod checkpoints;
 mod contested_key;
+mod covered_failures;
 mod crossings;
 mod damage;
 mod expiry;
@@ -19,10 +20,12 @@ mod repair;
 mod restarts;
 mod resumed_heirs;
 mod rival_controllers;
+mod rolling_updates;
 mod slowness;
 mod splits;
 mod sweeps;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::{LaneId, MapVersion, StripeId};
@@ -54,6 +57,14 @@ pub fn unstarted_cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scen
     let mut scenario = Scenario::plain(ClusterLayout::of_one_stripe(code.parse().unwrap(), hosts));
     adjust(&mut scenario);
     World::new(scenario, SimRng::new(0))
+}
+
+/// Plays a random history for each seed, and names the seed in the log of a failure.
+fn play_seeds(seeds: Range<u64>, play: fn(u64)) {
+    for seed in seeds {
+        println!("playing seed {seed}");
+        play(seed);
+    }
 }
 
 impl World {
@@ -172,6 +183,7 @@ impl World {
     #[track_caller]
     pub fn assert_heals(&mut self) {
         self.await_recovery().unwrap();
+        assert!(!self.awaits_operator(), "the map has no quorum");
         assert!(self.map().stripes.iter().all(|it| !it.halted), "a stripe stays halted");
         self.audit().unwrap();
         self.assert_linearizable();

@@ -11,6 +11,7 @@ use crate::clients::LoadLevel;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::returns::filled_cluster;
+use crate::rng::SimRng;
 use crate::state_dirs::Filler;
 use crate::time::millis;
 use crate::world::World;
@@ -201,4 +202,54 @@ fn known_bug_a_return_that_is_broken_off_can_leave_the_only_spare_no_room() {
     };
     assert!(is_rebuilt(false), "the tmpfs is too small for one lane");
     assert!(is_rebuilt(true), "its sealed layer leaves the heir no room");
+}
+
+/// The former holder, its heir and the stripe's other holders come and go. Only one of them loses its memory.
+fn play_random_absences(seed: u64) {
+    let mut rng = SimRng::new(seed);
+    let mut it = Inheritance::begin(rng.pick(&PLACES));
+    let heir = ActorId::Node(it.heir);
+    let mut others = it.world.nodes_except(&[it.former, heir]);
+    let doomed = others.swap_remove(rng.between(0, others.len() - 1));
+    it.world.set_load_level(LoadLevel::Trickle);
+    for _ in 0..25 {
+        let (world, other) = (&mut it.world, rng.pick(&others));
+        world.inject(Fault::LoadBurst(millis(3)));
+        world.wait(rng.between(0, 2) as u64);
+        match rng.between(0, 11) {
+            0..=2 => world.restart_all(&[heir]),
+            3 => {
+                world.inject(Fault::KillMidTurn(it.heir));
+                world.wait(50);
+                world.restart_all(&[heir]);
+            }
+            4 => world.inject(Fault::Pause(vec![heir], rng.millis(400, 1500))),
+            5 => world.inject(Fault::Stall(vec![heir], vec![other], rng.millis(50, 900))),
+            6 => world.inject(Fault::Stall(vec![other], vec![heir], rng.millis(50, 900))),
+            7 => world.restart_all(&[rng.pick(&[other, doomed])]),
+            8 => world.restart_all(&world.nodes_except(&[it.former])),
+            9 => {
+                world.end_all(&[doomed], MachineState::PoweredOff);
+                world.start_all(&[doomed]);
+            }
+            10 if rng.chance(0.4) => {
+                world.start_all(&[it.former]);
+                world.wait(rng.between(1, 60) as u64);
+                world.end_all(&[it.former], MachineState::Stopped);
+            }
+            _ => world.restart_all(&[heir, doomed]),
+        }
+        world.wait(rng.pick(&[1, 5, 25, 60, 150, 400, 1000]));
+    }
+    if rng.chance(0.5) {
+        it.world.start_all(&[it.former]);
+    }
+    it.world.wait(3000);
+    it.world.assert_heals();
+    it.assert_intact();
+}
+
+#[test]
+fn an_heir_keeps_every_write_through_random_absences() {
+    super::play_seeds(0..20, play_random_absences);
 }
