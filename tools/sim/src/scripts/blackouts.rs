@@ -107,6 +107,12 @@ fn vote_on_a_version_that_is_then_forgotten(keeps_lanes: bool) -> World {
     world.wait_until(|it| it.map().version() != old);
     world.end_all(&nodes, MachineState::PoweredOff);
     world.start_all(&nodes);
+    // State directories may come back, so nobody is asked to vote until their loss is accepted.
+    if keeps_lanes {
+        world.wait(3000);
+        let list = list_loss(&mut world);
+        world.inject(Fault::AdminRequest(AdminRequest::AcceptLoss(list)));
+    }
     world.wait_until(|it| {
         let asked = &it.processes.controllers[&0].asked_voters;
         asked.iter().any(|&node| it.processes.address_of(node).is_some())
