@@ -27,6 +27,10 @@ The same history now ends with no key out. The directories can still fork the ma
 **4. An orchestrator that starts servers one at a time never gets past the first,** if several are down. With all six stopped, every key stayed out, where 0.1.0 was protected in 10 s. With two of six stopped, writes stayed refused.
 No earlier yes is safe, since a rolling update would take it as leave to empty the next server. So this is a limit: the runbook and the changelog ask for parallel starts.
 
+**5. `accept-loss` gave up a lane that two running nodes had.** Seed 3189 of 4,000 showed it after the second fix, though reboots could reach it before. An heir was restarted before it had heard of its lane.
+It began that empty layer only on joining, and with no quorum it joins only as the loss is accepted. So the former owner's lane seemed to have no way back. A restarted node now offers such layers as soon as it has the map, and the request waits for that.
+An heir that has kept no lane at all is sent no map until it joins, so its place still counts as failed in that case.
+
 ## What held
 
 |history|runs|
@@ -42,5 +46,5 @@ I had guessed that a full tmpfs would cost large votes their files. The reserve 
 
 ## Tests
 
-`a_pause_while_the_store_is_full_costs_no_place_once_it_has_room`, `the_map_does_not_fork_when_most_state_directories_come_back_to_an_old_store`, `a_stray_node_of_an_earlier_cluster_holds_no_rolling_update_up` and `a_replaced_node_that_only_the_controllers_reach_holds_no_update_up`.
+`a_pause_while_the_store_is_full_costs_no_place_once_it_has_room`, `the_map_does_not_fork_when_most_state_directories_come_back_to_an_old_store`, `a_lane_is_kept_though_its_restarted_heir_had_never_heard_of_it`, `a_stray_node_of_an_earlier_cluster_holds_no_rolling_update_up` and `a_replaced_node_that_only_the_controllers_reach_holds_no_update_up`.
 The first few seeds of each random history are kept in the simulator's scripts `covered_failures.rs`, `rolling_updates.rs` and `resumed_heirs.rs`.

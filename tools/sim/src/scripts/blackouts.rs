@@ -112,11 +112,12 @@ fn vote_on_a_version_that_is_then_forgotten(keeps_lanes: bool) -> World {
         world.wait(3000);
         let list = list_loss(&mut world);
         world.inject(Fault::AdminRequest(AdminRequest::AcceptLoss(list)));
+    } else {
+        world.wait_until(|it| {
+            let asked = &it.processes.controllers[&0].asked_voters;
+            asked.iter().any(|&node| it.processes.address_of(node).is_some())
+        });
     }
-    world.wait_until(|it| {
-        let asked = &it.processes.controllers[&0].asked_voters;
-        asked.iter().any(|&node| it.processes.address_of(node).is_some())
-    });
     world.inject(Fault::Stall(nodes, vec![CONTROLLER], millis(100)));
     world.wait(50);
     world.inject(Fault::SetStoreBack(Some(old)));
@@ -140,4 +141,24 @@ fn known_bug_empty_nodes_that_are_restarted_after_a_vote_on_a_forgotten_version_
     world.restart_all(&world.nodes_except(&[]));
     world.wait(5000);
     assert!(world.accept_loss().is_ok(), "the loss cannot be accepted");
+}
+
+/// The heir has saved nothing, so its predecessor's lane is whole. With no quorum, neither can join to say so.
+#[test]
+fn a_lane_is_kept_though_its_restarted_heir_had_never_heard_of_it() {
+    let mut world = cluster("3+2", 6, |it| {
+        it.layout.stripes = 6;
+        it.keeps_lanes = true;
+    });
+    world.wait(2000);
+    let owner = world.holder(0);
+    world.end_all(&[owner], MachineState::Stopped);
+    world.wait_until(|it| it.holder(0) != owner);
+    let heir = world.holder(0);
+    world.end_all(&[heir], MachineState::Stopped);
+    world.end_all(&world.nodes_except(&[owner, heir]), MachineState::PoweredOff);
+    world.start_nodes(1.0);
+    world.wait(3000);
+    world.accept_loss().unwrap();
+    world.assert_heals();
 }
