@@ -132,6 +132,13 @@ impl Controller {
         }) {
             return false;
         }
+        // A successor that is heard must answer too, since it may have accepted a change in an earlier last resort.
+        if !map
+            .unaccounted_members(granted())
+            .is_subset(&map.unaccounted_members(self.electorate(map)))
+        {
+            return false;
+        }
         reach(RarePath::LastResortQuorum);
         true
     }

@@ -64,15 +64,16 @@ fn restart_without(
     world.run_until(world.network.now + millis(10))
 }
 
-/// The next process is shown the later map, but is not let in, and so has only the copy.
+/// The next process has yet to be shown the later map, and so has only the copy.
 fn world_with_an_heir_that_has_not_begun() -> (World, NodeAddress, [MapVersion; 2]) {
     let (mut world, address, origins @ [copy, heir]) = make_a_target_the_heir();
     world.inject(Fault::FreezeStore(millis(1000)));
     world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
     world.inject(Fault::Start(ActorId::Node(address)));
+    world.cut(&[ActorId::Controller(0)], &[ActorId::Node(address)], 301);
     world.wait(300);
     let node = &world.processes.nodes[&address].node;
-    assert!(node.map().unwrap().version() >= heir);
+    assert!(node.map().unwrap().version() < heir);
     assert_eq!(node.kept_lanes(), [(LANE, copy)]);
     (world, address, origins)
 }
