@@ -82,6 +82,8 @@ Cutting the window slowed the rebuild and gained nothing, probably because a col
 
 - **Six pipelining clients keep about half of their best at 2x, not 80%**, and time out once before any refusal. A refusal costs about a fifth of an answer, and its key is still prefetched. Fewer than sixteen clients that never close a connection, as ioredis and Lettuce do not, are never refused.
 - **A failover whose decoding fills the links meets refusals**, as in the table above. It is still served better than by 0.1.0.
+- **32 nodes on one core do not reliably keep 70% of their best.** One run kept 85%. Another served 36, 19 and 23 thousand of 40, 70 and 80, which is 63% at the peak. Both were all good afterwards.
+- One node with a whole core could not be judged, since the generator had one core and fell 12 s behind.
 - A repair yields only to the clients of the node that asks for the pages, and not to those of its sources.
 - A connection that uses only cold slots can still be refused in another slot's overload, if it needs more than an equal share of the CPU.
 - If a path becomes longer and lossy just as the load rises, clients are blamed for some seconds.
