@@ -39,7 +39,10 @@ fn missing_from(
     args: RequestArgs<'_>,
     meter: &RequestMeter,
 ) -> CommandResult<Option<(DenialReason, String)>> {
-    if !rights.may_run(command.id) && !command.has_flag(CommandFlag::NoAuth) {
+    if !rights.may_run(command.id)
+        && !command.has_flag(CommandFlag::NoAuth)
+        && !command.has_flag(CommandFlag::Unrestricted)
+    {
         return Ok(Some((DenialReason::Command, command.name.to_owned())));
     }
     let writes = command.has_flag(CommandFlag::Write)

@@ -88,6 +88,8 @@ pub enum CommandFlag {
     Fast,
     /// The command works before `AUTH`.
     NoAuth,
+    /// Every user may run the command, whatever its rules say.
+    Unrestricted,
     /// The command is refused after `MULTI`.
     NoMulti,
     /// The command runs at once, even after `MULTI`.

@@ -296,3 +296,10 @@ fn a_write_that_its_user_may_not_make_gets_no_dry_run() {
     });
     assert_eq!(written, [0, 1]);
 }
+
+#[test]
+fn every_user_may_answer_an_ask() {
+    let mut clients = with_users("user app on >word ~* +@read +@write");
+    assert_contains(clients.ask("asking"), "NOAUTH");
+    assert_eq!(clients.ask("auth app word; asking"), "OK");
+}
