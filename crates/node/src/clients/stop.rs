@@ -12,6 +12,7 @@ use cluster::timeouts::OPEN_WATCH_TIMEOUT;
 use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
+use crate::Node;
 
 /// Other nodes may have been told to stop at the same moment. Their last writes need this one's parities.
 const MIN_FINISHING_TIME: Duration = Duration::from_millis(100);
@@ -31,7 +32,8 @@ pub enum StopPhase {
     /// Every request runs but a new `WATCH`, until the open watches have ended. ioredis would send such a
     /// transaction to the next owner without its watch.
     EndingWatches,
-    /// No request runs. The node goes on as a member until those that have run are saved.
+    /// No request runs. The node goes on as a member until those that have run are saved, and the driver calls
+    /// [`Node::leave_cluster`].
     Finishing,
     /// The driver closes the port for peers, and all connections to the cluster. Requests still wait.
     Leaving,
@@ -81,6 +83,19 @@ impl ClientConn {
     }
 }
 
+impl Node {
+    /// Whether a stopping node needs the cluster no longer.
+    pub fn is_ready_to_leave(&self, now: MonoTime) -> bool {
+        self.stop_phase() == StopPhase::Finishing && self.clients.has_finished(now)
+    }
+
+    /// Ends [`StopPhase::Finishing`]. The driver chooses the moment, so that a server's nodes leave together.
+    pub fn leave_cluster(&mut self, now: MonoTime) {
+        assert_eq!(self.stop_phase(), StopPhase::Finishing);
+        self.clients.enter_phase(StopPhase::Leaving, now);
+    }
+}
+
 impl ClientConns {
     #[inline]
     pub fn stop_phase(&self) -> StopPhase {
@@ -105,7 +120,6 @@ impl ClientConns {
             StopPhase::EndingWatches if elapsed >= OPEN_WATCH_TIMEOUT || !self.has_watches() => {
                 StopPhase::Finishing
             }
-            StopPhase::Finishing if self.has_finished(elapsed, now) => StopPhase::Leaving,
             StopPhase::Leaving if elapsed >= LEAVING_TIME => StopPhase::Redirecting,
             // The requests that have waited are all sent on, unless costly ones without keys keep coming.
             StopPhase::Redirecting
@@ -120,7 +134,8 @@ impl ClientConns {
 
     /// Pauses in pipelines are waited out here if they can be. Once the node has left, the wait would stall
     /// every stripe that it is a parity of, and use up the time that the cluster allows for a restart.
-    fn has_finished(&self, elapsed: Duration, now: MonoTime) -> bool {
+    fn has_finished(&self, now: MonoTime) -> bool {
+        let elapsed = now - self.stop_phase_since;
         let may_await_pipelines = elapsed < MIN_FINISHING_TIME + MAX_PIPELINE_PAUSE;
         // A held reply needs no limit here, since it waits for its parities only so long.
         let is_awaited = |ClientConn { pipeline, .. }: &ClientConn| {

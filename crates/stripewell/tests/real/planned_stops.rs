@@ -4,9 +4,10 @@ use std::io::{Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use cluster::timeouts::OPEN_WATCH_TIMEOUT;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use testkit::program::CapturedRun;
@@ -248,4 +249,23 @@ fn restart_host(cluster: &mut TestCluster, host: usize) -> Result<()> {
     nodes.iter().try_for_each(|&node| cluster.terminate(node))?;
     nodes.iter().try_for_each(|&node| cluster.restart(node))?;
     cluster.wait_until("protected")
+}
+
+/// A server is started again only once its last node has ended. One that left long before would be replaced.
+#[test]
+fn nodes_that_stop_together_leave_together() -> Result<()> {
+    let plan = ClusterPlan { nodes: 8, nodes_per_host: 2, keeps_lanes: true, ..small_plan() };
+    let mut cluster = TestCluster::start(plan)?;
+    let mut watcher = RawClient::connect(cluster.address(0))?;
+    let key = watcher.own_key()?;
+    assert_eq!(watcher.call(&["WATCH", &key])?, "OK");
+
+    let signalled_at = Instant::now();
+    send_sigterm(&cluster, NODE)?;
+    // The node has seen the signal once it answers or closes.
+    _ = watcher.call(&["PING"]);
+    cluster.terminate(ProcessId::Node(1))?;
+    let waited = signalled_at.elapsed();
+    ensure!(waited >= OPEN_WATCH_TIMEOUT, "the idle node ended after only {waited:?}");
+    cluster.terminate(NODE)
 }
