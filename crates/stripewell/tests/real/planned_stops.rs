@@ -1,5 +1,6 @@
 //! A node that is told to stop answers all that it has run, and cuts no pipeline that has written.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -267,5 +268,27 @@ fn nodes_that_stop_together_leave_together() -> Result<()> {
     cluster.terminate(ProcessId::Node(1))?;
     let waited = signalled_at.elapsed();
     ensure!(waited >= OPEN_WATCH_TIMEOUT, "the idle node ended after only {waited:?}");
+    cluster.terminate(NODE)
+}
+
+/// If it read the pipeline only after it had left, it would then wait for a pause, and be back too late.
+#[test]
+fn a_stopping_node_reads_a_long_pipeline_before_it_leaves() -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..small_plan() })?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let pipeline = format!("SET {} {}\r\n", client.own_key()?, "x".repeat(30_000)).repeat(100);
+    rustix::net::sockopt::set_socket_send_buffer_size(&client.stream, 64 << 10)?;
+    // The lock keeps the node in the cluster for over a second, as a busy node of its server would.
+    let parent_dir = File::open(cluster.state_dir(0).context("it keeps lanes")?.join(".."))?;
+    parent_dir.lock_shared()?;
+    cluster.pause(NODE);
+    send_sigterm(&cluster, NODE)?;
+    cluster.resume(NODE);
+
+    client.stream.write_all(pipeline.as_bytes())?;
+    let mut replies = vec![0; rustix::io::ioctl_fionread(&client.stream)? as usize];
+    client.stream.read_exact(&mut replies)?;
+    ensure!(!String::from_utf8(replies)?.contains("MOVED"), "the node has left already");
+    drop(client);
     cluster.terminate(NODE)
 }
