@@ -318,6 +318,22 @@ fn a_lane_is_neither_moved_nor_given_back_until_its_open_watch_has_ended() {
     }
 }
 
+/// A lane can leave a stand-in with no notice, and ioredis would follow it without the watch.
+#[test]
+fn a_stand_in_refuses_a_watch_as_it_does_a_write() {
+    let mut world = idle_cluster(5);
+    let home = owner_in(&world.map());
+    world.inject(Fault::Pause(vec![home], millis(8000)));
+    await_owner(&mut world, |it| it != home);
+    let stand_in = owner_in(&world.map());
+    let socket = connect(&mut world, LATE_CLIENT, stand_in);
+    assert_eq!(exchange(&mut world, socket, "GET @"), "$-1");
+    assert_eq!(exchange(&mut world, socket, "SET @ a"), "-NOREPLICAS");
+    assert_eq!(exchange(&mut world, socket, "WATCH @"), "-NOREPLICAS");
+    await_owner(&mut world, |it| it == home);
+    assert_eq!(exchange(&mut world, socket, "WATCH @"), "-MOVED");
+}
+
 /// ioredis would send it to the new owner without its watch.
 #[test]
 fn a_watched_transaction_whose_lane_has_left_fails_and_is_not_redirected() {
