@@ -28,6 +28,8 @@ pub struct ClientSession {
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
+    /// Whether the last `EXEC` found watches in other slots, beside those in its own.
+    pub had_stray_watches: bool,
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
     pub sweep_warnings: SweepWarnings,

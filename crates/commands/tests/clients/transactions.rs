@@ -70,6 +70,22 @@ fn a_watch_in_another_slot_is_never_ignored() {
 }
 
 #[test]
+fn a_watch_that_was_left_behind_in_another_slot_costs_one_try_and_no_error() {
+    let mut clients = TestClients::new();
+    for _ in 0..2 {
+        clients.ask("watch abandoned; watch k");
+        assert_eq!(clients.ask(WRITE), "nil");
+        clients.ask("watch k");
+        assert_eq!(clients.ask(WRITE), "[OK]");
+    }
+    // A program that means to watch two slots must not try for ever.
+    for expected in ["nil", "CROSSSLOT"] {
+        clients.ask("watch elsewhere; watch k");
+        assert_contains(clients.ask(WRITE), expected);
+    }
+}
+
+#[test]
 fn a_refused_transaction_leaves_no_trace() {
     let mut clients = TestClients::new();
     clients.ask("watch k; multi; set k v; client setname queued");
