@@ -190,7 +190,7 @@ fn a_stopping_node_says_so_when_it_gives_up_on_a_client_that_never_reads() -> Re
     Ok(())
 }
 
-/// Sends pipelines until `is_over`, and returns the counts that the replies allow. Only `UNCERTAIN` leaves a
+/// Sends pipelines until `is_over`, checks each count, and returns those that may be stored. Only `UNCERTAIN` leaves a
 /// choice. Like redis-py and go-redis, it takes a pipeline for failed as a whole if its connection ends.
 fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> RangeInclusive<usize> {
     let (mut acknowledged, mut uncertain, mut address) = (0, 0, seed.to_owned());
@@ -207,8 +207,16 @@ fn increment(seed: &str, key: &str, depth: usize, is_over: &AtomicBool) -> Range
         while !is_over.load(Ordering::Relaxed)
             && let Ok(replies) = exchange()
         {
-            acknowledged += replies.iter().filter(|it| !it.starts_with('-')).count();
-            uncertain += replies.iter().filter(|it| it.starts_with("-UNCERTAIN")).count();
+            for reply in &replies {
+                if let Ok(count) = reply.parse() {
+                    let allowed = acknowledged + 1..=acknowledged + 1 + uncertain;
+                    assert!(allowed.contains(&count), "{key} became {count}, not {allowed:?}");
+                    // A saved write settles the uncertain ones before it, so they excuse nothing later.
+                    acknowledged = count;
+                    uncertain = 0;
+                }
+                uncertain += usize::from(reply.starts_with("-UNCERTAIN"));
+            }
             if let Some(error) = replies.iter().find(|it| it.starts_with('-')) {
                 let owner = error.strip_prefix("-MOVED ").and_then(|it| it.split(' ').nth(1));
                 address = owner.unwrap_or(seed).into();
