@@ -18,6 +18,8 @@ Some runs had default settings, two nodes a host or no spare host. Those with TL
 |ioredis got `CROSSSLOT` five seconds after a restart.|By the record, an interrupted purchase had left its watch behind.|`EXEC` returns nil once. To ignore the watch would be unsafe, and nil every time would loop for ever.|
 |go-redis got `ASK` for ever, for a write in its `Watch` after `EXEC`.|The watch's proof ended at `EXEC`.|For go-redis it now lasts.|
 |go-redis's pipelines ran out of tries in drains.|An answer that was sent on with `MOVED` was not counted.|It is counted.|
+|go-redis got `EOF` in a drain, on starved cores.|In a repeat, nodes logged closes of clients for ignoring `ASK`. A script showed that an identical refusal which stays open hides a pool's answers.|go-redis is exempt, as redis-py was. Jedis's pool can still meet this, and resends no pipeline.|
+|By reading: a user with few rights lost the guard of entry 734.|It had no right to `CLIENT SETINFO`.|Every user has it.|
 
 ## Restarts that failed over
 
@@ -43,7 +45,7 @@ Such failovers gave `UNCERTAIN` in these runs. `thirty_restarts_double_no_increm
 - **go-redis's `Watch` returns success with nothing run if its fourth try gets `MOVED`.** That happened 16 times in five restarts with a gap of 1 s, mostly after a close and two refused dials, and 3 times in six prompt restarts with TLS on two starved cores.
   develop.md says so. The cure is that of entry 731: hand the lanes over before the port closes.
 - With no spare host, the first node of a returning host becomes the heir of its neighbour's lanes, until that one joins 0.1 s later. This costs clients one more `MOVED`.
-- Lettuce, ioredis and node-redis reorder a stream of writes to one key while lanes move. So does a redis-py client that threads share, after a move.
+- Lettuce, ioredis and node-redis reorder a stream of writes to one key while lanes move. So, rarely, do the pipelines of go-redis and redis-py, if threads share the client.
   No library did so when only `ASK` was in play, after pauses with no spare. So the cause seems to be the client's routing by a map that changes, which was inferred and not traced.
 - In moves, ioredis's `enableAutoPipelining` rejects some batches itself, and Jedis's pipelines hand on redirections. node-redis fails the commands in flight to a node that has lost its last slot.
   After a restart, Jedis's pipelines gave `IllegalStateException` for a while. None of these was compared with Valkey Cluster.
@@ -59,4 +61,4 @@ Such failovers gave `UNCERTAIN` in these runs. `thirty_restarts_double_no_increm
 
 **A wrong guess.** I expected go-redis to run a `Watch` callback again after `ASK`, and so to double a transaction. Version 9.24 returns the error.
 
-**Tests.** `every_user_may_answer_an_ask`, `nodes_that_stop_together_leave_together`, `a_stopping_node_reads_a_long_pipeline_before_it_leaves`, `a_stand_in_refuses_a_watch_as_it_does_a_write`, `a_watch_that_was_left_behind_in_another_slot_costs_one_try_and_no_error`.
+**Tests.** `every_user_may_answer_an_ask`, `a_pooled_connection_of_go_redis_is_never_taken_to_ignore_refusals`, `nodes_that_stop_together_leave_together`, `a_stopping_node_reads_a_long_pipeline_before_it_leaves`, `a_stand_in_refuses_a_watch_as_it_does_a_write`, `a_watch_that_was_left_behind_in_another_slot_costs_one_try_and_no_error`.

@@ -377,6 +377,19 @@ fn a_connection_is_closed_only_if_its_client_keeps_ignoring_refusals() {
     }
 }
 
+/// Its answers go to other connections, and one identical refusal that is open hides them.
+#[test]
+fn a_pooled_connection_of_go_redis_is_never_taken_to_ignore_refusals() {
+    let (world, [abandoned, pooled, other]) = &mut after_a_return();
+    assert_eq!(exchange(world, *pooled, "CLIENT SETINFO LIB-NAME go-redis"), "+OK");
+    assert_eq!(exchange(world, *abandoned, "SET @ a"), "-ASK");
+    for _ in 0..5 {
+        assert_eq!(exchange(world, *pooled, "SET @ a"), "-ASK");
+        assert_eq!(exchange(world, *other, "ASKING; SET @ a"), "+OK +OK");
+        wait(world, 1000);
+    }
+}
+
 #[test]
 fn a_late_write_whose_expiry_has_passed_is_answered_only_if_it_would_delete_nothing() {
     let mut world = idle_cluster(6);

@@ -8,7 +8,7 @@ use super::introspection::help;
 use super::{kill, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
-use crate::request::CommandFlag::{Fast, NoMulti};
+use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
 use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
 use crate::tracking::TrackingMode;
 
@@ -21,8 +21,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|setname", 3, &[], setname, "Names the connection.")
         .with_difference("A name may take 256 bytes."),
     node("client|getname", 2, &[], getname, "Returns the connection's name."),
-    node("client|setinfo", 4, &[], setinfo, "Notes the client's library.")
-        .with_difference("From Redis 7.2."),
+    node("client|setinfo", 4, &[Unrestricted], setinfo, "Notes the client's library.")
+        .with_difference("From Redis 7.2. Every user may send it, since a node must know some libraries to keep them from applying writes twice."),
     node("client|info", 2, &[], info, "Describes the connection.").with_difference(NO_BUFFERS),
     node("client|list", -2, &[], list, "Describes this node's connections.")
         .admin()

@@ -302,4 +302,6 @@ fn every_user_may_answer_an_ask() {
     let mut clients = with_users("user app on >word ~* +@read +@write");
     assert_contains(clients.ask("asking"), "NOAUTH");
     assert_eq!(clients.ask("auth app word; asking"), "OK");
+    // Some libraries can answer only if the node knows them.
+    assert_eq!(clients.ask("client setinfo lib-name go-redis"), "OK");
 }

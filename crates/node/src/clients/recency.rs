@@ -72,8 +72,10 @@ struct Doubt {
     /// Whether the client sends a refused request again without `ASKING`, and resets its connection when it
     /// times out.
     repeats_without_asking: bool,
-    /// Whether the client follows `ASK`, but only once it has sent a whole pipeline, however long that takes.
-    reads_late: bool,
+    /// Whether the client follows `ASK` even when it seems not to. redis-py first sends its whole pipeline.
+    /// go-redis answers on other connections, where identical requests hide each other's answers. Both would
+    /// send applied writes again if a close cut their pipeline.
+    always_answers: bool,
     /// Whether the client always waits for the reply to its `WATCH`, and follows no `ASK` on that connection
     /// even after `EXEC`.
     waits_for_watch: bool,
@@ -139,7 +141,8 @@ impl Recency {
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
         doubt.repeats_without_asking = library.starts_with("jedis");
         doubt.waits_for_watch = library.starts_with("go-redis");
-        doubt.reads_late = ["redis-py", "valkey-py"].iter().any(|it| library.starts_with(it));
+        doubt.always_answers =
+            ["redis-py", "valkey-py", "go-redis"].iter().any(|it| library.starts_with(it));
     }
 
     pub fn handle_asking(&mut self) {
@@ -354,7 +357,7 @@ impl Doubt {
     fn count_ignored(&mut self, request: KeyedRequest, challenges: &Challenges, now: MonoTime) {
         let count = match self.ignored {
             // A client cannot answer while it is still sending the same pipeline.
-            _ if self.reads_late => return,
+            _ if self.always_answers => return,
             Some(_) if request.position.drained < self.refused_input => return,
             Some(ignored) if now - ignored.sampled_at < IGNORED_REFUSAL_INTERVAL => return,
             Some(ignored) if challenges.may_be_unanswered(ignored.sample) => ignored.count + 1,
