@@ -62,7 +62,7 @@ A calm with no quorum is now audited before any node is restarted. That and the 
 
 - Nodes kept a standstill whose controller had died, so a healthy cluster answered `CLUSTERDOWN` for over 5 s.
 - In a standstill, `status` did not name the slots of dead owners whose own stripes were not short.
-- In a standstill, `status` called a lane lost whose heir had finished, since no map could say so.
+- In a standstill, `status` called a lane lost whose heir had finished, since no map could say so. A first fix also counted that heir towards the slack, which three seeds then caught.
 - A controller whose write-back had failed distrusted its store for as long as the map stood still.
 - A restarted spare ignored its saved map, and so let the last resort fork the map after more than m failures.
 - A controller behind a firewall advised `accept-loss`, although another had just written a map that refuted it.
@@ -76,8 +76,10 @@ One false alarm was the check's own. A lane was lost, reopened and lost again wi
 
 ## Still open
 
-These seeds failed at d9d97a4f, all after more than m failures. None lost a key or gave a wrong value.
+These seeds failed at d9d97a4f, or the last two at 741013ef, all after more than m failures. None lost a key or gave a wrong value.
 
 - 7100981 and 7601645 are in the known issues.
 - 8100795: the store forgot that an heir was whole, before any node had that map. The older version had no quorum, and `status` advised `accept-loss` though k lanes were at hand.
 - 7101831: in a standstill, reads beside an expired key and some unsaved writes got `TRYAGAIN` or no answer for 5 s. The cause is not known, and no script has shown it.
+- 7003114 is like it. There the standstill began during a change of the stripe, whose epoch was probably never confirmed.
+- 7103141 is in the known issues: the store was set to a version that the cluster had since done without.

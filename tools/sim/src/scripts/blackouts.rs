@@ -162,3 +162,31 @@ fn a_lane_is_kept_though_its_restarted_heir_had_never_heard_of_it() {
     world.accept_loss().unwrap();
     world.assert_heals();
 }
+
+/// Every process forgets the last versions, and the cluster goes on from an earlier one. The store is then set to a
+/// copy of one of the forgotten versions.
+#[test]
+#[should_panic(expected = "the controller keeps the abandoned map")]
+fn known_bug_a_store_that_is_set_to_an_abandoned_version_must_be_emptied() {
+    let mut world = cluster("4+2", 8, |it| it.controllers = 1);
+    let [root, abandoned] = [(); 2].map(|()| {
+        let version = world.map().version();
+        world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+        version
+    });
+    world.restart_all(&[world.nodes_except(&[]), vec![CONTROLLER]].concat());
+    world.inject(Fault::SetStoreBack(Some(root)));
+    world.await_recovery().unwrap();
+    world.accept_loss().unwrap();
+    world.assert_heals();
+
+    let follows_the_nodes =
+        [Fault::SetStoreBack(Some(abandoned)), Fault::EmptyStore].map(|fault| {
+            world.inject(fault);
+            world.restart_all(&[CONTROLLER]);
+            world.wait(2000);
+            world.store.map() == Some(&world.map())
+        });
+    assert!(follows_the_nodes[1], "emptying the store does not help");
+    assert!(follows_the_nodes[0], "the controller keeps the abandoned map");
+}

@@ -116,6 +116,7 @@ fn status_does_not_call_a_lane_lost_whose_heir_has_finished_while_the_map_stands
     world.wait(3000);
     assert!(!world.map().stripes[0].places[0].unwrap().whole);
     assert_eq!(DirectClient::connect(&mut world, &key).ask(&mut world, &["GET", &key]), "$-1\r\n");
+    assert_eq!(world.ask_status().stripes[0].slack, -2, "the heir counts before it is recorded");
     let lost = world.ask_status().lost_slots;
     assert_eq!(BTreeSet::from_iter(lost.iter().map(|it| it.lane.place)), [1, 2, 3].into());
 }
