@@ -143,8 +143,12 @@ const CHANGED_REPAIR_RATE: u64 = 77 << 20;
 /// Changes the map, and upgrades with these `files` set back to before the change. The change must last.
 fn upgrade_with_older(files: &[PathBuf], cluster: &mut TestCluster) -> Result<()> {
     let older = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    // The command returns once the store has the change, which the nodes may have yet to save.
+    let dirs = cluster.nodes().filter_map(|node| cluster.state_dir(node));
+    let node_maps = Vec::from_iter(dirs.map(|dir| dir.join("map")));
+    let older_maps = node_maps.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
     cluster.run(&["set", "repair-rate", &CHANGED_REPAIR_RATE.to_string()])?;
-    for (path, older) in files.iter().zip(&older) {
+    for (path, older) in files.iter().zip(&older).chain(node_maps.iter().zip(&older_maps)) {
         wait_for("the change to be saved", TEST_TIMEOUT, || {
             (fs::read(path)? != *older).then_some(()).context("the file is as it was")
         })?;
