@@ -131,6 +131,7 @@ What was decided.
 - [626 A lock that outlived its node](626-a-lock-that-outlived-its-node.md). It is released before its file is closed.
 - [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.
 - [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
+- [784 Old bytes beyond a lane's end](784-old-bytes-beyond-a-lanes-end.md). A lane zeroes its reserved room as it grows into it.
 
 ## Rebuilding
 
@@ -199,9 +200,11 @@ What was decided.
 - [701 One vote for each place](701-one-vote-for-each-place.md). Each place of each stripe is one vote, so any failure that the stripes survive leaves a majority, and the voters need no placement of their own.
 - [702 A disaster that no quorum can record](702-a-disaster-that-no-quorum-can-record.md). With no quorum, a controller tells the status and the nodes which members are away, so that both behave as in a halt though the map stands still.
 - [713 A repair that waited for doubted nodes](713-a-repair-that-waited-for-doubted-nodes.md). Seed 91008099 of release 0.1.0 was stuck in the old vote of narrow codes, which the vote on each version has replaced.
+- [714 Empty nodes refused an earlier version](714-empty-nodes-refused-an-earlier-version.md). A process that has never had a map keeps its votes on every version, so that the last resort still works after a set-back.
 - [721 An empty store takes only a named cluster](721-an-empty-store-takes-only-a-named-cluster.md). A controller with no map takes only the cluster that `--cluster`, its store or its members file names, and forms a new one only on an operator's word and with no trace of another.
 - [782 Nodes are weighed by their memory](782-nodes-are-weighed-by-their-memory.md). A node's load is its slots over its room for lanes, so a server with smaller nodes adds to a cluster's capacity.
 - [783 A small slot map](783-a-small-slot-map.md). Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies. *Open.*
+- [800 A separate check of the vote and of readiness](800-a-separate-check-of-the-vote-and-readiness.md). No change is proposed while the store cannot be written, the last resort waits for an operator if most state directories may come back, and two kinds of bystander no longer hold `/readyz` up.
 
 ## Memory
 
@@ -262,6 +265,7 @@ What was decided.
 - [336 A large write that ran in every turn](336-a-large-write-that-ran-in-every-turn.md). A stalled lane's write asks for permits once a tick.
 - [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
 - [790 Short retransmission timeouts between peers](790-short-timeouts-between-peers.md). Peers' sockets resend a lost packet after 8 ms and not 200 ms, always, and there is no UDP transport.
+- [791 One rule of admission, for full links and for a short CPU](791-one-rule-of-admission.md). An overloaded node refuses the requests that have queued for 250 ms, and a node with full links paces its requests, so that they queue where that rule can see them.
 
 ## Commands and clients
 
@@ -292,6 +296,7 @@ What was decided.
 - [733 Watches end before a lane leaves](733-watches-end-before-a-lane-leaves.md). Before a planned change of owner, the controller gives the owner notice, and the owner holds new watches until the open ones have ended.
 - [734 go-redis resends a whole pipeline](734-go-redis-resends-a-whole-pipeline.md). The first reply of a go-redis pipeline has a colon after `TRYAGAIN`, `CLUSTERDOWN`, `NOREPLICAS` or `LOADING`, so that go-redis does not send the applied writes again.
 - [760 A scan of the whole cluster](760-a-scan-of-the-whole-cluster.md). `CLUSTERSCAN` has a cursor that names lanes and hashes and never a node, while `KEYS`, `SCAN` and `FLUSHALL` stay per node, with their guards.
+- [810 A separate check of planned operations through stock clients](810-a-separate-check-of-connections.md). A server's nodes now stop together, every user may send `ASKING`, a stand-in refuses `WATCH`, and a watch that was left behind gives no error.
 
 ## Credentials and hostile input
 
@@ -436,6 +441,7 @@ What was decided.
 - [753 Torture judges memory from outside the node](753-memory-judged-from-outside.md). Torture also holds each node to a bound that it works out from the controllers' map and its own writes.
 - [771 Stock clients in the recorded check](771-stock-clients-in-the-recorded-check.md). The recorded check plays a game through go-redis, ioredis and redis-py, and judges what those libraries return.
 - [772 The vote's faults in the recorded check](772-the-vote-in-the-recorded-check.md). Four episodes aim at the vote, and the check finds a fork from outside by putting marks on the map.
+- [820 A separate review of the tests and promises after the vote](820-a-review-of-the-tests-after-the-vote.md). One test had been deleted without need, and three cases that release 0.1.0 kept are now conditions or limits of the promises. *Open.*
 
 ## Runs on separate machines
 
