@@ -13,6 +13,7 @@ When the store had room again, that change fenced the living owner in favour of 
 
 [700](700-a-vote-on-each-version.md) had refused only operators' requests while trial writes fail. Now nothing is planned then, and that history loses no key. Repairs thus wait for a trial, so a failed one is repeated after 0.1 s and not 2 s.
 A change can still win in the 3 to 5 s before the failure shows, and then waits as long as the store does. Its heir counts as a holder from the vote on, as if the store had failed a moment later. To take such a change back would need a vote on a version that no store has.
+It is a known issue, with two fixes left to try: a trial write beside each round of votes, or handing a change that has won to the nodes without waiting for the store.
 
 **2. The map forked.** Five nodes of nine were started on a wrong, empty state directory. Each had a successor on its socket, so the last resort went on unasked. Then all were stopped, the right directories and an old store were put back, and those five were started first.
 Their votes were a majority of the old version. The other four were turned away as another timeline, and 606 keys were out. With 0.1.0, only the 172 that had been rebuilt into the wrong directories were.

@@ -264,6 +264,17 @@ fn a_request_that_a_full_store_has_refused_is_not_carried_out_once_it_has_room()
 /// A replacement that had won during the pause would give the owner's place to a node that has died since.
 #[test]
 fn a_pause_while_the_store_is_full_costs_no_place_once_it_has_room() {
+    pause_while_the_store_is_full(true);
+}
+
+#[test]
+#[should_panic(expected = "a living owner has lost its place")]
+fn known_bug_a_replacement_that_wins_as_the_store_fails_takes_effect_however_late() {
+    pause_while_the_store_is_full(false);
+}
+
+/// The controller knows that the store is full only if a trial write `has_failed`.
+fn pause_while_the_store_is_full(has_failed: bool) {
     let mut cluster =
         TestCluster::new(BootstrapConfig { stripes: Some(1), ..bootstrap_config(FOUR_TWO, 7) });
     (0..7).for_each(|_| cluster.join());
@@ -274,9 +285,10 @@ fn a_pause_while_the_store_is_full_costs_no_place_once_it_has_room() {
     let spare = (0..7).find(|&node| cluster.lanes(node) == 0).unwrap();
 
     cluster.store_is_full = true;
-    cluster.controllers[0].controller.set_store_writable(false);
+    cluster.controllers[0].controller.set_store_writable(!has_failed);
     cluster.set([owner], Paused);
     cluster.run(ms(3000));
+    cluster.controllers[0].controller.set_store_writable(false);
     cluster.set([owner], Running);
     cluster.run(ms(3000));
     cluster.set([spare, first_parity, second_parity], Killed);
