@@ -49,6 +49,9 @@ Such failovers gave `UNCERTAIN` in these runs. `thirty_restarts_double_no_increm
   No library did so when only `ASK` was in play, after pauses with no spare. So the cause seems to be the client's routing by a map that changes, which was inferred and not traced.
 - In moves, ioredis's `enableAutoPipelining` rejects some batches itself, and Jedis's pipelines hand on redirections. node-redis fails the commands in flight to a node that has lost its last slot.
   After a restart, Jedis's pipelines gave `IllegalStateException` for a while. None of these was compared with Valkey Cluster.
+- In drains, a plain command after `EXEC` inside go-redis's `Watch` can get `MOVED`. One transaction of ioredis got `EXECABORT`, which was not traced.
+- After the fixes, four episodes of `tools/promises` ran at once on four cores. In `game-update` (4+2/6x3, seed 8100), six of ioredis's operations timed out after 2 s, while a host that had come back empty was being rebuilt.
+  Other clients' requests took 1.5 s at that moment. The cause was not traced. The seed had held just before, with two episodes on those cores.
 - A restore that spanned the upgrade reported 9,503 keys, though all 9,532 were right.
 
 ## What held
