@@ -190,3 +190,21 @@ fn known_bug_a_store_that_is_set_to_an_abandoned_version_must_be_emptied() {
     assert!(follows_the_nodes[1], "emptying the store does not help");
     assert!(follows_the_nodes[0], "the controller keeps the abandoned map");
 }
+
+/// The heir never learnt of its lane, and so has saved nothing. It could show that once it had the map, but with no
+/// quorum it joins only in the change that accepts the loss.
+#[test]
+#[should_panic(expected = "GivenUp")]
+fn known_bug_a_lane_is_given_up_if_its_heir_was_restarted_before_it_knew_and_no_quorum_is_left() {
+    let mut world = cluster("3+2", 8, |it| it.keeps_lanes = true);
+    world.wait(2000);
+    let owner = world.holder(0);
+    world.inject(Fault::Pause(vec![owner], millis(2000)));
+    world.wait_until(|it| it.holder(0) != owner);
+    let dead = world.holders(2..5);
+    world.end_all(&dead, MachineState::PoweredOff);
+    world.restart_all(&[world.holder(0)]);
+    world.start_all(&dead);
+    world.wait(5000);
+    world.accept_loss().unwrap();
+}
