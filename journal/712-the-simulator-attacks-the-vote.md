@@ -83,3 +83,9 @@ These seeds failed at d9d97a4f, or the last two at 741013ef, all after more than
 - 7101831: in a standstill, reads beside an expired key and some unsaved writes got `TRYAGAIN` or no answer for 5 s. The cause is not known, and no script has shown it.
 - 7003114 is like it. There the standstill began during a change of the stripe, whose epoch was probably never confirmed.
 - 7103141 is in the known issues: the store was set to a version that the cluster had since done without.
+
+At bc615b50, 4 of 9,800 seeds failed, so the simulator does not yet pass 100,000:
+
+- 7004984 gave up a lane that a running node had whole. That loses data, and is in the known issues.
+- 7704951 and 8501103 gave up lanes too. The simulator's operator had called a node stopped whose next process was running, but not yet heard. Both pass if the operator first waits 2 s, which was tried and not kept.
+- 8501135 called a served lane refused. It has not been traced, nor have 7204269 and 7604001 of 741013ef, whose symptoms are those of 8100795 and 7101831.
