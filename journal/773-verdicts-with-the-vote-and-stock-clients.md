@@ -12,10 +12,10 @@ These are release builds. Two to four episodes at a time shared four cores of a 
 |5514ca14|16, of the vote and the flush|2.9M|1|The check's own mistake: it waited for a steady version while it was changing the map.|
 |06f05fe3|14|4.0M|7|Lost watches, an error, and go-redis's pipelines ([771](771-stock-clients-in-the-recorded-check.md)).|
 |81489e20|16|2.9M|4|The same watches and pipelines.|
-|49662e75|11, of the game|4.0M|2|A watch at a stand-in.|
+|49662e75|12, of the game|4.3M|2|A watch at a stand-in.|
 |cdbefa1a|all 61|16.3M|3|A watch at a stand-in. Old bytes beyond a lane's end. An outage in `memory`.|
 |66f955cd|18|3.7M|2|Saturated cores. A `CROSSSLOT` for a watch that ioredis had left behind.|
-|a9eb155f|3|0.7M|2|Saturated cores.|
+|a9eb155f|7|1.4M|2|Saturated cores.|
 
 Two runs were cut short to free their cores, and their unfinished episodes are not counted.
 
@@ -28,5 +28,6 @@ Two runs were cut short to free their cores, and their unfinished episodes are n
 
 - **Saturated cores.** `game-update` 8100 and `game-restarts` 8101, at 4+2/6x3, failed at both of the last two commits. Replies took over the libraries' 2 s, so retries doubled up to 14 increments in an episode, and keys were out for up to 6.8 s.
   At 66f955cd a median read took 80 ms as the first fault began, against about 12 ms when that seed ran at 49662e75. At a9eb155f, `game-restarts` only gave errors, since a host got its lanes back 3.4 s after its start and the check allows 3 s.
+  To tell a slower build from a busier machine, 49662e75 and a9eb155f then ran `game-update` 8100 side by side, once. Both passed, with longest outages of 1.1 s and 0.7 s. The earlier failures stand.
 - **ioredis can end its process.** It raised three unhandled rejections in the first of those runs. By its source, that happens when its `ASKING` times out or loses its connection.
 - **An outage in `memory`.** With seed 9000, keys were out for 7.8 s, and the check allows 5 s. The check itself had stalled for 4.7 s. The pod counted as congested, so a host's power loss was noticed only after 5.7 s, which the documents allow.
