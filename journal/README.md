@@ -441,6 +441,7 @@ What was decided.
 - [753 Torture judges memory from outside the node](753-memory-judged-from-outside.md). Torture also holds each node to a bound that it works out from the controllers' map and its own writes.
 - [771 Stock clients in the recorded check](771-stock-clients-in-the-recorded-check.md). The recorded check plays a game through go-redis, ioredis and redis-py, and judges what those libraries return.
 - [772 The vote's faults in the recorded check](772-the-vote-in-the-recorded-check.md). Four episodes aim at the vote, and the check finds a fork from outside by putting marks on the map.
+- [773 Verdicts of the recorded check, with the vote and stock clients](773-verdicts-with-the-vote-and-stock-clients.md). No episode lost a saved write or forked the map, but on saturated cores stock clients still time out and run increments twice. *Open.*
 - [820 A separate review of the tests and promises after the vote](820-a-review-of-the-tests-after-the-vote.md). One test had been deleted without need, and three cases that release 0.1.0 kept are now conditions or limits of the promises. *Open.*
 
 ## Runs on separate machines
