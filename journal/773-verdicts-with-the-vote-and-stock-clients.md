@@ -16,6 +16,7 @@ These are release builds. Two to four episodes at a time shared four cores of a 
 |cdbefa1a|all 61|16.3M|3|A watch at a stand-in. Old bytes beyond a lane's end. An outage in `memory`.|
 |66f955cd|18|3.7M|2|Saturated cores. A `CROSSSLOT` for a watch that ioredis had left behind.|
 |a9eb155f|7|1.4M|2|Saturated cores.|
+|a9eb155f, with nothing else on the machine|10, with those two seeds|4.4M|0||
 
 Two runs were cut short to free their cores, and their unfinished episodes are not counted.
 

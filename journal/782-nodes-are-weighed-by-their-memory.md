@@ -13,6 +13,8 @@ An audit added one such server to ten hosts of 320 MiB. They then took 256,000 k
 |Balance by the bytes that nodes report.|Those change, so lanes would move to and fro. Slots were chosen for that reason.|
 |**Divide each node's slots by its size.**|Built. The size is in the map already, and equal nodes are placed as before.|
 
+On real processes, the audit's cluster now goes from 374,000 keys to 418,000.
+
 Sizes also set each pod's share of the stripes, each group's share, and the room that a node keeps for the lanes of lost hosts.
 
 **What that alone gained, and what it missed.** Cells are the capacity after one server has joined hosts with nodes of 14 GiB, over the capacity before. They come from the real controller with scripted nodes.

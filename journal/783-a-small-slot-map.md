@@ -31,6 +31,8 @@ and where the lanes of a vacant role go.
 |the same while one is dead|9.8 to 20.3|1.9 to 3.0|
 |the same while two are dead|18.1 to 28.8|**4.4 to 5.9**|
 
+On real processes, a cluster with 2,730 stripes that grew from 10 hosts to 40 ended with 138 ranges for 120 masters, in 13 KB.
+
 **What each step gained,** in the growth by single hosts.
 
 |step|at 14 hosts|at 24|at 40|moves|
