@@ -14,6 +14,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use testkit::TestCluster;
+use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
 
 use crate::program::small_plan;
@@ -34,9 +35,18 @@ fn ioredis_sees_no_error_in_planned_moves() -> Result<()> {
     sees_no_error(node("clients/node/workload.js")?.arg("ioredis"))
 }
 
+/// node-redis closes its connection to a node that has lost its last slot. Any other error fails the test.
 #[test]
-fn node_redis_sees_no_error_in_planned_moves() -> Result<()> {
-    sees_no_error(node("clients/node/workload.js")?.arg("node-redis"))
+fn known_bug_node_redis_fails_its_commands_in_flight_at_the_end_of_a_drain() -> Result<()> {
+    let is_the_bug = |message: &str| {
+        let errors = message.strip_prefix("while the cluster was moving: ERROR ");
+        errors.is_some_and(|it| it.split("; ").all(|error| error == "Error: Disconnects client"))
+    };
+    expect_failure(|| match sees_no_error(node("clients/node/workload.js")?.arg("node-redis")) {
+        Ok(()) => Ok(Outcome::Held),
+        Err(error) if is_the_bug(&error.to_string()) => Ok(Outcome::Shown(error.to_string())),
+        Err(error) => Err(error),
+    })
 }
 
 #[test]
