@@ -5,7 +5,7 @@
 use cluster::timeouts::CONTROLLER_IDLE_TIMEOUT;
 use cluster::{ClusterMap, MonoTime};
 
-use crate::lanes::Lanes;
+use crate::lanes::LaneTable;
 
 #[derive(Default)]
 pub struct StandstillView {
@@ -22,26 +22,26 @@ impl StandstillView {
     }
 
     /// Takes a controller's latest word.
-    pub fn update(&mut self, view: Option<ClusterMap>, lanes: &mut Lanes, now: MonoTime) {
+    pub fn update(&mut self, view: Option<ClusterMap>, lanes: &mut LaneTable, now: MonoTime) {
         self.view = view.map(Box::new);
         self.expires_at = now + CONTROLLER_IDLE_TIMEOUT;
         self.tell(lanes);
     }
 
-    pub fn tick(&mut self, lanes: &mut Lanes, now: MonoTime) {
+    pub fn tick(&mut self, lanes: &mut LaneTable, now: MonoTime) {
         if self.expires_at <= now {
             self.end(lanes);
         }
     }
 
-    pub fn end(&mut self, lanes: &mut Lanes) {
+    pub fn end(&mut self, lanes: &mut LaneTable) {
         if self.view.take().is_some() {
             self.tell(lanes);
         }
     }
 
-    fn tell(&self, lanes: &mut Lanes) {
-        for (id, lane) in lanes.table.data_lanes_mut() {
+    fn tell(&self, lanes: &mut LaneTable) {
+        for (id, lane) in lanes.data_lanes_mut() {
             lane.set_standstill(self.map().is_some_and(|view| view.stripe(id.stripe).halted));
         }
     }

@@ -57,7 +57,7 @@ impl Node {
         let is_later = |map: &ClusterMap| {
             map.cluster == cluster && map.history.includes(base) && map.version() != base
         };
-        if let Some(map) = self.lanes.saved_map().filter(is_later) {
+        if let Some(map) = self.holding.saved_map().filter(is_later) {
             self.handle_update(MapUpdate::Snapshot(map.into()));
         }
     }

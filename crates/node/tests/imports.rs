@@ -1,27 +1,44 @@
-//! Keeps the imports among a node's folders running one way.
+//! Keeps the imports among a node's folders running one way, and each folder a fraction of the whole.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Each may use only those after it.
-const FOLDERS: [&str; 5] = ["clients", "jobs", "lanes", "transport", "memory"];
+const FOLDERS: [&str; 6] = ["clients", "jobs", "holding", "lanes", "transport", "memory"];
 
-fn assert_names_none(path: &Path, above: &[&str]) {
+/// The path and the text of each file under `path`.
+fn sources(path: &Path) -> Vec<(PathBuf, String)> {
     if path.is_dir() {
-        for entry in fs::read_dir(path).unwrap() {
-            assert_names_none(&entry.unwrap().path(), above);
-        }
-        return;
+        fs::read_dir(path).unwrap().flat_map(|entry| sources(&entry.unwrap().path())).collect()
+    } else {
+        vec![(path.to_owned(), fs::read_to_string(path).unwrap())]
     }
-    let source = fs::read_to_string(path).unwrap();
-    for folder in above {
-        assert!(!source.contains(&format!("crate::{folder}")), "{} uses {folder}", path.display());
-    }
+}
+
+fn line_count(path: &Path) -> usize {
+    sources(path).iter().map(|(_, source)| source.lines().count()).sum()
 }
 
 #[test]
 fn no_folder_uses_one_above_it() {
     for (index, folder) in FOLDERS.iter().enumerate() {
-        assert_names_none(&Path::new("src").join(folder), &FOLDERS[..index]);
+        for (path, source) in sources(&Path::new("src").join(folder)) {
+            for above in &FOLDERS[..index] {
+                assert!(
+                    !source.contains(&format!("crate::{above}")),
+                    "{} uses {above}",
+                    path.display()
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn no_folder_has_over_a_third_of_the_node() {
+    let all_lines = line_count(Path::new("src"));
+    for folder in FOLDERS {
+        let lines = line_count(&Path::new("src").join(folder));
+        assert!(3 * lines <= all_lines, "{folder} has {lines} of {all_lines} lines");
     }
 }

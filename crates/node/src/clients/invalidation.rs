@@ -12,7 +12,12 @@ impl ClientConns {
         if !tracker.is_active() && !is_tick {
             return;
         }
-        if context.lanes.check_caches(tracker.is_active(), is_tick, context.txn_options.now) {
+        if context.holding.check_caches(
+            context.lanes,
+            tracker.is_active(),
+            is_tick,
+            context.txn_options.now,
+        ) {
             tracker.invalidate_all();
         }
         tracker.expire_reads(context.txn_options.unix_ms);

@@ -1,4 +1,4 @@
-//! Connects the clients to [admission](crate::admission): what their backlogs wait for, and who to wake.
+//! Connects the clients to [admission](crate::overload): what their backlogs wait for, and who to wake.
 
 use cluster::timeouts::PAUSE_THRESHOLD;
 use cluster::{HashSlot, MonoTime};
@@ -7,8 +7,9 @@ use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use crate::ConnId;
-use crate::admission::{
-    Admission, AnsweredRequest, BacklogCause, BacklogSample, Decision, LinkReading, RequestOutcome,
+use crate::overload::{
+    AnsweredRequest, BacklogCause, BacklogSample, Decision, LinkReading, OverloadControl,
+    RequestOutcome,
 };
 use crate::transport::Outbox;
 
@@ -27,7 +28,7 @@ impl AdmissionCheck {
 
     /// Decides on the request that begins at `offset`. A request with several steps is decided on once.
     #[cold]
-    pub fn decide(&mut self, admission: &Admission, offset: u64, slot: HashSlot) -> Decision {
+    pub fn decide(&mut self, admission: &OverloadControl, offset: u64, slot: HashSlot) -> Decision {
         let decide = || match admission.decide(self.conn, offset, slot) {
             Decision::Hold if self.has_waited => (slot, Decision::Run),
             decision => (slot, decision),
@@ -43,7 +44,7 @@ impl AdmissionCheck {
     #[cold]
     pub fn report(
         &self,
-        admission: &mut Admission,
+        admission: &mut OverloadControl,
         has_read: bool,
         request_bytes: usize,
         reply_bytes: usize,

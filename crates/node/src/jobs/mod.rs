@@ -28,8 +28,9 @@ use self::scrub::ScrubScheduler;
 use self::stand_ins::StandInCaches;
 use self::training::TrainingScheduler;
 pub use self::training::{TrainingJob, TrainingOutcome};
-use crate::lanes::Lanes;
-use crate::lanes::held::{HeldLane, LaneRole};
+use crate::holding::Holding;
+use crate::lanes::LaneEvent;
+use crate::lanes::held::LaneRole;
 use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
 use crate::load::NodeLoad;
@@ -61,8 +62,8 @@ impl Jobs {
     }
 
     /// Takes up the work that an earlier process has noted in the state directory.
-    pub fn recover(&mut self, table: &LaneTable) {
-        self.scrub.recover(table);
+    pub fn recover(&mut self, holding: &Holding) {
+        self.scrub.recover(holding);
     }
 
     /// Ends the jobs that belong to the node's former id.
@@ -90,24 +91,35 @@ impl Jobs {
     /// Call this after the lanes have handled messages, and before any request runs: a restore may
     /// have to close a lane that has returned. [restore-closes-lanes]
     #[inline]
-    pub fn follow_returns(&mut self, lanes: &mut Lanes, map: Option<&ClusterMap>) {
-        if lanes.take_new_lane() {
+    pub fn follow_returns(
+        &mut self,
+        holding: &mut Holding,
+        table: &mut LaneTable,
+        map: Option<&ClusterMap>,
+    ) {
+        if holding.take_new_lane() {
             let map = map.expect("a lane begins only under a map");
-            RestoreScheduler::follow_map(&mut self.restore, map, &mut lanes.table);
+            RestoreScheduler::follow_map(&mut self.restore, map, table);
         }
     }
 
-    /// A lane has had a message or a timer.
     #[inline]
-    pub fn handle_change(&mut self, id: LaneId, lane: &mut HeldLane, now: ClockReading) {
-        if let Some(backup) = &mut self.backup {
-            let unix_us = backup.unix_us(now);
-            if let LaneRole::Data(data) = &mut lane.role {
-                backup.record_logged(data.owner.label_backup_log(unix_us));
+    pub fn handle_event(
+        &mut self,
+        table: &mut LaneTable,
+        id: LaneId,
+        event: LaneEvent,
+        now: ClockReading,
+    ) {
+        match (event, &mut self.backup) {
+            (LaneEvent::Saved(_) | LaneEvent::Progressed, Some(backup)) => {
+                let unix_us = backup.unix_us(now);
+                if let Some((data, _)) = table.data_mut(id) {
+                    backup.record_logged(data.owner.label_backup_log(unix_us));
+                }
             }
-        }
-        if lane.has_background_work() {
-            self.repairs.enqueue(id, lane.slack);
+            (LaneEvent::HasRepairs { slack }, _) => self.repairs.enqueue(id, slack),
+            _ => {}
         }
     }
 
@@ -122,12 +134,12 @@ impl Jobs {
         }
     }
 
-    pub fn tick(&mut self, table: &mut LaneTable, clocks: ClockReading) {
+    pub fn tick(&mut self, holding: &Holding, table: &mut LaneTable, clocks: ClockReading) {
         let now = clocks.instant;
-        self.stand_ins.tick(table);
+        self.stand_ins.tick(holding, table);
         self.maintenance.tick(table);
         self.repairs.tick(table, &self.scrub);
-        self.scrub.tick(table);
+        self.scrub.tick(holding, table);
         self.page_check.tick(table, now);
         let lane_bytes = typical_lane_bytes(table);
         self.training.tick(&mut table.txn_buffers.compressor, lane_bytes, clocks);
@@ -136,6 +148,7 @@ impl Jobs {
     /// Does one turn's share of each kind of work. The turn has been `busy` so far.
     pub fn run(
         &mut self,
+        holding: &Holding,
         table: &mut LaneTable,
         options: TxnOptions,
         load: NodeLoad,
@@ -147,14 +160,14 @@ impl Jobs {
         if let Some(restore) = &mut self.restore {
             restore.run(table, options);
         }
-        self.stand_ins.trim(table);
+        self.stand_ins.trim(holding, table);
     }
 
     /// Does one turn's share of the backup's work.
     #[inline]
-    pub fn run_backup(&mut self, lanes: &mut Lanes, now: ClockReading) {
+    pub fn run_backup(&mut self, holding: &mut Holding, table: &mut LaneTable, now: ClockReading) {
         if let Some(backup) = &mut self.backup {
-            backup.run(&mut lanes.table, &mut lanes.leases, now);
+            backup.run(table, holding.leases_mut(), now);
         }
     }
 
@@ -220,14 +233,18 @@ impl Jobs {
     }
 
     /// The statistics of the lanes and of the work on them.
-    pub fn stats(&mut self, lanes: &mut Lanes, options: TxnOptions) -> NodeStats {
-        let (mut stats, needs_scrub) = lanes.stats(options);
-        let table = &mut lanes.table;
+    pub fn stats(
+        &mut self,
+        holding: &mut Holding,
+        table: &mut LaneTable,
+        options: TxnOptions,
+    ) -> NodeStats {
+        let (mut stats, needs_scrub) = holding.stats(table, options);
         stats.scrub_round = self.scrub.finished_round();
         stats.memory.buffers += self.buffer_bytes() as u64;
         if needs_scrub {
             tracing::warn!("the state directory had damaged pages; scrubbing this node's parities");
-            self.scrub.handle_damage(table);
+            self.scrub.handle_damage(holding, table);
         }
         stats.compression.adopted_dictionaries = self.training.adopted;
         let unscrubbed = |id| match &table.held.get(&id)?.role {

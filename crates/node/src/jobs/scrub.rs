@@ -7,6 +7,7 @@ use std::time::Duration;
 use cluster::LaneId;
 use stripe::SpanAllowance;
 
+use crate::holding::Holding;
 use crate::lanes::held::{HeldLane, LaneRole};
 use crate::lanes::table::LaneTable;
 
@@ -52,22 +53,21 @@ impl ScrubScheduler {
     }
 
     /// Starts to scrub every parity lane at full speed, since the state directory has been damaged.
-    pub fn handle_damage(&mut self, table: &mut LaneTable) {
+    pub fn handle_damage(&mut self, holding: &Holding, table: &mut LaneTable) {
         self.scrub_all(table);
         self.suspects.extend(&self.pending);
         self.is_marked_due = true;
-        table.state_dir.iter().for_each(|dir| dir.set_scrub_due(true));
+        holding.state_dir().into_iter().for_each(|dir| dir.set_scrub_due(true));
     }
 
     /// Suspects all the recovered lanes, if the last process suspected any.
-    pub fn recover(&mut self, table: &LaneTable) {
-        self.is_marked_due = table.state_dir.as_ref().is_some_and(|dir| dir.is_scrub_due());
-        self.suspects
-            .extend(table.dormant.iter().map(|(id, ..)| id).filter(|_| self.is_marked_due));
+    pub fn recover(&mut self, holding: &Holding) {
+        self.is_marked_due = holding.state_dir().is_some_and(|dir| dir.is_scrub_due());
+        self.suspects.extend(holding.dormant_lanes().filter(|_| self.is_marked_due));
     }
 
     /// Adds the suspects that have come back to the round, and forgets those that are gone or are no parities.
-    fn review_suspects(&mut self, table: &LaneTable) {
+    fn review_suspects(&mut self, holding: &Holding, table: &LaneTable) {
         self.suspects.retain(|id| match table.held.get(id).map(|lane| &lane.role) {
             Some(LaneRole::Parity(_)) => {
                 if !self.pending.contains(id) {
@@ -76,7 +76,7 @@ impl ScrubScheduler {
                 true
             }
             Some(LaneRole::Data(_)) => false,
-            None => table.dormant.iter().any(|(kept, ..)| kept == *id),
+            None => holding.dormant_lanes().any(|kept| kept == *id),
         });
         // A parity that mends its checksums marks the directory itself, and is suspected only later.
         let has_mended =
@@ -86,7 +86,7 @@ impl ScrubScheduler {
             && !table.held.values().any(|it| has_mended(&it.role))
         {
             self.is_marked_due = false;
-            table.state_dir.iter().for_each(|dir| dir.set_scrub_due(false));
+            holding.state_dir().into_iter().for_each(|dir| dir.set_scrub_due(false));
         }
     }
 
@@ -124,9 +124,9 @@ impl ScrubScheduler {
     }
 
     /// Advances the slow scrub, which goes round the parity lanes whenever no round is under way.
-    pub fn tick(&mut self, table: &mut LaneTable) {
+    pub fn tick(&mut self, holding: &Holding, table: &mut LaneTable) {
         self.ticks = self.ticks.wrapping_add(1);
-        self.review_suspects(table);
+        self.review_suspects(holding, table);
         // A lane whose stripe is in trouble must not keep the others from their turn.
         if let Some(lane) = self.pending.pop_front() {
             return self.pending.push_back(lane);

@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 use cluster::LaneId;
 use stripe::{CacheAllowance, LASTING_CACHE_BYTES};
 
+use crate::holding::Holding;
 use crate::lanes::table::LaneTable;
 
 /// The caches give the node's room back once no read has added to them for this long. That is longer than a request is held.
@@ -53,7 +54,7 @@ pub struct StandInCaches {
 
 impl StandInCaches {
     /// Lets the stand-ins be rebuilt that the node has room for.
-    pub fn tick(&mut self, table: &mut LaneTable) {
+    pub fn tick(&mut self, holding: &Holding, table: &mut LaneTable) {
         let caches = table.data_lanes().filter(|(_, data)| data.owner.is_on_demand());
         self.lanes = caches.map(|(id, _)| id).collect();
         if self.lanes.is_empty() {
@@ -64,7 +65,7 @@ impl StandInCaches {
         self.set_back = self.set_back.and_then(|read| read.aged(SETBACK_TICKS));
         self.lanes.sort_unstable();
         let mut room_bytes =
-            table.room_bytes().unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
+            holding.room_bytes(table).unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
         self.lanes.retain(|&id| {
             let (data, _) = table.data_mut(id).expect("it has just been found");
             let bytes = u64::from(data.owner.length());
@@ -75,20 +76,20 @@ impl StandInCaches {
             }
             !fits
         });
-        table.recount_reservations();
-        self.renew_allowance(table);
+        holding.recount_reservations(table);
+        self.renew_allowance(holding, table);
     }
 
     /// Drops the largest caches once all together take too much, until they take half of their usual share.
     #[inline]
-    pub fn trim(&mut self, table: &mut LaneTable) {
+    pub fn trim(&mut self, holding: &Holding, table: &mut LaneTable) {
         if !self.lanes.is_empty() {
-            self.trim_caches(table);
+            self.trim_caches(holding, table);
         }
     }
 
     #[cold]
-    fn trim_caches(&mut self, table: &mut LaneTable) {
+    fn trim_caches(&mut self, holding: &Holding, table: &mut LaneTable) {
         let mut bytes: u64 = self.lanes.iter().map(|&id| cached_bytes(table, id)).sum();
         let read_pages = self.count_read_pages(table);
         if std::mem::replace(&mut self.read_pages, read_pages) < read_pages {
@@ -98,7 +99,7 @@ impl StandInCaches {
         if bytes <= share_bytes {
             return;
         }
-        let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(table);
+        let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(holding, table);
         // Private memory is scarce, so the caches outgrow the files only for a large read.
         let has_room = bytes <= most_bytes && (!spares_files || self.waiting.is_some());
         if self.idle_ticks < IDLE_TICKS && has_room {
@@ -120,16 +121,16 @@ impl StandInCaches {
                 }
             }
         }
-        self.renew_allowance(table);
+        self.renew_allowance(holding, table);
         self.read_pages = self.count_read_pages(table);
     }
 
     /// Tells the caches what they may take, and learns what their reads wait for. It costs a system call.
-    fn renew_allowance(&mut self, table: &mut LaneTable) -> CacheAllowance {
+    fn renew_allowance(&mut self, holding: &Holding, table: &mut LaneTable) -> CacheAllowance {
         let caches = self.lanes.iter().filter_map(|&id| table.data(id));
         let stored_bytes: u64 = caches.map(|it| it.owner.stored_bytes()).sum();
         let share_bytes = table.limits.stand_in_cache_bytes;
-        let [in_memory, in_files] = table.rooms();
+        let [in_memory, in_files] = holding.rooms(table);
         // The room in a tmpfs already lacks what the caches have taken. They leave a fifth for other lanes.
         let file_bytes = in_files.map(|room| (stored_bytes + room) / 5 * 4);
         let bounds = [
@@ -180,7 +181,6 @@ mod tests {
     use testkit::samples;
 
     use super::*;
-    use crate::lanes::reconcile::apply_map;
     use crate::memory::limits::NodeLimits;
 
     const HEIR: LaneId = LaneId { stripe: StripeId(0), place: 5 };
@@ -191,7 +191,7 @@ mod tests {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 2));
         map.stripes[0].places[5].as_mut().unwrap().whole = false;
         let mut table = LaneTable::new(node, NodeLimits::real(memory_bytes), now);
-        apply_map(&mut table, node, &map, None, now);
+        Holding::new(node, lease::LeaseMode::Timed).handle_map(&mut table, &map, None, now);
         table.parity_mut(WHOLE).unwrap().0.pad_claim_to(3000);
         table
     }

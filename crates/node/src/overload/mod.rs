@@ -11,7 +11,7 @@
 //!
 //! `backlogs` dates the queue, tells an overload from a burst or a bulk load, and says which requests are
 //! too old. `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
-//! but [`Admission::is_engaged`].
+//! but [`OverloadControl::is_engaged`].
 
 mod backlogs;
 mod hot_slot;
@@ -43,7 +43,7 @@ const MAX_OVERTAKERS: u64 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     Run,
-    /// The request waits for [`Admission::poll_released`], once it has been passed to [`Admission::hold`].
+    /// The request waits for [`OverloadControl::poll_released`], once it has been passed to [`OverloadControl::hold`].
     Hold,
     Refuse,
 }
@@ -79,7 +79,7 @@ enum Place {
 
 /// Invariant: a connection whose place is [`Place::InLine`] or [`Place::Left`] is in `line` exactly once.
 #[derive(Default)]
-pub struct Admission {
+pub struct OverloadControl {
     is_engaged: bool,
     backlogs: Backlogs,
     hot_slot: HotSlotFinder,
@@ -91,7 +91,7 @@ pub struct Admission {
     stats: OverloadStats,
 }
 
-impl Admission {
+impl OverloadControl {
     /// Whether requests must go through [`Self::decide`] and [`Self::handle_answered`].
     #[inline]
     pub fn is_engaged(&self) -> bool {

@@ -13,10 +13,11 @@ use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
 use probes::{RarePath, reach};
 use stripe::{HolderId, LaneIo, LaneMessage};
 
-use super::Lanes;
-use super::held::LaneRole;
-use super::io::NodeLaneIo;
+use super::Holding;
 use crate::continuity::Withheld;
+use crate::lanes::LaneTable;
+use crate::lanes::held::LaneRole;
+use crate::lanes::io::NodeLaneIo;
 use crate::transport::{Envelope, PeerMessage};
 
 /// A return that had no room is tried again after this long, or once there is more.
@@ -51,11 +52,12 @@ impl AwaitingRoom {
     }
 }
 
-impl Lanes {
+impl Holding {
     /// Handles a message while some wait for room, or after it has found none.
     #[cold]
     pub(super) fn handle_message_without_room(
         &mut self,
+        lanes: &mut LaneTable,
         (peer, envelope): (NodeId, Envelope),
         message: LaneMessage<'_>,
         map: &ClusterMap,
@@ -69,17 +71,17 @@ impl Lanes {
         let mark = message.stable_mark();
         let waiting = self.awaiting_room.0.get(&key);
         let is_aligned = waiting.is_none_or(|it| it.is_aligned);
-        if waiting.is_none() && self.make_room_for(from, envelope, &message) {
-            self.deliver(from, envelope, message, map, now);
+        if waiting.is_none() && self.make_room_for(lanes, from, envelope, &message) {
+            self.deliver(lanes, from, envelope, message, map, now);
         } else {
             // The mark goes ahead, since the deltas below it may be what fills the log.
             let mark = mark.filter(|_| is_aligned);
-            mark.into_iter().for_each(|mark| self.deliver(from, envelope, mark, map, now));
+            mark.into_iter().for_each(|mark| self.deliver(lanes, from, envelope, mark, map, now));
             let mut bytes = Vec::new();
-            PeerMessage::Lane(envelope, message).encode(self.outbox().protocol(peer), &mut bytes);
+            PeerMessage::Lane(envelope, message).encode(lanes.outbox().protocol(peer), &mut bytes);
             self.awaiting_room.0.entry(key).or_default().messages.push_back(bytes.into());
         }
-        self.retry_waiting(Some(id), map, now);
+        self.retry_waiting(lanes, Some(id), map, now);
     }
 
     /// Whether the controllers should rather leave this node's layers to their heirs.
@@ -89,8 +91,8 @@ impl Lanes {
 
     /// Notes at a tick whether a return still waits for room, or may be worth another try.
     pub(super) fn watch_returns(&mut self, now: MonoTime) {
-        let Some(dir) = &self.table.state_dir else { return };
-        let free_bytes = || (self.table.free_bytes)(dir);
+        let Some(dir) = &self.state_dir else { return };
+        let free_bytes = || (self.free_bytes)(dir);
         if self.awaiting_room.0.values().any(|stream| stream.stalls_return) {
             self.stalled_return = Some((now, free_bytes()));
         } else if let Some((since, was_free_bytes)) = self.stalled_return
@@ -102,32 +104,39 @@ impl Lanes {
     }
 
     /// Delivers the messages that there is room for now: those of one lane, or all.
-    pub(super) fn retry_waiting(&mut self, only: Option<LaneId>, map: &ClusterMap, now: MonoTime) {
+    pub(super) fn retry_waiting(
+        &mut self,
+        lanes: &mut LaneTable,
+        only: Option<LaneId>,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
         let keys = self.awaiting_room.0.keys().filter(|(id, _)| only.is_none_or(|it| it == *id));
         for key @ (_, (peer, ..)) in Vec::from_iter(keys.copied()) {
             let mut stream = self.awaiting_room.0.remove(&key).expect("it was listed");
-            while let Some(bytes) = stream.messages.front().filter(|_| self.outbox().has_peer(peer))
+            while let Some(bytes) =
+                stream.messages.front().filter(|_| lanes.outbox().has_peer(peer))
             {
                 let decoded =
-                    PeerMessage::decode_first(&mut &**bytes, self.outbox().protocol(peer));
+                    PeerMessage::decode_first(&mut &**bytes, lanes.outbox().protocol(peer));
                 let Ok((PeerMessage::Lane(envelope, message), _)) = decoded else {
                     unreachable!("it was encoded here");
                 };
                 let from = envelope.from.on_node(peer.0);
-                if !self.make_room_for(from, envelope, &message) {
+                if !self.make_room_for(lanes, from, envelope, &message) {
                     stream.stalls_return = matches!(message, LaneMessage::FromLayer(_));
                     let notice = message.notice_of_no_room();
                     stream.is_aligned = message.stable_mark().is_some();
                     if !std::mem::replace(&mut stream.is_reported, notice.is_some()) {
                         reach(RarePath::MessageAwaitedRoom);
                         let envelope = Envelope { from: envelope.to, ..envelope };
-                        let io = &mut NodeLaneIo { envelope, resources: &mut self.table.resources };
+                        let io = &mut NodeLaneIo { envelope, resources: &mut lanes.resources };
                         notice.iter().for_each(|notice| io.send(from, notice));
                     }
                     self.awaiting_room.0.insert(key, stream);
                     break;
                 }
-                self.deliver(from, envelope, message, map, now);
+                self.deliver(lanes, from, envelope, message, map, now);
                 stream.messages.pop_front();
                 (stream.is_aligned, stream.is_reported) = (false, false);
             }
@@ -138,6 +147,7 @@ impl Lanes {
     #[inline]
     pub(super) fn make_room_for(
         &mut self,
+        lanes: &mut LaneTable,
         from: HolderId,
         envelope: Envelope,
         message: &LaneMessage<'_>,
@@ -145,18 +155,18 @@ impl Lanes {
         if self.withheld != Withheld::Nothing && message.asks_for_history() {
             return false;
         }
-        if self.table.state_dir.is_none() {
+        if self.state_dir.is_none() {
             return true;
         }
         let id = LaneId { stripe: envelope.stripe, place: envelope.to.place };
-        let undo = &mut self.table.resources.buffers.undo;
-        match self.table.held.get_mut(&id).filter(|it| it.envelope.from == envelope.to) {
-            Some(lane) if self.table.tenancy.is_unrecorded(lane.origin) => false,
+        let undo = &mut lanes.resources.buffers.undo;
+        match lanes.held.get_mut(&id).filter(|it| it.envelope.from == envelope.to) {
+            Some(lane) if self.tenancy.is_unrecorded(lane.origin) => false,
             Some(lane) => match &mut lane.role {
                 LaneRole::Data(data) => data.owner.make_room_for(from, message, undo),
                 LaneRole::Parity(parity) => parity.make_room_for(from, message, undo),
             },
-            None => self.table.dormant.copies_mut(id).all(|(_, kept)| {
+            None => self.dormant.copies_mut(id).all(|(_, kept)| {
                 kept.returning.as_ref().is_none_or(|it| it.envelope.from != envelope.to)
                     || kept.lane.make_room_for(message, undo)
             }),

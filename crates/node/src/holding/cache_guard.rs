@@ -15,8 +15,8 @@ use cluster::{LaneId, MonoTime};
 use lease::LeaseTable;
 use probes::{Rule, follows_rule};
 
-use super::held::HeldLane;
-use super::table::LaneTable;
+use crate::lanes::LaneTable;
+use crate::lanes::held::HeldLane;
 
 #[derive(Default)]
 pub struct CacheGuard {
@@ -117,7 +117,7 @@ mod tests {
     use testkit::samples;
 
     use super::*;
-    use crate::lanes::reconcile::apply_map;
+    use crate::holding::Holding;
     use crate::memory::limits::NodeLimits;
     use crate::{NodeSettings, SizeProfile};
 
@@ -149,6 +149,7 @@ mod tests {
         let (node, now, mut map) = (samples::node_id(6), MonoTime(0), samples::map(8, 1));
         let mut table = LaneTable::new(node, limits(), now);
         let (mut guard, leases) = (CacheGuard::default(), LeaseTable::new(node, LeaseMode::Timed));
+        let mut holding = Holding::new(node, LeaseMode::Timed);
         for owner in [node, samples::node_id(7)] {
             let stripe = &mut map.stripes[0];
             stripe.epoch = MapVersion(stripe.epoch.0 + 1);
@@ -159,7 +160,7 @@ mod tests {
                 whole: false,
                 ..it
             });
-            apply_map(&mut table, node, &map, None, now);
+            holding.handle_map(&mut table, &map, None, now);
             assert_eq!([(); 2].map(|()| guard.check_lanes(&table, &leases, now)), [true, false]);
         }
     }

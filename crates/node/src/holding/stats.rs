@@ -2,9 +2,9 @@
 
 use cluster::{LaneId, MapVersion, NodeStats};
 
-use super::Lanes;
-use super::held::LaneRole;
-use super::txn::TxnOptions;
+use super::Holding;
+use crate::lanes::held::LaneRole;
+use crate::lanes::{LaneTable, TxnOptions};
 
 /// One lane's bytes, for a checker to look at.
 pub struct LaneView<'a> {
@@ -36,14 +36,15 @@ pub struct RepairCounters {
     damaged_parity_pages: u64,
 }
 
-impl Lanes {
+impl Holding {
     /// The lanes' part of the node's statistics, and whether they show that its parities need a scrub.
-    pub fn stats(&mut self, options: TxnOptions) -> (NodeStats, bool) {
-        self.table.read_usage(options);
+    pub fn stats(&mut self, lanes: &mut LaneTable, options: TxnOptions) -> (NodeStats, bool) {
+        lanes.read_usage(options);
         let mut stats = NodeStats::default();
+        stats.memory.room = self.room_bytes(lanes);
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
         let mut needs_scrub = false;
-        for (&id, lane) in &mut self.table.held {
+        for (&id, lane) in &mut lanes.held {
             stats.changed_bytes.push((id, lane.changed_bytes()));
             let is_retiring = lane.is_retiring();
             // The controllers set room aside for a lane that is not listed, since `room` lacks nothing for it.
@@ -86,34 +87,33 @@ impl Lanes {
                 }
             }
         }
-        let layers = self.table.dormant.iter().map(|(id, _, it)| (id, it.lane.changed_bytes()));
+        let layers = self.dormant.iter().map(|(id, _, it)| (id, it.lane.changed_bytes()));
         stats.changed_bytes.extend(layers);
         stats.changed_bytes.retain(|&(_, bytes)| bytes > 0);
-        let heirs = self.table.dormant.iter().filter(|(.., it)| it.lane.is_layer());
+        let heirs = self.dormant.iter().filter(|(.., it)| it.lane.is_layer());
         stats.layer_bytes =
             heirs.map(|(id, origin, it)| (id, origin, it.lane.size_bytes())).collect();
-        memory.dormant = self.table.dormant.iter().map(|(.., it)| it.lane.size_bytes()).sum();
-        memory.buffers += memory.dormant + self.table.deferred_free.size_bytes();
+        memory.dormant = self.dormant.iter().map(|(.., it)| it.lane.size_bytes()).sum();
+        memory.buffers += memory.dormant + lanes.deferred_free.size_bytes();
         // Parity pages cannot be checked locally. Damage to a recovered data page is the only sign
         // that the directory's other files may be damaged too.
         needs_scrub |=
             counts.damaged_data_pages > 0 && std::mem::take(&mut self.has_unscrubbed_files);
-        memory.room = self.table.room_bytes();
         let longest_bytes = stats.lane_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        memory.fill_percent = self.table.resources.reservations.fill_percent(longest_bytes.into());
-        if let Some(dir) = &self.table.state_dir {
+        memory.fill_percent = lanes.resources.reservations.fill_percent(longest_bytes.into());
+        if let Some(dir) = &self.state_dir {
             memory.state_files = dir.used_bytes();
             memory.buffers += self.awaiting_room.size_bytes() as u64;
             stats.unkept_lanes = self.unkept_lanes;
             stats.has_lost_files = self.has_lost_files;
         }
-        let written = self.table.txn_buffers.compressor.written;
+        let written = lanes.txn_buffers.compressor.written;
         stats.compression.written_bytes = written.raw_bytes;
         stats.compression.stored_bytes = written.stored_bytes;
         let stats = NodeStats {
             repair_done_bytes: counts.repaired_bytes,
-            repair_sent_bytes: self.table.resources.sent.repair_bytes,
-            catch_up_sent_bytes: self.table.resources.sent.catch_up_bytes,
+            repair_sent_bytes: lanes.resources.sent.repair_bytes,
+            catch_up_sent_bytes: lanes.resources.sent.catch_up_bytes,
             damaged_data_pages: counts.damaged_data_pages,
             damaged_parity_pages: counts.damaged_parity_pages,
             ..stats
@@ -123,22 +123,22 @@ impl Lanes {
 
     /// The most that the lanes have taken just before a change of the map, since the last call, or else what
     /// they take now. Lanes can come and go between two statistics.
-    pub fn take_peak_bytes(&mut self) -> u64 {
-        std::mem::take(&mut self.peak_bytes).max(self.lane_bytes())
+    pub fn take_peak_bytes(&mut self, lanes: &LaneTable) -> u64 {
+        std::mem::take(&mut self.peak_bytes).max(self.lane_bytes(lanes))
     }
 
     /// What the statistics count as records, index, holes, parity and dormant lanes.
-    pub(super) fn lane_bytes(&self) -> u64 {
-        let held = self.table.held.values().map(|lane| match &lane.role {
+    pub(super) fn lane_bytes(&self, lanes: &LaneTable) -> u64 {
+        let held = lanes.held.values().map(|lane| match &lane.role {
             LaneRole::Data(_) if lane.is_retiring() => 0,
             LaneRole::Data(data) => data.owner.page_bytes(),
             LaneRole::Parity(parity) => parity.page_bytes(),
         });
-        held.chain(self.table.dormant.iter().map(|(.., it)| it.lane.size_bytes())).sum()
+        held.chain(self.dormant.iter().map(|(.., it)| it.lane.size_bytes())).sum()
     }
 
-    pub fn views(&self) -> Vec<LaneView<'_>> {
-        let current = self.table.held.iter().filter(|(_, lane)| !lane.is_retiring());
+    pub fn views<'a>(&self, lanes: &'a LaneTable) -> Vec<LaneView<'a>> {
+        let current = lanes.held.iter().filter(|(_, lane)| !lane.is_retiring());
         let views = current.map(|(&id, lane)| {
             let (bytes, quiescent) = match &lane.role {
                 LaneRole::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
@@ -158,20 +158,5 @@ impl Lanes {
             }
         });
         views.collect()
-    }
-
-    /// Whether some data page would fail its checksum, and is still being served.
-    pub fn has_unnoticed_damage(&self) -> bool {
-        self.table.data_lanes().any(|(_, data)| data.owner.has_unnoticed_damage())
-    }
-
-    /// Flips one bit in the first whole lane that `chosen` picks. Returns whether there was such a
-    /// lane.
-    pub fn flip_bit(&mut self, bit: u64, chosen: impl Fn(LaneId) -> bool) -> bool {
-        let lanes = self.table.held.iter_mut().filter(|(id, lane)| chosen(**id) && lane.is_whole());
-        lanes.into_iter().any(|(_, lane)| match &mut lane.role {
-            LaneRole::Data(data) => data.owner.flip_bit(bit),
-            LaneRole::Parity(parity) => parity.flip_bit(bit),
-        })
     }
 }

@@ -8,57 +8,65 @@ use stripe::{
     StripeConfig,
 };
 
-use super::data::{DataLane, LaneAccess};
+use super::Holding;
 use super::dormant::Return;
-use super::held::{HeldLane, LaneRole, LaneState};
-use super::io::NodeLaneIo;
-use super::table::LaneTable;
+use crate::lanes::LaneTable;
+use crate::lanes::data::{DataLane, LaneAccess};
+use crate::lanes::held::{HeldLane, LaneRole, LaneState};
+use crate::lanes::io::NodeLaneIo;
 use crate::memory::tmpfs::TmpfsShare;
 use crate::transport::{Envelope, LaneAddress, PeerMessage};
 
 /// Follows the stripes that have changed since version `known`, and marks every lane dirty.
 pub fn apply_map(
+    holding: &mut Holding,
     table: &mut LaneTable,
-    node: NodeId,
     map: &ClusterMap,
     known: Option<MapVersion>,
     now: MonoTime,
 ) {
-    let growth = table.limits.growth(map, node, &mut table.rack_reserve);
+    let node = holding.tenancy.node();
+    let growth = table.limits.growth(map, node, &mut holding.rack_reserve);
     table.resources.reservations.set_limits(growth);
-    if table.state_dir.is_some() {
-        table.tmpfs_share = TmpfsShare::of(map, node, table.limits, &mut table.rack_reserve);
+    if holding.state_dir.is_some() {
+        holding.tmpfs_share = TmpfsShare::of(map, node, table.limits, &mut holding.rack_reserve);
     }
     table.resources.permits.handle_map(map, node, &table.limits.geometry);
     table.resources.reservations.allow_for_restore(map, table.limits.lane_bytes);
     table.resources.rate_limiter.set_limit(map.settings.repair_bytes_per_s);
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
         for place in 0..stripe.places.len() as u8 {
-            begin_missed_layers(table, StripeView::of(map, id, node), place);
-            reconcile_lane(table, map, LaneId { stripe: id, place }, now);
+            begin_missed_layers(holding, table, StripeView::of(map, id, node), place);
+            reconcile_lane(holding, table, map, LaneId { stripe: id, place }, now);
         }
     }
-    table.tenancy.advance_to(map.version());
-    table.followed = Some(map.version());
-    table.note_begun_lanes();
-    table.save_tenancy();
-    table.dormant.expire(map, now, &mut table.deferred_free);
+    holding.tenancy.advance_to(map.version());
+    holding.followed = Some(map.version());
+    holding.note_begun_lanes(table);
+    holding.save_tenancy();
+    holding.dormant.expire(map, now, &mut table.deferred_free);
     // Lanes that have left took their share of the limits with them.
-    table.recount_reservations();
+    holding.recount_reservations(table);
     table.held.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut table.dirty));
 }
 
 /// Calls [`begin_missed_layers`] for every place, in a node that is not yet a member.
-pub fn begin_all_missed_layers(table: &mut LaneTable, map: &ClusterMap) {
+pub fn begin_all_missed_layers(holding: &mut Holding, table: &mut LaneTable, map: &ClusterMap) {
     for (id, stripe) in map.stripes_with_ids() {
-        let view = StripeView::of(map, id, table.tenancy.node());
-        (0..stripe.places.len() as u8).for_each(|place| begin_missed_layers(table, view, place));
+        let view = StripeView::of(map, id, holding.tenancy.node());
+        (0..stripe.places.len() as u8)
+            .for_each(|place| begin_missed_layers(holding, table, view, place));
     }
 }
 
 /// Begins, as frozen layers, the lanes that this node was given, perhaps under an earlier id, and lost
 /// again before it knew of them.
-fn begin_missed_layers(table: &mut LaneTable, view: StripeView<'_>, place: u8) {
+fn begin_missed_layers(
+    holding: &mut Holding,
+    table: &mut LaneTable,
+    view: StripeView<'_>,
+    place: u8,
+) {
     let id = LaneId { stripe: view.id, place };
     let layers = view.stripe.stack(place).into_iter().map(|it| (it.node, it.origin));
     // A provisional stand-in is no layer yet, but it may be promoted before its end is known. An heir may have
@@ -68,38 +76,44 @@ fn begin_missed_layers(table: &mut LaneTable, view: StripeView<'_>, place: u8) {
     for (index, (node, origin)) in layers.chain(holder.map(|it| (it.node, it.origin))).enumerate() {
         let is_held = view.own_holder(place).is_some_and(|it| it.incarnation == origin)
             || table.held.get(&id).is_some_and(|it| it.origin == origin);
-        if table.tenancy.has_missed(node, origin)
+        if holding.tenancy.has_missed(node, origin)
             && !is_held
-            && table.dormant.get_mut(id, origin).is_none()
+            && holding.dormant.get_mut(id, origin).is_none()
         {
             reach(RarePath::LayerBegunFrozen);
             // A holder that was whole before its node knew of it began empty.
             let is_whole = index == 0 && holder.is_none_or(|it| it.origin != origin);
-            let lane = table.create_lane(view.map.cluster, id, origin).begin(
+            let lane = holding.create_lane(table, view.map.cluster, id, origin).begin(
                 place,
                 is_whole,
                 &view.config(),
             );
-            table.dormant.insert(id, origin, lane);
+            holding.dormant.insert(id, origin, lane);
         }
     }
 }
 
 /// Begins, updates, promotes or freezes this node's lane at one place of a stripe.
-pub fn reconcile_lane(table: &mut LaneTable, map: &ClusterMap, id: LaneId, now: MonoTime) {
-    let (view, place) = (StripeView::of(map, id.stripe, table.tenancy.node()), id.place);
+pub fn reconcile_lane(
+    holding: &mut Holding,
+    table: &mut LaneTable,
+    map: &ClusterMap,
+    id: LaneId,
+    now: MonoTime,
+) {
+    let (view, place) = (StripeView::of(map, id.stripe, holding.tenancy.node()), id.place);
     let mut held = table.held.remove(&id);
-    table.dormant.copies_mut(id).for_each(|(_, kept)| kept.returning = None);
+    holding.dormant.copies_mut(id).for_each(|(_, kept)| kept.returning = None);
     let Some(holder) = view.own_holder(place) else {
         let Some(mut lane) = held else { return };
-        if view.retire(&mut lane, table.tenancy.version(), now) {
+        if view.retire(holding, table, &mut lane, now) {
             let is_stuck = lane.data().is_some_and(|it| !it.owner.can_save_under(&view.config()));
             table.held.insert(id, lane);
             return if is_stuck {
-                table.freeze_retired(id)
+                holding.freeze_retired(table, id)
             };
         }
-        return table.keep_dormant(id, *lane);
+        return holding.keep_dormant(table, id, *lane);
     };
     let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, peer)| peer.node).collect();
     let former =
@@ -113,18 +127,16 @@ pub fn reconcile_lane(table: &mut LaneTable, map: &ClusterMap, id: LaneId, now: 
     let from = LaneAddress::of(holder_id(place, holder));
     let envelope = Envelope { stripe: view.id, epoch: view.stripe.epoch.0, from, to: from };
     if let Some(former) = held.take_if(|lane| lane.incarnation() != holder.incarnation) {
-        table.keep_dormant(id, *former);
+        holding.keep_dormant(table, id, *former);
     }
     let mut role = match held {
         Some(lane) => continue_role(table, lane.role, view, envelope, now),
-        None => match pages_for(table, view, holder, envelope) {
+        None => match pages_for(holding, table, view, holder, envelope) {
             Some(lane) => begin_role(table, lane, view, envelope, now),
             None => return,
         },
     };
     if let LaneRole::Data(data) = &mut role {
-        data.is_epoch_confirmed = false;
-        data.owner.suspend_saving();
         let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
         if data.set_access(view.access(place), &mut io) {
             data.generation = table.generations.issue();
@@ -165,7 +177,7 @@ fn continue_role(
             if view.holder(place).is_some_and(|it| !it.stand_in) {
                 data.owner.allow_rebuild();
             }
-            data.owner.suspend_saving();
+            data.begin_epoch();
             data.owner.handle_config(config, &mut io);
             LaneRole::Data(data)
         }
@@ -175,6 +187,7 @@ fn continue_role(
 /// The pages that a new holder begins on. There are none while they are catching up, or if the map
 /// expects pages that this node does not have.
 fn pages_for(
+    holding: &mut Holding,
     table: &mut LaneTable,
     view: StripeView<'_>,
     holder: Holder,
@@ -182,8 +195,8 @@ fn pages_for(
 ) -> Option<DormantLane> {
     let id = LaneId { stripe: view.id, place: envelope.from.place };
     if holder.has_resumed {
-        let Some(mut lane) = table.dormant.take(id, holder.origin) else {
-            table.note_missing_lane();
+        let Some(mut lane) = holding.dormant.take(id, holder.origin) else {
+            holding.note_missing_lane();
             return None;
         };
         lane.resume();
@@ -191,32 +204,34 @@ fn pages_for(
     }
     if !holder.has_returned() {
         // Pages that were frozen go on only in a new incarnation. Empty ones must not take their place.
-        if table.dormant.get_mut(id, holder.origin).is_some() {
-            table.note_missing_lane();
+        if holding.dormant.get_mut(id, holder.origin).is_some() {
+            holding.note_missing_lane();
             return None;
         }
-        let lane = table.create_lane(view.map.cluster, id, holder.origin);
+        let lane = holding.create_lane(table, view.map.cluster, id, holder.origin);
         return Some(lane.begin(id.place, holder.whole, &view.config()));
     }
     if holder.is_returning() {
         // With no layers the way back is lost, and the controllers are about to replace this holder.
         let layers = view.later_layers(id.place);
-        let kept = table.dormant.get_mut(id, holder.origin).filter(|_| !layers.is_empty())?;
+        let kept = holding.dormant.get_mut(id, holder.origin).filter(|_| !layers.is_empty())?;
         let io = &mut NodeLaneIo { envelope, resources: &mut table.resources };
         match kept.lane.catch_up(&layers, io) {
             CatchUp::Pending => kept.returning = Some(Return { envelope, layers }),
             CatchUp::Finished if kept.lane.is_complete() => {
-                return table.dormant.take(id, holder.origin);
+                return holding.dormant.take(id, holder.origin);
             }
-            CatchUp::Finished | CatchUp::TooOld => table.discard_dormant(id, holder.origin),
+            CatchUp::Finished | CatchUp::TooOld => {
+                holding.discard_dormant(table, id, holder.origin)
+            }
         }
         return None;
     }
-    if table.dormant.get_mut(id, holder.origin).is_none_or(|kept| !kept.lane.is_complete()) {
-        table.discard_dormant(id, holder.origin);
-        table.note_missing_lane();
+    if holding.dormant.get_mut(id, holder.origin).is_none_or(|kept| !kept.lane.is_complete()) {
+        holding.discard_dormant(table, id, holder.origin);
+        holding.note_missing_lane();
     }
-    table.dormant.take(id, holder.origin)
+    holding.dormant.take(id, holder.origin)
 }
 
 fn begin_role(
@@ -334,7 +349,13 @@ impl<'a> StripeView<'a> {
 
     /// Starts retiring a data lane that has been moved or given back, and returns whether the lane is
     /// retiring. Such a lane goes on for a moment, since its last writes may yet be saved.
-    fn retire(self, lane: &mut HeldLane, known: MapVersion, now: MonoTime) -> bool {
+    fn retire(
+        self,
+        holding: &Holding,
+        table: &mut LaneTable,
+        lane: &mut HeldLane,
+        now: MonoTime,
+    ) -> bool {
         let place = lane.envelope.from.place;
         let LaneRole::Data(data) = &mut lane.role else { return false };
         let Some(holder) = self.holder(place) else { return false };
@@ -345,16 +366,22 @@ impl<'a> StripeView<'a> {
         let is_move = data.owner.is_followed_by(successor);
         // A handover says that no other owner serves, which only an established one can know.
         let id = LaneId { stripe: self.id, place };
-        let is_return = data.is_established && self.map.takes_back_directly(id, lane.origin, known);
+        let is_return = holding.leases.is_established(id)
+            && self.map.takes_back_directly(id, lane.origin, holding.tenancy.version());
         if !data.owner.is_serving() || !(is_move || is_return) {
             tracing::debug!(stripe = %self.id, place, "lost a data lane");
             return false;
         }
-        data.owner.retire(successor);
-        (lane.state, data.since) = (LaneState::Retiring { successor }, now);
-        // A move can finish only if all k owners knew of these followers.
-        data.is_epoch_confirmed |= is_move;
+        data.retire(successor, now);
+        lane.state = LaneState::Retiring { successor };
         lane.envelope.epoch = self.stripe.epoch.0;
+        // A move can finish only if all k owners knew of these followers.
+        if is_move {
+            data.confirm_epoch(&mut NodeLaneIo {
+                envelope: lane.envelope,
+                resources: &mut table.resources,
+            });
+        }
         true
     }
 }
@@ -370,32 +397,36 @@ mod tests {
     use super::*;
     use crate::memory::limits::{GrowthLimits, NodeLimits};
 
+    fn new_node(node: NodeId, limits: NodeLimits) -> (Holding, LaneTable) {
+        (Holding::new(node, lease::LeaseMode::Timed), LaneTable::new(node, limits, MonoTime(0)))
+    }
+
     /// The limits fall at once, so the node would refuse to let its other lanes grow until the next tick.
     #[test]
     fn a_lane_that_leaves_takes_its_reservation_with_it() {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 1));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
-        apply_map(&mut table, node, &map, None, now);
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
+        apply_map(&mut holding, &mut table, &map, None, now);
         assert_eq!(
             table.resources.reservations.reserve(LaneId { stripe: StripeId(0), place: 5 }, 0, 1000),
             1000
         );
 
         map.stripes[0].places[5] = None;
-        apply_map(&mut table, node, &map, None, now);
+        apply_map(&mut holding, &mut table, &map, None, now);
         assert_eq!(table.resources.reservations.total_bytes(), 0);
     }
 
     #[test]
     fn a_dropped_parity_takes_memory_but_none_of_the_parities_share() {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 1));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
-        apply_map(&mut table, node, &map, None, now);
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
+        apply_map(&mut holding, &mut table, &map, None, now);
         let id = LaneId { stripe: StripeId(0), place: 5 };
         let origin = map.stripes[0].places[5].take().unwrap().origin;
-        apply_map(&mut table, node, &map, None, now);
-        table.dormant.get_mut(id, origin).unwrap().lane.pad_to(4096);
-        apply_map(&mut table, node, &map, None, now);
+        apply_map(&mut holding, &mut table, &map, None, now);
+        holding.dormant.get_mut(id, origin).unwrap().lane.pad_to(4096);
+        apply_map(&mut holding, &mut table, &map, None, now);
 
         let reservations = &mut table.resources.reservations;
         assert!(reservations.total_bytes() >= 4096);
@@ -411,22 +442,23 @@ mod tests {
     const PARITY: LaneId = LaneId { stripe: StripeId(0), place: 5 };
 
     /// A table that has [`PARITY`] in a state directory at `path`.
-    fn table_in(path: &std::path::Path, map: &ClusterMap) -> LaneTable {
+    fn table_in(path: &std::path::Path, map: &ClusterMap) -> (Holding, LaneTable) {
         let (node, now) = (samples::node_id(5), MonoTime(0));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
-        table.state_dir = Some(stripe::StateDir::open(path, table.limits.geometry, "").unwrap().0);
-        table.free_bytes = |_| 1 << 40;
-        apply_map(&mut table, node, map, None, now);
-        table
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
+        holding.state_dir =
+            Some(stripe::StateDir::open(path, table.limits.geometry, "").unwrap().0);
+        holding.free_bytes = |_| 1 << 40;
+        apply_map(&mut holding, &mut table, map, None, now);
+        (holding, table)
     }
 
-    fn file_bytes(table: &LaneTable) -> u64 {
-        table.state_dir.as_ref().unwrap().used_bytes()
+    fn file_bytes(holding: &Holding) -> u64 {
+        holding.state_dir.as_ref().unwrap().used_bytes()
     }
 
     /// How far another lane could grow if all were limited to `total_bytes`.
-    fn growth_within(table: &mut LaneTable, total_bytes: u64) -> u32 {
-        table.recount_reservations();
+    fn growth_within(holding: &Holding, table: &mut LaneTable, total_bytes: u64) -> u32 {
+        holding.recount_reservations(table);
         let reservations = &mut table.resources.reservations;
         reservations.set_limits(GrowthLimits { total_bytes, ..GrowthLimits::UNBOUNDED });
         reservations.reserve(LaneId { stripe: StripeId(1), ..PARITY }, 0, u32::MAX)
@@ -436,31 +468,37 @@ mod tests {
     #[test]
     fn the_other_lanes_grow_as_far_beside_a_dropped_one_but_only_within_the_nodes_memory() {
         let (path, mut map) = (testkit::tmpfs_dir().unwrap(), samples::map(8, 1));
-        let table = &mut table_in(path.path(), &map);
-        let limit_bytes = file_bytes(table) + 1_000_000;
+        let (holding, table) = &mut table_in(path.path(), &map);
+        let limit_bytes = file_bytes(holding) + 1_000_000;
         let origin = map.stripes[0].places[5].take().unwrap().origin;
-        apply_map(table, samples::node_id(5), &map, None, MonoTime(0));
-        table.dormant.get_mut(PARITY, origin).unwrap().lane.pad_to(4 << 20);
-        assert!(file_bytes(table) > limit_bytes);
+        apply_map(holding, table, &map, None, MonoTime(0));
+        holding.dormant.get_mut(PARITY, origin).unwrap().lane.pad_to(4 << 20);
+        assert!(file_bytes(holding) > limit_bytes);
         let as_before = 900_000..1_100_000;
-        assert!(as_before.contains(&growth_within(table, limit_bytes)), "until it is confirmed");
+        assert!(
+            as_before.contains(&growth_within(holding, table, limit_bytes)),
+            "until it is confirmed"
+        );
 
-        table.discard_dormant(PARITY, origin);
-        assert!(file_bytes(table) > limit_bytes);
-        assert!(as_before.contains(&growth_within(table, limit_bytes)), "until it is freed");
+        holding.discard_dormant(table, PARITY, origin);
+        assert!(file_bytes(holding) > limit_bytes);
+        assert!(
+            as_before.contains(&growth_within(holding, table, limit_bytes)),
+            "until it is freed"
+        );
 
-        table.limits.lane_bytes = Some(file_bytes(table) + 1000);
-        assert_eq!(growth_within(table, limit_bytes), 1000);
+        table.limits.lane_bytes = Some(file_bytes(holding) + 1000);
+        assert_eq!(growth_within(holding, table, limit_bytes), 1000);
     }
 
     /// Or else a cluster would be full sooner the faster it was written to.
     #[test]
     fn lanes_grow_into_the_room_that_a_burst_has_left_in_logs() {
         let path = testkit::tmpfs_dir().unwrap();
-        let table = &mut table_in(path.path(), &samples::map(8, 1));
+        let (holding, table) = &mut table_in(path.path(), &samples::map(8, 1));
         table.parity_mut(PARITY).unwrap().0.pad_log_to(1 << 20);
-        let limit_bytes = file_bytes(table);
-        assert_eq!(growth_within(table, limit_bytes), 3 << 18);
+        let limit_bytes = file_bytes(holding);
+        assert_eq!(growth_within(holding, table, limit_bytes), 3 << 18);
     }
 
     /// The heir's pages will come on top of all the files, whether the logs have shrunk by then or not.
@@ -468,48 +506,48 @@ mod tests {
     fn the_room_in_logs_lets_no_lane_grow_into_what_an_heir_has_yet_to_store() {
         const HEIR_BYTES: u32 = 2 << 20;
         let path = testkit::tmpfs_dir().unwrap();
-        let table = &mut table_in(path.path(), &samples::map(8, 1));
+        let (holding, table) = &mut table_in(path.path(), &samples::map(8, 1));
         let heir = table.parity_mut(PARITY).unwrap().0;
         heir.pad_log_to(4 << 20);
         heir.pad_claim_to(HEIR_BYTES);
         assert_eq!((heir.reserved_bytes(), heir.stored_bytes()), (HEIR_BYTES, 0));
-        let limit_bytes = file_bytes(table);
+        let limit_bytes = file_bytes(holding);
         table.limits.lane_bytes = Some(limit_bytes + u64::from(HEIR_BYTES) + 1000);
-        assert_eq!(growth_within(table, limit_bytes), 1000);
+        assert_eq!(growth_within(holding, table, limit_bytes), 1000);
     }
 
     /// The stand-in may yet be promoted, and is then a layer that its place cannot do without.
     #[test]
     fn a_stand_in_that_an_earlier_id_never_heard_of_is_begun() {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 1));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
-        table.pass_to(samples::node_id(7));
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
+        holding.pass_to(&mut table, samples::node_id(7));
         let (stripe, id) = (&mut map.stripes[0], LaneId { stripe: StripeId(0), place: 0 });
         stripe.layers = stripe.stack(0);
         let stand_in = Holder { node, whole: false, stand_in: true, ..stripe.places[0].unwrap() };
         stripe.places[0] = Some(stand_in);
-        apply_map(&mut table, samples::node_id(7), &map, None, now);
-        assert!(table.dormant.get_mut(id, stand_in.origin).is_some_and(|it| it.lane.is_layer()));
+        apply_map(&mut holding, &mut table, &map, None, now);
+        assert!(holding.dormant.get_mut(id, stand_in.origin).is_some_and(|it| it.lane.is_layer()));
     }
 
     /// A node may be made an heir, replaced and resumed within one pause.
     #[test]
     fn an_heir_that_is_resumed_before_it_knew_of_its_lane_begins_it() {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 1));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
         let heir = map.stripes[0].places[5].as_mut().unwrap();
         let incarnation = MapVersion(heir.origin.0 + 2);
         *heir = Holder { incarnation, whole: false, has_resumed: true, ..*heir };
-        apply_map(&mut table, node, &map, None, now);
-        assert!(!table.has_failed() && table.held.contains_key(&PARITY));
+        apply_map(&mut holding, &mut table, &map, None, now);
+        assert!(!holding.has_failed() && table.held.contains_key(&PARITY));
     }
 
     #[test]
     fn a_lane_that_is_missing_costs_the_node_no_other() {
         let (node, now, mut map) = (samples::node_id(5), MonoTime(0), samples::map(8, 2));
-        let mut table = LaneTable::new(node, NodeLimits::real(Some(1 << 30)), now);
+        let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
         map.stripes[1].places.fill(None);
-        apply_map(&mut table, node, &map, None, now);
+        apply_map(&mut holding, &mut table, &map, None, now);
         let held = Vec::from_iter(table.held.keys().copied());
         assert_eq!(held.len(), 1);
 
@@ -518,9 +556,9 @@ mod tests {
         let incarnation = MapVersion(known.0 + 1);
         map.stripes[1] = Stripe { epoch: incarnation, ..map.stripes[0].clone() };
         map.stripes[1].places[usize::from(held[0].place)] = Some(Holder { incarnation, ..holder });
-        apply_map(&mut table, node, &map, Some(known), now);
-        assert!(table.has_failed());
-        table.pass_to(samples::node_id(9));
-        assert_eq!(Vec::from_iter(table.dormant.iter().map(|(id, ..)| id)), held);
+        apply_map(&mut holding, &mut table, &map, Some(known), now);
+        assert!(holding.has_failed());
+        holding.pass_to(&mut table, samples::node_id(9));
+        assert_eq!(Vec::from_iter(holding.dormant.iter().map(|(id, ..)| id)), held);
     }
 }

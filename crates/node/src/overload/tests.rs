@@ -17,7 +17,7 @@ fn conn_ids(count: usize) -> Vec<ConnId> {
 
 /// Connections that all send alike, and are each served [`Self::SERVED_BYTES`] between two surveys.
 struct Queues {
-    admission: Admission,
+    admission: OverloadControl,
     conns: Vec<ConnId>,
     cause: BacklogCause,
     do_read: bool,
@@ -31,7 +31,7 @@ impl Queues {
 
     fn new(conns: usize) -> Self {
         Self {
-            admission: Admission::default(),
+            admission: OverloadControl::default(),
             conns: conn_ids(conns),
             cause: BacklogCause::Cpu,
             do_read: true,
@@ -240,7 +240,7 @@ fn held_connections_are_released_in_order_as_the_pace_allows() {
     let mut link = Link::calm_at(0);
     link.run(2, 200);
     let (conns, mut now) = (conn_ids(50), link.now);
-    let mut admission = Admission { pacer: link.pacer, ..Admission::default() };
+    let mut admission = OverloadControl { pacer: link.pacer, ..OverloadControl::default() };
     for &conn in conns.iter().chain(&conns) {
         assert_eq!(admission.decide(conn, 0, SLOT), Decision::Hold);
         admission.hold(conn);

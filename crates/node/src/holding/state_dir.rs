@@ -4,58 +4,64 @@ use cluster::{
     ClusterId, ClusterMap, LaneId, MapVersion, NodeId, NodeProfile, Stripe, StripeId, VersionRange,
     Vote,
 };
-use stripe::{Keeping, StateDir};
+use stripe::{EmptyLane, Keeping, LaneLabel, StateDir};
 
 use super::tenancy::Tenancy;
-use super::{Lanes, reconcile, records};
+use super::{Holding, reconcile, records};
+use crate::lanes::LaneTable;
 use crate::settings::RecoveredState;
 
-impl Lanes {
+impl Holding {
     /// Adopts the lanes found in a state directory as dormant, and creates all later lanes there.
-    pub fn adopt_state_dir(&mut self, mut state: RecoveredState, versions: VersionRange) {
+    pub fn adopt_state_dir(
+        &mut self,
+        lanes: &mut LaneTable,
+        mut state: RecoveredState,
+        versions: VersionRange,
+    ) {
         self.versions = versions;
         for (label, lane) in state.lanes {
             let id = LaneId { stripe: StripeId(label.stripe), place: label.place };
-            let kept = self.table.dormant.insert(id, MapVersion(label.origin), lane);
+            let kept = self.dormant.insert(id, MapVersion(label.origin), lane);
             kept.is_suspect = state.crashing_lanes.contains(&id);
             self.recovered_cluster = Some(ClusterId(label.cluster));
             self.has_unscrubbed_files = true;
         }
         let tenancy_record = state.dir.load_tenancy();
         if let Some(mut tenancy) = tenancy_record.as_deref().and_then(Tenancy::decode) {
-            tenancy.pass_to(self.table.tenancy.node());
-            self.table.tenancy = tenancy;
+            tenancy.pass_to(self.tenancy.node());
+            self.tenancy = tenancy;
         } else if self.recovered_cluster.is_some() {
-            self.table.tenancy.note_unknown_predecessors();
+            self.tenancy.note_unknown_predecessors();
         }
-        self.table.resources.active_lane = state.active_lane;
-        self.table.free_bytes = state.free_bytes;
-        self.table.resources.buffers.undo = state.dir.take_undo_log();
-        self.table.state_dir = Some(state.dir);
+        lanes.resources.active_lane = state.active_lane;
+        self.free_bytes = state.free_bytes;
+        lanes.resources.buffers.undo = state.dir.take_undo_log();
+        self.state_dir = Some(state.dir);
         // The old record of tenancy is replaced last, so a process that is killed here leaves it to the next.
         if tenancy_record.as_deref().is_some_and(Tenancy::is_unversioned) {
             self.adopt_converted_vote_id();
         }
-        self.table.save_tenancy();
+        self.save_tenancy();
         // The lanes that never had room for their files are empty, and are offered like the others.
-        let tenancy = self.table.tenancy;
+        let tenancy = self.tenancy;
         let is_ours = |map: &ClusterMap| {
             tenancy.is_continued_by(map)
                 && self.recovered_cluster.is_none_or(|it| it == map.cluster)
         };
         let map = self.saved_map().filter(is_ours);
-        self.table.followed = map.as_ref().map(ClusterMap::version);
+        self.followed = map.as_ref().map(ClusterMap::version);
         if let Some(map) = map.filter(|_| tenancy.has_unrecorded_lanes()) {
-            reconcile::begin_all_missed_layers(&mut self.table, &map);
+            reconcile::begin_all_missed_layers(self, lanes, &map);
             self.recovered_cluster = Some(map.cluster);
         }
     }
 
     /// Begins the empty layers that `map` gives to this directory's former tenants. With no quorum, the node joins
     /// only as a loss is accepted, and the layers below those would be given up for the lack of them.
-    pub fn offer_missed_layers(&mut self, map: &ClusterMap) {
+    pub fn offer_missed_layers(&mut self, lanes: &mut LaneTable, map: &ClusterMap) {
         if self.recovered_cluster == Some(map.cluster) && self.may_follow(map) {
-            reconcile::begin_all_missed_layers(&mut self.table, map);
+            reconcile::begin_all_missed_layers(self, lanes, map);
         }
     }
 
@@ -71,7 +77,7 @@ impl Lanes {
             let holders = map.stripes.iter().flat_map(Stripe::placed);
             layers.count() + holders.filter(|(_, it)| it.whole && it.node == node).count()
         };
-        let tenants = map.members.iter().filter(|&(&node, _)| self.table.tenancy.includes(node));
+        let tenants = map.members.iter().filter(|&(&node, _)| self.tenancy.includes(node));
         if let Some((_, member)) = tenants.max_by_key(|&(&node, _)| place_count(node)) {
             // There is a vote already if an earlier upgrade was begun and given up.
             let (_, vote) = self.saved_vote().unwrap_or_default();
@@ -84,37 +90,37 @@ impl Lanes {
     pub fn save_map(&mut self, map: &ClusterMap) {
         // The map that was found stays as it was written. So the release that wrote it can have the
         // directory back until the cluster has moved on.
-        if self.table.followed != Some(map.version()) {
+        if self.followed != Some(map.version()) {
             self.write_map(map);
         }
     }
 
     fn write_map(&mut self, map: &ClusterMap) {
-        let Some(dir) = &self.table.state_dir else { return };
+        let Some(dir) = &self.state_dir else { return };
         self.is_map_unsaved = dir.save_map(&records::encode_map(map)).is_err();
     }
 
     pub fn save_vote(&mut self, vote_id: u64, vote: &Vote) {
-        let Some(dir) = &mut self.table.state_dir else { return };
+        let Some(dir) = &mut self.state_dir else { return };
         dir.save_vote(&records::encode_vote(vote_id, vote, self.versions));
     }
 
     pub fn saved_vote(&self) -> Option<(u64, Vote)> {
-        records::decode_vote(&self.table.state_dir.as_ref()?.load_vote()?, self.versions).ok()
+        records::decode_vote(&self.state_dir.as_ref()?.load_vote()?, self.versions).ok()
     }
 
     /// Whether a restart would find no vote, since its file had no room, or has been removed or replaced.
     pub fn lacks_saved_vote(&self) -> bool {
-        self.table.state_dir.as_ref().is_some_and(|dir| dir.load_vote().is_none())
+        self.state_dir.as_ref().is_some_and(|dir| dir.load_vote().is_none())
     }
 
     /// Counts the lanes that a restart would not find, and writes again the records that have been removed.
-    pub fn check_state_dir(&mut self, map: Option<&ClusterMap>) {
-        let Some(listed) = self.table.state_dir.as_ref().map(StateDir::list) else { return };
+    pub fn check_state_dir(&mut self, lanes: &LaneTable, map: Option<&ClusterMap>) {
+        let Some(listed) = self.state_dir.as_ref().map(StateDir::list) else { return };
         // A node that cannot look vouches for no lane, but has seen nothing lost either.
         let (has_looked, listed) = (listed.is_some(), listed.unwrap_or_default());
-        let held = self.table.held.values().map(|lane| lane.keeping_in(&listed));
-        let dormant = self.table.dormant.iter().map(|(.., it)| it.lane.keeping_in(&listed));
+        let held = lanes.held.values().map(|lane| lane.keeping_in(&listed));
+        let dormant = self.dormant.iter().map(|(.., it)| it.lane.keeping_in(&listed));
         let unkept = Vec::from_iter(held.chain(dormant).filter(|&it| it != Keeping::Kept));
         let has_lost_files =
             if has_looked { unkept.contains(&Keeping::FilesLost) } else { self.has_lost_files };
@@ -126,22 +132,22 @@ impl Lanes {
         (self.unkept_lanes, self.has_lost_files) = (unkept.len() as u64, has_lost_files);
         if let Some(map) = map.filter(|_| has_looked && !StateDir::has_records(&listed)) {
             self.write_map(map);
-            self.table.save_tenancy();
+            self.save_tenancy();
         }
     }
 
     /// Whether an older log has been written over that of some lane.
-    pub fn has_old_files(&self) -> bool {
-        self.table.state_dir.is_some()
-            && (self.table.held.values().any(|lane| lane.has_old_files())
-                || self.table.dormant.iter().any(|(.., kept)| kept.lane.has_old_files()))
+    pub fn has_old_files(&self, lanes: &LaneTable) -> bool {
+        self.state_dir.is_some()
+            && (lanes.held.values().any(|lane| lane.has_old_files())
+                || self.dormant.iter().any(|(.., kept)| kept.lane.has_old_files()))
     }
 
     /// Whether `map` shows that a stranger has had the very pages of a held lane since. Only a later process on
     /// this directory could, so this one has been set back to before it ended. An earlier one is no proof, since a
     /// change that was planned while it ran may give it a new incarnation.
-    pub fn has_successor_in(&self, map: &ClusterMap) -> bool {
-        self.table.held.iter().any(|(id, lane)| {
+    pub fn has_successor_in(&self, lanes: &LaneTable, map: &ClusterMap) -> bool {
+        lanes.held.iter().any(|(id, lane)| {
             let Some(stripe) = map.stripes.get(usize::from(id.stripe.0)) else { return false };
             let holders = stripe.holders().filter(|&(place, _)| place == id.place);
             let holders = holders.map(|(_, it)| (it.node, it.origin, it.incarnation));
@@ -149,7 +155,7 @@ impl Lanes {
             holders.chain(layers).any(|(node, origin, incarnation)| {
                 origin == lane.origin
                     && incarnation > lane.incarnation()
-                    && self.table.tenancy.is_stranger(node)
+                    && self.tenancy.is_stranger(node)
             })
         })
     }
@@ -161,23 +167,19 @@ impl Lanes {
 
     /// The last map that any process has saved in the state directory.
     pub fn saved_map(&self) -> Option<ClusterMap> {
-        records::decode_map(&self.table.state_dir.as_ref()?.load_map()?, self.versions).ok()
+        records::decode_map(&self.state_dir.as_ref()?.load_map()?, self.versions).ok()
     }
 
     /// Whether `map` gives this node's address later pages of some lane than the ones recovered. Such
     /// pages never count as whole, so this only lets the node say why it is being rebuilt.
     pub fn are_older_than(&self, map: &ClusterMap, profile: &NodeProfile) -> bool {
         let is_here = |node| map.members[&node].profile.client_address == profile.client_address;
-        self.table.dormant.iter().any(|(id, origin, _)| {
+        self.dormant.iter().any(|(id, origin, _)| {
             map.holder(id).is_some_and(|it| {
                 it.whole
                     && is_here(it.node)
                     && it.origin > origin
-                    && !self
-                        .table
-                        .dormant
-                        .iter()
-                        .any(|(at, later, _)| (at, later) == (id, it.origin))
+                    && !self.dormant.iter().any(|(at, later, _)| (at, later) == (id, it.origin))
             })
         })
     }
@@ -185,16 +187,51 @@ impl Lanes {
     /// Whether the recovered lanes may be used under `map`. Leases rely on a lane's holders following one
     /// timeline. The saved map ensures that, unless it is lost or there was no room for the latest.
     pub fn may_follow(&self, map: &ClusterMap) -> bool {
-        self.recovered_cluster.is_none() || self.table.tenancy.is_continued_by(map)
+        self.recovered_cluster.is_none() || self.tenancy.is_continued_by(map)
     }
 
     /// The last version of the map that the recovered lanes have followed, if that is on record.
     pub fn followed(&self) -> Option<(ClusterId, MapVersion)> {
-        self.recovered_cluster.zip(Some(self.table.tenancy.version()).filter(|it| it.0 > 0))
+        self.recovered_cluster.zip(Some(self.tenancy.version()).filter(|it| it.0 > 0))
     }
 
     /// The cluster whose lanes were in the state directory, if there were any.
     pub fn recovered_cluster(&self) -> Option<ClusterId> {
         self.recovered_cluster
+    }
+
+    /// Call this before anything is sent under a new id, or for a new map.
+    pub(super) fn save_tenancy(&self) {
+        self.state_dir.iter().for_each(|dir| dir.save_tenancy(&self.tenancy.encode()));
+    }
+
+    /// Notes that the map's lanes have all been begun, unless the files of one still have no room. Returns
+    /// whether the record of tenancy must be saved.
+    pub(super) fn note_begun_lanes(&mut self, lanes: &LaneTable) -> bool {
+        !lanes.held.values().any(|lane| lane.awaits_files())
+            && !self.dormant.iter().any(|(.., kept)| kept.lane.awaits_files())
+            && self.tenancy.note_all_begun()
+    }
+
+    /// Memory for a new lane: in the state directory if there is one and it works, or else private.
+    pub(super) fn create_lane(
+        &mut self,
+        lanes: &LaneTable,
+        cluster: ClusterId,
+        id: LaneId,
+        origin: MapVersion,
+    ) -> EmptyLane {
+        let label = LaneLabel {
+            cluster: cluster.0,
+            stripe: id.stripe.0,
+            place: id.place,
+            origin: origin.0,
+        };
+        match self.state_dir.as_mut().map(|dir| dir.create_lane(label)) {
+            Some(Ok(lane)) => return lane,
+            Some(Err(error)) => tracing::debug!(%error, "cannot make a lane's files"),
+            None => {}
+        }
+        EmptyLane::private(lanes.limits.geometry)
     }
 }

@@ -1,0 +1,222 @@
+//! A node's part in returns. It keeps its former lanes as layers, which answer a returning holder,
+//! and when it is given a lane back, it takes the later layers in. `stripe::layers` has the protocol.
+
+use cluster::timeouts::{REPLACEMENT_TIMEOUT, RETIRED_OWNER_RETENTION};
+use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId, StripeId};
+use stripe::{CatchUp, HolderId, LaneMessage, LayerRequest};
+
+use super::{Holding, reconcile};
+use crate::lanes::LaneTable;
+use crate::lanes::held::{HeldLane, LaneRole, LaneState};
+use crate::lanes::io::NodeLaneIo;
+use crate::transport::{Envelope, LaneAddress};
+
+/// Why a node cannot go on under its id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LaneFailure {
+    /// The map counts on a lane that is not here. That says nothing of the others.
+    Missing,
+    /// A lane has been proven old, which casts doubt on all that came from the same directory.
+    Old,
+}
+
+impl Holding {
+    /// The lanes that the node keeps for the map's sake, with their origins. One that keeps crashing
+    /// the node is offered only while its stripe is halted.
+    pub fn kept(&self, lanes: &LaneTable, map: Option<&ClusterMap>) -> Vec<(LaneId, MapVersion)> {
+        if map.is_some_and(|map| !self.may_follow(map)) {
+            return Vec::new();
+        }
+        let stripe = |id: LaneId| map.and_then(|map| map.stripes.get(usize::from(id.stripe.0)));
+        let dormant = (self.dormant.iter())
+            .filter(|(.., it)| it.dropped_in.is_none())
+            .filter(|&(id, _, it)| !it.is_suspect || stripe(id).is_some_and(|it| it.halted));
+        // A layer is still held while it saves its last writes, or until the map knows that it has returned.
+        let held = lanes.held.iter().map(|(&id, lane)| (id, lane.origin));
+        let held = held
+            .filter(|&(id, origin)| stripe(id).is_some_and(|it| it.has_layer(id.place, origin)));
+        let mut kept = Vec::from_iter(dormant.map(|(id, origin, _)| (id, origin)).chain(held));
+        kept.sort_unstable();
+        kept.dedup();
+        kept
+    }
+
+    /// The stripes of which the node has pages that the map no longer counts on.
+    pub fn dropped(&self) -> Vec<StripeId> {
+        self.dormant.dropped()
+    }
+
+    /// A controller has confirmed these epochs, which may be of another timeline than `map`'s.
+    pub fn handle_confirmed(
+        &mut self,
+        lanes: &mut LaneTable,
+        epochs: &[(StripeId, MapVersion)],
+        map: &ClusterMap,
+    ) {
+        for &(stripe, epoch) in epochs.iter().filter(|(_, epoch)| map.history.includes(*epoch)) {
+            self.dormant.free_dropped(stripe, epoch, &mut lanes.deferred_free);
+        }
+        self.recount_reservations(lanes);
+    }
+
+    /// Handles a message that is for no lane which the node holds.
+    #[cold]
+    pub(super) fn handle_dormant_message(
+        &mut self,
+        lanes: &mut LaneTable,
+        from: HolderId,
+        envelope: Envelope,
+        message: LaneMessage<'_>,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
+        let id = LaneId { stripe: envelope.stripe, place: envelope.to.place };
+        if let LaneMessage::ToLayer(request) = message {
+            return self.answer_return(
+                lanes,
+                Envelope { from: envelope.to, ..envelope },
+                from,
+                request,
+            );
+        }
+        let resources = &mut lanes.resources;
+        let returning = self.dormant.copies_mut(id).find_map(|(origin, kept)| {
+            let returning = kept.returning.as_ref().filter(|it| it.envelope.from == envelope.to)?;
+            Some((origin, &mut kept.lane, returning))
+        });
+        let Some((origin, lane, returning)) = returning else { return };
+        let LaneMessage::FromLayer(reply) = message else {
+            // A later heir than the sender may still be serving.
+            let last = map.stripe(id.stripe).layers_of(id.place).last();
+            let is_last = last
+                .is_some_and(|it| (it.node.0, it.incarnation.0) == (from.node, from.incarnation.0));
+            return if message.is_handover() && is_last {
+                self.leases.handle_handover(id, now)
+            };
+        };
+        resources.active_lane.set(id);
+        let io = &mut NodeLaneIo { envelope: returning.envelope, resources };
+        match lane.take_in(from, reply, &returning.layers, io) {
+            CatchUp::Pending => return,
+            CatchUp::Finished => {
+                reconcile::reconcile_lane(self, lanes, map, id, now);
+                self.lease_news.push(id);
+                self.has_new_lane = true;
+            }
+            CatchUp::TooOld => self.discard_dormant(lanes, id, origin),
+        }
+        lanes.mark_dirty(id);
+        self.heartbeat_due = true;
+    }
+
+    /// Goes on as another node. The lanes are kept dormant, unless one has turned out to be old.
+    pub(super) fn pass_to(&mut self, lanes: &mut LaneTable, node: NodeId) {
+        for (id, lane) in std::mem::take(&mut lanes.held) {
+            self.keep_dormant(lanes, id, *lane);
+        }
+        self.tenancy.pass_to(node);
+        if self.failure.take() == Some(LaneFailure::Old) {
+            self.tenancy.forget_predecessors();
+            self.dormant.clear(&mut lanes.deferred_free);
+        }
+        self.save_tenancy();
+    }
+
+    /// Notes that the node has been set back, so that the next [`Self::reset`] keeps no lane.
+    pub fn note_rollback(&mut self) {
+        self.failure = Some(LaneFailure::Old);
+    }
+
+    /// Whether a lane that the map lists as whole is missing or too old here. The node can report
+    /// that only by rejoining under a new id.
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    /// Notes that the map counts on a lane that is not here.
+    pub(super) fn note_missing_lane(&mut self) {
+        self.failure = self.failure.max(Some(LaneFailure::Missing));
+    }
+
+    /// Makes a lane that the node no longer holds dormant.
+    pub(super) fn keep_dormant(&mut self, lanes: &mut LaneTable, id: LaneId, lane: HeldLane) {
+        let origin = lane.origin;
+        if let Some(dormant) = lanes.end_lane(id, lane) {
+            self.dormant.insert(id, origin, dormant);
+        }
+    }
+
+    /// Freezes a retiring owner, which stays only for the replies that wait on it. A successor that is
+    /// returning has asked for its streams too early, and is sent them now.
+    pub(super) fn freeze_retired(&mut self, lanes: &mut LaneTable, id: LaneId) {
+        let Some(held) = lanes.held.get_mut(&id) else { return };
+        let (LaneRole::Data(data), LaneState::Retiring { successor }) =
+            (&mut held.role, held.state)
+        else {
+            return;
+        };
+        let Some(lane) = data.owner.freeze() else { return };
+        // A layer is addressed by its origin, which is not the incarnation of an heir that has resumed.
+        let from = LaneAddress { incarnation: held.origin.0, ..held.envelope.from };
+        let envelope = Envelope { from, ..held.envelope };
+        if self.dormant.insert(id, held.origin, lane).lane.is_layer() {
+            self.answer_return(lanes, envelope, successor, LayerRequest::Streams);
+        } else {
+            self.dormant.note_dropped(id, held.origin, MapVersion(envelope.epoch));
+        }
+    }
+
+    /// Drops a lane whose pages lack a saved write.
+    pub(super) fn give_up(&mut self, lanes: &mut LaneTable, id: LaneId) {
+        let Some(lane) = lanes.held.remove(&id) else { return };
+        // A holder that is returning says so by no longer offering the lane.
+        if lane.state == LaneState::Whole || !lane.has_returned {
+            self.failure = Some(LaneFailure::Old);
+        }
+        if let Some(pages) = lanes.end_lane(id, *lane) {
+            pages.discard(&mut lanes.deferred_free);
+        }
+    }
+
+    pub(super) fn discard_dormant(
+        &mut self,
+        lanes: &mut LaneTable,
+        id: LaneId,
+        origin: MapVersion,
+    ) {
+        if let Some(lane) = self.dormant.take(id, origin) {
+            lane.discard(&mut lanes.deferred_free);
+        }
+    }
+
+    /// Has the layer that `envelope` is from answer a returning holder.
+    pub(super) fn answer_return(
+        &mut self,
+        lanes: &mut LaneTable,
+        envelope: Envelope,
+        to: HolderId,
+        request: LayerRequest,
+    ) {
+        let LaneAddress { place, incarnation } = envelope.from;
+        let id = LaneId { stripe: envelope.stripe, place };
+        let Some(kept) = self.dormant.get_mut(id, MapVersion(incarnation)) else { return };
+        let io = &mut NodeLaneIo { envelope, resources: &mut lanes.resources };
+        let bytes = kept.lane.answer(to, request, io);
+        lanes.resources.sent.catch_up_bytes += bytes;
+    }
+
+    /// Freezes the retiring owners whose successors have stopped waiting, and later forgets them.
+    pub(super) fn end_retirements(&mut self, lanes: &mut LaneTable, now: MonoTime) {
+        let retiring = lanes.held.iter().filter(|(_, lane)| lane.is_retiring());
+        let ages =
+            Vec::from_iter(retiring.filter_map(|(&id, lane)| Some((id, now - lane.data()?.since))));
+        for (id, age) in ages.into_iter().filter(|&(_, age)| age > REPLACEMENT_TIMEOUT) {
+            self.freeze_retired(lanes, id);
+            if age > RETIRED_OWNER_RETENTION
+                && let Some(lane) = lanes.held.remove(&id)
+            {
+                lanes.end_lane(id, *lane);
+            }
+        }
+    }
+}
