@@ -7,6 +7,8 @@ use std::time::Duration;
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
+use crate::popularity::Instance;
+
 /// Loads any Redis Cluster, checks every answer, and reports throughput and latency.
 ///
 /// Ends with 1 if an answer was wrong, and with 2 if a request was never answered.
@@ -125,6 +127,9 @@ pub(crate) struct TrafficArgs {
     /// The exponent of the keys' Zipf popularity; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     pub zipf: f64,
+    /// Share one Zipf law with N instances, as the Ith. Each needs its own --prefix, and --rate is their mean
+    #[arg(long, value_name = "I/N", requires = "rate")]
+    pub instance: Option<Instance>,
     /// The share of requests that go to one hot key, which is reported apart
     #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
     pub hot_share: f64,

@@ -59,7 +59,7 @@ impl PhaseDriver<'_> {
             let (out, intervals) = channel();
             let mut threads = Vec::new();
             for (index, worker) in workers.into_iter().enumerate() {
-                let source = RequestSource::new(phase, args, workload, plan, index, start)?;
+                let source = RequestSource::new(phase, args, workload, plan, index, start);
                 let out = out.clone();
                 threads.push(scope.spawn(move || worker.run(source, start, &out)));
             }

@@ -15,6 +15,7 @@ mod latencies;
 mod map;
 mod plan;
 mod pool;
+mod popularity;
 mod record_values;
 mod report;
 mod router;

@@ -3,14 +3,14 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::{Exp1, Zipf};
+use rand_distr::Exp1;
 
 use crate::args::{BenchArgs, BenchPhase};
 use crate::dataset::KeyRank;
 use crate::plan::{LoadMode, PhasePlan};
+use crate::popularity::Popularity;
 use crate::verifier::Operation;
 use crate::workload::Workload;
 
@@ -28,7 +28,7 @@ pub(crate) enum NextRequest {
 
 pub(crate) struct RequestMix<'a> {
     pace: LoadMode,
-    popularity: Zipf<f64>,
+    popularity: Popularity,
     read_share: f64,
     hot: Option<(KeyRank, f64)>,
     next_due: Instant,
@@ -45,12 +45,12 @@ impl<'a> RequestSource<'a> {
         plan: &PhasePlan,
         thread: usize,
         start: Instant,
-    ) -> anyhow::Result<Self> {
+    ) -> Self {
         let (count, stride) = (u64::from(args.data.keys.get()), plan.stride);
         let steps = (thread as u64..count).step_by(plan.threads);
         let keys = steps.map(move |step| KeyRank((step * stride % count) as u32));
         let delete_share = args.data.delete_share;
-        Ok(match phase {
+        match phase {
             BenchPhase::Load => Self::Sweep(Operation::Set, Box::new(keys)),
             BenchPhase::Verify => Self::Sweep(Operation::Get, Box::new(keys)),
             BenchPhase::Delete => {
@@ -60,8 +60,7 @@ impl<'a> RequestSource<'a> {
             }
             BenchPhase::Run => Self::Mix(RequestMix {
                 pace: plan.mode,
-                popularity: Zipf::new(args.data.keys.get().into(), args.traffic.zipf)
-                    .context("--zipf must be 0 or more")?,
+                popularity: workload.popularity,
                 read_share: args.traffic.read_share,
                 hot: workload.hot_key.map(|key| (key, args.traffic.hot_share)),
                 next_due: start,
@@ -69,7 +68,7 @@ impl<'a> RequestSource<'a> {
                 should_end: &workload.should_end_run,
                 rng: SmallRng::from_os_rng(),
             }),
-        })
+        }
     }
 
     pub fn next(&mut self, now: Instant) -> NextRequest {
@@ -93,11 +92,12 @@ impl RequestMix<'_> {
         }
         if let LoadMode::OpenLoop { thread_rate } = self.pace {
             // Requests from independent users arrive as a Poisson process.
-            self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / thread_rate);
+            let rate = thread_rate * self.popularity.rate_factor();
+            self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / rate);
         }
         let key = match self.hot {
             Some((key, share)) if self.rng.random_bool(share) => key,
-            _ => KeyRank(self.rng.sample(self.popularity) as u32 - 1),
+            _ => self.popularity.sample(&mut self.rng),
         };
         let is_read = self.rng.random_bool(self.read_share);
         NextRequest::Due(if is_read { Operation::Get } else { Operation::Set }, key, due)

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::args::BenchArgs;
 use crate::dataset::{Dataset, KeyRank};
+use crate::popularity::{Instance, Popularity};
 use crate::version_oracle::{Millis, VersionOracle};
 
 /// How far a server's clock may run ahead of ours before an early expiry counts as a lost key.
@@ -16,6 +17,7 @@ pub(crate) struct Workload {
     pub dataset: Dataset,
     pub oracle: VersionOracle,
     pub expiry: ExpiryPolicy,
+    pub popularity: Popularity,
     pub hot_key: Option<KeyRank>,
     /// The slots whose keys are reported along with the hot key.
     pub slots_apart: Vec<RangeInclusive<u16>>,
@@ -61,6 +63,11 @@ impl Workload {
                 if data.loaded { Millis::FOREVER } else { Millis::START },
             ),
             expiry,
+            popularity: Popularity::new(
+                data.keys,
+                traffic.zipf,
+                traffic.instance.unwrap_or(Instance::ONLY),
+            )?,
             // Use the least popular key as the hot one, so that the others keep their popularity.
             hot_key: (traffic.hot_share > 0.0).then_some(KeyRank(keys - 1)),
             slots_apart: Vec::new(),

@@ -7,6 +7,7 @@ use cluster::WorkClocks;
 
 use crate::acl::UserTable;
 use crate::groups::COMMAND_TABLE;
+use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
 use crate::random::SplitMix64;
@@ -158,6 +159,11 @@ impl CommandEngine {
     #[inline]
     pub fn tracker_mut(&mut self) -> &mut InvalidationTracker {
         &mut self.shared.observers.tracker
+    }
+
+    /// The node takes a report of the busiest keys every few seconds.
+    pub fn hot_keys_mut(&mut self) -> &mut HotKeys {
+        &mut self.shared.hot_keys
     }
 
     /// One client's part of [`Self::held_bytes`].

@@ -13,7 +13,7 @@
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `score` and `long_double`: state and algorithms that know of no command.
+//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
 //!    `random`: the basic types.
@@ -32,6 +32,7 @@ mod failure;
 mod glob;
 mod groups;
 mod host;
+mod hot_keys;
 mod long_double;
 mod lookahead;
 mod manual;
@@ -47,6 +48,7 @@ mod script_runner;
 mod script_source;
 mod settings;
 mod slot;
+mod slot_traffic;
 mod slowlog;
 mod statistics;
 mod sweep_guard;
@@ -65,6 +67,7 @@ pub use engine::CommandEngine;
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };
+pub use hot_keys::HotKeys;
 pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use screening::ScreeningResult;

@@ -1,6 +1,6 @@
 //! What a session remembers of a command that goes over many keys, while the command waits or yields.
 
-use cluster::{LaneId, StripeId};
+use cluster::{HashSlot, LaneId, StripeId};
 use keyspace::{StagedCollection, Value};
 use resp::{OwnedArgs, ReplyWriter};
 
@@ -20,7 +20,7 @@ pub struct ScanProgress {
     pub matched: usize,
     pub visited: usize,
     /// Whether the first stage is over: `RANDOMKEY`'s try at each lane, `RESTORE`'s look at its payload,
-    /// or the parsing of `CLUSTERSCAN`'s cursor.
+    /// the parsing of `CLUSTERSCAN`'s cursor, or the choice of slots for `CLUSTER SLOT-STATS`.
     pub is_past_first_stage: bool,
     /// The keys that were found, or whatever else the command counts.
     pub count: usize,
@@ -28,6 +28,14 @@ pub struct ScanProgress {
     pub found: Vec<u8>,
     pub restore: Option<StagedRestore>,
     pub cluster_scan: ClusterScanProgress,
+    /// The slots whose keys `CLUSTER SLOT-STATS` is counting, in order.
+    pub slot_counts: Vec<SlotKeyCount>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SlotKeyCount {
+    pub slot: HashSlot,
+    pub keys: u64,
 }
 
 /// How far one request of a `CLUSTERSCAN` has got.
@@ -51,7 +59,8 @@ pub struct StagedRestore {
 impl ScanProgress {
     pub fn held_bytes(&self) -> usize {
         let staged = self.restore.as_ref().map(|it| it.piece_bytes + it.collection.held_bytes());
-        self.batch.held_bytes() + self.found.capacity() + staged.unwrap_or(0)
+        let count_bytes = self.slot_counts.capacity() * size_of::<SlotKeyCount>();
+        self.batch.held_bytes() + self.found.capacity() + count_bytes + staged.unwrap_or(0)
     }
 
     pub fn set_batch(&mut self, keys: OwnedArgs) {

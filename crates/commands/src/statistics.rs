@@ -32,10 +32,12 @@ impl CommandStats {
         self.calls - self.sampled_calls >= FAST_CALLS_PER_SAMPLE
     }
 
-    /// Takes the time of one call to be that of each since the last sample.
-    pub fn record_sample(&mut self, took_us: u64) {
-        self.total_us += took_us * (self.calls - self.sampled_calls);
+    /// Takes the time of one call to be that of each since the last sample, and returns their total.
+    pub fn record_sample(&mut self, took_us: u64) -> u64 {
+        let estimate_us = took_us * (self.calls - self.sampled_calls);
+        self.total_us += estimate_us;
         self.sampled_calls = self.calls;
+        estimate_us
     }
 }
 

@@ -1,4 +1,8 @@
-//! Says which nodes refuse requests with `OVERLOADED`, and why.
+//! Says which nodes refuse requests with `OVERLOADED`, and why, and which keys are the busiest.
+
+use std::cmp::Reverse;
+
+use cluster::HotKey;
 
 use crate::format::{addresses, amount};
 use crate::{ClusterStatus, NodeStatus, TrafficStatus};
@@ -7,6 +11,16 @@ use crate::{ClusterStatus, NodeStatus, TrafficStatus};
 const MAX_NAMED_SLOTS: usize = 3;
 
 impl ClusterStatus {
+    /// The busiest keys of the living nodes, each with its node, and the busiest first.
+    pub fn hot_keys(&self) -> Vec<(&HotKey, &NodeStatus)> {
+        let mut keys = Vec::new();
+        for node in self.nodes.iter().filter(|node| node.living) {
+            keys.extend(node.stats.iter().flat_map(|it| &it.hot_keys).map(|key| (key, node)));
+        }
+        keys.sort_by_key(|(key, _)| Reverse(key.requests_per_s));
+        keys
+    }
+
     pub(crate) fn warn_of_overload(&self) -> Vec<String> {
         let warn = |resource: &str, refused_per_s: fn(&TrafficStatus) -> u64| {
             let refusing =

@@ -19,7 +19,7 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
         "addslots addslotsrange bumpepoch cancelslotmigrations count-failure-reports delslots \
          delslotsrange failover flushslot flushslots forget getslotmigrations links meet \
          migrateslots migration myshardid replicate reset saveconfig set-config-epoch setslot \
-         slot-stats syncslots",
+         syncslots",
     ),
     ("command", "getkeysandflags"),
     ("config", "resetstat rewrite set"),

@@ -21,6 +21,7 @@ mod scan;
 mod scripting;
 mod server;
 mod set;
+mod slot_stats;
 mod strings;
 mod stripewell;
 mod tracking;

@@ -19,6 +19,7 @@ mod replication;
 mod requests;
 mod scripts;
 mod sessions;
+mod slot_stats;
 mod topology;
 mod tracking;
 mod transactions;

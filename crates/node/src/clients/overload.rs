@@ -114,6 +114,9 @@ impl ClientConns {
         };
         admission.tick(reading, now);
         stats.overload = admission.stats();
+        if let Some(hot_keys) = self.runner.engine.hot_keys_mut().poll_report(now) {
+            stats.hot_keys = hot_keys;
+        }
         if admission.are_links_full() {
             outbox.record_queue();
         }

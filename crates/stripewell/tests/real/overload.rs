@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use testkit::raw_client::RawClient;
-use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
+use testkit::{ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
+use crate::fixture::fetch;
 use crate::program::small_plan;
 
 /// It takes milliseconds, so that one thread can outrun the node.
@@ -47,5 +48,31 @@ fn a_crowd_that_outruns_a_node_is_refused_and_nothing_that_is_refused_is_applied
     let count: usize =
         wait_for("calm", TEST_TIMEOUT, || Ok(observer.call(&["GET", &key])?.parse()?))?;
     assert!((applied..=applied + uncertain).contains(&count), "{count}, after {applied} replies");
+    Ok(())
+}
+
+#[test]
+fn status_names_a_hot_key_and_the_http_port_does_not() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = format!("{{{}}}:secret-token", client.own_key()?);
+    let mut press = || {
+        client.send(&["GET", &key], 2000)?;
+        (0..2000).try_for_each(|_| client.reply().map(drop))
+    };
+    wait_for("the hot key", TEST_TIMEOUT, || {
+        press()?;
+        let report = cluster.run(&["status"])?;
+        ensure!(report.lines().any(|it| it.contains("Hot keys") && it.contains(&key)), "{report}");
+        Ok(())
+    })?;
+    for (process, path) in [
+        (ProcessId::Controller(0), "/view.json"),
+        (ProcessId::Controller(0), "/metrics"),
+        (ProcessId::Node(0), "/metrics"),
+    ] {
+        press()?;
+        assert!(!fetch(&cluster, process, path)?.contains("secret-token"), "{path}");
+    }
     Ok(())
 }
