@@ -10,7 +10,7 @@ pub type RdbResult<T> = Result<T, RdbError>;
 pub enum RdbError {
     #[error("it is not an RDB file")]
     NotRdb,
-    #[error("it has RDB version {0}, and only Redis's 1 to 12 and Valkey's 80 can be read")]
+    #[error("it has RDB version {0}, and only Redis's 1 to 17 and Valkey's 80 and 81 can be read")]
     UnknownVersion(u16),
     #[error("it does not match its checksum")]
     WrongChecksum,
@@ -20,7 +20,7 @@ pub enum RdbError {
     Malformed(&'static str),
     #[error("it has a record of unknown type {0}")]
     UnknownType(u8),
-    #[error("it holds a {0}")]
+    #[error("it holds a {0}, which Stripewell cannot store")]
     UnsupportedType(&'static str),
     #[error("it has a string of over {0} bytes")]
     StringTooLong(usize),

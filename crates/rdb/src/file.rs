@@ -18,6 +18,7 @@ use crate::format::{Dialect, Encoding};
 use crate::input::Input;
 use crate::skip::{skip_module_data, skip_value};
 
+const NO_EVICTION: u8 = 241;
 const SLOT_IMPORT: u8 = 243;
 const SLOT_SIZES: u8 = 244;
 const FUNCTION_LIBRARY: u8 = 245;
@@ -103,6 +104,7 @@ impl<R: BufRead> FileReader<R> {
                 IDLE_TIME => input.skip_lengths(1)?,
                 DATABASE_SIZES => input.skip_lengths(2)?,
                 SLOT_SIZES => input.skip_lengths(3)?,
+                NO_EVICTION if self.dialect == Dialect::Redis => {}
                 SLOT_IMPORT if self.dialect == Dialect::Valkey => {
                     input.skip_string()?;
                     input.for_each(|input| input.skip_lengths(2))?;

@@ -8,18 +8,19 @@ use crate::error::{RdbError, RdbResult};
 pub enum Dialect {
     /// Up to version 11, which both read. A hash's fields cannot expire.
     Common,
-    /// Version 12, of Redis 7.4 and later.
+    /// Versions 12 to 17, of Redis 7.4 and later.
     Redis,
-    /// Version 80, of Valkey 9.
+    /// Versions 80 and 81, of Valkey 9.
     Valkey,
 }
 
 impl Dialect {
+    /// Each of the later versions has only added types and opcodes, which are refused one by one.
     pub(crate) fn of_version(version: u16) -> RdbResult<Self> {
         match version {
             1..=11 => Ok(Self::Common),
-            12 => Ok(Self::Redis),
-            80 => Ok(Self::Valkey),
+            12..=17 => Ok(Self::Redis),
+            80..=81 => Ok(Self::Valkey),
             _ => Err(RdbError::UnknownVersion(version)),
         }
     }
@@ -85,6 +86,7 @@ pub enum UnsupportedEncoding {
         revision: u8,
     },
     Module,
+    Array,
 }
 
 impl Encoding {
@@ -113,10 +115,26 @@ impl Encoding {
             (15, _) => Self::Unsupported(Stream { revision: 1 }),
             (19, _) => Self::Unsupported(Stream { revision: 2 }),
             (21, _) => Self::Unsupported(Stream { revision: 3 }),
+            (26, Dialect::Redis) => Self::Unsupported(Stream { revision: 4 }),
+            (27, Dialect::Redis) => Self::Unsupported(Stream { revision: 5 }),
             (7, _) => Self::Unsupported(Module),
-            _ => return Err(RdbError::UnknownType(code)),
+            (28, Dialect::Redis) => Self::Unsupported(Array),
+            _ => return Err(unreadable_type(code, dialect)),
         })
     }
+}
+
+/// The error for a type whose end cannot be found, so that nothing after it can be read.
+fn unreadable_type(code: u8, dialect: Dialect) -> RdbError {
+    RdbError::UnsupportedType(match (code, dialect) {
+        (29..=32 | 242, Dialect::Redis) => "hash that is stored as a template",
+        (33, Dialect::Redis) => "Roaring bitmap",
+        (34 | 35, Dialect::Redis) => "set whose members expire",
+        (36, Dialect::Redis) => "GCRA rate limiter",
+        (243, Dialect::Redis) => "key with a module's metadata",
+        (23, Dialect::Valkey) => "path hash",
+        _ => return RdbError::UnknownType(code),
+    })
 }
 
 impl UnsupportedEncoding {
@@ -125,6 +143,7 @@ impl UnsupportedEncoding {
             Self::ListOfStrings | Self::PackedList | Self::Quicklist => "list",
             Self::Stream { .. } => "stream",
             Self::Module => "module's value",
+            Self::Array => "sparse array",
         }
     }
 }

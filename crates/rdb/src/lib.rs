@@ -1,6 +1,6 @@
 //! Redis's serialization: the payloads of `DUMP` and `RESTORE`, and whole RDB files.
 //!
-//! It reads what Redis writes up to RDB version 12, and what Valkey writes up to 80. Strings, hashes,
+//! It reads what Redis writes up to RDB version 17, and what Valkey writes up to 81. Strings, hashes,
 //! sets and sorted sets become a [`Value`], whatever their encoding. Other types are named and skipped.
 //!
 //! No input is trusted. Memory is allocated for the bytes that are there, never for a length that

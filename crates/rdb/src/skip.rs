@@ -18,7 +18,23 @@ pub fn skip_value(input: &mut Input<impl Read>, encoding: UnsupportedEncoding) -
         }
         UnsupportedEncoding::Stream { revision } => skip_stream(input, revision),
         UnsupportedEncoding::Module => skip_module_data(input),
+        UnsupportedEncoding::Array => skip_array(input),
     }
+}
+
+/// A count, an optional position for inserts, and then elements that each follow an index and a tag.
+fn skip_array(input: &mut Input<impl Read>) -> RdbResult<()> {
+    let count = input.length()?;
+    let has_position = input.length()? != 0;
+    input.skip_lengths(has_position.into())?;
+    (0..count).try_for_each(|_| {
+        input.skip_lengths(1)?;
+        match input.length()? {
+            0 | 3 => input.skip_string(),
+            1 | 2 => input.skip_bytes(size_of::<u64>() as u64),
+            _ => Err(RdbError::Malformed("an array's element has an unknown tag")),
+        }
+    })
 }
 
 fn skip_stream(input: &mut Input<impl Read>, revision: u8) -> RdbResult<()> {
@@ -38,8 +54,23 @@ fn skip_stream(input: &mut Input<impl Read>, revision: u8) -> RdbResult<()> {
             input.skip_string()?;
             input.skip_bytes(if revision >= 3 { 2 * TIME_BYTES } else { TIME_BYTES })?;
             input.for_each(|input| input.skip_bytes(STREAM_ID_BYTES))
-        })
-    })
+        })?;
+        // Revision 5 added the entries that consumers have given back.
+        if revision >= 5 {
+            input.for_each(|input| input.skip_bytes(STREAM_ID_BYTES))?;
+        }
+        Ok(())
+    })?;
+    // Revision 4 added idempotent producers: two settings, each producer's recent ids, and two counts.
+    if revision >= 4 {
+        input.skip_lengths(2)?;
+        input.for_each(|input| {
+            input.skip_string()?;
+            input.for_each(|input| input.skip_string().and_then(|()| input.skip_lengths(2)))
+        })?;
+        input.skip_lengths(2)?;
+    }
+    Ok(())
 }
 
 /// A module's id, and then items that each follow a tag.

@@ -23,7 +23,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("restore", -4, &[Write, Grows], restore, "Makes a key from what `DUMP` returned.")
         .dangerous()
         .with_difference(
-            "Takes the payloads of Redis up to 8.2 and Valkey up to 9, within the limits of `DUMP`, if \
+            "Takes the payloads of Redis up to 8.12 and Valkey up to 9.2, within the limits of `DUMP`, if \
              the value takes at most 8 MiB as it is stored, and can be copied in a request's time. In a script \
              or a transaction, it may change 3 MiB and has time for only a few thousand members. \
              `IDLETIME` and `FREQ` have no effect.",

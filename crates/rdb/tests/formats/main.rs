@@ -14,8 +14,10 @@ use stripewell_rdb::{
 const REDIS_6: &[u8] = include_bytes!("samples/redis-6.2.rdb");
 const REDIS_7: &[u8] = include_bytes!("samples/redis-7.0.rdb");
 const REDIS_8: &[u8] = include_bytes!("samples/redis-8.2.rdb");
+const REDIS_8_6: &[u8] = include_bytes!("samples/redis-8.6.rdb");
+const REDIS_8_8: &[u8] = include_bytes!("samples/redis-8.8.rdb");
 const VALKEY_9: &[u8] = include_bytes!("samples/valkey-9.1.rdb");
-const SAMPLES: [&[u8]; 4] = [REDIS_6, REDIS_7, REDIS_8, VALKEY_9];
+const SAMPLES: [&[u8]; 6] = [REDIS_6, REDIS_7, REDIS_8, REDIS_8_6, REDIS_8_8, VALKEY_9];
 
 /// Each key's value or the name of its type, with its database and expiry.
 type Keys = BTreeMap<String, (Result<Value, &'static str>, u64, Option<u64>)>;
@@ -90,6 +92,29 @@ fn files_of_real_servers_are_read() {
     let mut with_module = expected_keys(true);
     with_module.insert("vectors".into(), (Err("module's value"), 0, None));
     assert_eq!(read_file(REDIS_8).unwrap(), with_module);
+    assert_eq!(read_file(REDIS_8_6).unwrap(), with_module);
+    with_module.insert("array".into(), (Err("sparse array"), 0, None));
+    assert_eq!(read_file(REDIS_8_8).unwrap(), with_module);
+}
+
+#[test]
+fn a_string_is_read_in_every_current_version() {
+    for version in (12..=17).chain(80..=81) {
+        let payload = any_input::sealed(b"\0\x05hello", version);
+        let value = PayloadReader::new(&payload, 100).unwrap().into_value().unwrap();
+        assert_eq!(value, Some(Value::String(text("hello"))), "version {version}");
+    }
+}
+
+#[test]
+fn a_type_that_cannot_be_skipped_is_refused_by_name() {
+    let error = |header: &[u8], code| {
+        read_file(&[header, &[code], b"\x01k\x01v\xff", &[0; 8]].concat()).unwrap_err().to_string()
+    };
+    assert!(error(b"REDIS0017", 33).contains("Roaring bitmap"));
+    assert!(error(b"REDIS0015", 242).contains("template"));
+    assert!(error(b"VALKEY081", 23).contains("path hash"));
+    assert!(error(b"VALKEY081", 33).contains("unknown type 33"));
 }
 
 #[test]
@@ -207,7 +232,7 @@ proptest! {
     }
 
     #[test]
-    fn no_bytes_cause_a_panic(code in 0..28u8, rest in vec(prop_oneof![0..20u8, any::<u8>()], 0..64)) {
+    fn no_bytes_cause_a_panic(code in 0..38u8, rest in vec(prop_oneof![0..20u8, any::<u8>()], 0..64)) {
         any_input::read(&[&[code], &rest[..]].concat());
     }
 }
