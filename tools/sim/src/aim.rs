@@ -30,7 +30,6 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::NeverSkip | Rule::UndoTornChange => scenario.keeps_lanes,
         Rule::CountCommits => stages(&[TamperedRestart(Tampering::OverwriteLanesWithCopy)]),
         Rule::CheckRecovered => stages(&[TamperedRestart(Tampering::OverwritePagesWithCopy)]),
-        Rule::VerifyRecovered => stages(&[TamperedRestart(Tampering::ScribbleOnPages)]),
         Rule::RefuseOldPages => stages(&[TamperedRestart(Tampering::ForgeOldLanes)]),
         Rule::BackupUnderLease | Rule::BackupRanksByMap => {
             scenario.backup.is_some() && cuts_an_owner_off

@@ -411,7 +411,7 @@ fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value(
 
 /// Flips a bit shortly before a hash's only field, once a script that copies the field has verified its
 /// page. Checks that no wrong value is shown or kept, and returns the owner's panic, if it had one.
-fn flip_a_bit_in_a_hash(bits_before: usize) -> Option<String> {
+fn flip_a_bit_in_a_hash(bits_before: usize, is_in_place: bool) -> Option<String> {
     const SCRIPT: &str = "for _ = 1, 200 do redis.call('HGET', KEYS[1], 'marker') end \
         local value = redis.call('HGET', KEYS[1], 'marker') \
         redis.call('HSET', KEYS[1], 'copy', value) return value";
@@ -424,6 +424,7 @@ fn flip_a_bit_in_a_hash(bits_before: usize) -> Option<String> {
     let client = DirectClient::connect(&mut world, &key);
     assert_eq!(client.ask(&mut world, &["HSET", &key, "marker", "value"]), ":1\r\n");
     flip_during_next_script(&mut world, bits_before);
+    probes::avoid_shortcuts(is_in_place);
 
     let outcome = catch_panic(|| client.ask(&mut world, &["EVAL", SCRIPT, "1", &key]));
     match &outcome {
@@ -444,15 +445,22 @@ fn flip_a_bit_in_a_hash(bits_before: usize) -> Option<String> {
 #[test]
 fn a_bit_that_flips_in_a_page_that_is_being_parsed_is_neither_shown_nor_kept() {
     for bits_before in 1..=32 {
-        flip_a_bit_in_a_hash(bits_before);
+        flip_a_bit_in_a_hash(bits_before, true);
+    }
+}
+
+#[test]
+fn a_page_that_changes_after_a_small_request_has_verified_it_stops_no_node() {
+    for bits_before in 1..=32 {
+        assert_eq!(flip_a_bit_in_a_hash(bits_before, false), None);
     }
 }
 
 /// The bit is one of those that give the lengths of the field and its value.
 #[test]
 #[should_panic(expected = "a run is well formed")]
-fn known_bug_a_page_that_changes_after_a_request_has_verified_it_stops_no_node() {
-    assert_eq!(flip_a_bit_in_a_hash(3), None);
+fn known_bug_a_page_that_changes_after_a_large_request_has_verified_it_stops_no_node() {
+    assert_eq!(flip_a_bit_in_a_hash(3, true), None);
 }
 
 /// The read sees a write that cannot be saved, and so runs a second time, as of before that write.
@@ -541,13 +549,12 @@ fn look_back_through_an_old_log(delay_ms: u64, start: usize) -> Option<String> {
 fn a_read_does_not_look_back_through_a_delta_of_an_old_log() {
     for delay_ms in (0..100).step_by(10) {
         assert_eq!(look_back_through_an_old_log(delay_ms, 0), None);
-        look_back_through_an_old_log(delay_ms, LOG_HEADER_BYTES);
+        assert_eq!(look_back_through_an_old_log(delay_ms, LOG_HEADER_BYTES), None);
     }
 }
 
 #[test]
-#[should_panic(expected = "a delta has changed in the log")]
-fn known_bug_a_log_that_changes_under_an_unsaved_write_stops_no_node() {
+fn a_log_that_changes_under_a_look_back_stops_no_node() {
     assert_eq!(look_back_through_an_old_log(50, LOG_HEADER_BYTES), None);
 }
 

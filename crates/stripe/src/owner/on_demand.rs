@@ -1,8 +1,6 @@
 //! A stand-in whose node has no room for the lane. It rebuilds nothing, decodes the pages that clients
 //! and scrubs ask for, and drops them all whenever its node says that they take too much.
 
-use std::ops::Range;
-
 use super::{Owner, PageRequest};
 use crate::LaneIo;
 use crate::message::PagePriority;
@@ -88,12 +86,11 @@ impl Owner {
         self.on_demand.as_ref().is_some_and(|cache| cache.allowance.spares_files)
     }
 
-    /// Whether the lane can keep the pages that a transaction has `touched`, together with the `absent` ones
-    /// that it asks for. Only a cache may be too small for that.
+    /// Whether the lane can keep all the `pages` that a transaction has touched or asks for. Only a cache may be
+    /// too small for that.
     #[cold]
-    pub(super) fn can_keep(&mut self, touched: &[u32], absent: &[Range<u32>]) -> bool {
+    pub(super) fn can_keep(&mut self, pages: impl Iterator<Item = u32>) -> bool {
         let Some(cache) = &mut self.on_demand else { return true };
-        let pages = touched.iter().copied().chain(absent.iter().cloned().flatten());
         let mut chunks = PageSet::default();
         pages.for_each(|page| chunks.insert(page / PAGES_PER_CHUNK));
         let bytes = self.pages.geometry().bytes_of(chunks.count() * PAGES_PER_CHUNK);

@@ -117,7 +117,8 @@ fn a_lane_is_not_called_kept_once_a_file_that_it_needs_is_removed_or_replaced() 
 #[test]
 fn a_bit_that_flips_during_a_transaction_is_not_sealed_in() {
     // In the page that is written, in the very bytes, and in a page that is only read.
-    for offset in [60, 1, 200] {
+    for (offset, is_in_place) in [60, 1, 200].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        probes::avoid_shortcuts(is_in_place);
         let (path, mut dir) = new_dir();
         let mut lane = written_lane(&mut dir);
         let mut buffers = DeltaBuffers::default();
@@ -127,7 +128,18 @@ fn a_bit_that_flips_during_a_transaction_is_not_sealed_in() {
         flip(&path.path().join("0.pages"), offset);
         let copied = txn.read(offset as u32, 1).unwrap().to_vec();
         txn.write(10, &copied).unwrap();
-        assert_eq!(txn.commit(), Err(TxnError::Pending));
+        probes::avoid_shortcuts(false);
+        if is_in_place {
+            assert_eq!(txn.commit(), Err(TxnError::Pending));
+        } else {
+            txn.commit().unwrap();
+            let mut expected = lane.history.last().unwrap().clone();
+            expected[..5].copy_from_slice(b"first");
+            expected[10] = expected[offset as usize];
+            assert_eq!(lane.owner.check_pages(0, 4, &mut lane.io), 4);
+            assert_eq!(lane.owner.take_damaged_pages(), 1);
+            lane.history.push(expected);
+        }
 
         lane.deliver();
         assert_eq!(lane.owner.bytes(), lane.history.last().unwrap());
@@ -216,41 +228,72 @@ fn old_records_under_a_new_header_are_refused_at_the_next_start() {
     assert_eq!(restart_after_a_commit_on_an_old_log(HEADER_BYTES), (0, 1));
 }
 
+/// A lane whose last write is unsaved, and has a flipped bit in the logs of both its holders.
+fn lane_with_a_changed_delta(path: &Path, dir: &mut StateDir) -> MirroredLane {
+    let mut lane = written_lane(dir);
+    lane.change(800, 700, &[0; 7], || true);
+    lane.deliver();
+    lane.change(800, 700, b"unsaved", || true);
+    for bytes in std::mem::take(&mut lane.io.sent[1]) {
+        lane.parity.handle_message(OWNER, postcard::from_bytes(&bytes).unwrap(), &mut lane.io);
+    }
+    while lane.parity.flush(&mut lane.io).is_pending() {}
+    for log in ["0.log", "1.log"].map(|name| path.join(name)) {
+        let offset = fs::read(&log).unwrap().windows(7).position(|it| it == b"unsaved");
+        flip(&log, offset.unwrap() as u64);
+    }
+    lane
+}
+
+fn fence(lane: &mut MirroredLane) {
+    let fence = LaneMessage::ToFollower(ToFollower::Fence { epoch: config(OWNER).epoch });
+    lane.parity.handle_message(OWNER, fence, &mut lane.io);
+}
+
 #[test]
-fn no_use_of_a_delta_that_has_changed_returns() {
-    let uses: [fn(&mut MirroredLane); 5] = [
-        |lane| _ = lane.owner.retract(&mut lane.io),
+fn a_look_back_or_a_retraction_through_a_changed_delta_fails_and_condemns_the_log() {
+    let uses: [fn(&mut MirroredLane); 2] = [
+        |lane| assert!(!lane.owner.retract(&mut lane.io)),
+        |lane| {
+            let mut buffers = DeltaBuffers::default();
+            let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+            txn.look_back();
+            assert_eq!(txn.read(700, 7), Err(TxnError::Pending));
+            assert_eq!(txn.confirm_reads(), Err(TxnError::Pending));
+        },
+    ];
+    for use_delta in uses {
+        let (path, mut dir) = new_dir();
+        let mut lane = lane_with_a_changed_delta(path.path(), &mut dir);
+        use_delta(&mut lane);
+        assert!(lane.owner.has_old_files());
+        assert_eq!(lane.owner.bytes(), lane.history.last().unwrap());
+    }
+}
+
+#[test]
+fn no_other_use_of_a_delta_that_has_changed_returns() {
+    let uses: [fn(&mut MirroredLane); 3] = [
         |lane| _ = lane.owner.copy_saved_pages(0, &mut Vec::new(), &mut lane.io),
         |lane| {
             lane.owner.start_backup_log();
             lane.deliver();
         },
-        |lane| {
-            let mut buffers = DeltaBuffers::default();
-            lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io).look_back();
-        },
-        |lane| {
-            let fence = LaneMessage::ToFollower(ToFollower::Fence { epoch: config(OWNER).epoch });
-            lane.parity.handle_message(OWNER, fence, &mut lane.io);
-        },
+        fence,
     ];
     for (index, use_delta) in uses.into_iter().enumerate() {
         let (path, mut dir) = new_dir();
-        let mut lane = written_lane(&mut dir);
-        lane.change(800, 700, &[0; 7], || true);
-        lane.deliver();
-        lane.change(800, 700, b"unsaved", || true);
-        for bytes in std::mem::take(&mut lane.io.sent[1]) {
-            lane.parity.handle_message(OWNER, postcard::from_bytes(&bytes).unwrap(), &mut lane.io);
-        }
-        while lane.parity.flush(&mut lane.io).is_pending() {}
-        for log in ["0.log", "1.log"].map(|name| path.path().join(name)) {
-            let offset = fs::read(&log).unwrap().windows(7).position(|it| it == b"unsaved");
-            flip(&log, offset.unwrap() as u64);
-        }
+        let mut lane = lane_with_a_changed_delta(path.path(), &mut dir);
         let outcome =
             std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| use_delta(&mut lane)));
         let panic = outcome.expect_err(&format!("use {index} took the delta"));
         assert!(panic.downcast_ref::<&str>().unwrap().starts_with("a delta has changed"));
     }
+}
+
+#[test]
+#[should_panic(expected = "a delta has changed in the log")]
+fn known_bug_a_log_that_changes_before_a_takeover_or_a_backup_needs_it_stops_no_node() {
+    let (path, mut dir) = new_dir();
+    fence(&mut lane_with_a_changed_delta(path.path(), &mut dir));
 }

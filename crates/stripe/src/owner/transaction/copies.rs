@@ -1,0 +1,286 @@
+//! Private copies of the pages that a transaction uses.
+//!
+//! A page is copied first, and the copy is verified. Whatever happens to the lane's memory meanwhile, the
+//! transaction parses, shows and changes only bytes that have matched their checksum.
+
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use crate::Geometry;
+
+const CACHE_LINE_BYTES: usize = 64;
+/// How many pages have a guess of their own in [`PageCopies::hints`].
+const HINT_COUNT: usize = 64;
+
+/// Consecutive pages of the lane that are also consecutive among the copies.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    /// Where the pages begin in the lane.
+    offset: u32,
+    length: u32,
+    /// Where they begin among the copies.
+    start: u32,
+}
+
+impl Run {
+    /// Where some bytes of the lane begin among the copies, if the run has them all.
+    #[inline(always)]
+    fn locate(self, offset: u32, length: u32) -> Option<usize> {
+        let skipped = offset.wrapping_sub(self.offset);
+        (u64::from(skipped) + u64::from(length) <= u64::from(self.length))
+            .then(|| self.start as usize + skipped as usize)
+    }
+}
+
+/// The copies of one transaction. A node needs only one set for all its lanes.
+///
+/// A read lends one slice, so its pages must lie side by side. A page may therefore be in several runs.
+///
+/// Invariants: all copies of a page are equal. The runs lie in the first `used_bytes` of the arena. Their
+/// bytes may have been lent out, and so change only through `&mut self`. No reference to the rest exists.
+pub struct PageCopies {
+    arena: Box<[Cell<u8>]>,
+    /// The arena's first byte that begins a cache line.
+    first_byte: usize,
+    capacity_bytes: usize,
+    used_bytes: Cell<usize>,
+    page_shift: u32,
+    runs: Box<[Cell<Run>]>,
+    run_count: Cell<usize>,
+    /// For each page number, modulo the table's size, the run that is searched first.
+    hints: [Cell<u16>; HINT_COUNT],
+    /// For each page of the arena, the checksum that it matched before the transaction changed it.
+    checksums: Box<[Cell<u32>]>,
+    distinct_pages: Cell<usize>,
+}
+
+impl Default for PageCopies {
+    fn default() -> Self {
+        Self::with_room(0, 0)
+    }
+}
+
+impl PageCopies {
+    fn with_room(pages: usize, page_shift: u32) -> Self {
+        let capacity_bytes = pages << page_shift;
+        // Zeroed memory is resident only once it has been used, and most transactions use a few pages.
+        let zeros = vec![0_u8; capacity_bytes + CACHE_LINE_BYTES].into_boxed_slice();
+        // SAFETY: a `Cell<u8>` has the layout of a `u8`, and the box is not used again.
+        let arena = unsafe { Box::from_raw(Box::into_raw(zeros) as *mut [Cell<u8>]) };
+        Self {
+            first_byte: arena.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES,
+            arena,
+            capacity_bytes,
+            used_bytes: Cell::new(0),
+            page_shift,
+            runs: vec![Cell::default(); pages].into(),
+            run_count: Cell::new(0),
+            hints: [const { Cell::new(0) }; HINT_COUNT],
+            checksums: vec![Cell::new(0); pages].into(),
+            distinct_pages: Cell::new(0),
+        }
+    }
+
+    /// Forgets every copy, for a new transaction on a lane of this geometry.
+    #[inline]
+    pub fn reset(&mut self, geometry: &Geometry) {
+        if self.runs.len() != geometry.copied_pages || self.page_shift != geometry.page_shift {
+            *self = Self::with_room(geometry.copied_pages, geometry.page_shift);
+        }
+        self.forget();
+    }
+
+    /// Makes every later [`Self::find`] fail. What has been lent stays as it is, until the next reset.
+    #[inline]
+    pub fn close(&self) {
+        self.run_count.set(0);
+    }
+
+    #[inline]
+    fn forget(&mut self) {
+        self.used_bytes.set(0);
+        self.run_count.set(0);
+        self.distinct_pages.set(0);
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.arena.len() + size_of_val(&*self.runs) + size_of_val(&*self.checksums)
+    }
+
+    /// How many different pages have been copied.
+    #[inline]
+    pub fn page_count(&self) -> usize {
+        self.distinct_pages.get()
+    }
+
+    /// The pages of each run.
+    pub fn pages(&self) -> impl Iterator<Item = Range<u32>> {
+        let pages =
+            |run: Run| run.offset >> self.page_shift..(run.offset + run.length) >> self.page_shift;
+        self.live_runs().iter().map(Cell::get).map(pages)
+    }
+
+    /// The copy of some bytes, if the run that was last used for their first page has them all.
+    #[inline(always)]
+    pub fn find_quickly(&self, offset: u32, length: u32) -> Option<&[u8]> {
+        let run = self.live_runs().get(usize::from(self.hint(offset).get()))?;
+        let start = run.get().locate(offset, length)?;
+        // SAFETY: the bytes lie in a run.
+        Some(unsafe { self.lend(start, length as usize) })
+    }
+
+    /// The copy of some bytes, if one run has them all.
+    #[inline]
+    pub fn find(&self, offset: u32, length: u32) -> Option<&[u8]> {
+        let start = self.locate(offset, length)?;
+        // SAFETY: the bytes lie in a run.
+        Some(unsafe { self.lend(start, length as usize) })
+    }
+
+    /// The copy of a page, and the checksum that the page had before the transaction.
+    #[inline]
+    pub fn find_page(&self, page: u32) -> Option<(&[u8], u32)> {
+        let start = self.locate(page << self.page_shift, 1 << self.page_shift)?;
+        // SAFETY: the page lies in a run.
+        let bytes = unsafe { self.lend(start, 1 << self.page_shift) };
+        Some((bytes, self.checksums[start >> self.page_shift].get()))
+    }
+
+    /// Whether there is room for a run of so many pages.
+    #[inline]
+    pub fn has_room_for(&self, pages: usize) -> bool {
+        self.used_bytes.get() + (pages << self.page_shift) <= self.capacity_bytes
+    }
+
+    /// Adds a run, for which there must be room, and returns its bytes. `copy` fills in each page that has no
+    /// copy yet, and returns its checksum. If `copy` fails, that page's number is the error.
+    #[inline(always)]
+    pub fn add(
+        &self,
+        pages: Range<u32>,
+        mut copy: impl FnMut(u32, &mut [u8]) -> Option<u32>,
+    ) -> Result<&[u8], u32> {
+        assert!(!pages.is_empty() && self.has_room_for(pages.len()));
+        let (start, page_bytes) = (self.used_bytes.get(), 1 << self.page_shift);
+        let length = pages.len() << self.page_shift;
+        // The room is taken first, so that it is ours even if `copy` were to add a run too.
+        self.used_bytes.set(start + length);
+        let mut new_pages = 0;
+        for (page, at) in pages.clone().zip((start..).step_by(page_bytes)) {
+            // SAFETY: the page is within the arena, and in no run yet, so nothing else refers to it.
+            let target = unsafe { std::slice::from_raw_parts_mut(self.address(at), page_bytes) };
+            let checksum = match self.find_page(page) {
+                Some((earlier, checksum)) => {
+                    target.copy_from_slice(earlier);
+                    checksum
+                }
+                None => {
+                    new_pages += 1;
+                    copy(page, target).ok_or(page)?
+                }
+            };
+            self.checksums[at >> self.page_shift].set(checksum);
+        }
+        let (index, offset) = (self.run_count.get(), pages.start << self.page_shift);
+        self.runs[index].set(Run { offset, length: length as u32, start: start as u32 });
+        self.run_count.set(index + 1);
+        self.distinct_pages.set(self.distinct_pages.get() + new_pages);
+        pages.for_each(|page| self.hint(page << self.page_shift).set(index as u16));
+        // SAFETY: the bytes are the new run.
+        Ok(unsafe { self.lend(start, length) })
+    }
+
+    /// Changes every copy of some bytes.
+    #[inline]
+    pub fn write(&mut self, offset: u32, new: &[u8]) {
+        let end = offset + new.len() as u32;
+        for run in self.runs[..self.run_count.get()].iter().map(Cell::get) {
+            let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
+            if from < to {
+                let source = &new[(from - offset) as usize..(to - offset) as usize];
+                let target = self.address((run.start + (from - run.offset)) as usize);
+                // SAFETY: the bytes lie in the run, and the exclusive borrow has ended every loan.
+                unsafe { std::ptr::copy_nonoverlapping(source.as_ptr(), target, source.len()) };
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn locate(&self, offset: u32, length: u32) -> Option<usize> {
+        let mut runs = self.live_runs().iter().enumerate().rev();
+        let (index, start) =
+            runs.find_map(|(index, run)| Some((index, run.get().locate(offset, length)?)))?;
+        self.hint(offset).set(index as u16);
+        Some(start)
+    }
+
+    #[inline(always)]
+    fn live_runs(&self) -> &[Cell<Run>] {
+        &self.runs[..self.run_count.get()]
+    }
+
+    #[inline(always)]
+    fn hint(&self, offset: u32) -> &Cell<u16> {
+        &self.hints[(offset >> self.page_shift) as usize % HINT_COUNT]
+    }
+
+    #[inline(always)]
+    fn address(&self, start: usize) -> *mut u8 {
+        self.arena.as_ptr().cast::<u8>().cast_mut().wrapping_add(self.first_byte + start)
+    }
+
+    /// # Safety
+    ///
+    /// The bytes must lie in a run. They then stay as they are for as long as `self` is borrowed.
+    #[inline(always)]
+    unsafe fn lend(&self, start: usize, length: usize) -> &[u8] {
+        // SAFETY: by the caller's promise, and the type's invariants.
+        unsafe { std::slice::from_raw_parts(self.address(start), length) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const GEOMETRY: Geometry = Geometry { copied_pages: 200, ..Geometry::MINIATURE };
+
+    proptest! {
+        #[test]
+        fn overlapping_runs_show_every_write_and_copy_no_page_twice(
+            steps in prop::collection::vec((0..8000_u32, 1..200_u32, any::<Option<u8>>()), 1..40),
+        ) {
+            let lane = Vec::from_iter((0..9000_u32).map(|at| (at % 251) as u8));
+            let (mut model, mut copied) = (lane.clone(), Vec::new());
+            let mut copies = PageCopies::default();
+            copies.reset(&GEOMETRY);
+            for (offset, length, fill) in steps {
+                let range = offset as usize..(offset + length) as usize;
+                if copies.find(offset, length).is_none() {
+                    let copy = |page: u32, target: &mut [u8]| {
+                        assert!(!copied.contains(&page));
+                        copied.push(page);
+                        target.copy_from_slice(&lane[64 * page as usize..][..64]);
+                        Some(page + 7)
+                    };
+                    copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
+                }
+                if let Some(fill) = fill {
+                    model[range.clone()].fill(fill);
+                    copies.write(offset, &model[range.clone()]);
+                }
+                prop_assert_eq!(copies.find(offset, length), Some(&model[range.clone()]));
+                prop_assert_eq!(copies.find_quickly(offset, length), Some(&model[range]));
+                for &page in &copied {
+                    let expected = (&model[64 * page as usize..][..64], page + 7);
+                    prop_assert_eq!(copies.find_page(page), Some(expected));
+                }
+                prop_assert_eq!(copies.page_count(), copied.len());
+            }
+        }
+    }
+}

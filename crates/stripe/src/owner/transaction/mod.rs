@@ -1,0 +1,542 @@
+//! Atomic transactions on a lane's bytes.
+//!
+//! A transaction verifies every page that it uses. A read of a flipped bit would be a wrong answer, a write over one
+//! would leave a page that neither matches its checksum nor can be decoded, and a write that copied one would
+//! spread the damage.
+//!
+//! It begins on private [`copies`] of the pages, and builds its delta from them. The lane is left alone until
+//! the commit adds that delta to it, so a rollback costs nothing. A transaction that outgrows the room for
+//! copies goes on [`in_place`], which takes no memory for its pages (`journal/850`).
+
+mod copies;
+mod in_place;
+
+use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
+
+use probes::{RarePath, reach};
+
+use self::copies::PageCopies;
+use self::in_place::TouchedPages;
+use super::Owner;
+use crate::delta::{self, DeltaBuilder, Plane};
+use crate::pages::checksum_range;
+use crate::region::Need;
+use crate::{LaneIo, Position, PrefetchQueue};
+
+/// Why a transaction cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TxnError {
+    /// Absent pages or more memory have been requested. Retry after the lane's next message.
+    Pending,
+    /// The lane cannot get the memory to grow or to log the change, or the delta is too large.
+    Full,
+}
+
+/// Whether a direct read may skip the checksums. A transaction never does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerifyPages {
+    /// It may not.
+    Always,
+    /// It may.
+    OnWrite,
+}
+
+/// A transaction's reusable buffers. A node needs only one set for all its lanes.
+#[derive(Default)]
+pub struct DeltaBuffers {
+    copies: PageCopies,
+    changes: Changes,
+}
+
+#[derive(Default)]
+struct Changes {
+    delta: DeltaBuilder,
+    /// The pages that the transaction has changed.
+    written: Vec<u32>,
+    touched: RefCell<TouchedPages>,
+    missing: RefCell<MissingPages>,
+}
+
+/// The pages that a transaction could not use. They are decoded once it has ended.
+#[derive(Default)]
+struct MissingPages {
+    absent: Vec<Range<u32>>,
+    /// A page that has failed its checksum.
+    corrupt: Option<u32>,
+}
+
+impl DeltaBuffers {
+    /// Frees the spare capacity that a large transaction left.
+    pub fn shrink_buffers(&mut self) {
+        let Changes { delta, written, touched, missing } = &mut self.changes;
+        delta.bytes.shrink_to(64 << 10);
+        written.shrink_to(1 << 10);
+        touched.get_mut().shrink_buffers();
+        missing.get_mut().absent.shrink_to(1 << 6);
+    }
+
+    /// The memory that the copies of pages and the delta take.
+    pub fn size_bytes(&self) -> usize {
+        self.copies.size_bytes() + self.changes.delta.bytes.capacity()
+    }
+}
+
+/// A transaction on one lane. Dropping it without [`Self::commit`] rolls it back.
+///
+/// Invariant: the lane is in exactly one of `untouched` and `in_place`. A read can move it from the first to
+/// the second, although earlier reads still lend their copies.
+pub struct LaneTxn<'t> {
+    copies: &'t mut PageCopies,
+    length: u32,
+    /// The lane's length and the delta's size before this transaction's own changes. They differ
+    /// from the owner's length and zero only after [`Self::look_back`].
+    base: (u32, usize),
+    /// The lane, while its pages lack the delta.
+    untouched: RefCell<Option<TxnLane<'t>>>,
+    /// The lane, once its pages have the delta so far.
+    in_place: OnceCell<TxnLane<'t>>,
+}
+
+/// What a transaction has borrowed.
+struct TxnLane<'t> {
+    owner: &'t mut Owner,
+    changes: &'t mut Changes,
+    io: &'t mut dyn LaneIo,
+    /// The size of the unsaved deltas that a look back has put at the start of the delta.
+    undone_bytes: usize,
+    /// Whether a look back has found the log changed, so that the transaction can show nothing.
+    has_lost_the_past: bool,
+    /// Whether it has written to a page that is only cached.
+    has_written_cache: bool,
+}
+
+impl Owner {
+    /// Begins a transaction. The lane must be serving.
+    #[inline]
+    pub fn begin<'t>(
+        &'t mut self,
+        _: VerifyPages,
+        buffers: &'t mut DeltaBuffers,
+        io: &'t mut dyn LaneIo,
+    ) -> LaneTxn<'t> {
+        assert!(self.is_serving(), "only a serving owner takes transactions");
+        let (DeltaBuffers { copies, changes }, length) = (buffers, self.length);
+        copies.reset(self.pages.geometry());
+        let lane = TxnLane {
+            owner: self,
+            changes,
+            io,
+            undone_bytes: 0,
+            has_lost_the_past: false,
+            has_written_cache: false,
+        };
+        let (untouched, in_place) = (RefCell::new(Some(lane)), OnceCell::new());
+        LaneTxn { copies, length, base: (length, 0), untouched, in_place }
+    }
+
+    /// The lane's bytes, if any of them may be read as they are.
+    #[inline]
+    pub fn trusted_bytes(&self, verify: VerifyPages) -> Option<&[u8]> {
+        (verify == VerifyPages::OnWrite && !self.pages.is_in_doubt() && self.is_whole())
+            .then(|| self.bytes())
+    }
+
+    /// Makes room for a [`LaneTxn::look_back`], which must not be tried if there is none, or if the log is old.
+    pub fn prepare_look_back(&mut self, io: &mut dyn LaneIo) -> bool {
+        if !self.log.needs_room() {
+            return true;
+        }
+        let (unstable, undo) = (self.log.stream(self.place), &mut io.shared_buffers().undo);
+        let shown = self.shown();
+        self.cached.is_empty()
+            && !self.log.has_old_files()
+            && self.log.make_room_to_save(unstable.size_bytes, undo)
+            && self.pages.reserve(self.length, unstable.length_at(shown), Need::Change)
+            && (unstable.positions_above(shown).filter_map(|at| unstable.get(at)))
+                .all(|it| self.pages.reserve_under(it, Need::Change))
+    }
+}
+
+impl<'t> LaneTxn<'t> {
+    /// Makes this transaction see the lane as of the stable mark. It can then no longer commit.
+    ///
+    /// The unsaved deltas are undone as if they were the transaction's own changes. That is also right for a
+    /// page that has since become absent: in place it is XORed twice, and no transaction can read it in between.
+    pub fn look_back(&mut self) {
+        assert!(self.copies.page_count() == 0 && !self.has_changes(), "a look back comes first");
+        let lane = self.lane_mut();
+        let (unstable, stable) = (lane.owner.unstable(), lane.owner.shown());
+        let (length, undone) = (unstable.length_at(stable), &mut lane.changes.delta.bytes);
+        if !unstable.try_copy_above(stable, undone) {
+            undone.clear();
+            lane.has_lost_the_past = true;
+            return lane.owner.log.note_changed_delta();
+        }
+        lane.owner.pages.grow(lane.owner.length, length);
+        lane.undone_bytes = undone.len();
+        self.base = (length, lane.undone_bytes);
+        self.length = length;
+    }
+
+    /// The lane's length, as this transaction sees it.
+    #[inline]
+    pub fn length(&self) -> u32 {
+        self.length
+    }
+
+    /// Reads `length` bytes at `offset`. Fails if a page is absent or corrupt.
+    #[inline(always)]
+    pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
+        self.assert_within(offset, length);
+        match self.copies.find_quickly(offset, length) {
+            Some(bytes) => Ok(bytes),
+            None => self.read_slowly(offset, length),
+        }
+    }
+
+    #[inline(never)]
+    fn read_slowly(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
+        if let Some(lane) = &*self.untouched.borrow()
+            && let Some(bytes) = lane.read_copy(self.copies, offset, length)?
+        {
+            return Ok(bytes);
+        }
+        self.go_in_place()?.read_in_place(offset, length)
+    }
+
+    /// Whether the bytes at `offset` need no decode.
+    #[inline]
+    pub fn is_present(&self, offset: u32, length: u32) -> bool {
+        self.assert_within(offset, length);
+        self.with_lane(|lane| lane.is_present(offset, length))
+    }
+
+    /// Whether the bytes at `offset` are present. If not, they are decoded once the transaction ends.
+    #[inline]
+    pub fn request(&self, offset: u32, length: u32) -> bool {
+        self.assert_within(offset, length);
+        self.with_lane(|lane| lane.request(offset, length))
+    }
+
+    /// Withdraws the requests for absent pages if the lane could never have all the transaction's pages at once.
+    /// Returns whether it has.
+    #[cold]
+    pub fn give_up_if_beyond_cache(&mut self) -> bool {
+        let copied = Vec::from_iter(self.copies.pages());
+        let TxnLane { owner, changes, .. } = self.lane_mut();
+        let (touched, absent) = (changes.touched.get_mut(), &mut changes.missing.get_mut().absent);
+        let wanted = copied.into_iter().chain(absent.iter().cloned()).flatten();
+        let is_beyond = !owner.can_keep(touched.pages().iter().copied().chain(wanted));
+        if is_beyond {
+            absent.clear();
+        }
+        is_beyond
+    }
+
+    /// Prefetches what a write of these bytes needs, in one batch with whatever `queue_more` adds.
+    #[inline]
+    pub fn prefetch(
+        &mut self,
+        offset: u32,
+        length: u32,
+        queue_more: impl FnOnce(&mut PrefetchQueue),
+    ) {
+        let TxnLane { owner, io, .. } = self.lane_mut();
+        let prefetches = &mut io.shared_buffers().prefetch_queue;
+        queue_more(prefetches);
+        owner.prefetch_pages_to_write(offset..offset + length, prefetches);
+        prefetches.issue();
+    }
+
+    /// Overwrites the bytes at `offset`, and adds the difference to the delta.
+    pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
+        self.assert_within(offset, new.len() as u32);
+        if let Some(lane) = self.untouched.get_mut()
+            && lane.write_copy(self.copies, offset, new)?
+        {
+            return Ok(());
+        }
+        self.go_in_place()?;
+        self.lane_mut().write_in_place(offset, new)
+    }
+
+    /// Whether the changes cannot be committed, for lack of room for their pages or at a follower.
+    #[inline]
+    pub fn lacks_room(&self) -> bool {
+        self.with_lane(|lane| lane.has_written_cache || lane.owner.is_follower_full())
+    }
+
+    /// Grows the lane with zeros, within the memory that every follower has granted, or shrinks it.
+    /// Truncated bytes are zeroed first, so that the delta removes them from the parities too.
+    pub fn resize(&mut self, length: u32) -> Result<(), TxnError> {
+        const ZEROS: [u8; 4096] = [0; 4096];
+        let before = self.length;
+        if length > before {
+            let TxnLane { owner, io, .. } = self.lane_mut();
+            owner.reserve_space(length, *io)?;
+            // Room that was claimed may have been freed when the lane shrank.
+            if !owner.pages.reserve(before, length, Need::Growth) {
+                return Err(TxnError::Full);
+            }
+            owner.pages.grow(before, length);
+        } else {
+            // All the absent pages are asked for at once.
+            if !self.request(length, before - length) {
+                return Err(TxnError::Pending);
+            }
+            for offset in (length..before).step_by(ZEROS.len()) {
+                self.write(offset, &ZEROS[..ZEROS.len().min((before - offset) as usize)])?;
+            }
+        }
+        self.length = length;
+        Ok(())
+    }
+
+    /// Whether anything has changed. If not, the transaction is a read.
+    #[inline]
+    pub fn has_changes(&self) -> bool {
+        self.length != self.base.0 || self.changed_bytes() > 0
+    }
+
+    /// How many distinct pages the transaction has read or written.
+    #[inline]
+    pub fn touched_pages(&self) -> usize {
+        match self.in_place.get() {
+            Some(lane) => lane.changes.touched.borrow().pages().len(),
+            None => self.copies.page_count(),
+        }
+    }
+
+    /// The size of the transaction's delta so far.
+    #[inline]
+    pub fn changed_bytes(&self) -> usize {
+        self.with_lane(|lane| lane.changes.delta.bytes.len()) - self.base.1
+    }
+
+    /// Whether writes should wait. See [`Owner::is_backlogged`].
+    pub fn is_backlogged(&self) -> bool {
+        self.with_lane(|lane| lane.owner.is_backlogged(lane.io))
+    }
+
+    /// Whether no write will be saved soon. See [`Owner::is_stalled`].
+    pub fn is_stalled(&self) -> bool {
+        self.with_lane(|lane| lane.owner.is_stalled(lane.io))
+    }
+
+    /// Streams the changes to the followers as one delta, and returns its position. Rolls them back
+    /// instead if the files have no room for the delta, or a page has been damaged meanwhile.
+    pub fn commit(mut self) -> Result<Position, TxnError> {
+        let present = self.with_lane(|lane| (lane.owner.length, 0));
+        assert_eq!(self.base, present, "a transaction that looked back cannot commit");
+        if self.lacks_room() {
+            return Err(TxnError::Full);
+        }
+        let length = self.length;
+        match self.untouched.get_mut() {
+            Some(lane) => lane.commit_copies(self.copies, length),
+            None => self.lane_mut().commit_in_place(length),
+        }
+    }
+
+    /// Fails if what was read may not be shown, because a page has been damaged since it was verified. That
+    /// cannot happen to a copy.
+    #[inline]
+    pub fn confirm_reads(&mut self) -> Result<(), TxnError> {
+        match self.untouched.get_mut() {
+            Some(lane) if lane.has_lost_the_past => Err(TxnError::Pending),
+            Some(_) => Ok(()),
+            None => self.lane_mut().verify_again(),
+        }
+    }
+
+    /// The same as [`Self::confirm_reads`].
+    pub fn verify(&mut self) -> Result<(), TxnError> {
+        self.confirm_reads()
+    }
+
+    /// Gives up the copies, if that has not been done, and returns the lane with the delta in its pages.
+    #[cold]
+    fn go_in_place(&self) -> Result<&TxnLane<'t>, TxnError> {
+        let mut untouched = self.untouched.borrow_mut();
+        if let Some(lane) = &mut *untouched {
+            lane.leave_copies(self.copies)?;
+        }
+        Ok(self.in_place.get_or_init(|| untouched.take().expect("the lane is in one of the two")))
+    }
+
+    #[inline(always)]
+    fn assert_within(&self, offset: u32, length: u32) {
+        let end = u64::from(offset) + u64::from(length);
+        assert!(end <= u64::from(self.length), "an access lies within the lane");
+    }
+
+    #[inline(always)]
+    fn with_lane<T>(&self, look: impl FnOnce(&TxnLane<'t>) -> T) -> T {
+        let untouched = self.untouched.borrow();
+        look(untouched.as_ref().or(self.in_place.get()).expect("the lane is in one of the two"))
+    }
+
+    #[inline(always)]
+    fn lane_mut(&mut self) -> &mut TxnLane<'t> {
+        let untouched = self.untouched.get_mut().as_mut();
+        untouched.or(self.in_place.get_mut()).expect("the lane is in one of the two")
+    }
+}
+
+impl TxnLane<'_> {
+    #[inline]
+    fn is_present(&self, offset: u32, length: u32) -> bool {
+        let Owner { absent, cached, pages, .. } = &*self.owner;
+        let is_missing = |page| absent.contains(page) && !cached.contains_key(&page);
+        absent.is_empty() || !pages.geometry().pages_of(offset, length).any(is_missing)
+    }
+
+    #[inline]
+    fn request(&self, offset: u32, length: u32) -> bool {
+        let is_present = self.is_present(offset, length);
+        if !is_present {
+            let pages = self.owner.pages.geometry().pages_of(offset, length);
+            self.changes.missing.borrow_mut().absent.push(pages);
+        }
+        is_present
+    }
+
+    #[cold]
+    fn report_corrupt(&self, page: u32) -> TxnError {
+        self.changes.missing.borrow_mut().corrupt = Some(page);
+        TxnError::Pending
+    }
+
+    /// A verified copy of some bytes, or `None` if the transaction must go on in place.
+    #[inline(always)]
+    fn read_copy<'c>(
+        &self,
+        copies: &'c PageCopies,
+        offset: u32,
+        length: u32,
+    ) -> Result<Option<&'c [u8]>, TxnError> {
+        if length == 0 {
+            return Ok(Some(&[]));
+        }
+        if let Some(bytes) = copies.find(offset, length) {
+            return Ok(Some(bytes));
+        }
+        if self.has_lost_the_past || !self.request(offset, length) {
+            return Err(TxnError::Pending);
+        }
+        let geometry = self.owner.pages.geometry();
+        let pages = geometry.pages_of(offset, length);
+        // Each new copy is searched for in all that a look back has undone, so that must be little.
+        let is_far_back = self.undone_bytes > geometry.copied_bytes() / 4;
+        if !copies.has_room_for(pages.len()) || is_far_back || !probes::takes_shortcuts() {
+            return Ok(None);
+        }
+        let skipped = offset as usize % geometry.page_bytes();
+        let run = copies.add(pages, |page, target| {
+            let checksum = self.owner.copy_verified(page, target)?;
+            if self.undone_bytes > 0 {
+                let undone = &self.changes.delta.bytes[..self.undone_bytes];
+                delta::xor_into(target, page << geometry.page_shift, undone);
+            }
+            Some(checksum)
+        });
+        let run = run.map_err(|page| self.report_corrupt(page))?;
+        Ok(Some(&run[skipped..][..length as usize]))
+    }
+
+    /// Writes to the copies. Returns false, and changes nothing, if the transaction must go on in place.
+    #[inline(always)]
+    fn write_copy(
+        &mut self,
+        copies: &mut PageCopies,
+        offset: u32,
+        new: &[u8],
+    ) -> Result<bool, TxnError> {
+        let geometry = self.owner.pages.geometry();
+        // A cached page has no room in the files for a commit to change.
+        if !self.owner.cached.is_empty()
+            || self.changes.delta.bytes.len() + new.len() > geometry.copied_bytes()
+        {
+            return Ok(false);
+        }
+        let length = new.len() as u32;
+        let old = match copies.find_quickly(offset, length) {
+            Some(old) => old,
+            None => match self.read_copy(copies, offset, length)? {
+                Some(old) => old,
+                None => return Ok(false),
+            },
+        };
+        let Changes { delta, written, .. } = &mut *self.changes;
+        let mut done = 0;
+        while let Some(changed) = delta::next_change(old, new, done) {
+            let at = offset + changed.start as u32;
+            done = changed.end;
+            for page in geometry.pages_of(at, changed.len() as u32) {
+                if !written.contains(&page) {
+                    written.push(page);
+                }
+            }
+            delta.push_difference(Plane::Bytes, at, &old[changed.clone()], &new[changed]);
+        }
+        copies.write(offset, new);
+        Ok(true)
+    }
+
+    /// Takes the new checksums from the copies, so they include no bit that has flipped in the lane. Such a
+    /// page fails at its next use.
+    #[inline]
+    fn commit_copies(&mut self, copies: &PageCopies, length: u32) -> Result<Position, TxnError> {
+        let (Changes { delta, written, .. }, owner) = (&mut *self.changes, &mut *self.owner);
+        written.sort_unstable();
+        for page in written.drain(..) {
+            let (bytes, old) = copies.find_page(page).expect("a written page has been copied");
+            let change = old ^ owner.pages.checksum_of(owner.place, page, bytes);
+            delta.push(Plane::Checksums, checksum_range(page).offset, &change.to_le_bytes());
+        }
+        let undo = &mut self.io.shared_buffers().undo;
+        if !owner.log.make_room_to_save(delta.bytes.len(), undo)
+            || !owner.log.make_room_to_push(delta.bytes.len())
+        {
+            return Err(TxnError::Full);
+        }
+        owner.log.save_old_bytes(delta::ranges(&delta.bytes), &mut owner.pages, undo);
+        owner.pages.xor_delta(&delta.bytes);
+        let position = owner.publish(&delta.bytes, length, self.io);
+        delta.clear();
+        Ok(position)
+    }
+
+    /// Has the pages decoded that the transaction could not use.
+    #[cold]
+    fn request_missing(&mut self) {
+        let MissingPages { absent, corrupt } = self.changes.missing.get_mut();
+        if !absent.is_empty() {
+            self.owner.request_all(absent, self.io);
+        }
+        if let Some(page) = corrupt.take() {
+            self.owner.cached.remove(&page);
+            self.owner.verify(page, self.io);
+        }
+    }
+}
+
+impl Drop for LaneTxn<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(lane) = self.in_place.get_mut() {
+            lane.roll_back_in_place();
+        }
+        let lane = self.lane_mut();
+        let Changes { delta, written, missing, .. } = &mut *lane.changes;
+        if !delta.bytes.is_empty() {
+            reach(RarePath::RolledBack);
+            delta.clear();
+        }
+        written.clear();
+        if !missing.get_mut().absent.is_empty() || missing.get_mut().corrupt.is_some() {
+            lane.request_missing();
+        }
+    }
+}
