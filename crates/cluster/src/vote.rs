@@ -3,7 +3,6 @@
 //! This is single-decree Paxos, once for each version. Controllers propose, and the acceptors are the
 //! [`Voters`](crate::Voters) of that version. Only a change that has won is stored or sent to nodes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use probes::{Rule, follows_rule};
@@ -100,7 +99,7 @@ impl Vote {
     fn may_vote_on(&self, base: (ClusterId, MapVersion), map: Option<&ClusterMap>) -> bool {
         // To vote on a version is to forget the change that made it. If the store were then set back, a
         // node with an older map would have neither. A node with no map must vote all the same, since
-        // it is sent none until a vote has made it a member.
+        // a restarted voter is sent none while a majority is at hand to admit it.
         if map.is_some_and(|map| (map.cluster, map.version()) != base) {
             return false;
         }
@@ -125,47 +124,6 @@ impl Vote {
         }
         self.accepted = Some((ballot, change));
         VoteOutcome::Accepted
-    }
-}
-
-/// The votes that a process has cast before its latest [`Vote`], while it has never had a map.
-///
-/// The last resort needs the answers of such processes. They may have voted on a version that the store has since
-/// lost, and they have no map with which to bring it back. So they must still answer about the versions before
-/// it, and may do so because they have forgotten no vote (`journal/714`).
-#[derive(Debug, Default)]
-pub struct EarlierVotes {
-    /// `None` unless this process has voted, began with no vote, and has dropped none.
-    by_base: Option<BTreeMap<MapVersion, Vote>>,
-}
-
-impl EarlierVotes {
-    /// A node joins within a version or two, and is then sent a map.
-    const MAX_VERSIONS: usize = 16;
-
-    /// Like [`Vote::answer`] on the `latest` vote, but also answers about any earlier version that it can.
-    pub fn answer(
-        &mut self,
-        latest: &mut Vote,
-        proposal: Proposal,
-        map: Option<&ClusterMap>,
-    ) -> Option<VoteAnswer> {
-        if latest.base.is_none() {
-            self.by_base = Some(BTreeMap::new());
-        }
-        self.by_base.take_if(|votes| map.is_some() || votes.len() >= Self::MAX_VERSIONS);
-        let (cluster, version) = proposal.base;
-        if let Some(votes) = &mut self.by_base
-            && let Some((_, latest_version)) = latest.base.filter(|base| base.0 == cluster)
-        {
-            if version < latest_version {
-                return votes.entry(version).or_default().answer(proposal, None);
-            }
-            if version > latest_version {
-                votes.insert(latest_version, latest.clone());
-            }
-        }
-        latest.answer(proposal, map)
     }
 }
 
@@ -199,25 +157,6 @@ mod tests {
         assert_eq!(ask(&mut vote, (2, 9), None), None);
         let accepted = change_to(6).map(|change| (FIRST, change));
         assert_eq!(ask(&mut vote, (1, 5), None), Some(VoteOutcome::Promised(accepted)));
-    }
-
-    #[test]
-    fn only_a_process_that_has_forgotten_no_vote_answers_about_an_earlier_version() {
-        let (mut latest, mut earlier) = (Vote::default(), EarlierVotes::default());
-        let mut ask = |earlier: &mut EarlierVotes, version, change| {
-            let proposal =
-                Proposal { base: (ClusterId(1), MapVersion(version)), ballot: FIRST, change };
-            earlier.answer(&mut latest, proposal, None).map(|answer| answer.outcome)
-        };
-        let promised =
-            |to| Some(VoteOutcome::Promised(change_to(to).map(|change| (FIRST, change))));
-        ask(&mut earlier, 5, change_to(6));
-        ask(&mut earlier, 6, change_to(7));
-        assert_eq!(ask(&mut earlier, 4, None), Some(VoteOutcome::Promised(None)));
-        assert_eq!(ask(&mut earlier, 5, None), promised(6));
-        assert_eq!(ask(&mut earlier, 6, None), promised(7));
-        // A restarted process has only the latest vote.
-        assert_eq!(ask(&mut EarlierVotes::default(), 5, None), None);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use cluster::{NodeId, NodeProfile};
 use crate::Controller;
 use crate::plan::Liveness;
 use crate::sessions::{MapRelation, NodeRecord};
+use crate::voting::Turnout;
 
 /// How long a newly connected node has to say whether it has a map. Also, two nodes that send
 /// heartbeats from one address for this long are duplicates, not one node restarting.
@@ -74,8 +75,12 @@ impl Controller {
     /// Forgets departed non-members, schedules joins, and rejects nodes that can never join.
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
-        if !self.join_candidates().is_empty() {
+        let candidates = self.join_candidates();
+        if !candidates.is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
+        }
+        if self.turnout != Turnout::Majority && self.timeline.is_unchallenged() {
+            candidates.into_keys().for_each(|node| self.show_map_to(node));
         }
         let incompatible = self
             .non_members()

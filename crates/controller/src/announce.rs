@@ -69,14 +69,33 @@ impl Controller {
         }
     }
 
+    /// Sends the map to a node that has none and cannot join yet, since no majority is there to admit it.
+    ///
+    /// It may be a restarted heir that never learnt of its lane, and only the map lets it offer that empty layer.
+    /// And it may be asked to vote, after which it must be able to show that version to a store that has lost it.
+    pub(crate) fn show_map_to(&mut self, node: NodeId) {
+        let Some(map) = self.store.map().filter(|_| self.store.is_in_sync()) else { return };
+        let Some(record) = self.nodes.records.get_mut(&node) else { return };
+        // Lanes that have followed some other map must not be offered under this one.
+        if record.reported_map.is_none()
+            && (!record.has_trace_of_cluster() || record.is_continued_by(map))
+        {
+            record.is_shown_map = true;
+            self.bring_up_to_date(node);
+        }
+    }
+
     /// Sends a node the changes that it lacks, if it is on this timeline. A dropped node gets them
-    /// too, so that it restarts as a new node. A node that has yet to join does not.
+    /// too, so that it restarts as a new node. A node that has yet to join does not, unless it is
+    /// [shown the map](Self::show_map_to).
     fn bring_up_to_date(&mut self, node: NodeId) {
         let map = self.store.map().map(Arc::as_ref);
         let Some(record) = self.nodes.records.get_mut(&node) else { return };
         let may_follow = match record.map_relation(map) {
             MapRelation::Ours(_) => true,
-            MapRelation::NoMap => map.is_some_and(|map| map.members.contains_key(&node)),
+            MapRelation::NoMap => {
+                record.is_shown_map || map.is_some_and(|map| map.members.contains_key(&node))
+            }
             MapRelation::Ahead(_) | MapRelation::Forked => false,
         };
         let node_session = record

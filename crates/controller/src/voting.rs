@@ -146,6 +146,10 @@ impl Controller {
     /// Asks the voters, and every other node too if only the last resort can be a quorum.
     fn ask_voters(&mut self) {
         let hears_majority = self.turnout == Turnout::Majority;
+        if !hears_majority {
+            let heard = Vec::from_iter(self.nodes.heard(self.now).map(|(node, _)| node));
+            heard.into_iter().for_each(|node| self.show_map_to(node));
+        }
         let is_asked =
             |record: &NodeRecord| !hears_majority || self.voters.includes(&record.profile);
         let Some(poll) = self.proposer.poll_mut() else { return };

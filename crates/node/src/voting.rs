@@ -41,9 +41,7 @@ impl Node {
     /// The vote is saved before it is answered. If there is no room for it, the answer is still true of this
     /// process, and the next one finds no vote at all. [save-vote]
     fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
-        if self.membership.latest_map().is_none() {
-            self.take_up_later_saved_map(proposal.base);
-        }
+        self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
         if follows_rule(Rule::SaveVote) {
             self.save_vote();
@@ -53,7 +51,10 @@ impl Node {
 
     /// A node that has kept no lanes starts with no map, so that it may join any cluster. But it may be the last
     /// to know that `base` already has a successor, and must then show that rather than help to choose another.
-    fn take_up_later_saved_map(&mut self, (cluster, base): (ClusterId, MapVersion)) {
+    pub(crate) fn take_up_later_saved_map(&mut self, (cluster, base): (ClusterId, MapVersion)) {
+        if self.membership.latest_map().is_some() {
+            return;
+        }
         let is_later = |map: &ClusterMap| {
             map.cluster == cluster && map.history.includes(base) && map.version() != base
         };

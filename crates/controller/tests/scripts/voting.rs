@@ -268,8 +268,7 @@ fn a_pause_while_the_store_is_full_costs_no_place_once_it_has_room() {
 }
 
 #[test]
-#[should_panic(expected = "a living owner has lost its place")]
-fn known_bug_a_replacement_that_wins_as_the_store_fails_takes_effect_however_late() {
+fn a_replacement_that_wins_as_the_store_fails_costs_no_place_however_late_it_lands() {
     pause_while_the_store_is_full(false);
 }
 

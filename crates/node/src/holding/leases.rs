@@ -41,7 +41,7 @@ impl Holding {
                 && matches!(message, LeaseMessage::Request { .. })
             {
                 self.unsent_requests.push((to, message));
-            } else {
+            } else if !self.unheard_heirs.withhold(to, message) {
                 lanes.outbox_mut().send(to, &PeerMessage::Lease(message));
             }
         }

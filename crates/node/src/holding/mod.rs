@@ -15,6 +15,7 @@ mod room;
 mod state_dir;
 mod stats;
 mod tenancy;
+mod unheard_heirs;
 
 use cluster::{
     COVERED_LANES, ClockReading, ClusterId, ClusterMap, LaneId, MapVersion, MonoTime, NodeId,
@@ -30,6 +31,7 @@ use self::room::AwaitingRoom;
 pub use self::stats::LaneView;
 use self::stats::RepairCounters;
 use self::tenancy::Tenancy;
+use self::unheard_heirs::UnheardHeirs;
 use crate::continuity::Withheld;
 use crate::lanes::held::LaneState;
 use crate::lanes::{LaneEvent, LaneTable};
@@ -41,6 +43,7 @@ pub struct Holding {
     leases: LeaseTable,
     /// The lanes that have yet to be told what their leases now say.
     lease_news: Vec<LaneId>,
+    unheard_heirs: UnheardHeirs,
     cache_guard: CacheGuard,
     dormant: DormantLanes,
     /// Where new lanes are made, if they are to outlive the process.
@@ -86,6 +89,7 @@ impl Holding {
         Self {
             leases: LeaseTable::new(node, lease_mode),
             lease_news: Vec::new(),
+            unheard_heirs: UnheardHeirs::default(),
             cache_guard: CacheGuard::default(),
             dormant: DormantLanes::default(),
             state_dir: None,
@@ -116,6 +120,7 @@ impl Holding {
     pub fn reset(&mut self, lanes: &mut LaneTable, node: NodeId) {
         self.pass_to(lanes, node);
         self.leases.reset(node);
+        self.unheard_heirs.reset();
         self.unsent_requests.clear();
         self.awaiting_room = AwaitingRoom::default();
     }

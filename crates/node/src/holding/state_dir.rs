@@ -60,7 +60,9 @@ impl Holding {
     /// Begins the empty layers that `map` gives to this directory's former tenants. With no quorum, the node joins
     /// only as a loss is accepted, and the layers below those would be given up for the lack of them.
     pub fn offer_missed_layers(&mut self, lanes: &mut LaneTable, map: &ClusterMap) {
-        if self.recovered_cluster == Some(map.cluster) && self.may_follow(map) {
+        // A directory with no lanes names no cluster. Ids are random, so no other cluster's map has its tenants.
+        let is_ours = self.recovered_cluster.is_none_or(|it| it == map.cluster);
+        if is_ours && self.tenancy.is_continued_by(map) {
             reconcile::begin_all_missed_layers(self, lanes, map);
         }
     }

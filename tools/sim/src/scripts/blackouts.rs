@@ -133,10 +133,9 @@ fn empty_nodes_that_have_voted_on_a_forgotten_version_still_vote_on_the_one_befo
     world.assert_heals();
 }
 
-/// A restarted process has only its latest vote, so it cannot answer about the version before (journal/714).
+/// A restarted process cannot answer about the version before its latest vote. It must bring that later one back.
 #[test]
-#[should_panic(expected = "the loss cannot be accepted")]
-fn known_bug_empty_nodes_that_are_restarted_after_a_vote_on_a_forgotten_version_stop_the_map() {
+fn empty_nodes_that_are_restarted_after_a_vote_on_a_forgotten_version_do_not_stop_the_map() {
     let mut world = vote_on_a_version_that_is_then_forgotten(true);
     world.restart_all(&world.nodes_except(&[]));
     world.wait(5000);
@@ -191,11 +190,10 @@ fn known_bug_a_store_that_is_set_to_an_abandoned_version_must_be_emptied() {
     assert!(follows_the_nodes[0], "the controller keeps the abandoned map");
 }
 
-/// The heir never learnt of its lane, and so has saved nothing. It could show that once it had the map, but with no
-/// quorum it joins only in the change that accepts the loss.
+/// The heir never learnt of its lane, and so has saved nothing. It can show that only once it has the map, though
+/// with no quorum it joins only in the change that accepts the loss.
 #[test]
-#[should_panic(expected = "GivenUp")]
-fn known_bug_a_lane_is_given_up_if_its_heir_was_restarted_before_it_knew_and_no_quorum_is_left() {
+fn a_lane_is_kept_if_its_heir_was_restarted_before_it_knew_and_no_quorum_is_left() {
     let mut world = cluster("3+2", 8, |it| it.keeps_lanes = true);
     world.wait(2000);
     let owner = world.holder(0);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
-    Heartbeat, LaneId, LatencyReport, MapLog, MapUpdate, MapVersion, MonoTime, NodeId, NodeProfile,
-    NodeStats, PeerFailure, Proposal, Standstill, ToNode, Vote, VoteAnswer,
+    Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime, NodeId,
+    NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, Vote, VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +51,8 @@ pub struct FakeNode {
     pub whole_maps_received: usize,
     pub heartbeat_at: MonoTime,
     unfinished: Vec<(LaneId, MapVersion)>,
+    /// The origins of the heirs that have been heard from.
+    heard_heirs: BTreeSet<(LaneId, MapVersion)>,
     /// The peers to which the node has sent a message, and when.
     awaited: BTreeMap<NodeId, MonoTime>,
 }
@@ -78,6 +80,7 @@ impl FakeNode {
             whole_maps_received: 0,
             heartbeat_at: MonoTime::default(),
             unfinished: Vec::new(),
+            heard_heirs: BTreeSet::new(),
             awaited: BTreeMap::new(),
         }
     }
@@ -125,6 +128,7 @@ impl FakeNode {
     }
 
     pub fn heartbeat(&mut self, echo: impl Fn(NodeId) -> SendOutcome, now: MonoTime) -> Heartbeat {
+        self.hear_heirs(&echo);
         let answered = self.awaited.extract_if(.., |&peer, _| echo(peer) == SendOutcome::Answer);
         let longest_wait = answered
             .map(|(peer, at)| (peer, now - at))
@@ -150,6 +154,7 @@ impl FakeNode {
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },
             kept: self.kept(),
+            unheard_heirs: self.unheard_heirs(),
             dropped: Vec::new(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
@@ -159,6 +164,35 @@ impl FakeNode {
                 tick_lateness: self.tick_lateness,
             },
         }
+    }
+
+    /// Every heir of the map, with its lane and whether its stripe is halted.
+    fn heirs(&self) -> Vec<(LaneId, Layer, bool)> {
+        let mut heirs = Vec::new();
+        let stripes = self.log.map().into_iter().flat_map(|map| map.stripes_with_ids());
+        for (id, stripe) in stripes.filter(|(_, it)| !it.layers.is_empty()) {
+            for place in 0..stripe.places.len() as u8 {
+                let layers = stripe.stack(place).into_iter().skip(1);
+                heirs.extend(layers.map(|it| (LaneId { stripe: id, place }, it, stripe.halted)));
+            }
+        }
+        heirs
+    }
+
+    /// A node hears from each heir that runs, and takes every heir in the first map that it has for heard.
+    fn hear_heirs(&mut self, echo: &impl Fn(NodeId) -> SendOutcome) {
+        for (lane, heir, is_halted) in self.heirs() {
+            let is_running = !is_halted && echo(heir.node) == SendOutcome::Answer;
+            if is_running || self.joined_in.is_none_or(|it| heir.origin <= it) {
+                self.heard_heirs.insert((lane, heir.origin));
+            }
+        }
+    }
+
+    fn unheard_heirs(&self) -> Vec<(LaneId, MapVersion)> {
+        let halted = self.heirs().into_iter().filter(|&(.., is_halted)| is_halted);
+        let heirs = halted.map(|(lane, heir, _)| (lane, heir.origin));
+        heirs.filter(|heir| !self.heard_heirs.contains(heir)).collect()
     }
 
     /// The pages that the node has of places that it does not hold, or is returning to.

@@ -1,0 +1,108 @@
+//! The heirs that this node has never heard from, and the revocations that wait for them.
+//!
+//! A change of the map can take effect long after it was planned, since its controller or the store may fail in
+//! between. Its heir may have died by then, and a layer that is gone would keep the former holder from coming back.
+//!
+//! So nothing is saved with an heir until it has shown that it runs. An owner saves only in an epoch in which k
+//! whole holders have revoked, and a holder revokes only once it has heard from every heir of the stripe. If the
+//! holders of m other places have never heard from an heir, no epoch of its time has been confirmed. Its layer then
+//! has no saved write, and no lease rests on its grants (`journal/830`).
+
+use cluster::{ClusterMap, LaneId, MapVersion, NodeId};
+use lease::LeaseMessage;
+
+use super::Holding;
+use crate::lanes::LaneTable;
+use crate::transport::PeerMessage;
+
+/// # Invariants
+///
+/// - No process with this node's lanes has sent a revocation that waits for a listed heir.
+/// - An heir stays listed for as long as its stripe is halted. So a report holds for that whole epoch.
+#[derive(Default)]
+pub struct UnheardHeirs {
+    /// The latest version that has been looked at. `None` until the first map.
+    version: Option<MapVersion>,
+    heirs: Vec<UnheardHeir>,
+    withheld: Vec<(NodeId, LeaseMessage)>,
+}
+
+struct UnheardHeir {
+    lane: LaneId,
+    origin: MapVersion,
+    /// The heir's node, unless the heir has lost its place again.
+    holder: Option<NodeId>,
+    is_halted: bool,
+}
+
+impl Holding {
+    /// Looks for new heirs in a map, whether or not that lists this node. Call it before the lanes follow the map.
+    pub fn note_heirs(&mut self, map: &ClusterMap) {
+        self.unheard_heirs.handle_map(map, self.tenancy.version());
+    }
+
+    /// Notes that `peer` has entered an `epoch` of some stripe, and sends the revocations that have waited for that.
+    pub fn handle_epoch_notice(&mut self, lanes: &mut LaneTable, peer: NodeId, epoch: MapVersion) {
+        let UnheardHeirs { heirs, withheld, .. } = &mut self.unheard_heirs;
+        // The heir of a halted stripe sends another notice when the halt ends.
+        heirs.retain(|it| it.holder != Some(peer) || epoch < it.origin || it.is_halted);
+        for (to, revocation) in withheld.extract_if(.., |(_, message)| !must_wait(heirs, message)) {
+            lanes.outbox_mut().send(to, &PeerMessage::Lease(revocation));
+        }
+    }
+
+    /// See [`Heartbeat::unheard_heirs`](cluster::Heartbeat::unheard_heirs).
+    pub fn unheard_heirs(&self) -> Vec<(LaneId, MapVersion)> {
+        let halted = self.unheard_heirs.heirs.iter().filter(|it| it.is_halted);
+        halted.map(|it| (it.lane, it.origin)).collect()
+    }
+}
+
+impl UnheardHeirs {
+    /// Follows a new map. The node's lanes have `followed` that version so far, perhaps in an earlier process.
+    fn handle_map(&mut self, map: &ClusterMap, followed: MapVersion) {
+        // An earlier process may have heard from any heir of the map that it has left behind.
+        let known = self.version.replace(map.version()).unwrap_or(map.version()).max(followed);
+        let former = std::mem::take(&mut self.heirs);
+        for (id, stripe) in map.stripes_with_ids().filter(|(_, it)| !it.layers.is_empty()) {
+            for (place, holder) in (0..).zip(&stripe.places) {
+                let lane = LaneId { stripe: id, place };
+                let is_unheard = |origin: MapVersion| {
+                    origin > known || former.iter().any(|it| (it.lane, it.origin) == (lane, origin))
+                };
+                let heirs = stripe.stack(place).into_iter().skip(1);
+                self.heirs.extend(heirs.filter(|it| is_unheard(it.origin)).map(|it| UnheardHeir {
+                    lane,
+                    origin: it.origin,
+                    holder: holder.filter(|holder| holder.origin == it.origin).map(|it| it.node),
+                    is_halted: stripe.halted,
+                }));
+            }
+        }
+        // A revocation counts in its own epoch only, and the leases send new ones.
+        self.withheld.retain(|(_, message)| {
+            matches!(message, LeaseMessage::Revoked { lane, epoch, .. } if map.stripe(lane.stripe).epoch == *epoch)
+        });
+    }
+
+    /// Keeps `message` for later if it must wait for an heir, and returns whether it has.
+    #[inline]
+    pub fn withhold(&mut self, to: NodeId, message: LeaseMessage) -> bool {
+        let must_wait = must_wait(&self.heirs, &message);
+        if must_wait {
+            self.withheld.push((to, message));
+        }
+        must_wait
+    }
+
+    /// Goes on under a new id, whose peers expect no message of the former one.
+    pub fn reset(&mut self) {
+        self.withheld.clear();
+    }
+}
+
+#[inline]
+fn must_wait(heirs: &[UnheardHeir], message: &LeaseMessage) -> bool {
+    let LeaseMessage::Revoked { lane, .. } = *message else { return false };
+    heirs.iter().any(|it| it.holder.is_some() && it.lane.stripe == lane.stripe)
+}
