@@ -49,6 +49,13 @@ pub enum LeaseMessage {
         /// The place that the sender owns.
         by_place: u8,
     },
+    /// Tells an heir that the owner just before it, which was established, answers no more reads.
+    Relinquished {
+        /// The receiver's lane.
+        lane: LaneId,
+        /// The receiver's incarnation.
+        incarnation: MapVersion,
+    },
 }
 
 impl LeaseMessage {
@@ -59,6 +66,7 @@ impl LeaseMessage {
             Self::Grant => None,
             Self::Refusal { map_version } => Some(map_version),
             Self::Revoked { epoch, .. } | Self::Recognized { epoch, .. } => Some(epoch),
+            Self::Relinquished { incarnation, .. } => Some(incarnation),
         }
     }
 

@@ -17,12 +17,15 @@ use cluster::MonoTime;
 /// The longest that a node stays after the signal for the sake of others. That is enough for their watches and
 /// pipelines to end, and its own waiting clients have not timed out yet.
 const BARRIER_TIMEOUT: Duration = Duration::from_millis(1400);
+/// The same for a node that has handed its lanes over, and so keeps no request waiting. The others may linger after
+/// their watches and handovers.
+const BARRIER_TIMEOUT_AFTER_HANDOVER: Duration = Duration::from_secs(3);
 
 /// One stopping node's part in the barrier.
 pub struct StopBarrier {
     /// A node with no state directory is not waited for by the cluster, and so waits for no other node.
     parent_dir: Option<File>,
-    deadline: MonoTime,
+    entered_at: MonoTime,
 }
 
 impl StopBarrier {
@@ -32,18 +35,20 @@ impl StopBarrier {
             tracing::info!("not waiting for this server's other nodes to stop: {error}");
             None
         });
-        Self { parent_dir, deadline: now + BARRIER_TIMEOUT }
+        Self { parent_dir, entered_at: now }
     }
 
     /// This node has finished. Returns whether it may leave.
-    pub fn try_pass(&self, now: MonoTime) -> bool {
+    pub fn try_pass(&self, has_handed_over: bool, now: MonoTime) -> bool {
+        let timeout =
+            if has_handed_over { BARRIER_TIMEOUT_AFTER_HANDOVER } else { BARRIER_TIMEOUT };
         let is_held_by_others = |dir: &File| {
             _ = dir.unlock();
             let outcome = dir.try_lock();
             _ = dir.unlock();
             matches!(outcome, Err(TryLockError::WouldBlock))
         };
-        !self.parent_dir.as_ref().is_some_and(is_held_by_others) || now >= self.deadline
+        !self.parent_dir.as_ref().is_some_and(is_held_by_others) || now - self.entered_at >= timeout
     }
 }
 

@@ -233,7 +233,15 @@ impl RestoreJob {
 impl Member {
     fn convert(self) -> crate::Member {
         let Self { profile, pod, role, state, draining, slowness } = self;
-        crate::Member { profile: profile.convert(), pod, role, state, draining, slowness }
+        crate::Member {
+            profile: profile.convert(),
+            pod,
+            role,
+            state,
+            draining,
+            slowness,
+            has_handed_over: false,
+        }
     }
 }
 

@@ -31,8 +31,15 @@ pub(crate) fn next_state(state: MemberState, liveness: Liveness) -> MemberState 
 pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile) {
     let pod = pods::pod_for(&builder.map, &profile);
     let draining = builder.map.settings.drains.contains(&profile.client_address);
-    let member =
-        Member { profile, pod, role: None, state: MemberState::Up, draining, slowness: None };
+    let member = Member {
+        profile,
+        pod,
+        role: None,
+        state: MemberState::Up,
+        draining,
+        slowness: None,
+        has_handed_over: false,
+    };
     builder.map.members.insert(node, member);
 }
 

@@ -1,19 +1,26 @@
-//! A planned stop, as it concerns clients (journal/731).
+//! A planned stop, as it concerns clients (journal/731 and journal/840).
 //!
 //! A client sends a write again if its connection ends before the reply. Several send a whole pipeline again
 //! if any reply is missing. So before the process ends, each request that has run gets its reply, and the
 //! rest of its pipeline gets a refusal.
+//!
+//! A client that finds a port closed soon runs out of tries. So the node first hands its places to heirs, if the
+//! controllers can find any, and stays until its clients have followed them.
 
 use std::time::Duration;
 
-use cluster::MonoTime;
-use cluster::timeouts::OPEN_WATCH_TIMEOUT;
+use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT, OPEN_WATCH_TIMEOUT};
+use cluster::{MonoTime, StopStage};
 
 use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
 use crate::Node;
 
+/// Other nodes may have been told to stop at the same moment. The controllers must hear of that before they choose heirs.
+const MIN_NOTICE_TIME: Duration = Duration::from_millis(30);
+/// How long the heirs get to read the map that this node has. Until then they would send its clients back.
+const HEIR_START_TIME: Duration = Duration::from_millis(4);
 /// Other nodes may have been told to stop at the same moment. Their last writes need this one's parities.
 const MIN_FINISHING_TIME: Duration = Duration::from_millis(100);
 /// How long the other nodes get to find this one gone. Until then they would send its clients back.
@@ -23,7 +30,8 @@ const MAX_PIPELINE_PAUSE: Duration = Duration::from_millis(500);
 /// Clients and networks cut a pipeline into pieces of at least a packet. So a shorter piece is its last.
 const MIN_PIECE_BYTES: usize = 1200;
 
-/// How far a planned stop has come. Each phase leads to the next.
+/// How far a planned stop has come. Each phase leads to the next, but with no handover there is no
+/// [`Self::Lingering`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StopPhase {
     /// The node has not been told to stop.
@@ -32,6 +40,10 @@ pub enum StopPhase {
     /// Every request runs but a new `WATCH`, until the open watches have ended. ioredis would send such a
     /// transaction to the next owner without its watch.
     EndingWatches,
+    /// No request runs. Once those that have run are saved, the node asks the controllers to hand its places over.
+    HandingOver,
+    /// The node has no places, so it redirects requests as any other node does, until clients have refreshed their maps.
+    Lingering,
     /// No request runs. The node goes on as a member until those that have run are saved, and the driver calls
     /// [`Node::leave_cluster`].
     Finishing,
@@ -41,6 +53,26 @@ pub enum StopPhase {
     Redirecting,
     /// The driver closes the port for clients. Each connection closes once its replies are sent.
     Closing,
+}
+
+/// The times of a planned stop, whose phase is in the [`RequestRunner`](super::RequestRunner).
+#[derive(Default)]
+pub struct StopProgress {
+    phase_since: MonoTime,
+    /// Since when [`StopPhase::HandingOver`] has had no write left to save.
+    quiet_since: Option<MonoTime>,
+    /// When the node got the map that gives it no place.
+    handed_over_at: Option<MonoTime>,
+    /// Whether clients' maps may name this node.
+    has_owned_lanes: bool,
+}
+
+/// What a stopping node still is to the cluster.
+#[derive(Clone, Copy)]
+struct Standing {
+    has_places: bool,
+    owns_lanes: bool,
+    hears_controller: bool,
 }
 
 /// Whether a client may be in the middle of a pipeline, of which some has been applied.
@@ -84,6 +116,39 @@ impl ClientConn {
 }
 
 impl Node {
+    /// Begins a planned stop. The driver goes on with its turns, and does its part of each [`StopPhase`].
+    pub fn begin_stop(&mut self, now: MonoTime) {
+        if self.stop_phase() == StopPhase::Serving {
+            self.clients.enter_phase(StopPhase::EndingWatches, now);
+            self.send_heartbeat();
+        }
+    }
+
+    pub(crate) fn advance_stop(&mut self, now: MonoTime) {
+        let mut standing = Standing {
+            has_places: false,
+            owns_lanes: false,
+            hears_controller: self.controllers.heard_count() > 0,
+        };
+        if let Some(map) = self.membership.map() {
+            let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
+            for (place, _) in holders.filter(|(_, holder)| holder.node == self.id) {
+                standing.has_places = true;
+                standing.owns_lanes |= place < map.code.k;
+            }
+        }
+        let stage = self.clients.stop_stage();
+        self.clients.advance_stop(standing, now);
+        if self.clients.stop_stage() != stage {
+            self.send_heartbeat();
+        }
+    }
+
+    /// Whether a stopping node has no places left, so that no request needs it.
+    pub fn has_handed_over(&self) -> bool {
+        self.clients.stop.handed_over_at.is_some()
+    }
+
     /// Whether a stopping node needs the cluster no longer.
     pub fn is_ready_to_leave(&self, now: MonoTime) -> bool {
         self.stop_phase() == StopPhase::Finishing && self.clients.has_finished(now)
@@ -102,22 +167,42 @@ impl ClientConns {
         self.runner.stop_phase
     }
 
-    pub fn begin_stop(&mut self, now: MonoTime) {
-        if self.runner.stop_phase == StopPhase::Serving {
-            self.enter_phase(StopPhase::EndingWatches, now);
-            self.advance_stop(now);
+    /// See [`Heartbeat::stop_stage`](cluster::Heartbeat::stop_stage).
+    pub fn stop_stage(&self) -> Option<StopStage> {
+        match self.runner.stop_phase {
+            StopPhase::Serving => None,
+            StopPhase::HandingOver if self.stop.quiet_since.is_some() => Some(StopStage::Quiet),
+            _ => Some(StopStage::Announced),
+        }
+    }
+
+    pub fn handle_no_handover(&mut self, now: MonoTime) {
+        if self.runner.stop_phase == StopPhase::HandingOver && self.stop.handed_over_at.is_none() {
+            tracing::info!("no other nodes can take this one's lanes, so it stops with them");
+            self.enter_phase(StopPhase::Finishing, now);
         }
     }
 
     /// Goes on to the next phase if this one is over.
-    pub fn advance_stop(&mut self, now: MonoTime) {
+    fn advance_stop(&mut self, standing: Standing, now: MonoTime) {
         let mut has_open_pipeline = false;
         for conn in self.conns.values_mut() {
             has_open_pipeline |= conn.check_pipeline_is_open(now);
         }
-        let elapsed = now - self.stop_phase_since;
+        self.stop.has_owned_lanes |= standing.owns_lanes;
+        let elapsed = now - self.stop.phase_since;
         let next = match self.runner.stop_phase {
-            StopPhase::EndingWatches if elapsed >= OPEN_WATCH_TIMEOUT || !self.has_watches() => {
+            StopPhase::EndingWatches
+                if elapsed >= OPEN_WATCH_TIMEOUT
+                    || (elapsed >= MIN_NOTICE_TIME && !self.has_watches()) =>
+            {
+                StopPhase::HandingOver
+            }
+            StopPhase::HandingOver => match self.follow_handover(standing, now) {
+                Some(next) => next,
+                None => return,
+            },
+            StopPhase::Lingering if elapsed >= HANDOVER_LINGER || self.conns.is_empty() => {
                 StopPhase::Finishing
             }
             StopPhase::Leaving if elapsed >= LEAVING_TIME => StopPhase::Redirecting,
@@ -132,10 +217,29 @@ impl ClientConns {
         self.enter_phase(next, now);
     }
 
+    /// Returns the phase that follows [`StopPhase::HandingOver`], once that is over.
+    fn follow_handover(&mut self, standing: Standing, now: MonoTime) -> Option<StopPhase> {
+        if !standing.has_places {
+            let since = *self.stop.handed_over_at.get_or_insert(now);
+            let next =
+                if self.stop.has_owned_lanes { StopPhase::Lingering } else { StopPhase::Finishing };
+            return (now - since >= HEIR_START_TIME).then_some(next);
+        }
+        if !standing.hears_controller {
+            return Some(StopPhase::Finishing);
+        }
+        // An heir fences this node, and a write that was unsaved then would get `UNCERTAIN`.
+        if self.conns.values().all(|it| it.pipeline.replies.held_count() == 0) {
+            self.stop.quiet_since.get_or_insert(now);
+        }
+        let is_overdue = self.stop.quiet_since.is_some_and(|since| now - since >= HANDOVER_TIMEOUT);
+        is_overdue.then_some(StopPhase::Finishing)
+    }
+
     /// Pauses in pipelines are waited out here if they can be. Once the node has left, the wait would stall
     /// every stripe that it is a parity of, and use up the time that the cluster allows for a restart.
     fn has_finished(&self, now: MonoTime) -> bool {
-        let elapsed = now - self.stop_phase_since;
+        let elapsed = now - self.stop.phase_since;
         let may_await_pipelines = elapsed < MIN_FINISHING_TIME + MAX_PIPELINE_PAUSE;
         // A held reply needs no limit here, since it waits for its parities only so long.
         let is_awaited = |ClientConn { pipeline, .. }: &ClientConn| {
@@ -151,7 +255,7 @@ impl ClientConns {
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {
         self.runner.stop_phase = phase;
-        self.stop_phase_since = now;
+        self.stop.phase_since = now;
         if phase == StopPhase::Leaving {
             // Heirs may change any key from now on, and this node will not hear of it.
             self.runner.engine.tracker_mut().invalidate_all();

@@ -83,6 +83,7 @@ impl Jobs {
         self.training.set_mode(&mut table.txn_buffers.compressor, map.settings.compression);
         // Every lane is now dirty, so the next flush queues the repairs again by their new slack.
         self.repairs.clear();
+        self.repairs.follow_restarts(map);
         self.scrub.begin_round(map.settings.scrub_round, table);
         RestoreScheduler::follow_map(&mut self.restore, map, table);
         BackupWriter::follow_map(&mut self.backup, node, map, table, now);

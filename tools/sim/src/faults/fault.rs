@@ -20,6 +20,8 @@ pub enum Fault {
     KillMidTurn(NodeAddress),
     /// Ends a node's process, provided that its lanes will outlive it.
     StopForRestart(NodeAddress),
+    /// Tells such a node to stop. Its process ends by itself, once it needs the cluster no longer.
+    Terminate(NodeAddress),
     CopyStateDir(NodeAddress),
     Tamper(NodeAddress, Tampering),
     /// Another program fills a node's tmpfs, or with `None` gives its room back.
@@ -70,6 +72,12 @@ impl World {
                     MachineState::Stopped,
                     &mut self.network,
                 );
+            }
+            Fault::Terminate(node_address) => {
+                if let Some(process) = self.processes.nodes.get_mut(&node_address) {
+                    process.is_told_to_stop = true;
+                    self.network.wake(ActorId::Node(node_address), now);
+                }
             }
             Fault::CopyStateDir(node_address) => self.processes.state_dirs.copy(node_address),
             Fault::Tamper(node_address, tampering) => {
@@ -139,9 +147,10 @@ impl World {
             Fault::FillTmpfs(node_address, Some(_)) => {
                 !self.processes.nodes.contains_key(&node_address)
             }
-            Fault::KillMidTurn(_) | Fault::StopForRestart(_) | Fault::CopyStateDir(_) => {
-                !self.scenario.keeps_lanes
-            }
+            Fault::KillMidTurn(_)
+            | Fault::StopForRestart(_)
+            | Fault::Terminate(_)
+            | Fault::CopyStateDir(_) => !self.scenario.keeps_lanes,
             _ => false,
         }
     }

@@ -42,6 +42,23 @@ impl PatternWriter<'_, '_> {
         self.script.defer(first, changes);
     }
 
+    /// Tells the victim to stop, and kills it if it takes too long. Up to m others leave at some step of that.
+    pub(super) fn hand_over(&mut self) {
+        self.script.now(Fault::Terminate(self.victim));
+        let longest = self.script.rng.pick(&[millis(100), millis(400), millis(1600)]);
+        let (grace, downtime) =
+            (self.script.rng.within(longest), self.script.rng.within(millis(400)));
+        let started = self.leave_and_return(self.victim, grace, Departure::Crash, downtime);
+        let first = self.script.faults.len();
+        let changes = self.script.rng.between(0, 3);
+        let struck = match changes {
+            0 => self.script.rng.within(started),
+            _ => self.script.trips(0, 3),
+        };
+        self.strike_partners(struck);
+        self.script.defer(first, changes);
+    }
+
     /// The victim is away for long enough to be replaced, and again just as it gets its lanes back.
     /// Repair is slow, so that its pages are still needed.
     pub(super) fn relapse(&mut self) {

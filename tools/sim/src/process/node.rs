@@ -24,6 +24,8 @@ pub struct NodeProcess {
     pub stopwatch: Option<Stopwatch>,
     /// The kill that is waiting for its moment.
     pub kill: Option<Rc<MidTurnKill>>,
+    /// Whether a signal has asked for a planned stop.
+    pub is_told_to_stop: bool,
     /// A dictionary that has been trained, and when the node is to hear of it.
     training: Option<(MonoTime, TrainingOutcome)>,
     actor: ActorId,
@@ -63,6 +65,7 @@ impl NodeProcess {
                 None => Node::new(settings, clock.read(network.now)),
             },
             kill: None,
+            is_told_to_stop: false,
             training: None,
             clock,
             actor,
@@ -104,6 +107,11 @@ impl NodeProcess {
         self.kill.as_ref().is_some_and(|kill| kill.has_struck())
     }
 
+    /// Whether a planned stop has come so far that the real driver would close the connections to the cluster.
+    pub fn has_stopped(&self, network: &SimNetwork) -> bool {
+        self.is_told_to_stop && self.node.is_ready_to_leave(self.clock.read(network.now).instant)
+    }
+
     fn take_turn(&mut self, network: &mut SimNetwork) {
         let now = self.clock.read(network.now);
         // The last turn emptied the listen queue, and took no time.
@@ -126,6 +134,9 @@ impl NodeProcess {
         }
         for (id, outcome) in self.store_outcomes.drain(..) {
             self.node.handle_store_outcome(id, outcome, now);
+        }
+        if self.is_told_to_stop {
+            self.node.begin_stop(now.instant);
         }
         self.node.handle_turn(now);
         while let Some(action) = self.node.poll_action() {

@@ -13,6 +13,7 @@ mod expiry;
 mod fewest_holders;
 mod forgetful_store;
 mod halts;
+mod handovers;
 mod late_changes;
 mod overload;
 mod quorum;

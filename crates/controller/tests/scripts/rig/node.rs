@@ -112,6 +112,7 @@ impl FakeNode {
             | ToNode::HighestHeartbeat { .. }
             | ToNode::Time(_)
             | ToNode::EndWatches(_)
+            | ToNode::NoHandover
             | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
         }
@@ -148,6 +149,7 @@ impl FakeNode {
             followed: None,
             lacks_room_to_return: false,
             unwatched_lanes: None,
+            stop_stage: None,
             has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
             is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.away.is_empty()),
             sequence: now.0,

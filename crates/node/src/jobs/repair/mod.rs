@@ -18,9 +18,10 @@ mod hurry;
 mod index_first;
 mod window;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cluster::{LaneId, MonoTime};
+use cluster::{ClusterMap, LaneId, MonoTime, StripeId};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
 use self::hurry::RebuildHurrier;
@@ -45,6 +46,8 @@ pub struct RepairScheduler {
     urgent_until: MonoTime,
     window: BackgroundWindow,
     hurrier: RebuildHurrier,
+    /// The stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
+    postponed: BTreeSet<StripeId>,
 }
 
 impl RepairScheduler {
@@ -54,6 +57,7 @@ impl RepairScheduler {
             urgent_until: MonoTime(0),
             window: BackgroundWindow::new(geometry),
             hurrier: RebuildHurrier::default(),
+            postponed: BTreeSet::new(),
         }
     }
 
@@ -70,6 +74,11 @@ impl RepairScheduler {
 
     pub fn clear(&mut self) {
         self.lanes.clear();
+    }
+
+    pub fn follow_restarts(&mut self, map: &ClusterMap) {
+        let stripes = map.stripes_with_ids().map(|(id, _)| id);
+        self.postponed = stripes.filter(|&id| map.awaits_restart(id)).collect();
     }
 
     /// When a repair that is waiting for tokens or for a more urgent repair can go on.
@@ -156,19 +165,19 @@ impl RepairScheduler {
             pages > 0
         };
         let mut is_urgent = false;
-        self.for_each_lane(table, |role, slack, io| {
+        self.for_each_repair(table, |role, slack, io| {
             is_urgent |= slack == 0 && advance(role, RepairScope::NextToBeWhole, window, io);
         });
         if is_urgent {
             self.urgent_until = options.now + URGENT_REPAIR_PRIORITY_WINDOW;
         } else if self.urgent_until <= options.now {
-            let lanes = self.lanes.iter().map(|&(_, id)| id);
+            let lanes = self.repairs().map(|(_, id)| id);
             if let Some(pages) = decode_indexes(table, lanes, allowance.pages, options) {
                 return pages;
             }
             // If there are too few lanes, the first takes what is left.
             for share in [allowance.span_pages.max(window / LANES_AT_ONCE), window] {
-                self.for_each_lane(table, |role, _, io| {
+                self.for_each_repair(table, |role, _, io| {
                     advance(role, RepairScope::All, share, io);
                 });
             }
@@ -184,13 +193,34 @@ impl RepairScheduler {
     fn for_each_lane(
         &self,
         table: &mut LaneTable,
-        mut visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
+        visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
     ) {
-        for &(slack, id) in &self.lanes {
-            if let Some(lane) = table.held.get_mut(&id) {
-                let (role, mut io) = lane.role_and_io(&mut table.resources);
-                visit(role, slack, &mut io);
-            }
+        visit_lanes(self.lanes.iter().copied(), table, visit);
+    }
+
+    /// The same, for the lanes that may ask for pages.
+    fn for_each_repair(
+        &self,
+        table: &mut LaneTable,
+        visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
+    ) {
+        visit_lanes(self.repairs(), table, visit);
+    }
+
+    fn repairs(&self) -> impl Iterator<Item = (u8, LaneId)> {
+        self.lanes.iter().copied().filter(|(_, id)| !self.postponed.contains(&id.stripe))
+    }
+}
+
+fn visit_lanes(
+    lanes: impl Iterator<Item = (u8, LaneId)>,
+    table: &mut LaneTable,
+    mut visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
+) {
+    for (slack, id) in lanes {
+        if let Some(lane) = table.held.get_mut(&id) {
+            let (role, mut io) = lane.role_and_io(&mut table.resources);
+            visit(role, slack, &mut io);
         }
     }
 }

@@ -1,0 +1,119 @@
+//! Takes the places of a node that has been told to stop, while it can still send its clients on (`journal/840`).
+//!
+//! Each place gets an heir, and the node's pages stay as its lowest layer. That is the step which a failover
+//! takes, so it spends no protection, and the node's next process takes the places back as after any absence.
+
+use std::collections::BTreeMap;
+
+use cluster::{ClusterMap, LaneId, NodeId, StopStage, Stripe};
+use probes::{RarePath, reach};
+
+use super::{Liveness, MapBuilder, Placement, PlanInput, ReplacementTimers};
+
+/// Hands over the places of the stopping nodes that are quiet. Returns those that must stop without a handover.
+///
+/// A host's nodes are handed over all or none. One that kept its places would hold its clients' requests for as
+/// long as the others redirect theirs.
+pub(crate) fn hand_over(
+    builder: &mut MapBuilder,
+    input: &PlanInput,
+    timers: &mut ReplacementTimers,
+) -> Vec<NodeId> {
+    end_stops(builder, input, timers);
+    let mut placement = None;
+    let mut declined = Vec::new();
+    for nodes in stopping_nodes_by_host(&builder.map, input) {
+        let places = places_of(&nodes, &builder.map);
+        let is_quiet = |node: NodeId| input.stop_stage(node) == Some(StopStage::Quiet);
+        if !places.iter().any(|&(_, node)| is_quiet(node)) {
+            continue;
+        }
+        let placement = placement.get_or_insert_with(|| Placement::of(&builder.map, input));
+        let Some(heirs) = find_heirs(&places, &builder.map, input, placement) else {
+            reach(RarePath::HandoverDeclined);
+            declined.extend(nodes.into_iter().filter(|&node| is_quiet(node)));
+            continue;
+        };
+        for ((lane, node), heir) in places.into_iter().zip(heirs) {
+            if is_quiet(node) {
+                reach(RarePath::PlaceHandedOver);
+                builder.replace(lane, Some(builder.new_holder(heir)));
+                builder.map.members.entry(node).and_modify(|it| it.has_handed_over = true);
+            }
+        }
+    }
+    if let Some(placement) = &placement {
+        super::slot_order::gather_new_lanes(builder, placement);
+    }
+    declined
+}
+
+/// Lets the heirs begin their rebuilds, at the moment when a node that had crashed would be replaced.
+fn end_stops(builder: &mut MapBuilder, input: &PlanInput, timers: &mut ReplacementTimers) {
+    for (&node, member) in builder.map.members.iter_mut().filter(|(_, it)| it.has_handed_over) {
+        member.has_handed_over = match input.liveness(node) {
+            Liveness::Dead { since } => !timers.has_missed_restart(since, input.now),
+            Liveness::Absent { .. } => false,
+            Liveness::Living | Liveness::Unknown => true,
+        };
+    }
+}
+
+fn stopping_nodes_by_host(map: &ClusterMap, input: &PlanInput) -> Vec<Vec<NodeId>> {
+    let mut hosts = BTreeMap::<&str, Vec<NodeId>>::new();
+    for (&node, member) in &map.members {
+        if input.is_stopping(node) && input.is_living(node) {
+            hosts.entry(&member.profile.host).or_default().push(node);
+        }
+    }
+    hosts.into_values().collect()
+}
+
+fn places_of(nodes: &[NodeId], map: &ClusterMap) -> Vec<(LaneId, NodeId)> {
+    let places = map.stripes_with_ids().flat_map(|(id, stripe)| {
+        stripe.placed().map(move |(place, holder)| (LaneId { stripe: id, place }, holder.node))
+    });
+    places.filter(|(_, node)| nodes.contains(node)).collect()
+}
+
+/// An heir for each of the `places`, if they can all have one. Only then does `placement` change.
+fn find_heirs(
+    places: &[(LaneId, NodeId)],
+    map: &ClusterMap,
+    input: &PlanInput,
+    placement: &mut Placement,
+) -> Option<Vec<NodeId>> {
+    let damaged = input.damaged_stripes();
+    let can_spare = |&(lane, _): &(LaneId, NodeId)| {
+        !damaged.contains(&lane.stripe) && can_spare_holder(lane, map, input)
+    };
+    if !places.iter().all(can_spare) {
+        return None;
+    }
+    let mut trial = placement.clone();
+    let mut heirs = Vec::new();
+    for &(lane, node) in places {
+        let stripe = map.stripe(lane.stripe);
+        // The other nodes of this host are about to stop, even if they have not said so yet.
+        let heir = trial.replacement(lane, stripe).filter(|&heir| {
+            !input.is_stopping(heir)
+                && map.members[&heir].profile.host != map.members[&node].profile.host
+        })?;
+        trial.record_lane(heir, lane, stripe);
+        heirs.push(heir);
+    }
+    *placement = trial;
+    Some(heirs)
+}
+
+/// Whether an heir could serve `lane` at once, and go on doing so when the stopping nodes have ended.
+fn can_spare_holder(lane: LaneId, map: &ClusterMap, input: &PlanInput) -> bool {
+    let stripe: &Stripe = map.stripe(lane.stripe);
+    // A takeover waits for every parity, and a stand-in or a return leaves no layer to come back to.
+    let is_settled = stripe.placed().count() == stripe.places.len()
+        && stripe.placed().all(|(_, holder)| {
+            input.is_living(holder.node) && !holder.stand_in && !holder.is_returning()
+        });
+    let staying = stripe.placed().filter(|(_, it)| it.whole && !input.is_stopping(it.node));
+    is_settled && !stripe.halted && staying.count() >= usize::from(map.code.k)
+}

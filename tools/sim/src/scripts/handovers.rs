@@ -1,0 +1,175 @@
+//! Planned stops, in which a node hands its places to heirs before it ends.
+
+use cluster::timeouts::{HANDOVER_LINGER, RESTART_TIMEOUT};
+use probes::RarePath;
+
+use super::{CONTROLLERS, cluster, play_seeds};
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::rng::SimRng;
+use crate::time::millis;
+use crate::world::World;
+
+/// Its lanes are large enough that heirs would have something to rebuild.
+fn loaded_cluster(hosts: usize) -> World {
+    let mut world = cluster("3+2", hosts, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+        it.network.latency = millis(1);
+        it.store_latency = millis(1);
+    });
+    DirectClient::fill_every_lane(&mut world, 100, "a value that nobody reads");
+    world.set_load_level(LoadLevel::Steady);
+    world
+}
+
+fn address(node: ActorId) -> NodeAddress {
+    let ActorId::Node(address) = node else { unreachable!("a holder is a node") };
+    address
+}
+
+impl World {
+    fn terminate(&mut self, node: ActorId) {
+        self.inject(Fault::Terminate(address(node)));
+    }
+
+    fn await_end(&mut self, node: ActorId) {
+        self.wait_until(|it| it.network.machine_state(node) == MachineState::Stopped);
+    }
+
+    fn count_of(&self, path: RarePath) -> u64 {
+        self.reached[path as usize]
+    }
+
+    fn is_whole(&self, place: u8) -> bool {
+        self.map().stripes[0].places[usize::from(place)].is_some_and(|it| it.whole)
+    }
+}
+
+#[test]
+fn each_holder_in_turn_hands_over_and_takes_its_place_back_with_no_rebuild() {
+    let mut world = loaded_cluster(7);
+    for place in 0..5 {
+        let node = world.holder(place);
+        let origin =
+            |world: &World| world.map().stripes[0].places[usize::from(place)].unwrap().origin;
+        let first_origin = origin(&world);
+        world.inject(Fault::LoadBurst(millis(200)));
+        world.terminate(node);
+        world.await_end(node);
+        assert_ne!(world.holder(place), node, "the node has ended with its place");
+        world.wait(100);
+        assert!(!world.is_whole(place), "the heir has rebuilt the lane");
+        world.inject(Fault::Start(node));
+        world.await_recovery().unwrap();
+        assert_eq!((world.holder(place), origin(&world)), (node, first_origin));
+    }
+    assert_eq!(world.count_of(RarePath::WriteUncertain), 0);
+    world.assert_heals();
+}
+
+#[test]
+fn a_stopping_owner_sends_clients_to_an_heir_that_serves_without_waiting_for_its_lease() {
+    let mut world = loaded_cluster(7);
+    let (node, key) = (world.holder(0), world.key_at(0));
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["SET", &key, "kept"]), "+OK\r\n");
+    world.terminate(node);
+    world.wait_until(|it| it.holder(0) != node);
+    let heir = DirectClient::connect(&mut world, &key);
+    assert_eq!(heir.ask_briefly(&mut world, &["GET", &key], millis(35)), "$4\r\nkept\r\n");
+
+    world.wait(HANDOVER_LINGER.as_millis() as u64 - 200);
+    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(10));
+    assert!(reply.ends_with(&format!(" {}\r\n", heir.owner.address(PortKind::Client))), "{reply}");
+    world.await_end(node);
+    world.assert_heals();
+}
+
+#[test]
+fn the_heirs_of_a_node_that_stays_away_rebuild_as_soon_as_after_a_crash() {
+    let mut world = loaded_cluster(7);
+    let node = world.holder(0);
+    world.terminate(node);
+    world.await_end(node);
+    let ended_at = world.network.now;
+    world.wait_until(|it| !it.map().awaits_restart(cluster::StripeId(0)));
+    assert!(world.network.now - ended_at < RESTART_TIMEOUT + millis(100));
+    world.wait_until(|it| it.is_whole(0));
+    world.assert_heals();
+}
+
+#[test]
+fn a_failure_beside_a_stopping_node_starts_both_rebuilds_at_once() {
+    let mut world = loaded_cluster(7);
+    let node = world.holder(0);
+    world.terminate(node);
+    world.wait_until(|it| it.holder(0) != node);
+    let failed = world.holder(1);
+    world.end_all(&[failed], MachineState::PoweredOff);
+    world.wait_until(|it| it.holder(1) != failed);
+    assert!(!world.map().awaits_restart(cluster::StripeId(0)));
+    assert_eq!(world.network.machine_state(node), MachineState::Running);
+    world.assert_heals();
+}
+
+#[test]
+fn a_node_stops_with_its_place_if_no_host_is_spare_or_no_controller_answers() {
+    for (hosts, is_controller_paused) in [(5, false), (7, true)] {
+        let mut world = loaded_cluster(hosts);
+        let (node, told_at) = (world.holder(0), world.network.now);
+        if is_controller_paused {
+            world.inject(Fault::Pause(CONTROLLERS[..1].to_vec(), millis(1000)));
+        }
+        world.terminate(node);
+        world.await_end(node);
+        assert_eq!(world.holder(0), node);
+        assert!(world.network.now - told_at < millis(if is_controller_paused { 700 } else { 200 }));
+        world.inject(Fault::Start(node));
+        world.wait(1500);
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn a_cluster_that_is_stopped_whole_hands_nothing_over() {
+    let mut world = loaded_cluster(7);
+    let nodes = world.nodes_except(&[]);
+    nodes.iter().for_each(|&node| world.terminate(node));
+    nodes.iter().for_each(|&node| world.await_end(node));
+    assert_eq!(world.count_of(RarePath::PlaceHandedOver), 0);
+    world.start_all(&nodes);
+    world.wait(1000);
+    world.assert_heals();
+}
+
+/// The stopping node is only away, so m other hosts may fail at any moment, its heir among them.
+fn stop_beside_failures(seed: u64) {
+    let mut rng = SimRng::new(seed);
+    let mut world = loaded_cluster(8);
+    let place = rng.between(0, 4) as u8;
+    let node = world.holder(place);
+    world.inject(Fault::LoadBurst(millis(100)));
+    world.terminate(node);
+    for _ in 0..2 {
+        let longest_ms = rng.pick(&[40, 200, 1500]);
+        world.wait(rng.between(0, longest_ms) as u64);
+        let other = rng.between(0, 4) as u8;
+        let victim = world.map().stripes[0].places[usize::from(rng.pick(&[place, other]))];
+        let victim = victim.and_then(|it| world.processes.address_of(it.node)).map(ActorId::Node);
+        world.end_all(victim.filter(|&it| it != node).as_slice(), MachineState::PoweredOff);
+    }
+    world.await_end(node);
+    world.wait(rng.pick(&[0, 1000]));
+    world.inject(Fault::Start(node));
+    world.wait(2000);
+    world.assert_heals();
+}
+
+#[test]
+fn a_handover_costs_no_protection() {
+    play_seeds(0..20, stop_beside_failures);
+}
