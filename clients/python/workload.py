@@ -1,13 +1,14 @@
 """redis-py's part of the test of planned operations: see planned_operations.rs."""
 
 import sys
+import threading
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from redis.backoff import ConstantBackoff
-from redis.cluster import RedisCluster
+from redis.cluster import NodeCommands, RedisCluster
 from redis.exceptions import WatchError
 from redis.retry import Retry
 
@@ -27,7 +28,22 @@ def script(cluster: Any, key: str) -> list[int]:
 
 
 def pipeline(cluster: Any, key: str) -> list[int]:
-    return list(cluster.pipeline().incr(key).incr(key).incr(key).execute())
+    """redis-py routes each command by itself, so another thread's refresh can split one key's among two nodes."""
+    routing.batches = []
+    values = list(cluster.pipeline().incr(key).incr(key).incr(key).execute())
+    is_split = len({id(batch) for batch in routing.batches[: len(values)]}) > 1
+    return sorted(values) if is_split else values
+
+
+def trace_routing() -> None:
+    """Notes in `routing.batches` which node's batch each pipelined command of this thread is put in."""
+    append = NodeCommands.append
+
+    def traced(batch: Any, command: Any) -> None:
+        routing.batches.append(batch)
+        append(batch, command)
+
+    setattr(NodeCommands, "append", traced)  # noqa: B010
 
 
 def transaction(cluster: Any, key: str) -> list[int]:
@@ -50,10 +66,10 @@ def watch(cluster: Any, key: str) -> list[int]:
                 continue
 
 
-def run(cluster: Any, work: Work, worker: int, is_calm: bool) -> None:
+def run(cluster: Any, work: Work, worker: int) -> None:
     for key in (f"redis-py:{work.__name__}:{worker}:{number}" for number in range(KEYS)):
         values = work(cluster, key)
-        for value in values if is_calm else sorted(values):
+        for value in values:
             counters[key] += 1
             if value != counters[key]:
                 raise ValueError(f"{key} is {value} among {values}, not {counters[key]}")
@@ -65,12 +81,14 @@ def connect() -> RedisCluster:
     return RedisCluster(host, int(port), retry=retry, require_full_coverage=False)
 
 
+routing = threading.local()
+trace_routing()
 counters: Counter[str] = Counter()
 clusters = {work: connect() for work in (command, script, pipeline, transaction, watch)}
 with ThreadPoolExecutor(WORKERS * len(clusters)) as pool:
-    for line in sys.stdin:
+    for _ in sys.stdin:
         runs = [
-            pool.submit(run, cluster, work, worker, line.strip() == "calm")
+            pool.submit(run, cluster, work, worker)
             for work, cluster in clusters.items()
             for worker in range(WORKERS)
         ]

@@ -133,10 +133,11 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
-    /// The slot of each key that any client watches.
-    pub fn watched_slots(&self) -> impl Iterator<Item = cluster::HashSlot> {
-        let watches = self.shared.sessions.values().flat_map(|session| session.watches.iter());
-        watches.map(|(key, _)| crate::slot::slot_of(key))
+    /// The slot of each key that any client watches, with that client's library.
+    pub fn watched_slots(&self) -> impl Iterator<Item = (cluster::HashSlot, &str)> {
+        self.shared.sessions.values().flat_map(|session| {
+            session.watches.iter().map(|(key, _)| (crate::slot::slot_of(key), &*session.library))
+        })
     }
 
     /// The name that a client has given for its library, or an empty one.

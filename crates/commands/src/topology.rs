@@ -11,10 +11,16 @@ use cluster::{ClusterId, ClusterMap, HashSlot, LaneRoute, MapVersion, MemberStat
 use resp::{ReplyWriter, RespVersion};
 use rustc_hash::FxBuildHasher;
 
+/// A range whose last slot is before its first.
+const EMPTY_RANGE: (HashSlot, HashSlot) = (HashSlot(1), HashSlot(0));
+
 /// The `CLUSTER` subcommands whose replies are cached.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TopologyReply {
     Slots,
+    /// `CLUSTER SLOTS` for node-redis, which fails its commands in flight to any node that is left out. A node that
+    /// has given its last slot away is listed with an empty range, for as long as it runs (journal/841).
+    SlotsWithFormerMasters,
     Shards,
     Nodes,
 }
@@ -37,6 +43,8 @@ pub struct MasterNode<'a> {
     host: &'a str,
     port: u16,
     peer_port: u16,
+    /// Whether the node gives its slots away by design.
+    is_leaving: bool,
     pub ranges: Vec<(HashSlot, HashSlot)>,
 }
 
@@ -70,7 +78,11 @@ impl TopologyCache {
             let (mut bytes, masters) = (Vec::new(), map.map(masters).unwrap_or_default());
             let writer = &mut ReplyWriter::new(&mut bytes, protocol);
             match view {
-                TopologyReply::Slots => write_slots(&masters, writer),
+                TopologyReply::Slots => write_slots(&masters, |_| false, writer),
+                TopologyReply::SlotsWithFormerMasters => {
+                    // A client that is redirected asks the node that redirected it.
+                    write_slots(&masters, |it| it.is_leaving || it.node == myself, writer)
+                }
                 TopologyReply::Shards => write_shards(&masters, writer),
                 TopologyReply::Nodes => writer.verbatim(&nodes(&masters, myself)),
             }
@@ -107,9 +119,18 @@ pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
         }
     }
     let master = |(node, ranges)| {
-        let profile = &map.members[&node].profile;
+        let member = &map.members[&node];
+        let (profile, is_leaving) =
+            (&member.profile, member.sheds_lanes() || member.has_handed_over);
         let (host, port) = split_address(&profile.client_address);
-        MasterNode { node, host, port, peer_port: split_address(&profile.peer_address).1, ranges }
+        MasterNode {
+            node,
+            host,
+            port,
+            peer_port: split_address(&profile.peer_address).1,
+            is_leaving,
+            ranges,
+        }
     };
     ranges.into_iter().map(master).collect()
 }
@@ -119,12 +140,19 @@ pub fn split_address(address: &str) -> (&str, u16) {
     (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }
 
-fn write_slots(masters: &[MasterNode<'_>], reply: &mut ReplyWriter<'_>) {
+/// A node with no slots is listed only if it `may_be_in_use`.
+fn write_slots(
+    masters: &[MasterNode<'_>],
+    may_be_in_use: impl Fn(&MasterNode<'_>) -> bool,
+    reply: &mut ReplyWriter<'_>,
+) {
     let mut ranges: Vec<_> = masters
         .iter()
         .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)))
         .collect();
     ranges.sort_by_key(|(range, _)| *range);
+    let former = masters.iter().filter(|it| it.ranges.is_empty() && may_be_in_use(it));
+    ranges.extend(former.map(|master| (EMPTY_RANGE, master)));
     reply.array(ranges.len());
     for ((first, last), master) in ranges {
         reply.array(3);
@@ -161,7 +189,7 @@ fn write_shards(masters: &[MasterNode<'_>], reply: &mut ReplyWriter<'_>) {
 
 fn nodes(masters: &[MasterNode<'_>], myself: NodeId) -> String {
     let mut text = String::new();
-    for (MasterNode { node, host, port, peer_port, ranges }, epoch) in masters.iter().zip(1..) {
+    for (MasterNode { node, host, port, peer_port, ranges, .. }, epoch) in masters.iter().zip(1..) {
         let (name, flags) =
             (node_name(*node), if *node == myself { "myself,master" } else { "master" });
         let _ = write!(text, "{name} {host}:{port}@{peer_port} {flags} - 0 0 {epoch} connected");

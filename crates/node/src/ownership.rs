@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use cluster::{
     ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId, VersionHistory,
 };
@@ -41,6 +42,9 @@ pub struct OwnershipLog {
     last_move: Option<(OwnershipStamp, MonoTime)>,
     /// The last of them that may have taken a slot from this node, and the count of moves with it.
     last_loss: (OwnershipStamp, u64),
+    /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
+    started_at: Option<MonoTime>,
+    woke_at: Option<MonoTime>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -77,6 +81,17 @@ impl OwnershipLog {
         self.absence = self.latest;
     }
 
+    pub fn handle_long_pause(&mut self, now: MonoTime) {
+        self.woke_at = Some(now);
+        self.handle_absence();
+    }
+
+    /// Whether a request that `arrived` then may follow others that found nobody at this address.
+    pub fn was_just_away(&self, arrived: MonoTime) -> bool {
+        let back_at = self.started_at.max(self.woke_at);
+        back_at.is_some_and(|at| arrived < at + SHORTEST_CLIENT_TIMEOUT)
+    }
+
     /// Follows a map, as the node `id` whose clients know it by `address`.
     pub fn handle_map(&mut self, map: &ClusterMap, id: NodeId, address: &str, now: MonoTime) {
         let is_up = map.members.get(&id).is_some_and(|it| it.state == MemberState::Up);
@@ -84,6 +99,9 @@ impl OwnershipLog {
             self.handle_absence();
         }
         let earlier = self.known.replace(map.history.clone());
+        if earlier.is_none() {
+            self.started_at = Some(now);
+        }
         let known = earlier.as_ref().map(VersionHistory::latest);
         let missed = known.map(|it| map.history.between(it));
         let has_missed_none = missed.as_ref().is_some_and(Vec::is_empty);
@@ -120,6 +138,10 @@ impl OwnershipLog {
                 node == holder.node && (incarnation == holder.incarnation || has_missed_none)
             });
             let is_elsewhere = before.is_some() && (!has_stayed || was_shown_at != shown_at);
+            // Clients that this process has served come for their lanes on a first try.
+            if is_elsewhere && was_shown_at == Some(id) {
+                self.started_at = None;
+            }
             // A version that was missed may have shown the lane here.
             has_lost |= is_elsewhere && (was_shown_at == Some(id) || !has_missed_none);
             has_moved |= match before {

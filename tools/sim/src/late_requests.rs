@@ -318,6 +318,79 @@ fn a_lane_is_neither_moved_nor_given_back_until_its_open_watch_has_ended() {
     }
 }
 
+/// ioredis would send its transaction to the next owner. Other clients' watches must not wait for so long.
+#[test]
+fn a_move_and_a_stop_wait_seconds_for_a_watch_of_ioredis_but_not_for_ever() {
+    for (is_stop, is_abandoned) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = idle_cluster_keeping_lanes();
+        let owner @ ActorId::Node(node) = owner_in(&world.map()) else { unreachable!() };
+        let [slow, other] = [0; 2].map(|_| connect(&mut world, LATE_CLIENT, owner));
+        assert_eq!(
+            exchange(&mut world, slow, "CLIENT SETINFO LIB-NAME ioredis; WATCH @"),
+            "+OK +OK"
+        );
+        if is_stop {
+            world.inject(Fault::Terminate(node));
+        } else {
+            world.begin_drain(owner);
+        }
+        wait(&mut world, 3500);
+        assert_eq!(exchange(&mut world, other, "WATCH @; UNWATCH"), "+OK +OK");
+        assert_eq!(owner_in(&world.map()), owner);
+        if is_abandoned {
+            wait(&mut world, 3000);
+        } else {
+            assert_eq!(exchange(&mut world, slow, "MULTI; SET @ a; EXEC"), "+OK +QUEUED *1 +OK");
+        }
+        assert_ne!(owner_in(&world.map()), owner);
+    }
+}
+
+fn idle_cluster_keeping_lanes() -> World {
+    let mut world = cluster("3+2", 6, |it| it.keeps_lanes = true);
+    world.set_load_level(LoadLevel::Idle);
+    world
+}
+
+/// go-redis follows no redirection inside its `Watch`, even after `EXEC`.
+#[test]
+fn a_lane_stays_for_a_moment_after_its_last_watch() {
+    let mut world = idle_cluster(6);
+    let owner = owner_in(&world.map());
+    let socket = connect(&mut world, LATE_CLIENT, owner);
+    assert_eq!(exchange(&mut world, socket, "WATCH @"), "+OK");
+    world.begin_drain(owner);
+    wait(&mut world, 500);
+    send(&mut world, socket, &encode(&[&["MULTI"], &["EXEC"]]));
+    wait(&mut world, 25);
+    assert_eq!(exchange(&mut world, socket, "GET @"), "+OK *0 $-1");
+    assert_ne!(owner_in(&world.map()), owner);
+}
+
+/// Its `Watch` reports success if its last try is redirected, and the earlier ones may have found the node away.
+#[test]
+fn go_redis_is_not_redirected_from_a_watch_by_a_node_that_has_just_come_back() {
+    const GO_REDIS: &str = "CLIENT SETINFO LIB-NAME go-redis(,go1.25)";
+    for is_restart in [false, true] {
+        let mut world = idle_cluster(6);
+        let node = spare(&world);
+        if is_restart {
+            world.restart_all(&[node]);
+        } else {
+            world.inject(Fault::Pause(vec![node], millis(2500)));
+            wait(&mut world, 2500);
+        }
+        wait(&mut world, 200);
+        let [go_redis, other] = [0; 2].map(|_| connect(&mut world, LATE_CLIENT, node));
+        assert_eq!(exchange(&mut world, go_redis, GO_REDIS), "+OK");
+        assert_eq!(exchange(&mut world, other, "WATCH @"), "-MOVED");
+        let reply = ask(&mut world, go_redis, &["WATCH", KEY]);
+        assert!(reply.starts_with("-TRYAGAIN: "), "go-redis would try again after {reply}");
+        wait(&mut world, 500);
+        assert_eq!(exchange(&mut world, go_redis, "WATCH @"), "-MOVED");
+    }
+}
+
 /// A lane can leave a stand-in with no notice, and ioredis would follow it without the watch.
 #[test]
 fn a_stand_in_refuses_a_watch_as_it_does_a_write() {

@@ -68,6 +68,16 @@ fn returns_and_restarts_give_no_stale_read_on_any_clocks_if_each_request_is_conf
     assert_no_stale_read(LeaseMode::ConfirmEachRequest, BOTH);
 }
 
+#[test]
+fn heirs_that_take_their_predecessors_word_give_no_stale_read() {
+    for seed in 0..SEEDS {
+        let mut world = World::new(seed, LeaseMode::Timed, BOTH);
+        world.hands_over = true;
+        let outcome = (0..STEPS).try_for_each(|_| world.step());
+        assert!(outcome.is_ok(), "seed {seed} gave a stale read");
+    }
+}
+
 /// In this seed an heir misses the map with a stand-in, and then sees its place given back.
 #[test]
 fn a_handover_past_a_stand_in_gives_no_stale_read() {

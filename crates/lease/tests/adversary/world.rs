@@ -37,6 +37,8 @@ type Link = VecDeque<(NodeId, NodeId, Message)>;
 pub struct World {
     pub rng: Rng,
     pub comebacks: Comebacks,
+    /// Whether every owner that is replaced counts as stopping, and so vouches for its heir.
+    pub hands_over: bool,
     now_ms: u64,
     longest_step_ms: u64,
     /// Every version so far. The map at index i has version i.
@@ -103,6 +105,7 @@ impl World {
         let mut world = Self {
             rng,
             comebacks,
+            hands_over: false,
             now_ms: 1,
             longest_step_ms,
             maps: vec![first_map(code, nodes.len())],

@@ -1,42 +1,116 @@
-//! Ends the watches on a lane before a planned change of its owner (journal/733).
+//! Ends the watches on a lane before a planned change of its owner (journal/733 and journal/841).
 //!
 //! Stock clients cannot carry a watch to another node, and ioredis runs the transaction there without it. So a
 //! controller gives notice first. The node holds new watches on the lane, and reports when the open ones have ended.
+//! A node that is told to stop does the same for all its lanes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use cluster::timeouts::{LEAVING_LANE_HOLD, LEAVING_LANE_REPORT_PERIOD, OPEN_WATCH_TIMEOUT};
+use cluster::timeouts::{
+    LEAVING_LANE_HOLD, LEAVING_LANE_REPORT_PERIOD, OPEN_WATCH_TIMEOUT, UNPINNED_WATCH_TIMEOUT,
+};
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
 use commands::CommandEngine;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
+
+/// A lane stays this long after its last watch. go-redis keeps its connection for the rest of a `Watch` callback
+/// after `EXEC`, and follows no redirection there.
+const AFTERMATH: Duration = Duration::from_millis(30);
+/// Finding the open watches takes a look at every client.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct LeavingLanes {
     /// A node whose clients have never used `WATCH` needs no notice.
     has_seen_watch: bool,
-    notices: BTreeMap<LaneId, Notice>,
+    notices: BTreeMap<LaneId, WatchWait>,
+    /// The wait of a stopping node, until that is over.
+    stop: Option<WatchWait>,
+    next_review: MonoTime,
     is_report_due: bool,
 }
 
-struct Notice {
-    given_at: MonoTime,
-    have_watches_ended: bool,
+/// The open watch that would suffer most if its lane left.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum OpenWatch {
+    #[default]
+    None,
+    /// Its transaction would come on the same connection, and fail cleanly.
+    Pinned,
+    /// Its transaction would go to the next owner, and run there unwatched.
+    Unpinned,
+}
+
+impl OpenWatch {
+    fn of(library: &str) -> Self {
+        let routes_each_command = ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it));
+        if routes_each_command { Self::Unpinned } else { Self::Pinned }
+    }
+}
+
+/// The wait for the watches on one lane, or on all.
+struct WatchWait {
+    began_at: MonoTime,
+    /// Since when new watches have been held. They are let in again while a slow one is waited for.
+    holding_since: Option<MonoTime>,
+    watched_at: MonoTime,
+    has_ended: bool,
+}
+
+impl WatchWait {
+    fn new(now: MonoTime) -> Self {
+        Self { began_at: now, holding_since: Some(now), watched_at: now, has_ended: false }
+    }
+
+    fn has_held_for(&self, span: Duration, now: MonoTime) -> bool {
+        self.holding_since.is_some_and(|since| now - since >= span)
+    }
+
+    fn advance(&mut self, open: OpenWatch, now: MonoTime) {
+        if open != OpenWatch::None {
+            self.watched_at = now;
+        }
+        let must_outwait =
+            open == OpenWatch::Unpinned && now - self.began_at < UNPINNED_WATCH_TIMEOUT;
+        let is_hold_over = self.has_held_for(OPEN_WATCH_TIMEOUT, now);
+        match self.holding_since {
+            None if must_outwait => {}
+            None => self.holding_since = Some(now),
+            Some(_) if is_hold_over && must_outwait => self.holding_since = None,
+            Some(_) => self.has_ended = is_hold_over || now - self.watched_at >= AFTERMATH,
+        }
+    }
 }
 
 impl LeavingLanes {
     pub fn handle_notice(&mut self, lane: LaneId, now: MonoTime) {
         // A controller repeats its notice until it has the report, which must not prolong the wait.
-        if self.notices.get(&lane).is_none_or(|it| now - it.given_at >= LEAVING_LANE_REPORT_PERIOD)
+        if self.notices.get(&lane).is_none_or(|it| it.has_held_for(LEAVING_LANE_REPORT_PERIOD, now))
         {
-            self.notices.insert(lane, Notice { given_at: now, have_watches_ended: false });
+            self.notices.insert(lane, WatchWait::new(now));
         }
+    }
+
+    pub fn begin_stop(&mut self, now: MonoTime) {
+        self.stop = Some(WatchWait::new(now));
+    }
+
+    /// Returns whether a stopping node has waited long enough for its clients' watches.
+    pub fn advance_stop(&mut self, engine: &CommandEngine, now: MonoTime) -> bool {
+        if let Some(wait) = &mut self.stop {
+            let open = engine.watched_slots().map(|(_, library)| OpenWatch::of(library)).max();
+            wait.advance(open.unwrap_or_default(), now);
+        }
+        self.stop.take_if(|wait| wait.has_ended);
+        self.stop.is_none()
     }
 
     /// A client wants to begin a watch on `lane`. Returns whether it may now.
     pub fn admit_watch(&mut self, lane: LaneId) -> bool {
         self.is_report_due |= !self.has_seen_watch;
         self.has_seen_watch = true;
-        !self.notices.contains_key(&lane)
+        self.notices.get(&lane).into_iter().chain(&self.stop).all(|it| it.holding_since.is_none())
     }
 
     /// Follows the notices, and returns whether the controllers should have a heartbeat at once.
@@ -48,31 +122,40 @@ impl LeavingLanes {
         id: NodeId,
         now: MonoTime,
     ) -> bool {
-        if let Some(map) = map.filter(|_| !self.notices.is_empty()) {
-            let is_own =
-                |lane| map.slots.iter().any(|it| it.lane == lane) && map.owner(lane).node == id;
-            self.notices.retain(|&lane, it| now - it.given_at < LEAVING_LANE_HOLD && is_own(lane));
-            self.note_ended_watches(engine, map, now);
+        if !self.notices.is_empty() && now >= self.next_review {
+            self.next_review = now + REVIEW_INTERVAL;
+            let is_own = |lane| map.and_then(|it| it.holder(lane)).is_some_and(|it| it.node == id);
+            self.notices
+                .retain(|&lane, it| !it.has_held_for(LEAVING_LANE_HOLD, now) && is_own(lane));
+            map.into_iter().for_each(|map| self.advance_notices(engine, map, now));
         }
         std::mem::take(&mut self.is_report_due)
     }
 
-    fn note_ended_watches(&mut self, engine: &CommandEngine, map: &ClusterMap, now: MonoTime) {
-        if self.notices.values().all(|it| it.have_watches_ended) {
+    /// When [`Self::review`] may have news, though no client sends anything.
+    pub fn deadline(&self) -> Option<MonoTime> {
+        self.notices.values().any(|it| !it.has_ended).then(|| self.next_review + REVIEW_INTERVAL)
+    }
+
+    fn advance_notices(&mut self, engine: &CommandEngine, map: &ClusterMap, now: MonoTime) {
+        if self.notices.values().all(|it| it.has_ended) {
             return;
         }
-        let watched = FxHashSet::from_iter(engine.watched_slots().map(|slot| map.lane_of(slot)));
-        for (lane, notice) in self.notices.iter_mut().filter(|(_, it)| !it.have_watches_ended) {
-            notice.have_watches_ended =
-                !watched.contains(lane) || now - notice.given_at >= OPEN_WATCH_TIMEOUT;
-            self.is_report_due |= notice.have_watches_ended;
+        let mut watches = FxHashMap::<LaneId, OpenWatch>::default();
+        for (slot, library) in engine.watched_slots() {
+            let open = watches.entry(map.lane_of(slot)).or_default();
+            *open = OpenWatch::of(library).max(*open);
+        }
+        for (lane, wait) in self.notices.iter_mut().filter(|(_, it)| !it.has_ended) {
+            wait.advance(watches.get(lane).copied().unwrap_or_default(), now);
+            self.is_report_due |= wait.has_ended;
         }
     }
 
     /// See [`Heartbeat::unwatched_lanes`](cluster::Heartbeat::unwatched_lanes).
     pub fn report(&self, now: MonoTime) -> Option<Vec<LaneId>> {
         let is_reported =
-            |it: &Notice| it.have_watches_ended && now - it.given_at < LEAVING_LANE_REPORT_PERIOD;
+            |it: &WatchWait| it.has_ended && !it.has_held_for(LEAVING_LANE_REPORT_PERIOD, now);
         let lanes = self.notices.iter().filter(|(_, it)| is_reported(it)).map(|(&lane, _)| lane);
         self.has_seen_watch.then(|| lanes.collect())
     }

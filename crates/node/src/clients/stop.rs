@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT, OPEN_WATCH_TIMEOUT};
+use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT};
 use cluster::{MonoTime, StopStage};
 
 use super::ClientConns;
@@ -120,6 +120,7 @@ impl Node {
     pub fn begin_stop(&mut self, now: MonoTime) {
         if self.stop_phase() == StopPhase::Serving {
             self.clients.enter_phase(StopPhase::EndingWatches, now);
+            self.clients.runner.leaving_lanes.begin_stop(now);
             self.send_heartbeat();
         }
     }
@@ -193,8 +194,8 @@ impl ClientConns {
         let elapsed = now - self.stop.phase_since;
         let next = match self.runner.stop_phase {
             StopPhase::EndingWatches
-                if elapsed >= OPEN_WATCH_TIMEOUT
-                    || (elapsed >= MIN_NOTICE_TIME && !self.has_watches()) =>
+                if self.runner.leaving_lanes.advance_stop(&self.runner.engine, now)
+                    && elapsed >= MIN_NOTICE_TIME =>
             {
                 StopPhase::HandingOver
             }
@@ -247,10 +248,6 @@ impl ClientConns {
                 || (may_await_pipelines && pipeline.progress.may_go_on(now))
         };
         elapsed >= MIN_FINISHING_TIME && !self.conns.values().any(is_awaited)
-    }
-
-    fn has_watches(&self) -> bool {
-        self.runner.engine.watched_slots().next().is_some()
     }
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {

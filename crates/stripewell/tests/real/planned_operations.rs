@@ -1,4 +1,4 @@
-//! Stock clients see no error in a join, a drain and its cancel, and nothing that they do is doubled or lost.
+//! Stock clients see no error in a join, a drain, its cancel or a restart, and nothing that they do is doubled or lost.
 //!
 //! For each line of input, a workload program of `clients/` raises counters by commands, scripts, pipelines,
 //! transactions and watches, as far as its library has them. Each of those has a client of its own, so that
@@ -7,15 +7,16 @@
 //!
 //! The order within a pipeline is checked only if the line is `calm`, which says that the client's map is up
 //! to date. Clients route each command by itself, so a refresh can send one key's commands to two nodes.
+//! redis-py's program sees where each command goes, and so always checks the order of those that went to one node.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use testkit::TestCluster;
-use testkit::known_bug::{Outcome, expect_failure};
 use testkit::raw_client::RawClient;
+use testkit::{ClusterPlan, ProcessId, TestCluster};
 
 use crate::program::small_plan;
 use crate::stock_clients::{StockClient, go_redis, java, node, python};
@@ -35,18 +36,9 @@ fn ioredis_sees_no_error_in_planned_moves() -> Result<()> {
     sees_no_error(node("clients/node/workload.js")?.arg("ioredis"))
 }
 
-/// node-redis closes its connection to a node that has lost its last slot. Any other error fails the test.
 #[test]
-fn known_bug_node_redis_fails_its_commands_in_flight_at_the_end_of_a_drain() -> Result<()> {
-    let is_the_bug = |message: &str| {
-        let errors = message.strip_prefix("while the cluster was moving: ERROR ");
-        errors.is_some_and(|it| it.split("; ").all(|error| error == "Error: Disconnects client"))
-    };
-    expect_failure(|| match sees_no_error(node("clients/node/workload.js")?.arg("node-redis")) {
-        Ok(()) => Ok(Outcome::Held),
-        Err(error) if is_the_bug(&error.to_string()) => Ok(Outcome::Shown(error.to_string())),
-        Err(error) => Err(error),
-    })
+fn node_redis_sees_no_error_in_planned_moves() -> Result<()> {
+    sees_no_error(node("clients/node/workload.js")?.arg("node-redis"))
 }
 
 #[test]
@@ -81,6 +73,40 @@ fn sees_no_error(command: &mut Command) -> Result<()> {
     cluster.check_alive()
 }
 
+macro_rules! through_restarts {
+    ($($name:ident: $command:expr),*) => {$(
+        #[test]
+        fn $name() -> Result<()> {
+            sees_no_restart($command)
+        }
+    )*};
+}
+
+through_restarts!(
+    go_redis_sees_no_error_in_restarts: go_redis()?.arg("--workload"),
+    redis_py_sees_no_error_in_restarts: &mut python("clients/python/workload.py")?,
+    ioredis_sees_no_error_in_restarts: node("clients/node/workload.js")?.arg("ioredis"),
+    node_redis_sees_no_error_in_restarts: node("clients/node/workload.js")?.arg("node-redis"),
+    jedis_sees_no_error_in_restarts: java("java", "clients/java/Workload.java")?.arg("jedis"),
+    lettuce_sees_no_error_in_restarts: java("java", "clients/java/Workload.java")?.arg("lettuce")
+);
+
+/// One node is started again at once, and two after a second. The clients' only seed stays.
+fn sees_no_restart(command: &mut Command) -> Result<()> {
+    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..small_plan() })?;
+    let mut client = StockClient::start(command.arg(cluster.address(0)))?;
+    run_round(&mut client, "calm")?;
+    for (node, downtime_s) in [(1, 0), (2, 1), (3, 1)] {
+        under_load(&mut client, || {
+            cluster.terminate(ProcessId::Node(node))?;
+            thread::sleep(Duration::from_secs(downtime_s));
+            cluster.restart(ProcessId::Node(node))?;
+            await_lanes(&mut cluster, node, |count| count > 0)
+        })?;
+    }
+    cluster.check_alive()
+}
+
 fn run_round(client: &mut StockClient, state: &str) -> Result<()> {
     let reply = client.ask(state)?;
     ensure!(reply == "OK", "while the cluster was {state}: {reply}");
@@ -99,7 +125,7 @@ fn under_load(client: &mut StockClient, operation: impl FnOnce() -> Result<()>) 
         });
         let outcome = operation();
         is_over.store(true, Ordering::Relaxed);
-        load.join().expect("the load does not panic").and(outcome)
+        outcome.and(load.join().expect("the load does not panic"))
     })
 }
 

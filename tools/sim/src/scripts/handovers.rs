@@ -73,14 +73,22 @@ fn each_holder_in_turn_hands_over_and_takes_its_place_back_with_no_rebuild() {
 
 #[test]
 fn a_stopping_owner_sends_clients_to_an_heir_that_serves_without_waiting_for_its_lease() {
-    let mut world = loaded_cluster(7);
+    // With several stripes, the heir has its connections already.
+    let mut world = cluster("3+2", 7, |it| {
+        it.keeps_lanes = true;
+        it.layout.stripes = 4;
+        it.network.latency = millis(1);
+    });
+    world.set_load_level(LoadLevel::Steady);
     let (node, key) = (world.holder(0), world.key_at(0));
     let client = DirectClient::connect(&mut world, &key);
     assert_eq!(client.ask(&mut world, &["SET", &key, "kept"]), "+OK\r\n");
     world.terminate(node);
     world.wait_until(|it| it.holder(0) != node);
     let heir = DirectClient::connect(&mut world, &key);
-    assert_eq!(heir.ask_briefly(&mut world, &["GET", &key], millis(35)), "$4\r\nkept\r\n");
+    let get = std::iter::once(vec!["GET".to_owned(), key.clone()]);
+    let took = heir.exchange(&mut world, get, "kept", 1);
+    assert!(took < millis(35), "the first read took {took:?}");
 
     world.wait(HANDOVER_LINGER.as_millis() as u64 - 200);
     let reply = client.ask_briefly(&mut world, &["GET", &key], millis(10));
