@@ -68,6 +68,11 @@ impl PortLimits {
         MAX_IDLE.min(process::file_limit() / 32)
     }
 
+    /// How many connections a node may keep to peers that it has no use for yet, in each direction.
+    pub fn standby_peers() -> usize {
+        MAX_IDLE.min(process::file_limit() / 32)
+    }
+
     fn within_files(port: &'static str, divisor: usize) -> Self {
         let total = MAX_TOTAL.min(process::file_limit() / divisor);
         let (idle, min_slice) = (total.min(MAX_IDLE), Duration::from_micros(250));

@@ -6,8 +6,8 @@
 //! one, and sources are read round robin (fair queuing). This is sans-IO, so every port can use it.
 //!
 //! ```text
-//!  insert --> silent --input--> ready --read--> started --> remove
-//!                                 ^----input-------'
+//!  insert --> silent --input--> unread --read--> started --> remove
+//!                                          '-- ready <--input--'
 //! ```
 //!
 //! Silent and started connections have separate bounds. A silent connection costs only a file, and a
@@ -29,11 +29,11 @@ use crate::limits::PortLimits;
 
 /// The longest time slice, unless the port's `min_slice` is longer.
 const MAX_SLICE: Duration = Duration::from_millis(2);
-/// A connection's next few reads after its first go ahead of its source's newcomers. Under a flood
-/// it then waits in line once, and not once for each step of its handshake.
+/// A connection's next few reads after its first go ahead of those of its source's chatterers.
 const PRIORITY_READS: std::ops::RangeInclusive<u32> = 1..=5;
 /// Once a source's oldest unread connection has waited this long, its newest is read instead (adaptive LIFO).
-/// In order of arrival, everyone behind a standing flood would wait until they had given up.
+/// In order of arrival, everyone behind a standing flood would wait until they had given up. Clients
+/// commonly allow a second for the whole handshake.
 const MAX_WAIT_IN_ORDER: Duration = Duration::from_millis(500);
 /// Added to a position in the ready queue, this puts it behind every one of the [`PRIORITY_READS`].
 const LOW_PRIORITY_OFFSET: u64 = 1 << 63;
@@ -46,8 +46,14 @@ pub struct PendingConnections {
     silent: PerSourceQueue,
     /// The connections that have been read, and so may hold memory, least recently read first.
     started: PerSourceQueue,
-    /// The connections that have input. A started one stays in `started` too.
+    /// The connections that have input, and have never been read.
+    unread: PerSourceQueue,
+    /// The started connections that have more input. They stay in `started` too.
     ready: PerSourceQueue,
+    /// Those two queues take turns, so that a handshake waits in line once, and not for each of its steps.
+    is_turn_of_ready: bool,
+    /// Whether there is no capacity to begin a handshake.
+    holds_newcomers: bool,
     next_position: u64,
     slice_ends: Option<MonoTime>,
     last_slice_ended: MonoTime,
@@ -60,7 +66,8 @@ struct PendingEntry {
     reads: u32,
     /// The position in `silent` until there is input, and in `started` after the first read.
     position: Option<u64>,
-    ready_position: Option<u64>,
+    /// The source under which the connection is in `unread` or `ready`, and its position there.
+    in_line: Option<(SourceAddress, u64)>,
 }
 
 impl PendingConnections {
@@ -71,7 +78,10 @@ impl PendingConnections {
             entries: BTreeMap::new(),
             silent: PerSourceQueue::default(),
             started: PerSourceQueue::default(),
+            unread: PerSourceQueue::default(),
             ready: PerSourceQueue::default(),
+            is_turn_of_ready: false,
+            holds_newcomers: false,
             next_position: 0,
             slice_ends: None,
             last_slice_ended: MonoTime::default(),
@@ -85,31 +95,39 @@ impl PendingConnections {
         self.next_position += 1;
         self.silent.insert(source, self.next_position, id);
         let position = Some(self.next_position);
-        self.entries.insert(
-            id,
-            PendingEntry { source, arrived: now, reads: 0, position, ready_position: None },
-        );
+        self.entries
+            .insert(id, PendingEntry { source, arrived: now, reads: 0, position, in_line: None });
     }
 
     /// Forgets a connection, if it is here.
     pub fn remove(&mut self, id: usize) {
+        self.leave_line(id);
         let Some(entry) = self.entries.remove(&id) else { return };
         let queue = if entry.reads == 0 { &mut self.silent } else { &mut self.started };
         queue.remove(entry.source, entry.position);
-        self.ready.remove(entry.source, entry.ready_position);
     }
 
     /// Puts a connection in line to be read, if it is here and not in line already.
     pub fn mark_ready(&mut self, id: usize) {
-        let entry = self.entries.get_mut(&id).filter(|entry| entry.ready_position.is_none());
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.in_line.is_none());
         let Some(entry) = entry else { return };
-        if entry.reads == 0 {
+        let line = if entry.reads == 0 {
             self.silent.remove(entry.source, entry.position.take());
-        }
+            &mut self.unread
+        } else {
+            &mut self.ready
+        };
         self.next_position += 1;
         let offset = if PRIORITY_READS.contains(&entry.reads) { 0 } else { LOW_PRIORITY_OFFSET };
-        let position = *entry.ready_position.insert(self.next_position + offset);
-        self.ready.insert(entry.source, position, id);
+        let position = self.next_position + offset;
+        entry.in_line = Some((entry.source, position));
+        line.insert(entry.source, position, id);
+    }
+
+    /// Says whether connections that have never been read must wait. Their input then stays in the
+    /// kernel, and the choice of who is next is made as late as it can be.
+    pub fn hold_newcomers(&mut self, holds: bool) {
+        self.holds_newcomers = holds;
     }
 
     /// The next connection to read. `None` ends the slice: do the loop's other work first.
@@ -119,19 +137,62 @@ impl PendingConnections {
     pub fn next_ready(&mut self, now: MonoTime) -> Option<usize> {
         let share = ((now - self.last_slice_ended) / 2).min(MAX_SLICE).max(self.limits.min_slice);
         let has_time = now < *self.slice_ends.get_or_insert(now + share);
-        let Some((first, last)) = has_time.then(|| self.ready.next_in_turn()).flatten() else {
-            (self.slice_ends, self.last_slice_ended) = (None, now);
+        let Some(id) = has_time.then(|| self.next_in_line(now)).flatten() else {
+            self.slice_ends = None;
+            self.last_slice_ended = now;
             return None;
         };
-        let PendingEntry { reads, arrived, .. } = self.entries[&first];
-        let id = if reads == 0 && now - arrived > MAX_WAIT_IN_ORDER { last } else { first };
+        self.leave_line(id);
         let entry = self.entries.get_mut(&id).expect("every queued connection has an entry");
-        self.ready.remove(entry.source, entry.ready_position.take());
         self.started.remove(entry.source, entry.position);
         self.next_position += 1;
         self.started.insert(entry.source, self.next_position, id);
-        (entry.position, entry.reads) = (Some(self.next_position), entry.reads.saturating_add(1));
+        entry.position = Some(self.next_position);
+        entry.reads = entry.reads.saturating_add(1);
         Some(id)
+    }
+
+    fn has_newcomer(&self) -> bool {
+        self.unread.len() > 0 && !self.holds_newcomers
+    }
+
+    fn next_in_line(&mut self, now: MonoTime) -> Option<usize> {
+        let takes_newcomer = match (self.has_newcomer(), self.ready.len() > 0) {
+            (true, true) => {
+                self.is_turn_of_ready = !self.is_turn_of_ready;
+                self.is_turn_of_ready
+            }
+            (has_newcomer, _) => has_newcomer,
+        };
+        if takes_newcomer { self.next_newcomer(now) } else { Some(self.ready.next_in_turn()?.0) }
+    }
+
+    /// In a crowd of sources, a round of them all may take longer than their clients wait, and every
+    /// handshake would begin too late (journal/870). So the sources that are late share one turn.
+    fn next_newcomer(&mut self, now: MonoTime) -> Option<usize> {
+        loop {
+            let (first, last) = self.unread.next_in_turn()?;
+            let is_late = |id| now - self.entries[&id].arrived > MAX_WAIT_IN_ORDER;
+            if !is_late(first) {
+                return Some(first);
+            }
+            let (source, _) = self.entries[&first].in_line.expect("it is in line");
+            if !is_late(last) || source == SourceAddress::LATECOMERS {
+                return Some(last);
+            }
+            for (position, id) in self.unread.take_source(source) {
+                self.unread.insert(SourceAddress::LATECOMERS, position, id);
+                let entry = self.entries.get_mut(&id).expect("it is in line");
+                entry.in_line = Some((SourceAddress::LATECOMERS, position));
+            }
+        }
+    }
+
+    fn leave_line(&mut self, id: usize) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let Some((source, position)) = entry.in_line.take() else { return };
+        let line = if entry.reads == 0 { &mut self.unread } else { &mut self.ready };
+        line.remove(source, Some(position));
     }
 
     /// A connection to close, and then remove: it is out of time, or a bound has been passed.
@@ -167,17 +228,18 @@ impl PendingConnections {
     /// The time of the next timeout, or a time in the past if a connection is ready.
     pub fn deadline(&self) -> Option<MonoTime> {
         let (_, oldest) = self.entries.first_key_value()?;
-        Some(if self.ready.len() > 0 {
+        Some(if self.ready.len() > 0 || self.has_newcomer() {
             MonoTime::default()
         } else {
             oldest.arrived + self.limits.timeout
         })
     }
 
-    /// The connection to close first, from the queue with the largest source. In the ready queue that
+    /// The connection to close first, from the queue with the largest source. Among those in line that
     /// is the last, since the first may be a handshake under way.
     fn most_expendable(&self) -> Option<usize> {
         let candidates = [
+            (&self.unread, self.unread.last_of_largest()),
             (&self.ready, self.ready.last_of_largest()),
             (&self.started, self.started.first_of_largest()),
             (&self.silent, self.silent.first_of_largest()),

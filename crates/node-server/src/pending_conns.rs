@@ -1,4 +1,5 @@
-//! Deadlines for dials that have yet to open, and for clients that have yet to close.
+//! Deadlines for dials that have yet to open, and for clients that have yet to close, and a bound on the
+//! standby connections that peers have opened.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,8 @@ pub enum PendingClass {
     Closing,
     /// The node's own dials, whose number the node bounds.
     Dials,
+    /// Peers that have authenticated, and said nothing since. They may wait for ever.
+    Standby,
 }
 
 /// Identifies an entry in [`PendingConns`], with the connection's token.
@@ -24,14 +27,19 @@ pub struct PendingKey {
 
 /// The connections that wait, oldest first.
 pub struct PendingConns {
-    classes: [BTreeSet<(MonoTime, Token)>; 2],
-    capacity: usize,
+    classes: [BTreeSet<(MonoTime, Token)>; 3],
+    closing_capacity: usize,
+    standby_capacity: usize,
 }
 
 impl PendingConns {
     /// An empty set, with room for as many closing clients as the port's limits allow.
     pub fn new() -> Self {
-        Self { classes: Default::default(), capacity: PortLimits::leaving_clients() }
+        Self {
+            classes: Default::default(),
+            closing_capacity: PortLimits::leaving_clients(),
+            standby_capacity: PortLimits::standby_peers(),
+        }
     }
 
     /// Starts a wait.
@@ -51,18 +59,23 @@ impl PendingConns {
         self.classes = Default::default();
     }
 
-    /// A connection to drop: one that has timed out, or the oldest of too many closing clients.
+    /// A connection to drop: one that has timed out, or the oldest of too many.
     pub fn next_expired(&self, now: MonoTime) -> Option<Token> {
-        [PendingClass::Closing, PendingClass::Dials].into_iter().find_map(|class| {
-            let waiting = &self.classes[class as usize];
-            let &(deadline, token) = waiting.first()?;
-            let overfull = class != PendingClass::Dials && waiting.len() > self.capacity;
-            (overfull || deadline <= now).then_some(token)
-        })
+        let [closing, _, standby] = &self.classes;
+        let overfull = [(closing, self.closing_capacity), (standby, self.standby_capacity)]
+            .into_iter()
+            .find_map(|(waiting, capacity)| waiting.first().filter(|_| waiting.len() > capacity));
+        let timed_out = self.first_deadline().filter(|&&(deadline, _)| deadline <= now);
+        overfull.or(timed_out).map(|&(_, token)| token)
     }
 
     /// The earliest deadline.
     pub fn deadline(&self) -> Option<MonoTime> {
-        self.classes.iter().filter_map(|waiting| Some(waiting.first()?.0)).min()
+        self.first_deadline().map(|&(deadline, _)| deadline)
+    }
+
+    fn first_deadline(&self) -> Option<&(MonoTime, Token)> {
+        let [closing, dials, _] = &self.classes;
+        closing.first().into_iter().chain(dials.first()).min()
     }
 }

@@ -15,11 +15,13 @@ use crate::connection::DialRequest;
 
 const MAX_THREADS: usize = 256;
 
-type LookupResult = (ConnId, io::Result<SocketAddr>);
+type LookupResult = (u64, io::Result<SocketAddr>);
 
 /// The look-ups under way.
 pub struct DnsResolver {
-    waiting: Vec<DialRequest>,
+    /// Each with the number of its look-up.
+    waiting: Vec<(u64, DialRequest)>,
+    started: u64,
     threads: usize,
     waker: Arc<Waker>,
     answers: (mpsc::Sender<LookupResult>, mpsc::Receiver<LookupResult>),
@@ -27,8 +29,8 @@ pub struct DnsResolver {
 
 impl DnsResolver {
     /// A resolver that wakes the event loop through `waker` when it has an answer.
-    pub fn new(waker: Waker) -> Self {
-        Self { waiting: Vec::new(), threads: 0, waker: Arc::new(waker), answers: mpsc::channel() }
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { waiting: Vec::new(), started: 0, threads: 0, waker, answers: mpsc::channel() }
     }
 
     /// Starts to look up where a dial goes.
@@ -36,7 +38,8 @@ impl DnsResolver {
         if self.threads == MAX_THREADS {
             return Err(io::Error::other("too many names are being looked up"));
         }
-        let (id, address) = (dial.id, dial.address.clone());
+        self.started += 1;
+        let (id, address) = (self.started, dial.address.clone());
         let (answers, waker) = (self.answers.0.clone(), self.waker.clone());
         std::thread::Builder::new().name("resolver".into()).spawn(move || {
             if answers.send((id, values::resolve(&address))).is_ok() {
@@ -44,13 +47,13 @@ impl DnsResolver {
             }
         })?;
         self.threads += 1;
-        self.waiting.push(dial);
+        self.waiting.push((id, dial));
         Ok(())
     }
 
     /// Forgets a dial.
     pub fn cancel(&mut self, id: ConnId) {
-        self.waiting.retain(|dial| dial.id != id);
+        self.waiting.retain(|(_, dial)| dial.id != Some(id));
     }
 
     /// The next dial that has its answer.
@@ -58,8 +61,8 @@ impl DnsResolver {
         while self.threads > 0 {
             let (id, answer) = self.answers.1.try_recv().ok()?;
             self.threads -= 1;
-            if let Some(at) = self.waiting.iter().position(|dial| dial.id == id) {
-                return Some((self.waiting.swap_remove(at), answer));
+            if let Some(at) = self.waiting.iter().position(|&(number, _)| number == id) {
+                return Some((self.waiting.swap_remove(at).1, answer));
             }
         }
         None

@@ -1,12 +1,12 @@
 //! What the kernel knows of a TCP connection, how soon it resends, and the probes that it can send.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
-use mio::net::TcpStream;
+use auth::KEEPALIVE_TIME;
 use node::Probe;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
 const TCP_FIN_WAIT2: u8 = 5;
@@ -44,18 +44,24 @@ fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> i
     }
 }
 
+/// Has TCP test an idle connection now and then. That also keeps it known to firewalls on the way.
+pub fn keep_alive(socket: BorrowedFd<'_>) {
+    let _ =
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME));
+}
+
 /// Sends a probe, and returns the connection's round trip.
-pub fn send_probe(socket: &TcpStream, probe: Probe) -> io::Result<Duration> {
+pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<Duration> {
     match probe {
-        Probe::Acknowledge => SockRef::from(socket).set_tcp_quickack(true)?,
-        Probe::UrgentByte => match SockRef::from(socket).send_out_of_band(b"\n") {
+        Probe::Acknowledge => SockRef::from(&socket).set_tcp_quickack(true)?,
+        Probe::UrgentByte => match SockRef::from(&socket).send_out_of_band(b"\n") {
             // A full socket has replies on their way, which a closed one answers in the same way.
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             _ => {}
         },
     }
     // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
-    let info = tcp_info(socket)?;
+    let info = tcp_info(&socket)?;
     Ok(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
 }
 
@@ -71,7 +77,7 @@ pub struct StrainMeter {
 
 impl StrainMeter {
     /// Whether, since the last call, the connection has lost many packets or has been kept from sending.
-    pub fn is_strained(&mut self, socket: &TcpStream) -> bool {
+    pub fn is_strained(&mut self, socket: &impl AsRawFd) -> bool {
         tcp_info(socket).is_ok_and(|info| self.judge(&info))
     }
 
@@ -98,7 +104,7 @@ impl StrainMeter {
 }
 
 /// Whether the other end has all that a socket had sent when its sending side was shut down.
-pub fn is_delivered(socket: &TcpStream) -> bool {
+pub fn is_delivered(socket: &impl AsRawFd) -> bool {
     tcp_info(socket).is_ok_and(|it| it.tcpi_state == TCP_FIN_WAIT2)
 }
 
@@ -172,8 +178,7 @@ mod tests {
         client.write_all(b"x")?;
         server.read_exact(&mut [0])?;
 
-        let server = TcpStream::from_std(server);
-        send_probe(&server, Probe::Acknowledge)?;
+        send_probe(std::os::fd::AsFd::as_fd(&server), Probe::Acknowledge)?;
         assert!(tcp_info(&server)?.tcpi_segs_out > packets_sent);
         Ok(())
     }

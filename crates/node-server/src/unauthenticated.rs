@@ -39,6 +39,11 @@ impl UnauthenticatedConns {
         self.at(kind).mark_ready(token.0);
     }
 
+    /// Says whether clients must wait to begin their handshakes.
+    pub fn hold_new_clients(&mut self, holds: bool) {
+        self.clients.hold_newcomers(holds);
+    }
+
     /// Schedules a client to be read again after the delay for a wrong password.
     pub fn delay(&mut self, token: Token, now: MonoTime) {
         self.delayed.push_back((now + WRONG_PASSWORD_DELAY, token));

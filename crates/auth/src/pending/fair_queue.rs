@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Bound::{Excluded, Unbounded};
 
 /// Sources are compared by how many whole bursts of this many connections they have, and then by
@@ -15,6 +15,9 @@ pub const USUAL_BURST: usize = 16;
 pub struct SourceAddress(IpAddr);
 
 impl SourceAddress {
+    /// Stands for all the sources whose connections have waited too long. No connection comes from it.
+    pub const LATECOMERS: Self = Self(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -58,6 +61,16 @@ impl PerSourceQueue {
         if let Some(position) = position {
             self.edit(source, |queue| queue.remove(&position));
         }
+    }
+
+    /// Removes all of a source's connections, and returns them with their positions.
+    pub fn take_source(&mut self, source: SourceAddress) -> SourceQueue {
+        let mut taken = SourceQueue::new();
+        self.edit(source, |queue| {
+            taken = std::mem::take(queue);
+            None
+        });
+        taken
     }
 
     /// The first and last connections of the source whose turn has come.

@@ -128,3 +128,37 @@ fn sending_more_earns_no_more_time() {
     assert_eq!(port.pending.next_ready(MonoTime(deadline.0 - 1)), Some(id));
     assert_eq!(port.pending.next_to_close(deadline, 0), Some(id));
 }
+
+/// Each source dials once, and gives up after a second. The port can begin half as many handshakes as come.
+#[test]
+fn in_a_crowd_of_sources_most_handshakes_begin_in_time() {
+    let mut pending = PendingConnections::new(PortLimits { total: 9000, started: 9000, ..LIMITS });
+    let arrival = |id: usize| NOW + Duration::from_micros(250 * id as u64);
+    let mut waits = Vec::new();
+    for id in 0..16_000 {
+        let scattered = (id as u32).wrapping_mul(0x9e37_79b9) | 1;
+        pending.insert(id, std::net::Ipv4Addr::from_bits(scattered).into(), arrival(id));
+        pending.mark_ready(id);
+        if id % 2 == 1 {
+            let mut next = || pending.next_ready(arrival(id));
+            let begun = next().or_else(next).unwrap();
+            pending.remove(begun);
+            waits.push(arrival(id) - arrival(begun));
+        }
+    }
+    let late = waits.iter().filter(|&&wait| wait > MAX_WAIT_IN_ORDER + Duration::from_millis(100));
+    assert!(late.count() < waits.len() / 100);
+}
+
+#[test]
+fn newcomers_that_are_held_keep_no_handshake_waiting_and_the_loop_may_sleep() {
+    let mut port = TestPort::new();
+    let under_way = port.arrive("10.0.0.1", ConnProgress::Started);
+    let newcomer = port.arrive("10.0.0.2", ConnProgress::Unread);
+    port.pending.hold_newcomers(true);
+    port.pending.mark_ready(under_way);
+    assert_eq!([(); 2].map(|()| port.pending.next_ready(NOW)), [Some(under_way), None]);
+    assert!(port.pending.deadline() > Some(NOW));
+    port.pending.hold_newcomers(false);
+    assert_eq!(port.pending.next_ready(NOW), Some(newcomer));
+}

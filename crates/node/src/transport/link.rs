@@ -87,6 +87,10 @@ impl PeerLink {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.is_stripe_peer || self.conn.is_some() || self.dial.is_some()
+    }
+
     /// Takes every connection out of the link, to be closed.
     pub fn take_conns(&mut self) -> [Option<ConnId>; 3] {
         [self.conn.take(), self.previous_conn.take(), self.dial.take()]

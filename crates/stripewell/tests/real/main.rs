@@ -14,6 +14,7 @@ mod fixture;
 mod flood;
 mod formation;
 mod grafana;
+mod handshakes;
 mod hangups;
 mod key_oracle;
 mod leases;

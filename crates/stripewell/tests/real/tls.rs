@@ -67,7 +67,7 @@ impl TestCertificates {
         TestCluster::start(ClusterPlan { env, node_flags, ..small_plan() })
     }
 
-    fn session(&self) -> Result<ClientConnection> {
+    pub fn session(&self) -> Result<ClientConnection> {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.clone())?;
         #[allow(deprecated, reason = "it finds the provider that the program is built with")]

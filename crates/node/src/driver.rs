@@ -1,0 +1,32 @@
+//! What a driver with real sockets may ask and tell a node, beyond the loop's events. No answer of the node's
+//! depends on any of it.
+
+use cluster::MemberState;
+
+use crate::Node;
+
+impl Node {
+    /// The peer addresses of the nodes that a failover could make this one dial: the living ones of its pod, on
+    /// other hosts, that it has no link to. Of two nodes the one with the lower id dials first, so only that
+    /// one lists the other.
+    pub fn unlinked_pod_peers(&self) -> impl Iterator<Item = String> {
+        let map = self.map();
+        let own = map.and_then(|map| map.members.get(&self.id));
+        let members = map.into_iter().flat_map(|map| &map.members);
+        members.filter_map(move |(&peer, member)| {
+            let own = own?;
+            let may_be_dialled = self.id < peer
+                && member.pod == own.pod
+                && member.state == MemberState::Up
+                && member.profile.host != own.profile.host;
+            (may_be_dialled && !self.transport.is_linked_to(peer))
+                .then(|| member.profile.peer_address.clone())
+        })
+    }
+
+    /// Charges the ledger for what the driver holds: its table of sockets, its threads' buffers, and the TLS
+    /// sessions with peers.
+    pub fn handle_driver_bytes(&mut self, bytes: usize) {
+        self.transport.set_driver_bytes(bytes);
+    }
+}
