@@ -87,8 +87,7 @@ impl Lookahead {
                 is_keeping = false;
                 continue;
             };
-            let is_write =
-                command.has_flag(CommandFlag::Write) && command.direct_answer(args.len()).is_none();
+            let is_write = command.has_flag(CommandFlag::Write);
             let peek =
                 |key| PeekedKey { slot: slot_of(key), hash: SeededHash::of(key, seed), is_write };
             let only_key = match command.keys {

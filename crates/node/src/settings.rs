@@ -18,8 +18,6 @@ pub struct NodeSettings {
     /// Confirms each request with the other holders of its stripe, and so trusts no clock.
     pub confirm_reads: bool,
     /// Checks the pages of reads against their checksums, as is always done for writes. Without it, old
-    /// pages that are copied into a state directory can be read, so the server then always sets it.
-    pub verify_reads: bool,
     /// The most client connections.
     pub max_clients: usize,
     /// The settings of the command engine.

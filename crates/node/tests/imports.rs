@@ -35,6 +35,15 @@ fn no_folder_uses_one_above_it() {
 }
 
 #[test]
+fn no_job_may_change_the_table() {
+    for (path, source) in sources(Path::new("src/jobs")) {
+        let product = source.split("#[cfg(test)]").next().unwrap();
+        let is_lent = path.ends_with("job.rs") || !product.contains("mut LaneTable");
+        assert!(is_lent, "{} should take a JobTable", path.display());
+    }
+}
+
+#[test]
 fn no_folder_has_over_a_third_of_the_node() {
     let all_lines = line_count(Path::new("src"));
     for folder in FOLDERS {

@@ -76,6 +76,7 @@ fn is_found_out_in(
     world.processes.failures.note_spoilt_memory(address);
     world.network.set_machine_state(actor, MachineState::Running);
     snapshot.lose_connections(&world.network);
+    world.loss_oracle.note_snapshot(address, &snapshot.node);
     world.processes.nodes.insert(address, snapshot);
     world.network.wake(actor, world.network.now);
 
@@ -328,7 +329,6 @@ fn cluster_with_old_files(place: u8, tampering: Tampering) -> (World, String) {
 fn old_pages_and_checksums_give_no_old_value_though_the_last_write_has_undone_another() {
     let (mut world, key) = cluster_with_a_key(|it| {
         it.keeps_lanes = true;
-        it.verify_reads = true;
     });
     let (ActorId::Node(address), other) = (world.holder(0), format!("{{{key}}}other")) else {
         unreachable!()
@@ -363,7 +363,6 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_read_give_no_old_value() {
     for readings in 0..40 {
         let (mut world, key) = cluster_with_a_key(|it| {
             it.keeps_lanes = true;
-            it.verify_reads = true;
         });
         let ActorId::Node(address) = world.holder(0) else { unreachable!() };
         let restorer = world.processes.state_dirs.page_restorer(address);
@@ -396,7 +395,6 @@ fn a_bit_that_flips_in_a_compressed_value_during_a_request_gives_no_wrong_value(
     for bits_before in 1..=16 {
         let (mut world, key) = cluster_with_a_key(|it| {
             it.keeps_lanes = true;
-            it.verify_reads = true;
             it.compression = CompressionMode::Fast;
         });
         set(&mut world, &key, &value);
@@ -418,7 +416,6 @@ fn flip_a_bit_in_a_hash(bits_before: usize, is_in_place: bool) -> Option<String>
     const VALUE: &str = "$5\r\nvalue\r\n";
     let (mut world, key) = cluster_with_a_key(|it| {
         it.keeps_lanes = true;
-        it.verify_reads = true;
     });
     let key = format!("{{{key}}}hash");
     let client = DirectClient::connect(&mut world, &key);
@@ -471,7 +468,6 @@ fn old_pages_that_are_put_back_in_the_middle_of_a_look_back_give_no_old_value() 
     for readings in 0..160 {
         let (mut world, key) = cluster_with_a_key(|it| {
             it.keeps_lanes = true;
-            it.verify_reads = true;
         });
         let owner @ ActorId::Node(address) = world.holder(0) else { unreachable!() };
         let restorer = world.processes.state_dirs.page_restorer(address);
@@ -499,7 +495,6 @@ fn cluster_with_an_old_log(
 ) -> (World, String, Box<dyn FnOnce()>) {
     let (mut world, key) = cluster_with_a_key(|it| {
         it.keeps_lanes = true;
-        it.verify_reads = true;
     });
     let ActorId::Node(address) = world.holder(place) else { unreachable!() };
     [from, "1"].into_iter().for_each(|it| set(&mut world, &key, it));

@@ -116,8 +116,7 @@ impl TortureArgs {
         if self.nodes <= k + m {
             bail!("at {k}+{m}, repair needs --nodes {} or more", k + m + 1);
         }
-        let flags =
-            [(seed.is_multiple_of(2), "--no-verify-reads"), (seed % 5 == 4, "--confirm-reads")];
+        let flags = [(seed % 5 == 4, "--confirm-reads")];
         Ok(ClusterPlan {
             nodes: self.nodes,
             k,

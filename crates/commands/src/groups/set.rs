@@ -23,8 +23,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("setex", 4, &[Write, Grows, Fast], setex, "Sets a string that lasts some seconds."),
     data("psetex", 4, &[Write, Grows, Fast], psetex, "Sets a string that lasts some milliseconds."),
     data("getset", 3, &[Write, Grows, Fast], getset, "Sets a string and returns the old one."),
-    data("getex", -2, &[Write, Fast], getex, "Returns a string and changes its expiry.")
-        .direct(|value, _| value.string().map(Some)),
+    data("getex", -2, &[Write, Fast], getex, "Returns a string and changes its expiry."),
 ];
 
 #[derive(Clone, Copy, PartialEq)]

@@ -10,8 +10,7 @@ use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::typed_keyspace::check_value_length;
 
 pub const COMMANDS: &[CommandSpec] = &[
-    data("get", 2, &[Read, Fast], get, "Returns a string.")
-        .direct(|value, _| value.string().map(Some)),
+    data("get", 2, &[Read, Fast], get, "Returns a string."),
     data("mget", -2, &[Read, Fast], mget, "Returns several strings.")
         .keys(KeySpec::Every(1))
         .tips(&["request_policy:multi_shard"]),

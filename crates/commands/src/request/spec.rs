@@ -1,7 +1,7 @@
 //! How a command is declared.
 
 use cluster::HashSlot;
-use keyspace::{DirectValue, MAX_KEY_BYTES};
+use keyspace::MAX_KEY_BYTES;
 use resp::{RequestArgs, parse_integer};
 
 use super::{CommandTxn, RequestContext};
@@ -12,9 +12,6 @@ use crate::slot::slot_of;
 use crate::statistics::CommandId;
 
 pub type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
-/// Picks a command's reply, which is a bulk string or null, out of its key's value. `None` leaves the
-/// request to the command's handler.
-type DirectFn = for<'v> fn(DirectValue<'v>, RequestArgs<'_>) -> Option<Option<&'v [u8]>>;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
 /// The declaration of one command. Dispatch, `COMMAND` and the manual all come from it.
@@ -29,7 +26,6 @@ pub struct CommandSpec {
     /// If the command writes only one of its keys and reads the others, which one, counted from 0.
     pub destination: Option<u8>,
     pub handler: CommandHandler,
-    direct: Option<DirectFn>,
     /// The subcommands. If there are any, the request's second word picks one.
     pub subcommands: &'static [CommandSpec],
     pub summary: &'static str,
@@ -181,7 +177,6 @@ const fn declare(
             keys: KeySpec::None,
             destination: None,
             handler,
-            direct: None,
             subcommands: &[],
             summary,
             difference: None,
@@ -199,16 +194,6 @@ impl CommandSpec {
 
     pub const fn keys(self, keys: KeySpec) -> Self {
         Self { keys, ..self }
-    }
-
-    pub const fn direct(self, answer: DirectFn) -> Self {
-        Self { direct: Some(answer), ..self }
-    }
-
-    /// How to answer a request by a direct read. One with optional words may do more than read.
-    #[inline]
-    pub fn direct_answer(&self, words: usize) -> Option<DirectFn> {
-        self.direct.filter(|_| words == usize::from(self.arity.unsigned_abs()))
     }
 
     pub const fn destination(self, index: u8) -> Self {

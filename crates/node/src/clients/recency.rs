@@ -130,12 +130,6 @@ impl Recency {
         self.doubt.is_none()
     }
 
-    /// Whether a read of `slot` can run without [`Self::judge`].
-    #[inline]
-    pub fn lets_read(&self, slot: HashSlot) -> bool {
-        self.doubt.as_ref().is_none_or(|it| !it.is_asking && !it.blocked_slots.contains_key(&slot))
-    }
-
     pub fn handle_library(&mut self, library: &str) {
         let doubt = self.doubt.get_or_insert_default();
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.

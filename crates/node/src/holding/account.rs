@@ -12,20 +12,21 @@ impl Holding {
     pub fn account(&self, lanes: &LaneTable, map: Option<&ClusterMap>) -> MemoryAccount {
         let dormant_bytes: u64 = self.dormant.iter().map(|(.., it)| it.lane.size_bytes()).sum();
         let mut account = MemoryAccount {
-            held_bytes: dormant_bytes + lanes.deferred_free.size_bytes(),
+            held_bytes: dormant_bytes + lanes.deferred_free().size_bytes(),
             lanes: self.lane_count(lanes),
+            link_bytes: lanes.txn_buffer_bytes(),
             ..MemoryAccount::default()
         };
         let (mut data_bytes, mut hosted_bytes) = (0, 0);
-        for (&id, lane) in &lanes.held {
-            match &lane.role {
+        for (id, lane) in lanes.iter() {
+            match lane.role() {
                 LaneRole::Data(data) => {
-                    let owner = &data.owner;
+                    let owner = data.owner();
                     account.held_bytes += owner.page_bytes();
                     account.backup_bytes += owner.backup_log_bytes();
                     account.link_bytes += owner.buffer_bytes() - owner.backup_log_bytes();
                     if !lane.is_retiring() {
-                        account.raw_bytes += data.usage.raw_bytes;
+                        account.raw_bytes += data.progress().usage.raw_bytes;
                         data_bytes += u64::from(owner.length());
                     }
                 }
@@ -48,30 +49,30 @@ impl Holding {
 
     /// Forgets the memory of lanes that have shrunk or gone.
     pub fn recount_reservations(&self, lanes: &mut LaneTable) {
-        let held = lanes.held.iter().map(|(&id, lane)| (id, lane.reserved_bytes()));
+        let held = Vec::from_iter(lanes.iter().map(|(id, lane)| (id, lane.reserved_bytes())));
         let dormant = |is_dropped| {
             let all = self.dormant.iter();
             let chosen = all.filter(move |(.., kept)| kept.dropped_in.is_some() == is_dropped);
             chosen.map(|(id, _, kept)| (id, kept.lane.size_bytes()))
         };
-        lanes.resources.reservations.recount(held.chain(dormant(false)));
-        lanes.resources.reservations.add_dropped(dormant(true).map(|(_, bytes)| bytes).sum());
-        let mut room_bytes = lanes.limits.lane_bytes.unwrap_or(u64::MAX);
-        if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits.counts_state_files) {
+        lanes.reservations_mut().recount(held.into_iter().chain(dormant(false)));
+        lanes.reservations_mut().add_dropped(dormant(true).map(|(_, bytes)| bytes).sum());
+        let mut room_bytes = lanes.limits().lane_bytes.unwrap_or(u64::MAX);
+        if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits().counts_state_files) {
             let (used_bytes, free_bytes) = (dir.used_bytes(), (self.free_bytes)(dir));
-            let spare_bytes: usize = lanes.held.values().map(|lane| lane.spare_log_bytes()).sum();
-            let transient_bytes = lanes.deferred_free.size_bytes() + spare_bytes as u64;
-            lanes.resources.reservations.count_at_least(used_bytes, transient_bytes);
+            let spare_bytes: usize = lanes.values().map(|lane| lane.spare_log_bytes()).sum();
+            let transient_bytes = lanes.deferred_free().size_bytes() + spare_bytes as u64;
+            lanes.reservations_mut().count_at_least(used_bytes, transient_bytes);
             let limit_bytes = self.tmpfs_share.limit_bytes(used_bytes, free_bytes);
-            lanes.resources.reservations.set_file_limit(limit_bytes);
+            lanes.reservations_mut().set_file_limit(limit_bytes);
             room_bytes = room_bytes.min(self.tmpfs_share.room_bytes(used_bytes, free_bytes));
             // The total lacks some of what the heirs' files will take (journal/518).
-            let unstored_bytes: u64 = lanes.held.values().map(|lane| lane.unstored_bytes()).sum();
-            let total_bytes = lanes.resources.reservations.total_bytes();
+            let unstored_bytes: u64 = lanes.values().map(|lane| lane.unstored_bytes()).sum();
+            let total_bytes = lanes.reservations().total_bytes();
             let uncounted_bytes = (used_bytes + unstored_bytes).saturating_sub(total_bytes);
             room_bytes = room_bytes.saturating_sub(uncounted_bytes);
         }
-        lanes.resources.reservations.set_room(room_bytes);
+        lanes.reservations_mut().set_room(room_bytes);
     }
 
     /// The room for more lanes, if memory or the state directory bounds it.
@@ -81,13 +82,13 @@ impl Holding {
 
     /// The room for more lanes in memory, and in the state directory.
     pub fn rooms(&self, lanes: &LaneTable) -> [Option<u64>; 2] {
-        let mut reserved_bytes = lanes.resources.reservations.total_bytes();
+        let mut reserved_bytes = lanes.reservations().total_bytes();
         // An heir's file takes its room only as it is rebuilt, and then on top of all the other files.
-        if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits.counts_state_files) {
-            let unstored_bytes: u64 = lanes.held.values().map(|it| it.unstored_bytes()).sum();
+        if let Some(dir) = self.state_dir.as_ref().filter(|_| lanes.limits().counts_state_files) {
+            let unstored_bytes: u64 = lanes.values().map(|it| it.unstored_bytes()).sum();
             reserved_bytes = reserved_bytes.max(dir.used_bytes() + unstored_bytes);
         }
-        let in_memory = lanes.limits.lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
+        let in_memory = lanes.limits().lane_bytes.map(|all| all.saturating_sub(reserved_bytes));
         let in_files = self.state_dir.as_ref().map(|dir| {
             (self.free_bytes)(dir).saturating_sub(reserved_bytes.saturating_sub(dir.used_bytes()))
         });

@@ -45,13 +45,13 @@ impl CacheGuard {
     pub fn check_lanes(&mut self, table: &LaneTable, leases: &LeaseTable, now: MonoTime) -> bool {
         let serving = || {
             let all = table.data_lanes();
-            all.filter(|(id, data)| data.owner.is_serving() && leases.is_established(*id))
+            all.filter(|(id, data)| data.owner().is_serving() && leases.is_established(*id))
         };
         let has_new_generation =
-            std::mem::replace(&mut self.last_generation, table.generations.latest())
-                != table.generations.latest();
+            std::mem::replace(&mut self.last_generation, table.latest_generation())
+                != table.latest_generation();
         let is_owned = |it: &&HeldLane| it.data().is_some() && !it.is_retiring();
-        let owned_count = table.held.values().map(Box::as_ref).filter(is_owned).count();
+        let owned_count = table.values().filter(is_owned).count();
         let has_new_count = std::mem::replace(&mut self.owned_count, owned_count) != owned_count;
         let is_known = |id, generation| {
             let index = self.served.binary_search_by_key(&id, |lane| lane.id);
@@ -60,13 +60,13 @@ impl CacheGuard {
         if !has_new_generation
             && !has_new_count
             && serving().count() == self.served.len()
-            && serving().all(|(id, data)| is_known(id, data.generation))
+            && serving().all(|(id, data)| is_known(id, data.generation()))
         {
             return false;
         }
         let served = serving().map(|(id, data)| ServedLane {
             id,
-            generation: data.generation,
+            generation: data.generation(),
             unconfirmed_since: now,
             has_lapsed: false,
         });
@@ -127,7 +127,6 @@ mod tests {
             controllers: Vec::new(),
             seed: 0,
             confirm_reads: false,
-            verify_reads: false,
             max_clients: 1,
             commands: commands::CommandSettings {
                 limits: commands::RequestLimits::MAX,

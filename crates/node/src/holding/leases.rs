@@ -1,35 +1,52 @@
 //! Connects the leases to the lanes that they cover, and to the peers that grant them.
 
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
-use lease::{LeaseMessage, LeaseTable};
+use lease::LeaseMessage;
 
 use super::Holding;
 use crate::continuity::Withheld;
-use crate::lanes::{LaneTable, TxnDenial};
+use crate::lanes::{LaneHandle, LaneTable, TxnDenial};
 use crate::transport::PeerMessage;
 
 impl Holding {
-    /// Checks that a lane's lease has held at some moment since a request `arrived`.
-    #[inline]
-    pub fn check_lease(
+    /// Admits a request that a lane's own admission has not: the lease must have held at some moment since the
+    /// request `arrived`. Later requests then run unasked, until the lease is due for renewal.
+    #[cold]
+    pub fn admit<'a>(
         &mut self,
+        lanes: &'a mut LaneTable,
         id: LaneId,
         arrived: MonoTime,
         now: MonoTime,
-    ) -> Result<(), TxnDenial> {
+    ) -> Result<LaneHandle<'a>, TxnDenial> {
         if !self.leases.covers(id, arrived, now) {
-            return Err(if self.leases.is_established(id) {
-                TxnDenial::NoLease
-            } else {
-                TxnDenial::NotServing
-            });
+            let is_established = self.leases.is_established(id);
+            return Err(if is_established { TxnDenial::NoLease } else { TxnDenial::NotServing });
         }
+        // A lease that has lapsed has ended its lane's admission, so the next request comes by here.
         self.cache_guard.handle_request(id);
-        Ok(())
+        let mut lane = lanes.lane(id).ok_or(TxnDenial::NotServing)?;
+        lane.admit_until(self.leases.covered_until(id))?;
+        Ok(lane)
     }
 
-    pub fn leases_mut(&mut self) -> &mut LeaseTable {
-        &mut self.leases
+    /// Panics unless each data lane is consistent, and claims no more than its lease allows.
+    pub fn check_invariants(&self, lanes: &LaneTable) {
+        for (id, data) in lanes.data_lanes() {
+            data.check_invariants();
+            let is_covered = data.admission().runs_until() <= self.leases.covered_until(id);
+            assert!(is_covered, "{id} admits requests beyond its lease");
+            let is_confirmed = self.leases.is_epoch_confirmed(id) || data.is_retiring();
+            assert!(
+                data.acknowledged().is_none() || is_confirmed,
+                "{id} acknowledges in an unconfirmed epoch"
+            );
+        }
+    }
+
+    /// See [`LeaseTable::covers`](lease::LeaseTable::covers).
+    pub fn lease_covers(&mut self, id: LaneId, since: MonoTime, now: MonoTime) -> bool {
+        self.leases.covers(id, since, now)
     }
 
     /// Sends the leases' messages, and tells the lanes what has changed. Call it before each flush.
@@ -113,6 +130,7 @@ impl Holding {
     /// Whether a lane serves here, and the members that are up can grant it a lease.
     fn is_readable(&self, lanes: &LaneTable, id: LaneId, map: &ClusterMap) -> bool {
         let is_up = |node| map.members[&node].state == cluster::MemberState::Up;
-        lanes.data(id).is_some_and(|it| it.owner.is_serving()) && self.leases.has_quorum(id, is_up)
+        lanes.data(id).is_some_and(|it| it.owner().is_serving())
+            && self.leases.has_quorum(id, is_up)
     }
 }

@@ -33,7 +33,6 @@ use self::stats::RepairCounters;
 use self::tenancy::Tenancy;
 use self::unheard_heirs::UnheardHeirs;
 use crate::continuity::Withheld;
-use crate::lanes::held::LaneState;
 use crate::lanes::{LaneEvent, LaneTable};
 use crate::memory::rack_reserve::RackReserve;
 use crate::memory::tmpfs::TmpfsShare;
@@ -149,7 +148,7 @@ impl Holding {
         map: &ClusterMap,
         ClockReading { instant: now, unix_us }: ClockReading,
     ) {
-        lanes.resources.unix_us = unix_us;
+        lanes.set_unix_us(unix_us);
         let from = envelope.from.on_node(peer.0);
         if self.awaiting_room.is_empty() && self.make_room_for(lanes, from, envelope, &message) {
             self.deliver(lanes, from, envelope, message, map, now);
@@ -193,8 +192,8 @@ impl Holding {
         match event {
             // Owners count on the grants of the holder that this one replaces until they have recognized it.
             LaneEvent::Rebuilt if self.leases.is_recognized(id) => {
-                if let Some(lane) = lanes.held.get_mut(&id) {
-                    lane.state = LaneState::Finished;
+                if let Some(lane) = lanes.get_mut(id) {
+                    lane.finish();
                     self.heartbeat_due = true;
                 }
             }
@@ -214,7 +213,7 @@ impl Holding {
             if self.is_map_unsaved {
                 self.save_map(map);
             }
-            self.dormant.expire(map, now, &mut lanes.deferred_free);
+            self.dormant.expire(map, now, lanes.deferred_free_mut());
         }
         self.end_retirements(lanes, now);
         lanes.tick(self.lane_count(lanes) > COVERED_LANES, now);
@@ -233,7 +232,7 @@ impl Holding {
 
     /// How many lanes are held or dormant.
     fn lane_count(&self, lanes: &LaneTable) -> u64 {
-        (lanes.held.len() + self.dormant.iter().count()) as u64
+        (lanes.iter().len() + self.dormant.iter().count()) as u64
     }
 
     pub fn state_dir(&self) -> Option<&StateDir> {

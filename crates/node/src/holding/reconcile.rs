@@ -10,10 +10,9 @@ use stripe::{
 
 use super::Holding;
 use super::dormant::Return;
-use crate::lanes::LaneTable;
-use crate::lanes::data::{DataLane, LaneAccess};
+use crate::lanes::data::DataLane;
 use crate::lanes::held::{HeldLane, LaneRole, LaneState};
-use crate::lanes::io::NodeLaneIo;
+use crate::lanes::{LaneAccess, LaneTable};
 use crate::memory::tmpfs::TmpfsShare;
 use crate::transport::{Envelope, LaneAddress, PeerMessage};
 
@@ -26,14 +25,14 @@ pub fn apply_map(
     now: MonoTime,
 ) {
     let node = holding.tenancy.node();
-    let growth = table.limits.growth(map, node, &mut holding.rack_reserve);
-    table.resources.reservations.set_limits(growth);
+    let growth = table.limits().growth(map, node, &mut holding.rack_reserve);
+    table.reservations_mut().set_limits(growth);
     if holding.state_dir.is_some() {
-        holding.tmpfs_share = TmpfsShare::of(map, node, table.limits, &mut holding.rack_reserve);
+        holding.tmpfs_share = TmpfsShare::of(map, node, *table.limits(), &mut holding.rack_reserve);
     }
-    table.resources.permits.handle_map(map, node, &table.limits.geometry);
-    table.resources.reservations.allow_for_restore(map, table.limits.lane_bytes);
-    table.resources.rate_limiter.set_limit(map.settings.repair_bytes_per_s);
+    table.handle_map(map, node);
+    let lane_bytes = table.limits().lane_bytes;
+    table.reservations_mut().allow_for_restore(map, lane_bytes);
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
         for place in 0..stripe.places.len() as u8 {
             begin_missed_layers(holding, table, StripeView::of(map, id, node), place);
@@ -44,10 +43,10 @@ pub fn apply_map(
     holding.followed = Some(map.version());
     holding.note_begun_lanes(table);
     holding.save_tenancy();
-    holding.dormant.expire(map, now, &mut table.deferred_free);
+    holding.dormant.expire(map, now, table.deferred_free_mut());
     // Lanes that have left took their share of the limits with them.
     holding.recount_reservations(table);
-    table.held.iter_mut().for_each(|(&id, lane)| lane.mark_dirty(id, &mut table.dirty));
+    table.ids().into_iter().for_each(|id| table.mark_dirty(id));
 }
 
 /// Calls [`begin_missed_layers`] for every place, in a node that is not yet a member.
@@ -75,7 +74,7 @@ fn begin_missed_layers(
         view.holder(place).filter(|it| it.has_resumed || view.stripe.is_provisional(place));
     for (index, (node, origin)) in layers.chain(holder.map(|it| (it.node, it.origin))).enumerate() {
         let is_held = view.own_holder(place).is_some_and(|it| it.incarnation == origin)
-            || table.held.get(&id).is_some_and(|it| it.origin == origin);
+            || table.get(id).is_some_and(|it| it.origin() == origin);
         if holding.tenancy.has_missed(node, origin)
             && !is_held
             && holding.dormant.get_mut(id, origin).is_none()
@@ -102,13 +101,13 @@ pub fn reconcile_lane(
     now: MonoTime,
 ) {
     let (view, place) = (StripeView::of(map, id.stripe, holding.tenancy.node()), id.place);
-    let mut held = table.held.remove(&id);
+    let mut held = table.take(id);
     holding.dormant.copies_mut(id).for_each(|(_, kept)| kept.returning = None);
     let Some(holder) = view.own_holder(place) else {
         let Some(mut lane) = held else { return };
         if view.retire(holding, table, &mut lane, now) {
-            let is_stuck = lane.data().is_some_and(|it| !it.owner.can_save_under(&view.config()));
-            table.held.insert(id, lane);
+            let is_stuck = lane.data().is_some_and(|it| !it.owner().can_save_under(&view.config()));
+            table.insert(id, lane);
             return if is_stuck {
                 holding.freeze_retired(table, id)
             };
@@ -116,12 +115,14 @@ pub fn reconcile_lane(
         return holding.keep_dormant(table, id, *lane);
     };
     let stripe_peers: Vec<NodeId> = view.stripe.holders().map(|(_, peer)| peer.node).collect();
-    let former =
-        held.iter().flat_map(|lane| &lane.stripe_peers).filter(|node| !stripe_peers.contains(node));
+    let former = held
+        .iter()
+        .flat_map(|lane| lane.stripe_peers())
+        .filter(|node| !stripe_peers.contains(node));
     for &peer in stripe_peers.iter().chain(former) {
         #[cfg(feature = "next-release")]
-        table.resources.outbox.send(peer, &PeerMessage::Added("the added message".to_owned()));
-        table.resources.outbox.send(peer, &PeerMessage::EpochNotice(view.stripe.epoch));
+        table.outbox_mut().send(peer, &PeerMessage::Added("the added message".to_owned()));
+        table.outbox_mut().send(peer, &PeerMessage::EpochNotice(view.stripe.epoch));
     }
 
     let from = LaneAddress::of(holder_id(place, holder));
@@ -130,29 +131,17 @@ pub fn reconcile_lane(
         holding.keep_dormant(table, id, *former);
     }
     let mut role = match held {
-        Some(lane) => continue_role(table, lane.role, view, envelope, now),
+        Some(lane) => continue_role(table, lane.into_role(), view, envelope, now),
         None => match pages_for(holding, table, view, holder, envelope) {
             Some(lane) => begin_role(table, lane, view, envelope, now),
             None => return,
         },
     };
     if let LaneRole::Data(data) = &mut role {
-        let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
-        if data.set_access(view.access(place), &mut io) {
-            data.generation = table.generations.issue();
-        }
+        data.set_access(view.access(place), &mut table.io(envelope));
     }
-    let lane = HeldLane {
-        envelope,
-        role,
-        origin: holder.origin,
-        has_returned: holder.has_returned(),
-        stripe_peers,
-        state: if holder.whole { LaneState::Whole } else { LaneState::Unfinished },
-        slack: view.slack(),
-        is_dirty: false,
-    };
-    table.held.insert(id, Box::new(lane));
+    let lane = HeldLane::new(role, envelope, holder, stripe_peers, view.slack());
+    table.insert(id, Box::new(lane));
 }
 
 /// The role of an existing holder in a new epoch. An incoming copy may have become the owner.
@@ -173,12 +162,12 @@ fn continue_role(
             LaneRole::Parity(parity)
         }
         LaneRole::Data(mut data) => {
-            let mut io = NodeLaneIo { envelope, resources: &mut table.resources };
+            let mut io = table.io(envelope);
             if view.holder(place).is_some_and(|it| !it.stand_in) {
-                data.owner.allow_rebuild();
+                data.owner_mut().allow_rebuild();
             }
             data.begin_epoch();
-            data.owner.handle_config(config, &mut io);
+            data.owner_mut().handle_config(config, &mut io);
             LaneRole::Data(data)
         }
     }
@@ -215,7 +204,7 @@ fn pages_for(
         // With no layers the way back is lost, and the controllers are about to replace this holder.
         let layers = view.later_layers(id.place);
         let kept = holding.dormant.get_mut(id, holder.origin).filter(|_| !layers.is_empty())?;
-        let io = &mut NodeLaneIo { envelope, resources: &mut table.resources };
+        let io = &mut table.io(envelope);
         match kept.lane.catch_up(&layers, io) {
             CatchUp::Pending => kept.returning = Some(Return { envelope, layers }),
             CatchUp::Finished if kept.lane.is_complete() => {
@@ -242,7 +231,7 @@ fn begin_role(
     now: MonoTime,
 ) -> LaneRole {
     let (place, config) = (envelope.from.place, view.config());
-    let io = &mut NodeLaneIo { envelope, resources: &mut table.resources };
+    let io = &mut table.io(envelope);
     if view.owns(place) {
         let mut owner = Owner::open(lane, config, io);
         if view.holder(place).is_some_and(|it| it.stand_in && !it.whole && !it.has_returned()) {
@@ -260,7 +249,7 @@ fn data_role(
     superblock: Superblock,
     now: MonoTime,
 ) -> LaneRole {
-    LaneRole::Data(DataLane::new(owner, superblock, table.generations.issue(), now))
+    LaneRole::Data(DataLane::new(owner, superblock, table.issue_generation(), now))
 }
 
 /// One stripe of the map, as one node sees it.
@@ -356,31 +345,27 @@ impl<'a> StripeView<'a> {
         lane: &mut HeldLane,
         now: MonoTime,
     ) -> bool {
-        let place = lane.envelope.from.place;
-        let LaneRole::Data(data) = &mut lane.role else { return false };
+        let place = lane.envelope().from.place;
+        let Some(data) = lane.data() else { return false };
         let Some(holder) = self.holder(place) else { return false };
         let successor = holder_id(place, holder);
-        if let LaneState::Retiring { successor: first } = lane.state {
-            return first == successor || !self.stripe.has_layer(place, lane.origin);
+        if let LaneState::Retiring { successor: first } = lane.state() {
+            return first == successor || !self.stripe.has_layer(place, lane.origin());
         }
-        let is_move = data.owner.is_followed_by(successor);
+        let is_move = data.owner().is_followed_by(successor);
         // A handover says that no other owner serves, which only an established one can know.
         let id = LaneId { stripe: self.id, place };
         let is_return = holding.leases.is_established(id)
-            && self.map.takes_back_directly(id, lane.origin, holding.tenancy.version());
-        if !data.owner.is_serving() || !(is_move || is_return) {
+            && self.map.takes_back_directly(id, lane.origin(), holding.tenancy.version());
+        if !data.owner().is_serving() || !(is_move || is_return) {
             tracing::debug!(stripe = %self.id, place, "lost a data lane");
             return false;
         }
-        data.retire(successor, now);
-        lane.state = LaneState::Retiring { successor };
-        lane.envelope.epoch = self.stripe.epoch.0;
+        lane.retire(successor, self.stripe.epoch, now);
+        let envelope = lane.envelope();
         // A move can finish only if all k owners knew of these followers.
-        if is_move {
-            data.confirm_epoch(&mut NodeLaneIo {
-                envelope: lane.envelope,
-                resources: &mut table.resources,
-            });
+        if is_move && let LaneRole::Data(data) = lane.role_mut() {
+            data.confirm_epoch(&mut table.io(envelope));
         }
         true
     }
@@ -408,13 +393,13 @@ mod tests {
         let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
         apply_map(&mut holding, &mut table, &map, None, now);
         assert_eq!(
-            table.resources.reservations.reserve(LaneId { stripe: StripeId(0), place: 5 }, 0, 1000),
+            table.reservations_mut().reserve(LaneId { stripe: StripeId(0), place: 5 }, 0, 1000),
             1000
         );
 
         map.stripes[0].places[5] = None;
         apply_map(&mut holding, &mut table, &map, None, now);
-        assert_eq!(table.resources.reservations.total_bytes(), 0);
+        assert_eq!(table.reservations().total_bytes(), 0);
     }
 
     #[test]
@@ -428,7 +413,7 @@ mod tests {
         holding.dormant.get_mut(id, origin).unwrap().lane.pad_to(4096);
         apply_map(&mut holding, &mut table, &map, None, now);
 
-        let reservations = &mut table.resources.reservations;
+        let reservations = table.reservations_mut();
         assert!(reservations.total_bytes() >= 4096);
         let (parity_bytes, first_parity) = (1000, 4);
         reservations.set_limits(GrowthLimits {
@@ -446,7 +431,7 @@ mod tests {
         let (node, now) = (samples::node_id(5), MonoTime(0));
         let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
         holding.state_dir =
-            Some(stripe::StateDir::open(path, table.limits.geometry, "").unwrap().0);
+            Some(stripe::StateDir::open(path, table.limits().geometry, "").unwrap().0);
         holding.free_bytes = |_| 1 << 40;
         apply_map(&mut holding, &mut table, map, None, now);
         (holding, table)
@@ -459,7 +444,7 @@ mod tests {
     /// How far another lane could grow if all were limited to `total_bytes`.
     fn growth_within(holding: &Holding, table: &mut LaneTable, total_bytes: u64) -> u32 {
         holding.recount_reservations(table);
-        let reservations = &mut table.resources.reservations;
+        let reservations = table.reservations_mut();
         reservations.set_limits(GrowthLimits { total_bytes, ..GrowthLimits::UNBOUNDED });
         reservations.reserve(LaneId { stripe: StripeId(1), ..PARITY }, 0, u32::MAX)
     }
@@ -487,7 +472,7 @@ mod tests {
             "until it is freed"
         );
 
-        table.limits.lane_bytes = Some(file_bytes(holding) + 1000);
+        table.limits_mut().lane_bytes = Some(file_bytes(holding) + 1000);
         assert_eq!(growth_within(holding, table, limit_bytes), 1000);
     }
 
@@ -512,7 +497,7 @@ mod tests {
         heir.pad_claim_to(HEIR_BYTES);
         assert_eq!((heir.reserved_bytes(), heir.stored_bytes()), (HEIR_BYTES, 0));
         let limit_bytes = file_bytes(holding);
-        table.limits.lane_bytes = Some(limit_bytes + u64::from(HEIR_BYTES) + 1000);
+        table.limits_mut().lane_bytes = Some(limit_bytes + u64::from(HEIR_BYTES) + 1000);
         assert_eq!(growth_within(holding, table, limit_bytes), 1000);
     }
 
@@ -539,7 +524,7 @@ mod tests {
         let incarnation = MapVersion(heir.origin.0 + 2);
         *heir = Holder { incarnation, whole: false, has_resumed: true, ..*heir };
         apply_map(&mut holding, &mut table, &map, None, now);
-        assert!(!holding.has_failed() && table.held.contains_key(&PARITY));
+        assert!(!holding.has_failed() && table.get(PARITY).is_some());
     }
 
     #[test]
@@ -548,7 +533,7 @@ mod tests {
         let (mut holding, mut table) = new_node(node, NodeLimits::real(Some(1 << 30)));
         map.stripes[1].places.fill(None);
         apply_map(&mut holding, &mut table, &map, None, now);
-        let held = Vec::from_iter(table.held.keys().copied());
+        let held = table.ids();
         assert_eq!(held.len(), 1);
 
         // The map gives it back pages that it never had.

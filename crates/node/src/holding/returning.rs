@@ -1,14 +1,12 @@
 //! A node's part in returns. It keeps its former lanes as layers, which answer a returning holder,
 //! and when it is given a lane back, it takes the later layers in. `stripe::layers` has the protocol.
 
-use cluster::timeouts::{REPLACEMENT_TIMEOUT, RETIRED_OWNER_RETENTION};
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId, StripeId};
 use stripe::{CatchUp, HolderId, LaneMessage, LayerRequest};
 
 use super::{Holding, reconcile};
-use crate::lanes::LaneTable;
 use crate::lanes::held::{HeldLane, LaneRole, LaneState};
-use crate::lanes::io::NodeLaneIo;
+use crate::lanes::{LaneTable, LaneTimer};
 use crate::transport::{Envelope, LaneAddress};
 
 /// Why a node cannot go on under its id.
@@ -32,7 +30,7 @@ impl Holding {
             .filter(|(.., it)| it.dropped_in.is_none())
             .filter(|&(id, _, it)| !it.is_suspect || stripe(id).is_some_and(|it| it.halted));
         // A layer is still held while it saves its last writes, or until the map knows that it has returned.
-        let held = lanes.held.iter().map(|(&id, lane)| (id, lane.origin));
+        let held = lanes.iter().map(|(id, lane)| (id, lane.origin()));
         let held = held
             .filter(|&(id, origin)| stripe(id).is_some_and(|it| it.has_layer(id.place, origin)));
         let mut kept = Vec::from_iter(dormant.map(|(id, origin, _)| (id, origin)).chain(held));
@@ -54,7 +52,7 @@ impl Holding {
         map: &ClusterMap,
     ) {
         for &(stripe, epoch) in epochs.iter().filter(|(_, epoch)| map.history.includes(*epoch)) {
-            self.dormant.free_dropped(stripe, epoch, &mut lanes.deferred_free);
+            self.dormant.free_dropped(stripe, epoch, lanes.deferred_free_mut());
         }
         self.recount_reservations(lanes);
     }
@@ -79,7 +77,6 @@ impl Holding {
                 request,
             );
         }
-        let resources = &mut lanes.resources;
         let returning = self.dormant.copies_mut(id).find_map(|(origin, kept)| {
             let returning = kept.returning.as_ref().filter(|it| it.envelope.from == envelope.to)?;
             Some((origin, &mut kept.lane, returning))
@@ -94,8 +91,8 @@ impl Holding {
                 self.leases.handle_handover(id, now)
             };
         };
-        resources.active_lane.set(id);
-        let io = &mut NodeLaneIo { envelope: returning.envelope, resources };
+        lanes.note_active(id);
+        let io = &mut lanes.io(returning.envelope);
         match lane.take_in(from, reply, &returning.layers, io) {
             CatchUp::Pending => return,
             CatchUp::Finished => {
@@ -111,13 +108,14 @@ impl Holding {
 
     /// Goes on as another node. The lanes are kept dormant, unless one has turned out to be old.
     pub(super) fn pass_to(&mut self, lanes: &mut LaneTable, node: NodeId) {
-        for (id, lane) in std::mem::take(&mut lanes.held) {
+        for id in lanes.ids() {
+            let lane = lanes.take(id).expect("it has just been listed");
             self.keep_dormant(lanes, id, *lane);
         }
         self.tenancy.pass_to(node);
         if self.failure.take() == Some(LaneFailure::Old) {
             self.tenancy.forget_predecessors();
-            self.dormant.clear(&mut lanes.deferred_free);
+            self.dormant.clear(lanes.deferred_free_mut());
         }
         self.save_tenancy();
     }
@@ -140,7 +138,7 @@ impl Holding {
 
     /// Makes a lane that the node no longer holds dormant.
     pub(super) fn keep_dormant(&mut self, lanes: &mut LaneTable, id: LaneId, lane: HeldLane) {
-        let origin = lane.origin;
+        let origin = lane.origin();
         if let Some(dormant) = lanes.end_lane(id, lane) {
             self.dormant.insert(id, origin, dormant);
         }
@@ -149,32 +147,30 @@ impl Holding {
     /// Freezes a retiring owner, which stays only for the replies that wait on it. A successor that is
     /// returning has asked for its streams too early, and is sent them now.
     pub(super) fn freeze_retired(&mut self, lanes: &mut LaneTable, id: LaneId) {
-        let Some(held) = lanes.held.get_mut(&id) else { return };
-        let (LaneRole::Data(data), LaneState::Retiring { successor }) =
-            (&mut held.role, held.state)
-        else {
-            return;
-        };
-        let Some(lane) = data.owner.freeze() else { return };
+        let Some(held) = lanes.get_mut(id) else { return };
+        let LaneState::Retiring { successor } = held.state() else { return };
+        let (origin, envelope) = (held.origin(), held.envelope());
+        let LaneRole::Data(data) = held.role_mut() else { return };
+        let Some(lane) = data.owner_mut().freeze() else { return };
         // A layer is addressed by its origin, which is not the incarnation of an heir that has resumed.
-        let from = LaneAddress { incarnation: held.origin.0, ..held.envelope.from };
-        let envelope = Envelope { from, ..held.envelope };
-        if self.dormant.insert(id, held.origin, lane).lane.is_layer() {
+        let from = LaneAddress { incarnation: origin.0, ..envelope.from };
+        let envelope = Envelope { from, ..envelope };
+        if self.dormant.insert(id, origin, lane).lane.is_layer() {
             self.answer_return(lanes, envelope, successor, LayerRequest::Streams);
         } else {
-            self.dormant.note_dropped(id, held.origin, MapVersion(envelope.epoch));
+            self.dormant.note_dropped(id, origin, MapVersion(envelope.epoch));
         }
     }
 
     /// Drops a lane whose pages lack a saved write.
     pub(super) fn give_up(&mut self, lanes: &mut LaneTable, id: LaneId) {
-        let Some(lane) = lanes.held.remove(&id) else { return };
+        let Some(lane) = lanes.take(id) else { return };
         // A holder that is returning says so by no longer offering the lane.
-        if lane.state == LaneState::Whole || !lane.has_returned {
+        if lane.state() == LaneState::Whole || !lane.has_returned() {
             self.failure = Some(LaneFailure::Old);
         }
         if let Some(pages) = lanes.end_lane(id, *lane) {
-            pages.discard(&mut lanes.deferred_free);
+            pages.discard(lanes.deferred_free_mut());
         }
     }
 
@@ -185,7 +181,7 @@ impl Holding {
         origin: MapVersion,
     ) {
         if let Some(lane) = self.dormant.take(id, origin) {
-            lane.discard(&mut lanes.deferred_free);
+            lane.discard(lanes.deferred_free_mut());
         }
     }
 
@@ -200,21 +196,18 @@ impl Holding {
         let LaneAddress { place, incarnation } = envelope.from;
         let id = LaneId { stripe: envelope.stripe, place };
         let Some(kept) = self.dormant.get_mut(id, MapVersion(incarnation)) else { return };
-        let io = &mut NodeLaneIo { envelope, resources: &mut lanes.resources };
+        let io = &mut lanes.io(envelope);
         let bytes = kept.lane.answer(to, request, io);
-        lanes.resources.sent.catch_up_bytes += bytes;
+        lanes.record_catch_up(bytes);
     }
 
     /// Freezes the retiring owners whose successors have stopped waiting, and later forgets them.
     pub(super) fn end_retirements(&mut self, lanes: &mut LaneTable, now: MonoTime) {
-        let retiring = lanes.held.iter().filter(|(_, lane)| lane.is_retiring());
-        let ages =
-            Vec::from_iter(retiring.filter_map(|(&id, lane)| Some((id, now - lane.data()?.since))));
-        for (id, age) in ages.into_iter().filter(|&(_, age)| age > REPLACEMENT_TIMEOUT) {
+        let overdue = lanes.data_lanes().filter(|(_, it)| it.is_due(LaneTimer::Retirement, now));
+        let overdue = overdue.map(|(id, it)| (id, it.is_due(LaneTimer::Retention, now)));
+        for (id, is_over) in Vec::from_iter(overdue) {
             self.freeze_retired(lanes, id);
-            if age > RETIRED_OWNER_RETENTION
-                && let Some(lane) = lanes.held.remove(&id)
-            {
+            if is_over && let Some(lane) = lanes.take(id) {
                 lanes.end_lane(id, *lane);
             }
         }

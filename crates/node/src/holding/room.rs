@@ -17,7 +17,6 @@ use super::Holding;
 use crate::continuity::Withheld;
 use crate::lanes::LaneTable;
 use crate::lanes::held::LaneRole;
-use crate::lanes::io::NodeLaneIo;
 use crate::transport::{Envelope, PeerMessage};
 
 /// A return that had no room is tried again after this long, or once there is more.
@@ -130,7 +129,7 @@ impl Holding {
                     if !std::mem::replace(&mut stream.is_reported, notice.is_some()) {
                         reach(RarePath::MessageAwaitedRoom);
                         let envelope = Envelope { from: envelope.to, ..envelope };
-                        let io = &mut NodeLaneIo { envelope, resources: &mut lanes.resources };
+                        let io = &mut lanes.io(envelope);
                         notice.iter().for_each(|notice| io.send(from, notice));
                     }
                     self.awaiting_room.0.insert(key, stream);
@@ -159,11 +158,11 @@ impl Holding {
             return true;
         }
         let id = LaneId { stripe: envelope.stripe, place: envelope.to.place };
-        let undo = &mut lanes.resources.buffers.undo;
-        match lanes.held.get_mut(&id).filter(|it| it.envelope.from == envelope.to) {
-            Some(lane) if self.tenancy.is_unrecorded(lane.origin) => false,
-            Some(lane) => match &mut lane.role {
-                LaneRole::Data(data) => data.owner.make_room_for(from, message, undo),
+        let (lane, undo) = lanes.with_undo_log(id);
+        match lane.filter(|it| it.envelope().from == envelope.to) {
+            Some(lane) if self.tenancy.is_unrecorded(lane.origin()) => false,
+            Some(lane) => match lane.role_mut() {
+                LaneRole::Data(data) => data.owner_mut().make_room_for(from, message, undo),
                 LaneRole::Parity(parity) => parity.make_room_for(from, message, undo),
             },
             None => self.dormant.copies_mut(id).all(|(_, kept)| {

@@ -34,9 +34,8 @@ impl Holding {
         } else if self.recovered_cluster.is_some() {
             self.tenancy.note_unknown_predecessors();
         }
-        lanes.resources.active_lane = state.active_lane;
         self.free_bytes = state.free_bytes;
-        lanes.resources.buffers.undo = state.dir.take_undo_log();
+        lanes.use_files(state.dir.take_undo_log(), state.active_lane);
         self.state_dir = Some(state.dir);
         // The old record of tenancy is replaced last, so a process that is killed here leaves it to the next.
         if tenancy_record.as_deref().is_some_and(Tenancy::is_unversioned) {
@@ -121,7 +120,7 @@ impl Holding {
         let Some(listed) = self.state_dir.as_ref().map(StateDir::list) else { return };
         // A node that cannot look vouches for no lane, but has seen nothing lost either.
         let (has_looked, listed) = (listed.is_some(), listed.unwrap_or_default());
-        let held = lanes.held.values().map(|lane| lane.keeping_in(&listed));
+        let held = lanes.values().map(|lane| lane.keeping_in(&listed));
         let dormant = self.dormant.iter().map(|(.., it)| it.lane.keeping_in(&listed));
         let unkept = Vec::from_iter(held.chain(dormant).filter(|&it| it != Keeping::Kept));
         let has_lost_files =
@@ -141,7 +140,7 @@ impl Holding {
     /// Whether an older log has been written over that of some lane.
     pub fn has_old_files(&self, lanes: &LaneTable) -> bool {
         self.state_dir.is_some()
-            && (lanes.held.values().any(|lane| lane.has_old_files())
+            && (lanes.values().any(|lane| lane.has_old_files())
                 || self.dormant.iter().any(|(.., kept)| kept.lane.has_old_files()))
     }
 
@@ -149,13 +148,13 @@ impl Holding {
     /// this directory could, so this one has been set back to before it ended. An earlier one is no proof, since a
     /// change that was planned while it ran may give it a new incarnation.
     pub fn has_successor_in(&self, lanes: &LaneTable, map: &ClusterMap) -> bool {
-        lanes.held.iter().any(|(id, lane)| {
+        lanes.iter().any(|(id, lane)| {
             let Some(stripe) = map.stripes.get(usize::from(id.stripe.0)) else { return false };
             let holders = stripe.holders().filter(|&(place, _)| place == id.place);
             let holders = holders.map(|(_, it)| (it.node, it.origin, it.incarnation));
             let layers = stripe.layers_of(id.place).map(|it| (it.node, it.origin, it.incarnation));
             holders.chain(layers).any(|(node, origin, incarnation)| {
-                origin == lane.origin
+                origin == lane.origin()
                     && incarnation > lane.incarnation()
                     && self.tenancy.is_stranger(node)
             })
@@ -210,7 +209,7 @@ impl Holding {
     /// Notes that the map's lanes have all been begun, unless the files of one still have no room. Returns
     /// whether the record of tenancy must be saved.
     pub(super) fn note_begun_lanes(&mut self, lanes: &LaneTable) -> bool {
-        !lanes.held.values().any(|lane| lane.awaits_files())
+        !lanes.values().any(|lane| lane.awaits_files())
             && !self.dormant.iter().any(|(.., kept)| kept.lane.awaits_files())
             && self.tenancy.note_all_begun()
     }
@@ -234,6 +233,6 @@ impl Holding {
             Some(Err(error)) => tracing::debug!(%error, "cannot make a lane's files"),
             None => {}
         }
-        EmptyLane::private(lanes.limits.geometry)
+        EmptyLane::private(lanes.limits().geometry)
     }
 }

@@ -44,17 +44,17 @@ impl Holding {
         stats.memory.room = self.room_bytes(lanes);
         let (memory, counts) = (&mut stats.memory, &mut self.counters);
         let mut needs_scrub = false;
-        for (&id, lane) in &mut lanes.held {
+        for (id, lane) in lanes.iter_mut() {
             stats.changed_bytes.push((id, lane.changed_bytes()));
             let is_retiring = lane.is_retiring();
             // The controllers set room aside for a lane that is not listed, since `room` lacks nothing for it.
             let has_length = !lane.awaits_its_length();
-            match &mut lane.role {
+            match lane.role_mut() {
                 LaneRole::Data(data) if is_retiring => {
-                    memory.buffers += data.owner.page_bytes();
+                    memory.buffers += data.owner().page_bytes();
                 }
                 LaneRole::Data(data) => {
-                    let (owner, usage) = (&mut data.owner, data.usage);
+                    let (usage, owner) = (data.progress().usage, data.owner_mut());
                     stats.keys += usage.keys;
                     stats.expiring_keys += usage.expiring_keys;
                     memory.raw += usage.raw_bytes;
@@ -94,26 +94,27 @@ impl Holding {
         stats.layer_bytes =
             heirs.map(|(id, origin, it)| (id, origin, it.lane.size_bytes())).collect();
         memory.dormant = self.dormant.iter().map(|(.., it)| it.lane.size_bytes()).sum();
-        memory.buffers += memory.dormant + lanes.deferred_free.size_bytes();
+        memory.buffers += lanes.txn_buffer_bytes() as u64;
+        memory.buffers += memory.dormant + lanes.deferred_free().size_bytes();
         // Parity pages cannot be checked locally. Damage to a recovered data page is the only sign
         // that the directory's other files may be damaged too.
         needs_scrub |=
             counts.damaged_data_pages > 0 && std::mem::take(&mut self.has_unscrubbed_files);
         let longest_bytes = stats.lane_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        memory.fill_percent = lanes.resources.reservations.fill_percent(longest_bytes.into());
+        memory.fill_percent = lanes.reservations().fill_percent(longest_bytes.into());
         if let Some(dir) = &self.state_dir {
             memory.state_files = dir.used_bytes();
             memory.buffers += self.awaiting_room.size_bytes() as u64;
             stats.unkept_lanes = self.unkept_lanes;
             stats.has_lost_files = self.has_lost_files;
         }
-        let written = lanes.txn_buffers.compressor.written;
+        let written = lanes.compressor().written;
         stats.compression.written_bytes = written.raw_bytes;
         stats.compression.stored_bytes = written.stored_bytes;
         let stats = NodeStats {
             repair_done_bytes: counts.repaired_bytes,
-            repair_sent_bytes: lanes.resources.sent.repair_bytes,
-            catch_up_sent_bytes: lanes.resources.sent.catch_up_bytes,
+            repair_sent_bytes: lanes.sent().repair_bytes,
+            catch_up_sent_bytes: lanes.sent().catch_up_bytes,
             damaged_data_pages: counts.damaged_data_pages,
             damaged_parity_pages: counts.damaged_parity_pages,
             ..stats
@@ -129,32 +130,32 @@ impl Holding {
 
     /// What the statistics count as records, index, holes, parity and dormant lanes.
     pub(super) fn lane_bytes(&self, lanes: &LaneTable) -> u64 {
-        let held = lanes.held.values().map(|lane| match &lane.role {
+        let held = lanes.values().map(|lane| match lane.role() {
             LaneRole::Data(_) if lane.is_retiring() => 0,
-            LaneRole::Data(data) => data.owner.page_bytes(),
+            LaneRole::Data(data) => data.owner().page_bytes(),
             LaneRole::Parity(parity) => parity.page_bytes(),
         });
         held.chain(self.dormant.iter().map(|(.., it)| it.lane.size_bytes())).sum()
     }
 
     pub fn views<'a>(&self, lanes: &'a LaneTable) -> Vec<LaneView<'a>> {
-        let current = lanes.held.iter().filter(|(_, lane)| !lane.is_retiring());
-        let views = current.map(|(&id, lane)| {
-            let (bytes, quiescent) = match &lane.role {
+        let current = lanes.iter().filter(|(_, lane)| !lane.is_retiring());
+        let views = current.map(|(id, lane)| {
+            let (bytes, quiescent) = match lane.role() {
                 LaneRole::Parity(parity) => (parity.bytes(), parity.is_quiescent()),
-                LaneRole::Data(data) => (data.owner.bytes(), data.owner.is_quiescent()),
+                LaneRole::Data(data) => (data.owner().bytes(), data.owner().is_quiescent()),
             };
             LaneView {
                 lane: id,
                 incarnation: lane.incarnation(),
-                origin: lane.origin,
-                length: lane.data().map_or(bytes.len(), |data| data.owner.length() as usize),
+                origin: lane.origin(),
+                length: lane.data().map_or(bytes.len(), |data| data.owner().length() as usize),
                 bytes: if lane.is_whole() { bytes } else { &[] },
                 whole: lane.is_whole()
                     && lane.data().is_none_or(|_| self.leases.is_established(id)),
                 quiescent,
                 recoverable: lane.is_recoverable(),
-                cache_bytes: lane.data().map_or(0, |data| data.owner.on_demand_bytes()),
+                cache_bytes: lane.data().map_or(0, |data| data.owner().on_demand_bytes()),
             }
         });
         views.collect()

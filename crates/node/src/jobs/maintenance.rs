@@ -7,12 +7,12 @@ use std::time::Duration;
 use cluster::timeouts::REQUEST_SLICE;
 use cluster::{LaneId, MonoTime};
 use keyspace::{Keyspace, MaintenanceBacklog, TxnAbort};
-use stripe::VerifyPages;
 
 use super::duty_cycle::MaintenancePacer;
-use crate::lanes::data::DataLane;
-use crate::lanes::table::{GateState, LaneTable, ReplyGate};
-use crate::lanes::txn::TxnOptions;
+use crate::jobs::{Job, JobTable, TurnBudget};
+use crate::lanes::progress::JobProgress;
+use crate::lanes::{GateState, LaneTable, ReplyGate, TxnOptions};
+use crate::load::NodeLoad;
 
 /// The most steps in one turn, however quick they are.
 const MAX_STEPS_PER_TURN: usize = 128;
@@ -43,6 +43,55 @@ pub struct MaintenanceScheduler {
     stopwatch_us: fn() -> u64,
 }
 
+impl Job for MaintenanceScheduler {
+    /// Queues every whole data lane. Steps that are still unsaved stop counting, so that one
+    /// stalled stripe cannot hold up the other lanes.
+    fn tick(&mut self, table: &mut JobTable<'_>) {
+        self.unsaved.clear();
+        self.longest_step_bytes = 0;
+        self.pacer.tick(!self.due.is_empty(), std::mem::take(&mut self.has_dead_data));
+        let data_lanes = table.data_lanes().count().max(1);
+        let tolerated_bytes = (table.limits().tolerated_bytes / data_lanes) as u32;
+        let affordable_bytes = table.budget().hole_bytes / data_lanes as u64;
+        for (id, data) in table.data_lanes_mut() {
+            data.set_most_free_bytes(u32::MAX);
+            if data.owner().is_whole() && !data.is_halted() {
+                data.progress_mut().maintenance.tolerated_bytes = tolerated_bytes;
+                let most_free_bytes = (data.owner().length() / MAX_FREE_RATIO)
+                    .max(tolerated_bytes)
+                    .saturating_add(affordable_bytes.try_into().unwrap_or(u32::MAX));
+                data.set_most_free_bytes(most_free_bytes);
+                if !std::mem::replace(&mut data.progress_mut().maintenance_due, true) {
+                    self.due.push_back(id);
+                }
+            }
+        }
+    }
+
+    /// Does a slice of maintenance if the pacer allows one.
+    fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
+        let (options, has_clients) = (table.options, budget.load.has_clients);
+        if !table.indebted().is_empty() {
+            self.pay_debts(table, options);
+        }
+        let slice = self.pacer.begin_turn(has_clients, options.now, budget.busy);
+        if self.due.is_empty() {
+            return;
+        }
+        self.unsaved.retain(|step| table.check_gate(step) == GateState::Pending);
+        if let Some(slice) = slice {
+            let took = self.maintain_for(table, slice, options);
+            self.pacer.handle_slice(has_clients, options.now, took);
+        }
+    }
+
+    /// When to run next, unless there is nothing to do or the next step waits for the parities.
+    fn deadline(&self, _: &LaneTable, load: NodeLoad, now: MonoTime) -> Option<MonoTime> {
+        self.has_room(self.least_unsaved_steps())
+            .then(|| self.pacer.deadline(load.has_clients, now))
+    }
+}
+
 impl MaintenanceScheduler {
     pub fn new(stopwatch_us: fn() -> u64) -> Self {
         Self {
@@ -53,11 +102,6 @@ impl MaintenanceScheduler {
             longest_step_bytes: 0,
             stopwatch_us,
         }
-    }
-
-    /// When to run next, unless there is nothing to do or the next step waits for the parities.
-    pub fn deadline(&self, has_clients: bool, now: MonoTime) -> Option<MonoTime> {
-        self.has_room(self.least_unsaved_steps()).then(|| self.pacer.deadline(has_clients, now))
     }
 
     /// Ends the first lane's turn. The lane goes to the back of the queue if it has urgent work
@@ -79,85 +123,34 @@ impl MaintenanceScheduler {
         !self.due.is_empty() && self.unsaved.len() < unsaved_steps
     }
 
-    /// Queues every whole data lane. Steps that are still unsaved stop counting, so that one
-    /// stalled stripe cannot hold up the other lanes.
-    pub fn tick(&mut self, table: &mut LaneTable) {
-        self.unsaved.clear();
-        self.longest_step_bytes = 0;
-        self.pacer.tick(!self.due.is_empty(), std::mem::take(&mut self.has_dead_data));
-        let data_lanes = table.data_lanes().count().max(1);
-        let tolerated_bytes = (table.limits.tolerated_bytes / data_lanes) as u32;
-        let affordable_bytes = table.budget.hole_bytes / data_lanes as u64;
-        for (id, data) in table.data_lanes_mut() {
-            data.most_free_bytes = u32::MAX;
-            if data.owner.is_whole() && !data.is_halted() {
-                data.maintenance.tolerated_bytes = tolerated_bytes;
-                data.most_free_bytes = (data.owner.length() / MAX_FREE_RATIO)
-                    .max(tolerated_bytes)
-                    .saturating_add(affordable_bytes.try_into().unwrap_or(u32::MAX));
-                if !std::mem::replace(&mut data.maintenance_due, true) {
-                    self.due.push_back(id);
-                }
-            }
-        }
-    }
-
     /// Runs the steps that writes have paid for, which the pacer cannot refuse. So writes cannot make
-    /// holes faster than they are filled. A lane that has nothing urgent left owes nothing.
-    fn pay_debts(&mut self, table: &mut LaneTable, options: TxnOptions) {
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
+    /// holes faster than they are filled.
+    fn pay_debts(&mut self, table: &mut JobTable<'_>, options: TxnOptions) {
         let (paced_steps, began_us) = (self.unsaved.len(), (self.stopwatch_us)());
-        while let Some(&id) = table.indebted.last()
+        while let Some(&id) = table.indebted().last()
             && Duration::from_micros((self.stopwatch_us)() - began_us) < REQUEST_SLICE
         {
             let is_urgent = self.compact(table, id, options);
             let Some((data, _)) = table.data_mut(id) else {
-                table.indebted.pop();
+                table.indebted().pop();
                 continue;
             };
-            let paid_bytes = data.owner.last_delta_bytes().max(MIN_PAYMENT_BYTES);
-            data.compaction_debt_bytes -= paid_bytes as isize;
-            if !is_urgent || !data.is_too_sparse() {
-                data.compaction_debt_bytes = data.compaction_debt_bytes.min(0);
-            }
-            if data.compaction_debt_bytes <= 0 {
-                table.indebted.pop();
+            let paid_bytes = data.owner().last_delta_bytes().max(MIN_PAYMENT_BYTES);
+            if data.pay_debt(paid_bytes, is_urgent) {
+                table.indebted().pop();
                 table.mark_dirty(id);
             }
         }
         self.unsaved.truncate(paced_steps);
     }
 
-    /// Does a slice of maintenance if the pacer allows one. The turn has been `busy` so far.
-    pub fn run(
-        &mut self,
-        table: &mut LaneTable,
-        options: TxnOptions,
-        has_clients: bool,
-        busy: Duration,
-    ) {
-        if !table.indebted.is_empty() {
-            self.pay_debts(table, options);
-        }
-        let slice = self.pacer.begin_turn(has_clients, options.now, busy);
-        if self.due.is_empty() {
-            return;
-        }
-        self.unsaved.retain(|step| table.check_gate(step) == GateState::Pending);
-        if let Some(slice) = slice {
-            let took = self.maintain_for(table, slice, options);
-            self.pacer.handle_slice(has_clients, options.now, took);
-        }
-    }
-
     /// Runs steps until `slice` is over, and returns how long they took.
     fn maintain_for(
         &mut self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         slice: Duration,
         options: TxnOptions,
     ) -> Duration {
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
         let more_steps = slice.div_duration_f32(SLICE_PER_UNSAVED_STEP) as usize;
         let stopwatch_us = self.stopwatch_us;
         let (began_us, mut took) = (stopwatch_us(), Duration::ZERO);
@@ -184,7 +177,7 @@ impl MaintenanceScheduler {
     /// is urgent.
     fn maintain(
         &mut self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         id: LaneId,
         options: TxnOptions,
     ) -> MaintenanceBacklog {
@@ -192,48 +185,57 @@ impl MaintenanceScheduler {
         let is_sparse = self.compact(table, id, options);
         self.has_dead_data |= is_sparse && self.unsaved.len() > unsaved_steps;
         let is_urgent = is_sparse
-            | self.step(
+            | self.transact(
                 table,
                 id,
                 options,
-                |data| &mut data.repack,
+                |it| &mut it.repack,
                 |keys, state| keys.repack(state),
             );
-        table.data_mut(id).into_iter().for_each(|(data, _)| data.maintenance_due = is_urgent);
+        table
+            .data_mut(id)
+            .into_iter()
+            .for_each(|(data, _)| data.progress_mut().maintenance_due = is_urgent);
         if is_urgent { MaintenanceBacklog::Urgent } else { MaintenanceBacklog::Clear }
     }
 
     /// Runs one step of expiry and compaction. Returns whether more of it is urgent.
-    fn compact(&mut self, table: &mut LaneTable, id: LaneId, options: TxnOptions) -> bool {
-        self.step(table, id, options, |it| &mut it.maintenance, |keys, state| keys.maintain(state))
+    fn compact(&mut self, table: &mut JobTable<'_>, id: LaneId, options: TxnOptions) -> bool {
+        self.transact(
+            table,
+            id,
+            options,
+            |it| &mut it.maintenance,
+            |keys, state| keys.maintain(state),
+        )
     }
 
     /// Runs `work` as one transaction, and keeps the progress that it made only if that commits.
     /// Work that aborts makes none, and notes in its state what the next step must pass over.
     /// Returns whether more of it is urgent.
-    fn step<State: Clone>(
+    fn transact<State: Clone>(
         &mut self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         id: LaneId,
         options: TxnOptions,
-        state_of: fn(&mut DataLane) -> &mut State,
+        state_of: fn(&mut JobProgress) -> &mut State,
         work: fn(&mut Keyspace<'_>, &mut State) -> Result<MaintenanceBacklog, TxnAbort>,
     ) -> bool {
-        let Some((data, _)) = table.data_mut(id) else { return false };
-        let (mut state, before) = (state_of(data).clone(), data.owner.position());
-        let mut backlog = None;
-        let outcome = table.transact(id, options, &mut |keys| {
+        let Some(mut lane) = table.lane(id) else { return false };
+        let mut state = state_of(lane.data_mut().progress_mut()).clone();
+        let (before, mut backlog) = (lane.data().owner().position(), None);
+        let outcome = lane.transact(options, &mut |keys| {
             backlog = Some(work(keys, &mut state)?);
             Ok(())
         });
-        let Some((data, _)) = table.data_mut(id) else { return false };
+        let data = lane.data_mut();
         if outcome.is_ok() || backlog.is_none() {
-            *state_of(data) = state;
+            *state_of(data.progress_mut()) = state;
         }
         let Ok(gate) = outcome else { return false };
-        let changed = data.owner.position() > before;
+        let changed = data.owner().position() > before;
         if changed {
-            self.longest_step_bytes = self.longest_step_bytes.max(data.owner.last_delta_bytes());
+            self.longest_step_bytes = self.longest_step_bytes.max(data.owner().last_delta_bytes());
             self.unsaved.extend(gate);
         }
         backlog == Some(MaintenanceBacklog::Urgent)

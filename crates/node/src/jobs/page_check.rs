@@ -1,6 +1,6 @@
 //! Checks every data page against its checksum, over and over, with no help from other nodes.
 //!
-//! A plain read does not check its pages, so this bounds how long a flipped bit can be served. A
+//! A read checks only its own pages, so this bounds how long damage to the others can go unnoticed. A
 //! cursor goes through the data lanes at the speed that covers them all in [`page_check_pass`].
 //! Each turn of the loop checks the pages that have fallen due since the last, so the work neither
 //! yields to load nor comes in bursts. Two checks of one page are at most two passes apart.
@@ -13,7 +13,9 @@ use cluster::timeouts::HEARTBEAT_INTERVAL;
 use cluster::{LaneId, MonoTime};
 use probes::{Rule, follows_rule};
 
+use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::table::LaneTable;
+use crate::load::NodeLoad;
 
 /// Between ticks, the check waits until this many pages are due (journal/043).
 const STEP_PAGES: f64 = 256.0;
@@ -34,19 +36,21 @@ pub struct PageCheckScheduler {
     pub checked_bytes: u64,
 }
 
-impl PageCheckScheduler {
+impl Job for PageCheckScheduler {
     /// When the next step is due, if that is before the next tick.
-    pub fn deadline(&self) -> Option<MonoTime> {
+    fn deadline(&self, _: &LaneTable, _: NodeLoad, _: MonoTime) -> Option<MonoTime> {
         (self.next_at - self.ran_at < HEARTBEAT_INTERVAL).then_some(self.next_at)
     }
 
     /// Raises the speed if the lanes have grown, and makes a step due.
-    pub fn tick(&mut self, table: &LaneTable, now: MonoTime) {
-        (self.pages_per_s, self.next_at) = (self.pages_per_s.max(pages_per_s(table)), now);
+    fn tick(&mut self, table: &mut JobTable<'_>) {
+        self.pages_per_s = self.pages_per_s.max(pages_per_s(table));
+        self.next_at = table.clocks.instant;
     }
 
     /// Checks the pages that are due. [check-every-page]
-    pub fn run(&mut self, table: &mut LaneTable, now: MonoTime) {
+    fn step(&mut self, table: &mut JobTable<'_>, _: TurnBudget) {
+        let now = table.clocks.instant;
         if now < self.next_at {
             return;
         }
@@ -62,14 +66,16 @@ impl PageCheckScheduler {
             }
         }
     }
+}
 
-    fn check_lane(&mut self, table: &mut LaneTable, id: LaneId) {
+impl PageCheckScheduler {
+    fn check_lane(&mut self, table: &mut JobTable<'_>, id: LaneId) {
         let wanted = self.due_pages as u32;
-        let checked = table
-            .data_mut(id)
-            .map_or(0, |(data, mut io)| data.owner.check_pages(self.next_page, wanted, &mut io));
+        let checked = table.data_mut(id).map_or(0, |(data, mut io)| {
+            data.owner_mut().check_pages(self.next_page, wanted, &mut io)
+        });
         self.due_pages -= f64::from(checked);
-        self.checked_bytes += u64::from(checked) << table.limits.geometry.page_shift;
+        self.checked_bytes += u64::from(checked) << table.limits().geometry.page_shift;
         self.next_page += checked;
         if checked < wanted {
             self.pending.pop();
@@ -88,6 +94,6 @@ impl PageCheckScheduler {
 
 /// The speed that covers the data lanes, at their present sizes, in one pass.
 fn pages_per_s(table: &LaneTable) -> f64 {
-    let pages: u64 = table.data_lanes().map(|(_, data)| u64::from(data.owner.page_count())).sum();
-    (pages + 1) as f64 / table.limits.page_check_pass.as_secs_f64()
+    let pages: u64 = table.data_lanes().map(|(_, data)| u64::from(data.owner().page_count())).sum();
+    (pages + 1) as f64 / table.limits().page_check_pass.as_secs_f64()
 }

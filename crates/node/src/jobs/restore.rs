@@ -14,20 +14,21 @@ use std::time::Duration;
 
 use backup::{BackupError, LaneLoader, LoadedLane, ObjectFlaw, SlotSpan, StoreOutcome, StoreTask};
 use cluster::{
-    ClusterMap, HashSlot, LaneId, LaneRestoreState, MonoTime, RestoreJob, RestorePhase,
+    ClusterMap, HashSlot, LaneId, LaneRestoreState, MonoTime, NodeId, RestoreJob, RestorePhase,
     RestoreStats, SlotRange,
 };
 use keyspace::{Keyspace, OverwriteStage};
 use probes::{RarePath, Rule, follows_rule, reach};
-use stripe::{TxnError, VerifyPages};
+use stripe::TxnError;
 
 use super::training;
+use crate::jobs::{Job, JobTable, TurnBudget};
+use crate::lanes::LaneHandle;
 use crate::lanes::data::DataLane;
-use crate::lanes::held::LaneRole;
-use crate::lanes::io::NodeLaneIo;
 use crate::lanes::progress::{LaneWrite, RestoreStep};
 use crate::lanes::table::LaneTable;
-use crate::lanes::txn::{TxnBuffers, TxnOptions};
+use crate::lanes::txn::TxnOptions;
+use crate::load::NodeLoad;
 
 /// How many lanes are being built or written at once, at most. Each takes memory for itself, and for
 /// the old lane that it is reading.
@@ -59,9 +60,26 @@ pub struct RestoreScheduler {
     pub has_news: bool,
 }
 
+/// There is a scheduler while the map has a restore.
+impl Job for Option<RestoreScheduler> {
+    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, _: NodeId) {
+        RestoreScheduler::follow_map(self, map, table);
+    }
+
+    fn step(&mut self, table: &mut JobTable<'_>, _: TurnBudget) {
+        if let Some(restore) = self {
+            restore.run(table, table.options);
+        }
+    }
+
+    fn deadline(&self, _: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {
+        self.as_ref().is_some_and(|restore| restore.is_writing).then_some(now)
+    }
+}
+
 impl RestoreScheduler {
     /// Closes and opens lanes, and starts, replaces or ends the scheduler, as the map says.
-    pub fn follow_map(scheduler: &mut Option<Self>, map: &ClusterMap, table: &mut LaneTable) {
+    pub fn follow_map(scheduler: &mut Option<Self>, map: &ClusterMap, table: &mut JobTable<'_>) {
         let job = map.settings.restore.as_ref();
         let former = scheduler.take();
         if former.is_none() && job.is_none() {
@@ -69,25 +87,25 @@ impl RestoreScheduler {
         }
         let former =
             former.filter(|it| job.is_some_and(|job| (job.id, job.phase) == (it.job, it.phase)));
-        for (&id, lane) in &mut table.held {
-            let LaneRole::Data(data) = &mut lane.role else { continue };
+        for id in Vec::from_iter(table.data_lanes().map(|(id, _)| id)) {
+            let (data, mut io) = table.data_mut(id).expect("it has just been found");
             match job.filter(|job| job.closed.contains(id)) {
                 Some(job) if former.is_some() && data.is_closed() => {
                     if job.suspended.contains(id) {
-                        data.restore = Some(RestoreStep::Suspended);
+                        data.progress_mut().restore = Some(RestoreStep::Suspended);
                     }
                 }
                 Some(job) if job.phase == RestorePhase::Checking => {
-                    data.restore = Some(RestoreStep::Checking);
+                    data.progress_mut().restore = Some(RestoreStep::Checking);
                 }
                 // The lane stays sound throughout, so its backup goes on, and logs the deletion.
                 Some(job) if job.phase == RestorePhase::Flushing => {
-                    data.restore = Some(RestoreStep::Flushing);
+                    data.progress_mut().restore = Some(RestoreStep::Flushing);
                 }
                 Some(job) => {
-                    data.forget_keys(table.generations.issue());
-                    data.backup.forget(&mut data.owner);
-                    data.restore = Some(match job.source {
+                    data.forget_keys(&mut io);
+                    data.forget_backup();
+                    data.progress_mut().restore = Some(match job.source {
                         None => RestoreStep::Inspecting,
                         Some(_) if job.suspended.contains(id) => RestoreStep::Suspended,
                         Some(_) if job.cancelled.contains(id) => RestoreStep::Inspecting,
@@ -96,8 +114,9 @@ impl RestoreScheduler {
                         }
                     });
                 }
-                None => data.restore = None,
+                None => data.progress_mut().restore = None,
             }
+            data.set_closed(data.progress().restore.is_some());
         }
         *scheduler = job.map(|job| match former {
             // A job stays in the map after it has opened its last lane. A new loader has no caches.
@@ -121,40 +140,35 @@ impl RestoreScheduler {
         }
     }
 
-    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
-        self.is_writing.then_some(now)
-    }
-
     /// Checks the lanes that are to be checked, writes one step, and asks for more lanes' bytes.
-    pub fn run(&mut self, table: &mut LaneTable, options: TxnOptions) {
-        let closed = table.data_lanes().filter(|(_, it)| it.is_closed() && it.owner.is_serving());
+    fn run(&mut self, table: &mut JobTable<'_>, options: TxnOptions) {
+        let closed = table.data_lanes().filter(|(_, it)| it.is_closed() && it.owner().is_serving());
         let mut closed: Vec<_> = closed.map(|(id, _)| id).collect();
         closed.sort_unstable();
-        let step_bytes = table.limits.geometry.unsaved_bytes / 2;
+        let step_bytes = table.limits().geometry.unsaved_bytes / 2;
         let retry_at = options.now + retry_delay(table);
         let (mut under_way, mut queued) = (0, Vec::new());
         self.is_writing = false;
         for id in closed {
             let mut has_lost_keys = false;
-            let (data, mut io, buffers) = table.data_and_buffers(id).expect("it is closed");
-            let step = match data.restore.take().expect("it is closed") {
-                RestoreStep::Checking => self.check(data, options, buffers, &mut io),
-                RestoreStep::Flushing => match saved_key_count(data, options, buffers, &mut io) {
+            let mut lane = table.lane(id).expect("it is closed");
+            let step = match lane.data_mut().progress_mut().restore.take().expect("it is closed") {
+                RestoreStep::Checking => self.check(&mut lane, options),
+                RestoreStep::Flushing => match saved_key_count(&mut lane, options) {
                     // In a lane that can save nothing, an earlier write may yet take effect.
-                    Some(0) if data.is_writable() => {
+                    Some(0) if lane.data().is_writable() => {
                         self.report(LaneRestoreState::Loaded, Vec::new())
                     }
                     Some(1..) => {
                         // If the lane takes no write now, a later turn tries again.
-                        let clear = &mut |keys: &mut Keyspace<'_>| keys.clear();
-                        has_lost_keys = data.transact(options, buffers, &mut io, clear).is_ok();
+                        has_lost_keys = lane.clear(options).is_ok();
                         RestoreStep::Flushing
                     }
                     _ => RestoreStep::Flushing,
                 },
-                RestoreStep::Inspecting => self.inspect(data, buffers, &mut io),
+                RestoreStep::Inspecting => self.inspect(&mut lane),
                 RestoreStep::Writing(write) => {
-                    let next = self.advance(write, step_bytes, options.now, data, buffers, &mut io);
+                    let next = self.advance(write, step_bytes, options.now, &mut lane);
                     next.unwrap_or_else(|error| self.fail(error, retry_at))
                 }
                 step => step,
@@ -166,12 +180,12 @@ impl RestoreScheduler {
                 RestoreStep::Building(_) | RestoreStep::Writing(_) => under_way += 1,
                 _ => {}
             }
-            data.restore = Some(step);
+            lane.data_mut().progress_mut().restore = Some(step);
             if has_lost_keys {
                 // No request has seen the keys go, so a new generation has clients drop their caches. The lane
                 // keeps its own, or replies that are about to be sent would fail. `EXEC` finds by itself
                 // that a watched key is gone.
-                table.generations.issue();
+                table.issue_generation();
             }
         }
         // Lanes that keep failing must not keep the others from their turn.
@@ -182,15 +196,17 @@ impl RestoreScheduler {
         }
     }
 
-    fn begin(&mut self, id: LaneId, max_bytes: u32, table: &mut LaneTable, options: TxnOptions) {
-        let superblock = table.data(id).expect("it is closed").superblock;
+    fn begin(&mut self, id: LaneId, max_bytes: u32, table: &mut JobTable<'_>, options: TxnOptions) {
+        let superblock = table.data(id).expect("it is closed").superblock();
         let request = self.source.clone().map(|(url, loader)| {
             let now_ms = options.unix_ms;
-            table.store_queue.push(&url, StoreTask::Load { loader, superblock, now_ms, max_bytes })
+            table
+                .store_queue()
+                .push(&url, StoreTask::Load { loader, superblock, now_ms, max_bytes })
         });
         let (data, _) = table.data_mut(id).expect("it is closed");
         self.is_writing |= request.is_none();
-        data.restore = Some(
+        data.progress_mut().restore = Some(
             request.map_or_else(|| writing(LoadedLane::default(), data), RestoreStep::Building),
         );
     }
@@ -200,22 +216,21 @@ impl RestoreScheduler {
         &mut self,
         id: u64,
         outcome: StoreOutcome,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         now: MonoTime,
     ) {
         let retry_at = now + retry_delay(table);
-        let is_waiting =
-            |data: &DataLane| matches!(data.restore, Some(RestoreStep::Building(it)) if it == id);
+        let is_waiting = |data: &DataLane| matches!(data.progress().restore, Some(RestoreStep::Building(it)) if it == id);
         let Some((_, data)) = table.data_lanes_mut().find(|(_, data)| is_waiting(data)) else {
             return;
         };
-        data.restore = Some(match outcome {
+        data.progress_mut().restore = Some(match outcome {
             StoreOutcome::Loaded(lane) => writing(lane, data),
             StoreOutcome::Failed(error) => self.fail(error, retry_at),
             // Each attempt would leave a thread behind, so only the operator starts another.
             StoreOutcome::Crashed(cause) => {
                 let error = BackupError::Object("a checkpoint".to_owned(), ObjectFlaw::InvalidLane);
-                let error = error.in_slots(data.superblock.slots().into());
+                let error = error.in_slots(data.superblock().slots().into());
                 match self.skips_damage {
                     true => {
                         writing(LoadedLane { skipped: vec![error], ..Default::default() }, data)
@@ -233,18 +248,16 @@ impl RestoreScheduler {
         mut write: LaneWrite,
         step_bytes: usize,
         now: MonoTime,
-        data: &mut DataLane,
-        buffers: &mut TxnBuffers,
-        io: &mut NodeLaneIo<'_>,
+        lane: &mut LaneHandle<'_>,
     ) -> Result<RestoreStep, String> {
-        if write.generation != data.generation {
+        if write.generation != lane.data().generation() {
             write.written_bytes = 0;
             write.is_announced = false;
-            write.generation = data.generation;
+            write.generation = lane.data().generation();
         }
-        let (bytes, length) = (&write.lane.bytes, data.owner.length() as usize);
+        let (bytes, length) = (&write.lane.bytes, lane.data().owner().length() as usize);
         if write.written_bytes == bytes.len() && length == bytes.len() {
-            if !data.is_writable() || !data.has_saved_everything() {
+            if !lane.data().is_writable() || !lane.data().has_saved_everything() {
                 return Ok(RestoreStep::Writing(write));
             }
             reach(RarePath::LaneRestored);
@@ -253,15 +266,15 @@ impl RestoreScheduler {
             self.skipped.truncate(MAX_REPORTED_ERRORS);
             let skipped = match self.source {
                 Some(_) => write.lane.skipped.into_iter().flat_map(|it| it.slots).collect(),
-                None => vec![data.superblock.slots().into()],
+                None => vec![lane.data().superblock().slots().into()],
             };
             return Ok(self.report(LaneRestoreState::Loaded, skipped));
         }
-        if self.is_writing || !data.is_writable() || data.backpressure(io).is_some() {
+        if self.is_writing || !lane.data().is_writable() || lane.backpressure().is_some() {
             return Ok(RestoreStep::Writing(write));
         }
 
-        match write_step(&mut write, step_bytes, data, buffers, io) {
+        match write_step(&mut write, step_bytes, lane) {
             Ok(bytes) => {
                 self.loaded_bytes += bytes as u64;
                 self.is_writing = true;
@@ -271,7 +284,7 @@ impl RestoreScheduler {
             Err(TxnError::Full)
                 if now - *write.refused_since.get_or_insert(now) < MEMORY_TIMEOUT => {}
             Err(TxnError::Full) => {
-                let slots = SlotSpan::from(data.superblock.slots());
+                let slots = SlotSpan::from(lane.data().superblock().slots());
                 return Err(format!("slots {slots}: their nodes have no memory left: add nodes"));
             }
         }
@@ -279,14 +292,8 @@ impl RestoreScheduler {
     }
 
     /// Finds out whether a lane has keys, once no write can change the answer. [restore-checks-empty]
-    fn check(
-        &mut self,
-        data: &mut DataLane,
-        options: TxnOptions,
-        buffers: &mut TxnBuffers,
-        io: &mut NodeLaneIo<'_>,
-    ) -> RestoreStep {
-        match saved_key_count(data, options, buffers, io) {
+    fn check(&mut self, lane: &mut LaneHandle<'_>, options: TxnOptions) -> RestoreStep {
+        match saved_key_count(lane, options) {
             None => RestoreStep::Checking,
             Some(keys) if keys == 0 || !follows_rule(Rule::RestoreChecksEmpty) => {
                 self.report(LaneRestoreState::Empty, Vec::new())
@@ -296,26 +303,22 @@ impl RestoreScheduler {
     }
 
     /// Has the lane of a cancelled restore opened as it is, or written anew if it is half written.
-    fn inspect(
-        &mut self,
-        data: &mut DataLane,
-        buffers: &mut TxnBuffers,
-        io: &mut NodeLaneIo<'_>,
-    ) -> RestoreStep {
+    fn inspect(&mut self, lane: &mut LaneHandle<'_>) -> RestoreStep {
         // A lane that can save nothing retracts its unsaved writes instead.
-        let has_retracted = data.is_halted() && data.owner.shown() == data.owner.position();
-        if !data.has_saved_everything() && !has_retracted {
+        let has_retracted = lane.data().is_halted()
+            && lane.data().owner().shown() == lane.data().owner().position();
+        if !lane.data().has_saved_everything() && !has_retracted {
             return RestoreStep::Inspecting;
         }
         // A page that is absent has been requested, and a later turn will find it.
-        let Ok(head) = read_head(data, buffers, io) else { return RestoreStep::Inspecting };
+        let Ok(head) = read_head(lane) else { return RestoreStep::Inspecting };
         match OverwriteStage::of(&head) {
             OverwriteStage::Intact => self.report(LaneRestoreState::Loaded, Vec::new()),
             // An absent holder may have the first step, which takes effect if that holder returns. Once
             // the notice's withdrawal is saved, that cannot happen, and a later turn finds the lane intact.
             OverwriteStage::Announced => {
-                if data.is_writable() {
-                    let _ = write_head(&OverwriteStage::without_notice(&head), data, buffers, io);
+                if lane.data().is_writable() {
+                    let _ = write_head(&OverwriteStage::without_notice(&head), lane);
                 }
                 RestoreStep::Inspecting
             }
@@ -338,8 +341,8 @@ impl RestoreScheduler {
 
     pub fn stats(&self, table: &LaneTable) -> RestoreStats {
         let (mut lanes, mut skipped_slots, mut errors) = (Vec::new(), Vec::new(), Vec::new());
-        for (&id, lane) in &table.held {
-            match lane.data().and_then(|data| data.restore.as_ref()) {
+        for (id, lane) in table.iter() {
+            match lane.data().and_then(|data| data.progress().restore.as_ref()) {
                 Some(RestoreStep::Reported(state, skipped)) => {
                     lanes.push((id, lane.incarnation(), *state));
                     skipped_slots.extend(skipped.iter().map(|&SlotSpan { first, last }| {
@@ -365,18 +368,12 @@ impl RestoreScheduler {
 }
 
 /// How many keys a lane has, once all its writes are saved and its first page is at hand.
-fn saved_key_count(
-    data: &mut DataLane,
-    options: TxnOptions,
-    buffers: &mut TxnBuffers,
-    io: &mut NodeLaneIo<'_>,
-) -> Option<u64> {
+fn saved_key_count(lane: &mut LaneHandle<'_>, options: TxnOptions) -> Option<u64> {
     let mut keys = None;
-    if data.has_saved_everything() {
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
+    if lane.data().has_saved_everything() {
         let count = &mut |it: &mut Keyspace<'_>| it.usage().map(|it| keys = Some(it.keys));
         // A page that is absent has been requested, and a later turn will find it.
-        let _ = data.dry_run(options, buffers, io, count);
+        let _ = lane.dry_run(options, count);
     }
     keys
 }
@@ -385,12 +382,10 @@ fn saved_key_count(
 fn write_step(
     write: &mut LaneWrite,
     step_bytes: usize,
-    data: &mut DataLane,
-    buffers: &mut TxnBuffers,
-    io: &mut NodeLaneIo<'_>,
+    lane: &mut LaneHandle<'_>,
 ) -> Result<usize, TxnError> {
     const MARK: &[u8] = &OverwriteStage::HALF_WRITTEN_MARK;
-    let (bytes, length) = (&write.lane.bytes, data.owner.length() as usize);
+    let (bytes, length) = (&write.lane.bytes, lane.data().owner().length() as usize);
     let (start, end) = (write.written_bytes, bytes.len().min(write.written_bytes + step_bytes));
     let new_length = match length > bytes.len() {
         true if length < bytes.len() + step_bytes + MARK.len() => bytes.len(),
@@ -401,20 +396,20 @@ fn write_step(
     // A lane that is written in one step is never half written, and so needs no notice.
     let is_last = (end, new_length) == (bytes.len(), bytes.len());
     if !is_last && !write.is_announced {
-        if !data.has_saved_everything() {
+        if !lane.data().has_saved_everything() {
             return Err(TxnError::Pending);
         }
-        let head = read_head(data, buffers, io)?;
+        let head = read_head(lane)?;
         if OverwriteStage::of(&head) == OverwriteStage::Intact {
-            let head = OverwriteStage::with_notice(&head, &data.superblock);
-            return write_head(&head, data, buffers, io).map(|()| 0);
+            let head = OverwriteStage::with_notice(&head, &lane.data().superblock());
+            return write_head(&head, lane).map(|()| 0);
         }
         write.is_announced = true;
     }
 
     let head = if is_last { &bytes[..bytes.len().min(MARK.len())] } else { MARK };
     let body = start.max(head.len()).min(end)..end;
-    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+    let mut transaction = lane.begin_overwrite();
     transaction.resize(new_length as u32)?;
     transaction.write(0, head)?;
     transaction.write(body.start as u32, &bytes[body])?;
@@ -426,25 +421,16 @@ fn write_step(
 }
 
 /// The bytes of a lane that tell its [`OverwriteStage`].
-fn read_head(
-    data: &mut DataLane,
-    buffers: &mut TxnBuffers,
-    io: &mut NodeLaneIo<'_>,
-) -> Result<Vec<u8>, TxnError> {
-    let size = data.owner.length().min(OverwriteStage::HEAD_BYTES);
-    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+fn read_head(lane: &mut LaneHandle<'_>) -> Result<Vec<u8>, TxnError> {
+    let size = lane.data().owner().length().min(OverwriteStage::HEAD_BYTES);
+    let mut transaction = lane.begin_overwrite();
     let head = transaction.read(0, size).map(<[u8]>::to_vec);
     transaction.verify().and(head)
 }
 
-fn write_head(
-    head: &[u8],
-    data: &mut DataLane,
-    buffers: &mut TxnBuffers,
-    io: &mut NodeLaneIo<'_>,
-) -> Result<(), TxnError> {
-    let length = data.owner.length().max(head.len() as u32);
-    let mut transaction = data.owner.begin(VerifyPages::Always, &mut buffers.delta, io);
+fn write_head(head: &[u8], lane: &mut LaneHandle<'_>) -> Result<(), TxnError> {
+    let length = lane.data().owner().length().max(head.len() as u32);
+    let mut transaction = lane.begin_overwrite();
     transaction.resize(length)?;
     transaction.write(0, head)?;
     transaction.commit().map(drop)
@@ -452,19 +438,19 @@ fn write_head(
 
 fn source_of(job: &RestoreJob, map: &ClusterMap, table: &LaneTable) -> Option<LaneSource> {
     let (source, codec) = (job.source.clone()?, training::codec_of(map.settings.compression));
-    Some((source.url.as_str().into(), LaneLoader::new(source, table.limits.geometry, codec)))
+    Some((source.url.as_str().into(), LaneLoader::new(source, table.limits().geometry, codec)))
 }
 
 /// How many lanes may be built at once, and how long each may be. None is longer than the node could
 /// hold, and together they are no more than it has room for, whatever the source has in it.
 fn building_limits(table: &LaneTable) -> (usize, u32) {
-    let limits = table.resources.reservations.restore_limits();
-    let max_bytes = limits.lane_bytes.clamp(1, table.limits.geometry.capacity_bytes.into());
+    let limits = table.reservations().restore_limits();
+    let max_bytes = limits.lane_bytes.clamp(1, table.limits().geometry.capacity_bytes.into());
     ((limits.total_bytes / max_bytes).clamp(1, MAX_LANES_AT_ONCE as u64) as usize, max_bytes as u32)
 }
 
 fn retry_delay(table: &LaneTable) -> Duration {
-    table.limits.backup_interval * INTERVALS_PER_RETRY
+    table.limits().backup_interval * INTERVALS_PER_RETRY
 }
 
 fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
@@ -472,7 +458,7 @@ fn writing(lane: LoadedLane, data: &DataLane) -> RestoreStep {
         lane,
         written_bytes: 0,
         is_announced: false,
-        generation: data.generation,
+        generation: data.generation(),
         refused_since: None,
     })
 }

@@ -8,8 +8,8 @@ use cluster::LaneId;
 use stripe::SpanAllowance;
 
 use crate::holding::Holding;
+use crate::jobs::JobTable;
 use crate::lanes::held::{HeldLane, LaneRole};
-use crate::lanes::table::LaneTable;
 
 /// The slow scrub checks one span in this many ticks.
 const TICKS_PER_SPAN: u32 = 2;
@@ -44,7 +44,7 @@ impl ScrubScheduler {
     }
 
     /// Starts to scrub every parity lane at full speed, if `round` is a new request.
-    pub fn begin_round(&mut self, round: u64, table: &mut LaneTable) {
+    pub fn begin_round(&mut self, round: u64, table: &mut JobTable<'_>) {
         if round <= self.round {
             return;
         }
@@ -53,11 +53,11 @@ impl ScrubScheduler {
     }
 
     /// Starts to scrub every parity lane at full speed, since the state directory has been damaged.
-    pub fn handle_damage(&mut self, holding: &Holding, table: &mut LaneTable) {
+    pub fn handle_damage(&mut self, table: &mut JobTable<'_>) {
         self.scrub_all(table);
         self.suspects.extend(&self.pending);
         self.is_marked_due = true;
-        holding.state_dir().into_iter().for_each(|dir| dir.set_scrub_due(true));
+        table.holding().state_dir().into_iter().for_each(|dir| dir.set_scrub_due(true));
     }
 
     /// Suspects all the recovered lanes, if the last process suspected any.
@@ -67,8 +67,8 @@ impl ScrubScheduler {
     }
 
     /// Adds the suspects that have come back to the round, and forgets those that are gone or are no parities.
-    fn review_suspects(&mut self, holding: &Holding, table: &LaneTable) {
-        self.suspects.retain(|id| match table.held.get(id).map(|lane| &lane.role) {
+    fn review_suspects(&mut self, table: &JobTable<'_>) {
+        self.suspects.retain(|id| match table.get(*id).map(|lane| lane.role()) {
             Some(LaneRole::Parity(_)) => {
                 if !self.pending.contains(id) {
                     self.pending.push_back(*id);
@@ -76,24 +76,24 @@ impl ScrubScheduler {
                 true
             }
             Some(LaneRole::Data(_)) => false,
-            None => holding.dormant_lanes().any(|kept| kept == *id),
+            None => table.holding().dormant_lanes().any(|kept| kept == *id),
         });
         // A parity that mends its checksums marks the directory itself, and is suspected only later.
         let has_mended =
             |role: &LaneRole| matches!(role, LaneRole::Parity(it) if it.has_mended_checksums());
         if self.is_marked_due
             && self.suspects.is_empty()
-            && !table.held.values().any(|it| has_mended(&it.role))
+            && !table.values().any(|it| has_mended(it.role()))
         {
             self.is_marked_due = false;
-            holding.state_dir().into_iter().for_each(|dir| dir.set_scrub_due(false));
+            table.holding().state_dir().into_iter().for_each(|dir| dir.set_scrub_due(false));
         }
     }
 
-    fn scrub_all(&mut self, table: &mut LaneTable) {
+    fn scrub_all(&mut self, table: &mut JobTable<'_>) {
         self.pending.clear();
-        for (&id, lane) in &mut table.held {
-            if let LaneRole::Parity(parity) = &mut lane.role {
+        for id in table.ids() {
+            if let Some((parity, _)) = table.parity_mut(id) {
                 parity.restart_scrub();
                 self.pending.push_back(id);
             }
@@ -102,7 +102,7 @@ impl ScrubScheduler {
 
     /// Advances the round that an operator asked for, with one span in each of the first lanes. Returns how
     /// many pages it has asked for.
-    pub fn run(&mut self, table: &mut LaneTable, allowance: SpanAllowance) -> u32 {
+    pub fn run(&mut self, table: &mut JobTable<'_>, allowance: SpanAllowance) -> u32 {
         let (mut index, mut pages) = (0, 0);
         while index < allowance.spans().min(self.pending.len()) {
             match table.parity_mut(self.pending[index]) {
@@ -124,27 +124,24 @@ impl ScrubScheduler {
     }
 
     /// Advances the slow scrub, which goes round the parity lanes whenever no round is under way.
-    pub fn tick(&mut self, holding: &Holding, table: &mut LaneTable) {
+    pub fn tick(&mut self, table: &mut JobTable<'_>) {
         self.ticks = self.ticks.wrapping_add(1);
-        self.review_suspects(holding, table);
+        self.review_suspects(table);
         // A lane whose stripe is in trouble must not keep the others from their turn.
         if let Some(lane) = self.pending.pop_front() {
             return self.pending.push_back(lane);
         }
         if !self.ticks.is_multiple_of(TICKS_PER_SPAN)
-            || table.resources.outbox.time_since_congestion() < SCRUB_BACKOFF
+            || table.outbox().time_since_congestion() < SCRUB_BACKOFF
         {
             return;
         }
-        let span_pages = table.limits.geometry.background_span_pages;
-        let has_pages =
-            |lane: &HeldLane| matches!(&lane.role, LaneRole::Parity(parity) if parity.length() > 0);
-        let count = table.held.values().filter(|lane| has_pages(lane)).count();
+        let span_pages = table.limits().geometry.background_span_pages;
+        let has_pages = |lane: &HeldLane| matches!(lane.role(), LaneRole::Parity(parity) if parity.length() > 0);
+        let count = table.values().filter(|lane| has_pages(lane)).count();
         let turn = (self.ticks / TICKS_PER_SPAN) as usize % count.max(1);
-        let lane = table.held.values_mut().filter(|lane| has_pages(lane)).nth(turn);
-        if let Some((LaneRole::Parity(parity), mut io)) =
-            lane.map(|lane| lane.role_and_io(&mut table.resources))
-        {
+        let lane = table.iter().filter(|(_, lane)| has_pages(lane)).nth(turn).map(|(id, _)| id);
+        if let Some((parity, mut io)) = lane.and_then(|id| table.parity_mut(id)) {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();
             }

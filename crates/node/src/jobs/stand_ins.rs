@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use cluster::LaneId;
 use stripe::{CacheAllowance, LASTING_CACHE_BYTES};
 
-use crate::holding::Holding;
+use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::table::LaneTable;
 
 /// The caches give the node's room back once no read has added to them for this long. That is longer than a request is held.
@@ -52,10 +52,10 @@ pub struct StandInCaches {
     is_set_back_again: bool,
 }
 
-impl StandInCaches {
+impl Job for StandInCaches {
     /// Lets the stand-ins be rebuilt that the node has room for.
-    pub fn tick(&mut self, holding: &Holding, table: &mut LaneTable) {
-        let caches = table.data_lanes().filter(|(_, data)| data.owner.is_on_demand());
+    fn tick(&mut self, table: &mut JobTable<'_>) {
+        let caches = table.data_lanes().filter(|(_, data)| data.owner().is_on_demand());
         self.lanes = caches.map(|(id, _)| id).collect();
         if self.lanes.is_empty() {
             return;
@@ -65,41 +65,43 @@ impl StandInCaches {
         self.set_back = self.set_back.and_then(|read| read.aged(SETBACK_TICKS));
         self.lanes.sort_unstable();
         let mut room_bytes =
-            holding.room_bytes(table).unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
+            table.holding().room_bytes(table).unwrap_or(u64::MAX).saturating_sub(owed_bytes(table));
         self.lanes.retain(|&id| {
             let (data, _) = table.data_mut(id).expect("it has just been found");
-            let bytes = u64::from(data.owner.length());
-            let fits = data.owner.is_serving() && bytes <= room_bytes;
+            let bytes = u64::from(data.owner().length());
+            let fits = data.owner().is_serving() && bytes <= room_bytes;
             if fits {
                 room_bytes -= bytes;
-                data.owner.allow_rebuild();
+                data.owner_mut().allow_rebuild();
             }
             !fits
         });
-        holding.recount_reservations(table);
-        self.renew_allowance(holding, table);
+        table.recount_reservations();
+        self.renew_allowance(table);
     }
 
     /// Drops the largest caches once all together take too much, until they take half of their usual share.
     #[inline]
-    pub fn trim(&mut self, holding: &Holding, table: &mut LaneTable) {
+    fn step(&mut self, table: &mut JobTable<'_>, _: TurnBudget) {
         if !self.lanes.is_empty() {
-            self.trim_caches(holding, table);
+            self.trim_caches(table);
         }
     }
+}
 
+impl StandInCaches {
     #[cold]
-    fn trim_caches(&mut self, holding: &Holding, table: &mut LaneTable) {
+    fn trim_caches(&mut self, table: &mut JobTable<'_>) {
         let mut bytes: u64 = self.lanes.iter().map(|&id| cached_bytes(table, id)).sum();
         let read_pages = self.count_read_pages(table);
         if std::mem::replace(&mut self.read_pages, read_pages) < read_pages {
             self.idle_ticks = 0;
         }
-        let share_bytes = table.limits.stand_in_cache_bytes;
+        let share_bytes = table.limits().stand_in_cache_bytes;
         if bytes <= share_bytes {
             return;
         }
-        let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(holding, table);
+        let CacheAllowance { most_bytes, spares_files } = self.renew_allowance(table);
         // Private memory is scarce, so the caches outgrow the files only for a large read.
         let has_room = bytes <= most_bytes && (!spares_files || self.waiting.is_some());
         if self.idle_ticks < IDLE_TICKS && has_room {
@@ -112,25 +114,25 @@ impl StandInCaches {
             if bytes > kept_bytes
                 && let Some((data, _)) = table.data_mut(id)
             {
-                bytes -= data.owner.on_demand_bytes();
-                data.owner.drop_on_demand_pages();
-                bytes += data.owner.on_demand_bytes();
+                bytes -= data.owner().on_demand_bytes();
+                data.owner_mut().drop_on_demand_pages();
+                bytes += data.owner().on_demand_bytes();
                 if let Some(read) = self.waiting.take_if(|read| read.lane == id) {
                     self.is_set_back_again = self.set_back.is_some_and(|last| last.lane == id);
                     self.set_back = Some(read);
                 }
             }
         }
-        self.renew_allowance(holding, table);
+        self.renew_allowance(table);
         self.read_pages = self.count_read_pages(table);
     }
 
     /// Tells the caches what they may take, and learns what their reads wait for. It costs a system call.
-    fn renew_allowance(&mut self, holding: &Holding, table: &mut LaneTable) -> CacheAllowance {
+    fn renew_allowance(&mut self, table: &mut JobTable<'_>) -> CacheAllowance {
         let caches = self.lanes.iter().filter_map(|&id| table.data(id));
-        let stored_bytes: u64 = caches.map(|it| it.owner.stored_bytes()).sum();
-        let share_bytes = table.limits.stand_in_cache_bytes;
-        let [in_memory, in_files] = holding.rooms(table);
+        let stored_bytes: u64 = caches.map(|it| it.owner().stored_bytes()).sum();
+        let share_bytes = table.limits().stand_in_cache_bytes;
+        let [in_memory, in_files] = table.holding().rooms(table);
         // The room in a tmpfs already lacks what the caches have taken. They leave a fifth for other lanes.
         let file_bytes = in_files.map(|room| (stored_bytes + room) / 5 * 4);
         let bounds = [
@@ -148,7 +150,7 @@ impl StandInCaches {
             CacheAllowance { most_bytes: allowance.most_bytes.min(read_bytes), ..allowance };
         for &lane in &self.lanes {
             let Some((data, _)) = table.data_mut(lane) else { continue };
-            let bytes = data.owner.renew_cache_allowance(for_reads);
+            let bytes = data.owner_mut().renew_cache_allowance(for_reads);
             // A small read finishes between two trims, and would only keep others' pages from being dropped.
             if bytes >= self.waiting.map_or(share_bytes / 2, |read| read.bytes) {
                 self.waiting = Some(LargeRead { lane, bytes, ticks: 0 });
@@ -159,20 +161,20 @@ impl StandInCaches {
 
     fn count_read_pages(&self, table: &LaneTable) -> u64 {
         let caches = self.lanes.iter().filter_map(|&id| table.data(id));
-        caches.map(|it| it.owner.on_demand_read_pages()).sum()
+        caches.map(|it| it.owner().on_demand_read_pages()).sum()
     }
 }
 
 fn cached_bytes(table: &LaneTable, id: LaneId) -> u64 {
-    table.data(id).map_or(0, |it| it.owner.on_demand_bytes())
+    table.data(id).map_or(0, |it| it.owner().on_demand_bytes())
 }
 
 /// The room that the controllers have given to heirs which do not know their lengths yet. Each is taken to
 /// be as long as a lane may grow, or as the node's longest if that is more or there is no such limit.
 fn owed_bytes(table: &LaneTable) -> u64 {
-    let awaiting = table.held.values().filter(|lane| lane.awaits_its_length()).count() as u64;
-    let lengths = table.held.values().map(|lane| lane.reserved_bytes());
-    awaiting * lengths.chain(table.resources.reservations.lane_limit_bytes()).max().unwrap_or(0)
+    let awaiting = table.values().filter(|lane| lane.awaits_its_length()).count() as u64;
+    let lengths = table.values().map(|lane| lane.reserved_bytes());
+    awaiting * lengths.chain(table.reservations().lane_limit_bytes()).max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -181,6 +183,7 @@ mod tests {
     use testkit::samples;
 
     use super::*;
+    use crate::holding::Holding;
     use crate::memory::limits::NodeLimits;
 
     const HEIR: LaneId = LaneId { stripe: StripeId(0), place: 5 };
@@ -199,7 +202,7 @@ mod tests {
     #[test]
     fn an_heir_of_unknown_length_is_owed_all_that_a_lane_may_grow_to() {
         let table = table_with_an_heir(Some(1 << 30));
-        let limit_bytes = table.resources.reservations.lane_limit_bytes().unwrap();
+        let limit_bytes = table.reservations().lane_limit_bytes().unwrap();
         assert!(limit_bytes > 3000);
         assert_eq!(owed_bytes(&table), limit_bytes);
     }

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use cluster::{ClockReading, CompressionMode, MonoTime};
+use cluster::{ClockReading, ClusterMap, CompressionMode, MonoTime, NodeId};
 use compression::{Codec, Dictionary, MAX_DICTIONARY_BYTES, SampleScore, Samples};
 use keyspace::{TrainedDictionary, ValueCompressor};
 
+use crate::jobs::{Job, JobTable};
+use crate::lanes::LaneTable;
 use crate::memory::limits::TrainingLimits;
 
 /// How many times as large as a dictionary its samples should be, and must be.
@@ -129,6 +131,23 @@ pub struct TrainingScheduler {
     pub adopted: u64,
 }
 
+impl Job for TrainingScheduler {
+    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, _: NodeId) {
+        self.set_mode(table.compressor_mut(), map.settings.compression);
+    }
+
+    fn tick(&mut self, table: &mut JobTable<'_>) {
+        let (lane_bytes, clocks) = (typical_lane_bytes(table), table.clocks);
+        self.review(table.compressor_mut(), lane_bytes, clocks);
+    }
+}
+
+/// The raw data of the lane that the average byte is in, as of the last statistics.
+fn typical_lane_bytes(table: &LaneTable) -> u64 {
+    let sizes = || table.data_lanes().map(|(_, data)| u128::from(data.progress().usage.raw_bytes));
+    (sizes().map(|size| size * size).sum::<u128>() / sizes().sum::<u128>().max(1)) as u64
+}
+
 impl TrainingScheduler {
     pub fn new(limits: TrainingLimits, compressor: &mut ValueCompressor, now: MonoTime) -> Self {
         compressor.min_data_per_dictionary = limits.data_per_dictionary / 4;
@@ -148,7 +167,7 @@ impl TrainingScheduler {
         }
     }
 
-    pub fn set_mode(&mut self, compressor: &mut ValueCompressor, mode: CompressionMode) {
+    fn set_mode(&mut self, compressor: &mut ValueCompressor, mode: CompressionMode) {
         let codec = codec_of(mode);
         if std::mem::replace(&mut compressor.codec, codec) != codec {
             self.interval = self.limits.min_interval;
@@ -156,12 +175,7 @@ impl TrainingScheduler {
     }
 
     /// `lane_bytes` is the raw data of a typical lane.
-    pub fn tick(
-        &mut self,
-        compressor: &mut ValueCompressor,
-        lane_bytes: u64,
-        clocks: ClockReading,
-    ) {
+    fn review(&mut self, compressor: &mut ValueCompressor, lane_bytes: u64, clocks: ClockReading) {
         let (now, unix_ms) = (clocks.instant, clocks.unix_us / 1000);
         let Some(codec) = compressor.codec.filter(|_| lane_bytes > 0) else {
             return self.forget_data(compressor);
@@ -288,7 +302,7 @@ mod tests {
                 compressor.written.raw_bytes += percent.map_or(0, |_| 1 << 20);
                 compressor.written.stored_bytes += percent.map_or(0, |it| (it << 20) / 100);
                 let clocks = ClockReading { instant: MonoTime(now_us), unix_us: now_us };
-                scheduler.tick(&mut compressor, 1 << 30, clocks);
+                scheduler.review(&mut compressor, 1 << 30, clocks);
                 if scheduler.poll_job().is_some() {
                     let outcome = TrainingOutcome { winner: None, had_rival: true, summary: None };
                     scheduler.handle_outcome(&mut compressor, outcome);

@@ -43,7 +43,7 @@ pub enum LaneEvent {
 #[derive(Clone, Copy)]
 pub(super) struct Announced {
     pub generation: u64,
-    saved: Position,
+    pub saved: Position,
 }
 
 impl LaneTable {

@@ -1,10 +1,32 @@
-//! How far a rebuild's walk of the index, or a restore, has got with one data lane.
+//! How far each job has got with one data lane.
 //!
 //! A lane carries its own progress, which so ends with it. The schedulers make every decision.
 
 use backup::{LoadedLane, SlotSpan};
 use cluster::{LaneRestoreState, MonoTime};
-use keyspace::IndexWalk;
+use keyspace::{IndexWalk, KeyspaceUsage, MaintenanceState, RepackState};
+
+/// The jobs' own notes on one lane.
+#[derive(Default)]
+pub struct JobProgress {
+    pub index_first: IndexFirst,
+    pub maintenance: MaintenanceState,
+    pub repack: RepackState,
+    /// Whether the lane is in the maintenance scheduler's queue.
+    pub maintenance_due: bool,
+    /// The keyspace's usage, as of the last report that could read it.
+    pub usage: KeyspaceUsage,
+    /// Set while a restore keeps the lane closed.
+    pub restore: Option<RestoreStep>,
+}
+
+impl JobProgress {
+    pub(super) fn forget_keys(&mut self) {
+        self.maintenance = MaintenanceState::default();
+        self.repack = RepackState::default();
+        self.usage = KeyspaceUsage::default();
+    }
+}
 
 /// How much of a rebuilt lane's index has been decoded ahead of the rest.
 #[derive(Default)]

@@ -70,10 +70,10 @@ pub struct UpArgs {
     /// Confirm every request with other nodes of its stripe, and so trust no clock
     #[arg(long)]
     confirm_reads: bool,
-    /// Check the pages of every read against their checksums, as is the default
+    /// Has no effect: the pages of every read are checked against their checksums
     #[arg(long)]
     verify_reads: bool,
-    /// Skip that check, so that reads are faster and may return a flipped bit. It is ignored with --state-dir
+    /// Has no effect: reads are checked all the same
     #[arg(long, conflicts_with = "verify_reads")]
     no_verify_reads: bool,
     /// Refuse EVAL, EVALSHA and SCRIPT LOAD

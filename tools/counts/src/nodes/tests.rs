@@ -1,4 +1,4 @@
-//! The nodes' settings, and which replies leave the owner while its parities have yet to answer.
+//! Which replies leave the owner while its parities have yet to answer.
 
 use super::*;
 
@@ -34,7 +34,7 @@ impl Nodes {
 }
 
 #[test]
-fn a_read_that_could_be_direct_shows_no_unsaved_write() {
+fn a_read_that_looks_back_shows_no_unsaved_write() {
     let (mut nodes, _folder) = with_unsaved_writes();
     for line in ["GET s", "GETEX s", "HGET h f"] {
         assert_eq!(nodes.run_owner(nodes.client, &[line]), "$3 old ", "{line}");
@@ -48,7 +48,7 @@ fn a_read_that_waits_for_its_own_pipelines_write_does_not_look_back() {
 }
 
 #[test]
-fn a_direct_read_that_does_not_look_back_waits_for_the_write_that_it_saw() {
+fn a_read_that_does_not_look_back_waits_for_the_write_that_it_saw() {
     let (mut nodes, _folder) = with_unsaved_writes();
     // No parity ever answers, so a reply that was not held would leave after 40 ms at most.
     assert_eq!(nodes.run_owner(nodes.client, &["GET s", "HGET h f", "SET t new"]), "");
@@ -65,9 +65,4 @@ fn a_pipelines_replies_wait_for_its_write_but_not_for_long() {
     assert_eq!(nodes.run_owner(nodes.client, &[]), "");
     nodes.advance(Duration::from_millis(21));
     assert_eq!(nodes.run_owner(nodes.client, &[]), "$3 old ");
-}
-
-#[test]
-fn the_counted_nodes_verify_their_reads_as_any_with_a_state_directory_does() {
-    assert!(settings(OWNER, Path::new("lanes")).verify_reads);
 }

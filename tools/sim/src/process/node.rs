@@ -139,6 +139,7 @@ impl NodeProcess {
             self.node.begin_stop(now.instant);
         }
         self.node.handle_turn(now);
+        self.node.check_invariants();
         while let Some(action) = self.node.poll_action() {
             self.act(action, network);
         }
@@ -197,6 +198,7 @@ impl NodeProcess {
         }
         if !self.input.is_empty() && self.node.wants_input(conn.id) {
             self.node.handle_bytes(conn.id, &self.input, now);
+            self.node.check_invariants();
         }
         match ending {
             None => {}

@@ -16,7 +16,6 @@ use crate::world::World;
 #[test]
 fn a_damaged_page_is_repaired_from_a_layer() {
     let mut world = cluster("4+2", 9, |it| {
-        it.verify_reads = true;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
@@ -42,7 +41,6 @@ fn a_damaged_page_is_repaired_from_a_layer() {
 #[test]
 fn a_damaged_page_is_repaired_from_a_layer_though_no_parity_is_whole() {
     let mut world = cluster("4+2", 9, |it| {
-        it.verify_reads = true;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
@@ -67,7 +65,6 @@ fn a_damaged_page_is_repaired_from_a_layer_though_no_parity_is_whole() {
 /// Both parities die, and then `damage` is done while their heirs are filled slowly.
 fn cluster_with_new_parities(hosts: u8, damage: impl FnOnce(&mut World)) -> World {
     let mut world = cluster("4+2", hosts.into(), |it| {
-        it.verify_reads = true;
         it.compression = CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);

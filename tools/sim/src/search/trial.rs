@@ -370,7 +370,6 @@ fn scenario(&Bounds { code, spares, .. }: &Bounds) -> Scenario {
         controllers: 1,
         keeps_lanes: true,
         confirm_reads: false,
-        verify_reads: false,
         memory_bytes: None,
         drift: false,
         skew: Duration::ZERO,

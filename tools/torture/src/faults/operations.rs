@@ -95,10 +95,7 @@ impl FaultInjector<'_> {
 
     /// A bit flips, and a scrub repairs it: until then it counts as a failure.
     pub fn bit_flip(&mut self) -> Result<()> {
-        // A node that does not verify its reads is allowed to return a flipped bit.
-        let verifies =
-            self.cluster.plan().node_flags.iter().all(|flag| flag != "--no-verify-reads");
-        let lane = if verifies && self.rng.bool() { "data" } else { "parity" };
+        let lane = if self.rng.bool() { "data" } else { "parity" };
         let (victim, flip) = (self.victim(), cmd("DEBUG").arg("FLIP").arg(lane).clone());
         // A release build has no such command.
         if let Ok(Value::ServerError(_)) = self.client.send_to(&self.address(victim), &[flip]) {

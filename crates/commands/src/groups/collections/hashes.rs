@@ -21,8 +21,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("hincrby", 4, &[Write, Grows, Fast], hincrby, "Adds an integer to a field."),
     data("hincrbyfloat", 4, &[Write, Grows, Fast], hincrbyfloat,
         "Adds a floating-point number to a field."),
-    data("hget", 3, &[Read, Fast], hget, "Returns a field's value.")
-        .direct(|value, args| value.field(&args[2])),
+    data("hget", 3, &[Read, Fast], hget, "Returns a field's value."),
     data("hmget", -3, &[Read, Fast], hmget, "Returns several fields' values."),
     data("hexists", 3, &[Read, Fast], |txn, args| contains(txn, args, Hash),
         "Tells whether a field exists."),

@@ -91,7 +91,7 @@ impl CheckpointWriter {
 
     /// Whether a manifest is still on its way although its chain has ended. No segment would name it
     /// as pending, so the log that it needs could be removed before it is listed.
-    pub fn has_orphaned_manifest(&mut self, context: &BackupContext<'_>) -> bool {
+    pub fn has_orphaned_manifest(&mut self, context: &BackupContext<'_, '_>) -> bool {
         self.drop_orphans(context);
         let is_orphan = |name| self.unfinished.iter().all(|it| it.name != name);
         context.requests.count(|it| matches!(it, RequestPurpose::Manifest(it) if is_orphan(it))) > 0
@@ -122,7 +122,7 @@ impl CheckpointWriter {
     pub fn handle_manifest_stored(
         &mut self,
         name: CheckpointName,
-        context: &mut BackupContext<'_>,
+        context: &mut BackupContext<'_, '_>,
     ) {
         if let Some(stored) = self.unfinished.iter_mut().find(|it| it.name == name)
             && let CheckpointStage::ManifestSent { taken_at_us } = stored.stage
@@ -138,7 +138,7 @@ impl CheckpointWriter {
     pub fn finish(
         &mut self,
         name: CheckpointName,
-        context: &BackupContext<'_>,
+        context: &BackupContext<'_, '_>,
     ) -> Option<(LaneId, StoredCheckpoint)> {
         self.drop_orphans(context);
         let Checkpoint { lane, first_closed_at_us, stage, .. } =
@@ -149,7 +149,7 @@ impl CheckpointWriter {
     }
 
     /// Sends the manifests that are ready, begins a checkpoint if one is due, and takes a step.
-    pub fn run(&mut self, log: LogProgress, context: &mut BackupContext<'_>) {
+    pub fn run(&mut self, log: LogProgress, context: &mut BackupContext<'_, '_>) {
         self.drop_orphans(context);
         self.send_manifests(log, context);
         if self.next_step_at.is_some_and(|at| context.now.instant < at) {
@@ -170,31 +170,33 @@ impl CheckpointWriter {
     }
 
     /// Gives up the checkpoints whose chains have ended.
-    fn drop_orphans(&mut self, context: &BackupContext<'_>) {
+    fn drop_orphans(&mut self, context: &BackupContext<'_, '_>) {
         self.unfinished.retain(|it| {
-            context.table.data(it.lane).is_some_and(|data| data.backup.has_chain(it.chain))
+            context.table.data(it.lane).is_some_and(|data| data.backup().has_chain(it.chain))
         });
     }
 
     /// Begins a checkpoint of the lane that has waited longest for one, if any is due.
-    fn begin(&mut self, log: LogProgress, context: &mut BackupContext<'_>) -> bool {
+    fn begin(&mut self, log: LogProgress, context: &mut BackupContext<'_, '_>) -> bool {
         let is_due = |&(lane, data): &(LaneId, &DataLane)| {
-            data.owner.is_whole()
-                && data.backup.leased.is_some()
+            data.owner().is_whole()
+                && data.backup().leased.is_some()
                 && self.pending(lane).is_none()
                 && needs_checkpoint(data, log.open_segment, context)
         };
-        let latest = |data: &DataLane| data.backup.checkpoint().map(|it| it.name.rank.number);
+        let latest = |data: &DataLane| data.backup().checkpoint().map(|it| it.name.rank.number);
         let due =
             context.table.data_lanes().filter(is_due).map(|(lane, data)| (latest(data), lane));
         let Some((earlier, lane)) = due.min().filter(|_| log.is_healthy) else { return false };
 
-        let version = context.table.held[&lane].incarnation();
+        let version = context.table.get(lane).expect("it has just been found").incarnation();
         let number = context.table.next_checkpoint_number();
         let (data, _) = context.table.data_mut(lane).expect("it has just been found");
-        let rank = CheckpointRank { generation: data.backup.generation(version), version, number };
-        let slots = data.superblock.slots().into();
-        let chain = data.backup.chain_or_start(rank.number, &mut data.owner);
+        let rank =
+            CheckpointRank { generation: data.backup().generation(version), version, number };
+        let slots = data.superblock().slots().into();
+        let (backup, owner) = data.backup_mut();
+        let chain = backup.chain_or_start(rank.number, owner);
         chain.log_bytes = 0;
         self.unfinished.push(Checkpoint {
             lane,
@@ -214,19 +216,19 @@ impl CheckpointWriter {
     }
 
     /// Copies some pages of the last checkpoint, and sends a part if it is full or the last.
-    fn copy(&mut self, log: LogProgress, context: &mut BackupContext<'_>) {
+    fn copy(&mut self, log: LogProgress, context: &mut BackupContext<'_, '_>) {
         let checkpoint = self.unfinished.last_mut().expect("one is being copied");
         let CheckpointStage::Copying { next_page, spans } = &mut checkpoint.stage else { return };
         let part_bytes = context.target.object_bytes;
         let (data, mut io) = context.table.data_mut(checkpoint.lane).expect("it has a chain");
         if spans.is_empty() {
             *spans = self.spare.take();
-            spans.reserve(part_bytes.min(data.owner.length() as usize) / 4 * 5);
+            spans.reserve(part_bytes.min(data.owner().length() as usize) / 4 * 5);
         }
         let mut progress = CopyProgress::Next(*next_page);
         for _ in 0..if checkpoint.is_urgent { URGENT_SPANS_PER_STEP } else { 1 } {
             if let (CopyProgress::Next(page), true) = (progress, spans.len() < part_bytes) {
-                progress = data.owner.copy_saved_pages(page, spans, &mut io);
+                progress = data.owner_mut().copy_saved_pages(page, spans, &mut io);
             }
         }
         match progress {
@@ -247,7 +249,7 @@ impl CheckpointWriter {
         }
     }
 
-    fn send_manifests(&mut self, log: LogProgress, context: &mut BackupContext<'_>) {
+    fn send_manifests(&mut self, log: LogProgress, context: &mut BackupContext<'_, '_>) {
         for Checkpoint { lane, chain, name, parts, stage, .. } in &mut self.unfinished {
             if let CheckpointStage::Copied { taken_at_us, last_segment } = *stage
                 && last_segment < log.stored_segments
@@ -268,12 +270,12 @@ impl CheckpointWriter {
     }
 }
 
-fn needs_checkpoint(data: &DataLane, open_segment: u64, context: &BackupContext<'_>) -> bool {
-    let (Some(chain), Some(latest)) = (&data.backup.chain, data.backup.checkpoint()) else {
+fn needs_checkpoint(data: &DataLane, open_segment: u64, context: &BackupContext<'_, '_>) -> bool {
+    let (Some(chain), Some(latest)) = (&data.backup().chain, data.backup().checkpoint()) else {
         return true;
     };
-    let lane_bytes = u64::from(data.owner.length());
-    let least_bytes = context.table.limits.backup_object_bytes as u64;
+    let lane_bytes = u64::from(data.owner().length());
+    let least_bytes = context.table.limits().backup_object_bytes as u64;
     chain.log_bytes > LOG_BYTES_PER_LANE_BYTE * lane_bytes.max(least_bytes)
         || open_segment - latest.name.first_segment > most_segments(lane_bytes)
         || latest.taken_at_us < context.target.retention().checkpoints_due_us(context.now.unix_us)

@@ -6,7 +6,6 @@
 use backup::{ChainEntry, CheckpointName, NewObject, SegmentName, StoreTask};
 use bytes::Bytes;
 use cluster::{LaneId, MonoTime};
-use lease::LeaseTable;
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::BackupContext;
@@ -47,8 +46,8 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn progress(&self, context: &BackupContext<'_>) -> LogProgress {
-        let is_late = context.now.instant - self.closed_at > context.table.limits.backup_interval;
+    pub fn progress(&self, context: &BackupContext<'_, '_>) -> LogProgress {
+        let is_late = context.now.instant - self.closed_at > context.table.limits().backup_interval;
         LogProgress {
             open_segment: self.open_segment,
             stored_segments: self.open_segment - u64::from(self.in_flight.is_some()),
@@ -63,13 +62,8 @@ impl LogWriter {
 
     /// Once in each interval, asks for a lease on every lane, and then makes a segment due. Returns
     /// when to call this again.
-    pub fn renew_moments(
-        &mut self,
-        round: u64,
-        leases: &mut LeaseTable,
-        context: &mut BackupContext<'_>,
-    ) -> MonoTime {
-        let (now, interval) = (context.now.instant, context.table.limits.backup_interval);
+    pub fn renew_moments(&mut self, round: u64, context: &mut BackupContext<'_, '_>) -> MonoTime {
+        let (now, interval) = (context.now.instant, context.table.limits().backup_interval);
         let moment = self.moment.filter(|it| now < it.instant + interval).unwrap_or_else(|| {
             (self.poll_leases_at, self.is_awaiting_leases) = (Some(now), true);
             LeasedMoment { instant: now, unix_us: context.now.unix_us, round }
@@ -77,13 +71,15 @@ impl LogWriter {
         self.moment = Some(moment);
         if self.poll_leases_at.is_some_and(|at| at <= now) {
             let (mut is_any_late, mut has_any_risen) = (false, false);
-            let lanes = context.table.data_lanes_mut();
-            for (lane, data) in lanes.filter(|(_, it)| it.owner.is_serving() && !it.is_closed()) {
-                has_any_risen |= data.backup.renew(moment, |instant| {
-                    leases.covers(lane, instant, now) || !follows_rule(Rule::BackupUnderLease)
-                });
-                is_any_late |= data.backup.awaits_lease();
-            }
+            context.table.for_each_lease(|data, covers| {
+                if data.owner().is_serving() && !data.is_closed() {
+                    let (backup, _) = data.backup_mut();
+                    has_any_risen |= backup.renew(moment, |since| {
+                        covers(since) || !follows_rule(Rule::BackupUnderLease)
+                    });
+                    is_any_late |= backup.awaits_lease();
+                }
+            });
             // A lane whose lease comes after the wait gets one more segment, or it would fall a whole
             // interval behind.
             let wait = interval / LEASE_WAIT_DIVISOR;
@@ -97,7 +93,7 @@ impl LogWriter {
     }
 
     /// The size of the open segment at which [`Self::run`] has something to do.
-    pub fn next_threshold_bytes(&self, context: &BackupContext<'_>) -> usize {
+    pub fn next_threshold_bytes(&self, context: &BackupContext<'_, '_>) -> usize {
         match self.in_flight {
             Some(_) => open_limit_bytes(context),
             None => context.target.object_bytes,
@@ -105,8 +101,8 @@ impl LogWriter {
     }
 
     /// Closes the open segment if it is due or full, and keeps it within its limit otherwise.
-    pub fn run(&mut self, checkpoints: &mut CheckpointWriter, context: &mut BackupContext<'_>) {
-        context.table.resources.is_backup_full = false;
+    pub fn run(&mut self, checkpoints: &mut CheckpointWriter, context: &mut BackupContext<'_, '_>) {
+        context.table.set_backup_full(false);
         if self.in_flight.is_some() || checkpoints.has_orphaned_manifest(context) {
             return self.bound(context);
         }
@@ -114,26 +110,29 @@ impl LogWriter {
         let lanes = || context.table.data_lanes().map(|(_, data)| data);
         let is_urgent = awaited == Some(true)
             || self.open_bytes >= context.target.object_bytes
-            || !self.is_awaiting_leases && lanes().any(|it| it.backup.is_finishing_round());
+            || !self.is_awaiting_leases && lanes().any(|it| it.backup().is_finishing_round());
         if !std::mem::take(&mut self.is_due) && !is_urgent {
             return;
         }
-        let idle_limit = context.table.limits.backup_interval * IDLE_INTERVALS;
+        let idle_limit = context.table.limits().backup_interval * IDLE_INTERVALS;
         let is_idle_too_long = context.now.instant - self.closed_at >= idle_limit;
         let has_content = |data: &DataLane| {
-            data.owner.backup_log_bytes() > 0 || is_idle_too_long && data.backup.chain.is_some()
+            data.owner().backup_log_bytes() > 0 || is_idle_too_long && data.backup().chain.is_some()
         };
         if is_urgent || awaited.is_some() || self.has_news || lanes().any(has_content) {
             self.close_segment(checkpoints, context);
         } else {
-            context.table.data_lanes_mut().for_each(|(_, it)| it.backup.handle_nothing_to_store());
+            context
+                .table
+                .data_lanes_mut()
+                .for_each(|(_, it)| it.backup_mut().0.handle_nothing_to_store());
         }
     }
 
-    pub fn handle_segment_stored(&mut self, context: &mut BackupContext<'_>) {
+    pub fn handle_segment_stored(&mut self, context: &mut BackupContext<'_, '_>) {
         for sent in self.in_flight.take().expect("a segment was sent") {
             if let Some((data, _)) = context.table.data_mut(sent.lane) {
-                data.backup.handle_segment_stored(&sent);
+                data.backup_mut().0.handle_segment_stored(&sent);
             }
         }
     }
@@ -141,10 +140,10 @@ impl LogWriter {
     fn close_segment(
         &mut self,
         checkpoints: &mut CheckpointWriter,
-        context: &mut BackupContext<'_>,
+        context: &mut BackupContext<'_, '_>,
     ) {
         let (closed_at_us, reuses_buffers) =
-            (context.now.unix_us, context.table.budget.has_surplus);
+            (context.now.unix_us, context.table.budget().has_surplus);
         let entries = context.table.data_lanes_mut().filter_map(|(lane, data)| {
             take_segment_entry(lane, data, checkpoints.pending(lane), closed_at_us, reuses_buffers)
         });
@@ -162,36 +161,37 @@ impl LogWriter {
     /// Keeps the open segment within its limit. Writes that outrun a working store wait for it, since
     /// otherwise no checkpoint would ever end. A store that is slow or failing is not waited for: the
     /// chains with the most deltas end until the rest fit, which costs those lanes a new checkpoint.
-    fn bound(&mut self, context: &mut BackupContext<'_>) {
+    fn bound(&mut self, context: &mut BackupContext<'_, '_>) {
         let limit_bytes = open_limit_bytes(context);
         if self.open_bytes < limit_bytes {
             return;
         }
-        let patience = context.table.limits.backup_interval / STORE_WAIT_DIVISOR;
+        let patience = context.table.limits().backup_interval / STORE_WAIT_DIVISOR;
         if context.now.instant - self.closed_at < patience && !context.requests.is_failing() {
             reach(RarePath::WritesAwaitedBackup);
-            context.table.resources.is_backup_full = true;
+            context.table.set_backup_full(true);
             return;
         }
         let mut lanes: Vec<_> = context.table.data_lanes_mut().map(|(_, data)| data).collect();
-        lanes.sort_by_key(|data| data.owner.backup_log_bytes());
-        self.open_bytes = lanes.iter().map(|data| data.owner.backup_log_bytes()).sum();
+        lanes.sort_by_key(|data| data.owner().backup_log_bytes());
+        self.open_bytes = lanes.iter().map(|data| data.owner().backup_log_bytes()).sum();
         while self.open_bytes >= limit_bytes
             && let Some(data) = lanes.pop()
         {
             reach(RarePath::BackupLogOverflowed);
-            self.open_bytes -= data.owner.backup_log_bytes();
+            self.open_bytes -= data.owner().backup_log_bytes();
             self.overflows += 1;
-            data.backup.end_chain(&mut data.owner);
+            let (backup, owner) = data.backup_mut();
+            backup.end_chain(owner);
         }
     }
 }
 
 /// The most that the open segment may hold. The one in flight counts towards the limit too.
-fn open_limit_bytes(context: &BackupContext<'_>) -> usize {
+fn open_limit_bytes(context: &BackupContext<'_, '_>) -> usize {
     let share = (context.target.data_bytes / DATA_BYTES_PER_LOGGED_BYTE) as usize;
-    let limit = context.table.limits.backup_log_bytes.max(share);
-    let limit = limit.min(context.table.budget.backup_log_bytes);
+    let limit = context.table.limits().backup_log_bytes.max(share);
+    let limit = limit.min(context.table.budget().backup_log_bytes);
     let in_flight = context.requests.size_bytes(|it| it == RequestPurpose::Segment);
     limit.saturating_sub(in_flight).max(limit / 2)
 }
@@ -204,19 +204,22 @@ fn take_segment_entry(
     unix_us: u64,
     reuses_buffer: bool,
 ) -> Option<(SentEntry, (ChainEntry, Bytes))> {
-    let (chain, moment) = (data.backup.chain.as_mut()?, data.backup.leased?);
-    let log = chain.take_log(&mut data.owner, unix_us, reuses_buffer);
+    let (backup, owner) = data.backup_mut();
+    let (chain, moment) = (backup.chain.as_mut()?, backup.leased?);
+    let chain_id = chain.id;
+    let checkpoint = chain.checkpoint;
+    let log = chain.take_log(owner, unix_us, reuses_buffer);
     // A lane that has just come may not have been read yet, and a restore would call it empty.
-    let is_uncounted = data.usage.index_bytes == 0 && data.owner.length() > 0;
+    let is_uncounted = data.progress().usage.index_bytes == 0 && data.owner().length() > 0;
     let entry = ChainEntry {
-        chain: chain.id,
-        slots: data.superblock.slots().into(),
+        chain: chain_id,
+        slots: data.superblock().slots().into(),
         complete_at_us: moment.unix_us,
-        keys: data.usage.keys.max(is_uncounted.into()),
-        has_writes: data.owner.shown().0 > 0,
-        stored: chain.checkpoint.map(|it| (it.name, it.taken_at_us)),
+        keys: data.progress().usage.keys.max(is_uncounted.into()),
+        has_writes: data.owner().shown().0 > 0,
+        stored: checkpoint.map(|it| (it.name, it.taken_at_us)),
         pending,
     };
-    let had_checkpoint = chain.checkpoint.is_some();
-    Some((SentEntry { lane, chain: chain.id, moment, had_checkpoint }, (entry, log)))
+    let had_checkpoint = checkpoint.is_some();
+    Some((SentEntry { lane, chain: chain_id, moment, had_checkpoint }, (entry, log)))
 }

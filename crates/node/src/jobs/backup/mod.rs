@@ -24,7 +24,6 @@ use cluster::{
     BackupSettings, BackupStats, ClockReading, ClusterId, ClusterMap, FromNode, HashSlot, LaneId,
     MonoTime, NodeId, TimeReport,
 };
-use lease::LeaseTable;
 
 use self::checkpoints::CheckpointWriter;
 pub use self::checkpoints::backup_bytes;
@@ -32,8 +31,10 @@ use self::clock::BackupClock;
 use self::log::LogWriter;
 use self::requests::{BackupRequests, RequestPurpose};
 use self::survey::StoreSurveyor;
+use crate::jobs::{Job, JobTable};
 use crate::lanes::data::DataLane;
-use crate::lanes::table::LaneTable;
+use crate::lanes::{LaneEvent, LaneTable};
+use crate::load::NodeLoad;
 
 /// An object is about this part of the node's data, within [`MAX_OBJECT_BYTES`] and the node's least
 /// size. So the few that are in memory at once cost a large node and a small one the same share.
@@ -82,34 +83,57 @@ impl BackupTarget {
 }
 
 /// What the parts of the writer share during one event.
-struct BackupContext<'a> {
+struct BackupContext<'a, 't> {
     target: &'a BackupTarget,
     requests: &'a mut BackupRequests,
-    table: &'a mut LaneTable,
+    table: &'a mut JobTable<'t>,
     now: ClockReading,
 }
 
-impl BackupContext<'_> {
+impl BackupContext<'_, '_> {
     fn send(&mut self, purpose: RequestPurpose, task: StoreTask) {
-        self.requests.send(purpose, task, &mut self.table.store_queue);
+        self.requests.send(purpose, task, self.table.store_queue());
+    }
+}
+
+/// There is a writer while the map names a backup. Its tick and its step have their own places in a turn.
+impl Job for Option<BackupWriter> {
+    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, node: NodeId) {
+        BackupWriter::follow_map(self, node, map, table, table.clocks.instant);
+    }
+
+    /// Dates the deltas that a lane has just saved.
+    #[inline]
+    fn handle_event(&mut self, table: &mut JobTable<'_>, lane: LaneId, event: LaneEvent) {
+        let (Some(writer), LaneEvent::Saved(_) | LaneEvent::Progressed) = (self, event) else {
+            return;
+        };
+        let unix_us = writer.clock(table.clocks).correct(table.clocks).unix_us;
+        if let Some((data, _)) = table.data_mut(lane) {
+            writer.log.open_bytes += data.owner_mut().label_backup_log(unix_us);
+        }
+    }
+
+    fn deadline(&self, _: &LaneTable, _: NodeLoad, _: MonoTime) -> Option<MonoTime> {
+        self.as_ref().map(|writer| writer.wake_at)
     }
 }
 
 impl BackupWriter {
     /// Starts, replaces or ends the node's writer, as the map says.
-    pub fn follow_map(
+    fn follow_map(
         writer: &mut Option<Self>,
         node: NodeId,
         map: &ClusterMap,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         now: MonoTime,
     ) {
         let wanted = map.settings.backup.as_ref();
         let is_obsolete =
             |it: &mut Self| wanted.is_none_or(|new| new.began != it.target.settings.began);
-        table.resources.is_backup_full = false;
+        table.set_backup_full(false);
         if writer.take_if(is_obsolete).is_some() {
-            table.data_lanes_mut().for_each(|(_, data)| data.backup.forget(&mut data.owner));
+            table.data_lanes_mut().for_each(|(_, data)| data.forget_backup());
         }
         let Some(settings) = wanted else { return };
         let writer = writer.get_or_insert_with(|| Self {
@@ -118,9 +142,9 @@ impl BackupWriter {
                 cluster: map.cluster,
                 log: LogName { node, began: map.version() },
                 data_bytes: 0,
-                object_bytes: table.limits.backup_object_bytes,
+                object_bytes: table.limits().backup_object_bytes,
             },
-            requests: BackupRequests::new(&settings.url, table.limits.backup_interval / 2),
+            requests: BackupRequests::new(&settings.url, table.limits().backup_interval / 2),
             log: LogWriter::default(),
             checkpoints: CheckpointWriter::default(),
             surveyor: StoreSurveyor::new(now),
@@ -138,12 +162,6 @@ impl BackupWriter {
         self.clock.get_or_insert_with(|| BackupClock::new(now))
     }
 
-    /// The label for the deltas that are saved `now`.
-    #[inline]
-    pub fn unix_us(&mut self, now: ClockReading) -> u64 {
-        self.clock(now).correct(now).unix_us
-    }
-
     pub fn poll_time_request(&mut self, now: ClockReading) -> Option<FromNode> {
         self.clock(now).poll_request(now.instant)
     }
@@ -152,13 +170,13 @@ impl BackupWriter {
     pub fn handle_time(
         &mut self,
         report: TimeReport,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         now: ClockReading,
     ) -> Option<FromNode> {
         let (answer, has_jumped_back) = self.clock(now).handle_report(report, now)?;
         // A restore stops at a chain's first date beyond its moment, so the dates must not go back.
         if has_jumped_back {
-            table.data_lanes_mut().for_each(|(_, data)| data.backup.forget(&mut data.owner));
+            table.data_lanes_mut().for_each(|(_, data)| data.forget_backup());
             self.log.hurry();
         }
         self.record_doubts(table);
@@ -167,43 +185,33 @@ impl BackupWriter {
     }
 
     /// Sends the clock's next doubt, or the end of one. They go one at a time, to keep their order.
-    fn record_doubts(&mut self, table: &mut LaneTable) {
+    fn record_doubts(&mut self, table: &mut JobTable<'_>) {
         if self.requests.count(|it| it == RequestPurpose::Doubt) == 0
             && let Some(change) = self.clock.as_mut().and_then(BackupClock::poll_doubt)
         {
             let task = StoreTask::Doubt(self.target.cluster, change);
-            self.requests.send(RequestPurpose::Doubt, task, &mut table.store_queue);
+            self.requests.send(RequestPurpose::Doubt, task, table.store_queue());
         }
     }
 
-    /// Counts deltas that a lane has logged.
-    #[inline]
-    pub fn record_logged(&mut self, bytes: usize) {
-        self.log.open_bytes += bytes;
-    }
-
-    pub fn deadline(&self) -> MonoTime {
-        self.wake_at
-    }
-
     /// Sizes the objects, sends again what has failed, and removes old objects if that is due.
-    pub fn tick(&mut self, map: &ClusterMap, table: &mut LaneTable, now: ClockReading) {
-        if !table.data_lanes().any(|(_, it)| it.owner.is_serving()) {
+    pub fn tick(&mut self, map: &ClusterMap, table: &mut JobTable<'_>, now: ClockReading) {
+        if !table.data_lanes().any(|(_, it)| it.owner().is_serving()) {
             self.clock(now).prolong_wait(now.instant);
         }
         let log_retention = self.target.retention().log;
         let is_time_sure = self.clock(now).has_held_for(log_retention, now.instant);
         let now = self.clock(now).correct(now);
         let target = &mut self.target;
-        target.data_bytes = table.data_lanes().map(|(_, it)| u64::from(it.owner.length())).sum();
+        target.data_bytes = table.data_lanes().map(|(_, it)| u64::from(it.owner().length())).sum();
         target.object_bytes = ((target.data_bytes / DATA_BYTES_PER_OBJECT_BYTE) as usize)
-            .clamp(table.limits.backup_object_bytes, MAX_OBJECT_BYTES)
-            .min(table.budget.backup_log_bytes / OBJECTS_PER_LOG);
-        self.requests.retry_due(&mut table.store_queue, now.instant);
+            .clamp(table.limits().backup_object_bytes, MAX_OBJECT_BYTES)
+            .min(table.budget().backup_log_bytes / OBJECTS_PER_LOG);
+        self.requests.retry_due(table.store_queue(), now.instant);
         self.wake_at = now.instant;
 
         let retention = target.retention();
-        let interval = table.limits.backup_interval.max(retention.log / PRUNINGS_PER_RETENTION);
+        let interval = table.limits().backup_interval.max(retention.log / PRUNINGS_PER_RETENTION);
         // A restore may be reading the oldest checkpoints.
         let is_restoring = map.settings.restore.as_ref().is_some_and(|job| !job.closed.is_empty());
         let is_pruning = self.requests.count(|it| it == RequestPurpose::Prune) > 0;
@@ -215,32 +223,32 @@ impl BackupWriter {
                 ClusterPruning { now_us: now.unix_us, retention, members }
             });
             let task = StoreTask::Prune { cluster: target.cluster, log: target.log, whole_cluster };
-            self.requests.send(RequestPurpose::Prune, task, &mut table.store_queue);
+            self.requests.send(RequestPurpose::Prune, task, table.store_queue());
         }
     }
 
     #[inline]
-    pub fn run(&mut self, table: &mut LaneTable, leases: &mut LeaseTable, now: ClockReading) {
+    pub fn run(&mut self, table: &mut JobTable<'_>, now: ClockReading) {
         if self.wake_at <= now.instant || self.wake_bytes <= self.log.open_bytes {
-            self.run_due_work(table, leases, now);
+            self.run_due_work(table, now);
         }
     }
 
-    fn run_due_work(&mut self, table: &mut LaneTable, leases: &mut LeaseTable, now: ClockReading) {
+    fn run_due_work(&mut self, table: &mut JobTable<'_>, now: ClockReading) {
         if self.clock(now).is_awaited(now.instant) {
             // The next tick or report wakes the writer.
             (self.wake_at, self.wake_bytes) =
-                (now.instant + table.limits.backup_interval, usize::MAX);
+                (now.instant + table.limits().backup_interval, usize::MAX);
             return;
         }
         let now = self.clock(now).correct(now);
         let Self { target, requests, log, checkpoints, surveyor, clock, .. } = self;
         let context = &mut BackupContext { target, requests, table, now };
-        let renew_at = log.renew_moments(surveyor.round, leases, context);
+        let renew_at = log.renew_moments(surveyor.round, context);
         surveyor.run(log.progress(context).stored_segments, context);
         checkpoints.run(log.progress(context), context);
         if let Some(clock) = clock.as_mut().filter(|it| !it.has_dated) {
-            clock.has_dated = context.table.data_lanes().any(|(_, it)| it.backup.chain.is_some());
+            clock.has_dated = context.table.data_lanes().any(|(_, it)| it.backup().chain.is_some());
         }
         log.run(checkpoints, context);
         self.wake_at = checkpoints.deadline().map_or(renew_at, |at| at.min(renew_at));
@@ -252,7 +260,7 @@ impl BackupWriter {
         &mut self,
         id: u64,
         outcome: &StoreOutcome,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         now: ClockReading,
     ) {
         let Some(purpose) = self.requests.handle_outcome(id, outcome, now.instant) else { return };
@@ -268,7 +276,7 @@ impl BackupWriter {
                 Some(_) if is_missing => surveyor.start_afresh(table),
                 Some((lane, checkpoint)) => {
                     let (data, _) = table.data_mut(lane).expect("it has a chain");
-                    data.backup.handle_checkpoint_stored(checkpoint);
+                    data.backup_mut().0.handle_checkpoint_stored(checkpoint);
                     log.has_news = true;
                 }
                 None => {}
@@ -292,34 +300,35 @@ impl BackupWriter {
 
     /// Whether a lane has been copied, or has caught up, since the last call. Until the controllers hear of
     /// that, they go by an older report, whose lag grows.
-    pub fn take_news(&self, table: &mut LaneTable, now: MonoTime) -> bool {
+    pub fn take_news(&self, table: &mut JobTable<'_>, now: MonoTime) -> bool {
         let (is_shared, mut has_news) = (self.surveyor.is_shared(), false);
-        let calm_lag_ms = (table.limits.backup_interval * INTERVALS_OF_CALM_LAG).as_millis() as u64;
+        let calm_lag_ms =
+            (table.limits().backup_interval * INTERVALS_OF_CALM_LAG).as_millis() as u64;
         for (id, data) in table.data_lanes_mut() {
-            let is_current =
-                is_shared && data.backup.stats(id, now).is_some_and(|it| it.lag_ms <= calm_lag_ms);
-            has_news |= is_current && !data.backup.was_current;
-            data.backup.was_current = is_current;
+            let is_current = is_shared
+                && data.backup().stats(id, now).is_some_and(|it| it.lag_ms <= calm_lag_ms);
+            has_news |= is_current && !data.backup().was_current;
+            data.backup_mut().0.was_current = is_current;
         }
         has_news
     }
 
     pub fn stats(&self, table: &LaneTable, now: MonoTime) -> BackupStats {
-        let unstored = table.data_lanes().filter(|(_, data)| data.backup.checkpoint().is_none());
+        let unstored = table.data_lanes().filter(|(_, data)| data.backup().checkpoint().is_none());
         let is_shared = self.surveyor.is_shared();
         let stats =
-            |(id, data): (LaneId, &DataLane)| data.backup.stats(id, now).filter(|_| is_shared);
+            |(id, data): (LaneId, &DataLane)| data.backup().stats(id, now).filter(|_| is_shared);
         let is_cut_off = self.surveyor.is_cut_off();
         let void = table
             .data_lanes()
-            .filter(|&it| (is_cut_off || it.1.backup.is_void) && stats(it).is_none());
+            .filter(|&it| (is_cut_off || it.1.backup().is_void) && stats(it).is_none());
         BackupStats {
             began: Some(self.target.settings.began),
             lanes: table.data_lanes().filter_map(stats).collect(),
             void_lanes: void.map(|(id, _)| id).collect(),
             unseen_owners: self.surveyor.unseen_owners(),
             checked_ms_ago: (now - self.surveyor.checked_at()).as_millis() as u64,
-            pending_bytes: unstored.map(|(_, data)| u64::from(data.owner.length())).sum(),
+            pending_bytes: unstored.map(|(_, data)| u64::from(data.owner().length())).sum(),
             stored_bytes: self.requests.stored_bytes,
             stored_objects: self.requests.stored_objects,
             log_overflows: self.log.overflows,

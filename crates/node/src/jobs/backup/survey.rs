@@ -20,9 +20,9 @@ use super::BackupContext;
 use super::checkpoints::CheckpointWriter;
 use super::marks::MarkWatcher;
 use super::requests::RequestPurpose;
+use crate::jobs::JobTable;
 use crate::lanes::chain::RankStanding;
 use crate::lanes::data::DataLane;
-use crate::lanes::held::LaneRole;
 use crate::lanes::table::LaneTable;
 
 /// The store is surveyed once in this many intervals between segments.
@@ -118,26 +118,26 @@ impl StoreSurveyor {
     }
 
     pub fn error(&self, table: &LaneTable, now: MonoTime) -> Option<&'static str> {
-        let is_recent = |at| now - at < table.limits.backup_interval * RIVAL_INTERVALS;
+        let is_recent = |at| now - at < table.limits().backup_interval * RIVAL_INTERVALS;
         let rival = self.rival_seen_at.is_some_and(is_recent).then_some(RIVAL_ERROR);
         (self.is_long_unshared(table, now) || self.is_cut_off()).then_some(UNSHARED_ERROR).or(rival)
     }
 
     fn is_long_unshared(&self, table: &LaneTable, now: MonoTime) -> bool {
-        let patience = table.limits.backup_interval * URGENT_INTERVALS;
+        let patience = table.limits().backup_interval * URGENT_INTERVALS;
         matches!(self.sharing, Sharing::Awaited(since) if now - since > patience)
     }
 
     /// Begins a survey if one is due. Before a round, it looks for the checkpoint that was confirmed first.
-    pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_>) {
+    pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_, '_>) {
         let (table, now) = (&mut *context.table, context.now.instant);
         self.confirm_displacements(table, now);
-        let lanes = || table.data_lanes().map(|(_, data)| &data.backup);
+        let lanes = || table.data_lanes().map(|(_, data)| data.backup());
         if self.sharing == Sharing::Unknown && lanes().any(|it| it.checkpoint().is_some()) {
             self.sharing = Sharing::Awaited(now);
         }
         let is_awaited = matches!(self.sharing, Sharing::Awaited(_));
-        let (round, interval) = (context.target.settings.round, table.limits.backup_interval);
+        let (round, interval) = (context.target.settings.round, table.limits().backup_interval);
         if round != self.latest_round.0 {
             self.latest_round = (round, now);
         }
@@ -155,13 +155,14 @@ impl StoreSurveyor {
             return;
         }
         (self.surveyed_at, self.surveys) = (now, self.surveys + 1);
-        for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup.leased.is_some()) {
-            if data.backup.standing == RankStanding::Unknown {
-                data.backup.standing = RankStanding::Listing;
+        for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup().leased.is_some()) {
+            if data.backup().standing == RankStanding::Unknown {
+                data.backup_mut().0.standing = RankStanding::Listing;
             }
         }
-        let serving = table.data_lanes().filter(|(_, data)| data.owner.is_serving());
-        let mut stored: Vec<_> = serving.filter_map(|(_, data)| data.backup.checkpoint()).collect();
+        let serving = table.data_lanes().filter(|(_, data)| data.owner().is_serving());
+        let mut stored: Vec<_> =
+            serving.filter_map(|(_, data)| data.backup().checkpoint()).collect();
         stored.sort_unstable_by_key(|it| (it.stored_at, it.name.rank.number));
         let index = if round > self.round { 0 } else { self.surveys % stored.len().max(1) };
         let (sought, cluster) = (stored.get(index), context.target.cluster);
@@ -184,7 +185,7 @@ impl StoreSurveyor {
         sought: Option<CheckpointName>,
         round: u64,
         checkpoints: &CheckpointWriter,
-        context: &mut BackupContext<'_>,
+        context: &mut BackupContext<'_, '_>,
     ) -> bool {
         self.requests = (catalog.checkpoints.max(marks.len()) / OBJECTS_PER_REQUEST) as u32 + 1;
         self.marks.record(marks, self.surveyed_at);
@@ -195,9 +196,9 @@ impl StoreSurveyor {
         let is_any_outranked = self.compare_ranks(catalog, context);
         let missing = sought.filter(|_| *lacks_object);
         let lacks_something = |(_, data): &(LaneId, &DataLane)| {
-            let Some(name) = data.backup.checkpoint().map(|it| it.name) else { return false };
+            let Some(name) = data.backup().checkpoint().map(|it| it.name) else { return false };
             let has_gap = self.missing_segment >= Some(name.first_segment);
-            missing == Some(name) || has_gap && data.owner.is_serving()
+            missing == Some(name) || has_gap && data.owner().is_serving()
         };
         let lacking =
             Vec::from_iter(context.table.data_lanes().filter(lacks_something).map(|it| it.0));
@@ -217,50 +218,57 @@ impl StoreSurveyor {
     }
 
     /// Starts the backup of each lane again that another log outranks. Returns whether there were any.
-    fn compare_ranks(&mut self, catalog: &CatalogSummary, context: &mut BackupContext<'_>) -> bool {
+    fn compare_ranks(
+        &mut self,
+        catalog: &CatalogSummary,
+        context: &mut BackupContext<'_, '_>,
+    ) -> bool {
         let mut is_any_outranked = false;
-        for (&id, lane) in &mut context.table.held {
-            let incarnation = lane.incarnation();
-            let LaneRole::Data(data) = &mut lane.role else { continue };
-            if data.backup.standing == RankStanding::Unknown {
+        for (id, incarnation) in
+            Vec::from_iter(context.table.iter().map(|(id, it)| (id, it.incarnation())))
+        {
+            let Some((data, _)) = context.table.data_mut(id) else { continue };
+            if data.backup().standing == RankStanding::Unknown {
                 continue;
             }
-            let own = (data.backup.generation(incarnation), incarnation);
-            let latest = catalog.latest(data.superblock.slots().into());
+            let own = (data.backup().generation(incarnation), incarnation);
+            let latest = catalog.latest(data.superblock().slots().into());
             let others = latest.filter(|it| it.log != context.target.log).map(|it| it.rank);
             let Some(rival) = others.max().filter(|it| (it.generation, it.version) >= own) else {
-                data.backup.standing = RankStanding::Highest;
+                data.backup_mut().0.standing = RankStanding::Highest;
                 continue;
             };
-            if data.backup.standing == RankStanding::Highest {
+            if data.backup().standing == RankStanding::Highest {
                 self.displaced.push((id, incarnation));
             }
-            data.backup.outrank(rival.generation, &mut data.owner);
+            let (backup, owner) = data.backup_mut();
+            backup.outrank(rival.generation, owner);
             is_any_outranked = true;
         }
         is_any_outranked
     }
 
-    fn confirm_displacements(&mut self, table: &mut LaneTable, now: MonoTime) {
+    fn confirm_displacements(&mut self, table: &mut JobTable<'_>, now: MonoTime) {
         self.displaced.retain(|&(id, incarnation)| {
-            let lane = table.held.get_mut(&id).filter(|it| it.incarnation() == incarnation);
-            let Some(LaneRole::Data(data)) = lane.map(|it| &mut it.role) else { return false };
-            if data.backup.leased.is_some() {
+            let is_same = table.get(id).is_some_and(|it| it.incarnation() == incarnation);
+            let Some((data, _)) = table.data_mut(id).filter(|_| is_same) else { return false };
+            if data.backup().leased.is_some() {
                 tracing::warn!(lane = %id, "the backup's store is in dispute: {RIVAL_ERROR}");
-                (data.backup.is_void, self.rival_seen_at) = (true, Some(now));
+                data.backup_mut().0.is_void = true;
+                self.rival_seen_at = Some(now);
             }
-            data.backup.leased.is_none()
+            data.backup().leased.is_none()
         });
     }
 
     /// Starts every lane's backup again, because objects that one of them needs are gone.
-    pub fn start_afresh(&mut self, table: &mut LaneTable) {
+    pub fn start_afresh(&mut self, table: &mut JobTable<'_>) {
         reach(RarePath::BackupFoundEmptied);
         tracing::warn!("objects have vanished from the backup's store: copying every lane again");
         self.sharing = Sharing::Unknown;
         for (_, data) in table.data_lanes_mut() {
-            data.backup.forget(&mut data.owner);
-            data.backup.is_void = true;
+            data.forget_backup();
+            data.backup_mut().0.is_void = true;
         }
     }
 }

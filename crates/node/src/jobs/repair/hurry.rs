@@ -8,11 +8,10 @@ use std::cmp::Reverse;
 
 use cluster::LaneId;
 use keyspace::{ExpirySample, KeyspaceUsage};
-use stripe::VerifyPages;
 
+use crate::jobs::JobTable;
 use crate::jobs::maintenance::MAX_FREE_RATIO;
 use crate::lanes::data::DataLane;
-use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
 
 const LANES_AT_ONCE: usize = 2;
@@ -40,25 +39,25 @@ impl RebuildHurrier {
         self.is_review_due = true;
     }
 
-    pub fn run(&mut self, table: &mut LaneTable, options: TxnOptions) {
+    pub fn run(&mut self, table: &mut JobTable<'_>, options: TxnOptions) {
         if std::mem::take(&mut self.is_review_due) {
             self.review(table, options);
         }
         let is_hurried = |&&id: &&LaneId| {
-            table.data_mut(id).is_some_and(|(data, mut io)| data.owner.hurry_rebuild(&mut io))
+            table.data_mut(id).is_some_and(|(data, mut io)| data.owner_mut().hurry_rebuild(&mut io))
         };
         self.lanes.iter().filter(is_hurried).take(LANES_AT_ONCE).for_each(drop);
     }
 
-    fn review(&mut self, table: &mut LaneTable, options: TxnOptions) {
+    fn review(&mut self, table: &mut JobTable<'_>, options: TxnOptions) {
         let is_unfinished = |data: &DataLane| data.lacks_pages() && data.is_writable();
         let unfinished = table.data_lanes().filter(|(_, data)| is_unfinished(data));
-        let mut lanes = Vec::from_iter(unfinished.map(|(id, data)| (id, data.usage)));
+        let mut lanes = Vec::from_iter(unfinished.map(|(id, data)| (id, data.progress().usage)));
         let record_bytes: u64 = lanes.iter().map(|(_, usage)| usage.record_bytes).sum();
         let hole_bytes: u64 = lanes.iter().map(|(_, usage)| usage.hole_bytes).sum();
         let allowed_bytes = (record_bytes + hole_bytes) / u64::from(MAX_FREE_RATIO)
-            + table.budget.hole_bytes
-            + table.limits.fixed_costs.allowance_bytes / 4;
+            + table.budget().hole_bytes
+            + table.limits().fixed_costs.allowance_bytes / 4;
         let expiring_keys: u64 = lanes.iter().map(|(_, usage)| usage.expiring_keys).sum();
         if expiring_keys > 0 && record_bytes + hole_bytes > allowed_bytes {
             let expiring = lanes.iter().filter(|(_, usage)| usage.expiring_keys > 0);
@@ -81,10 +80,9 @@ impl RebuildHurrier {
     }
 
     /// A draw that waits for pages is repeated, or only keys at hand would ever count.
-    fn sample_expiry(&mut self, table: &mut LaneTable, id: LaneId, options: TxnOptions) {
+    fn sample_expiry(&mut self, table: &mut JobTable<'_>, id: LaneId, options: TxnOptions) {
         self.sample.keys *= SAMPLE_DECAY;
         self.sample.expired_bytes *= SAMPLE_DECAY;
-        let options = TxnOptions { verify: VerifyPages::Always, ..options };
         let (sample, random) = (&mut self.sample, self.draws.wrapping_mul(0x9e37_79b9));
         let waits =
             table.request_pages(id, options, &mut |keys| keys.sample_expiry(random, sample));

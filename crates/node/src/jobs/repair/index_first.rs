@@ -2,10 +2,10 @@
 //! takes one decode, for its record.
 
 use cluster::LaneId;
-use stripe::{RepairScope, VerifyPages};
+use stripe::RepairScope;
 
+use crate::jobs::JobTable;
 use crate::lanes::progress::IndexFirst;
-use crate::lanes::table::LaneTable;
 use crate::lanes::txn::TxnOptions;
 
 /// The most blocks that a node starts to decode in one turn.
@@ -22,24 +22,22 @@ const MIN_BLOCKS: u32 = 8;
 /// Starts to decode more index blocks of `lanes`, with about `most_pages` in all. Returns how many pages
 /// it has asked for, or `None` if no lane has more to come.
 pub fn decode_indexes(
-    table: &mut LaneTable,
+    table: &mut JobTable<'_>,
     lanes: impl Iterator<Item = LaneId>,
     most_pages: u32,
     options: TxnOptions,
 ) -> Option<u32> {
-    // The walk follows pointers, and may have been started by a page that is damaged.
-    let options = TxnOptions { verify: VerifyPages::Always, ..options };
     let (mut unfinished, mut in_flight) = (Vec::new(), 0);
     for id in lanes.filter(|_| probes::takes_shortcuts()) {
         let Some((data, io)) = table.data_mut(id) else { continue };
-        let IndexFirst { walk, blocks_listed } = data.index_first;
-        let most_blocks = MIN_BLOCKS.max(data.owner.page_count() / PAGES_PER_BLOCK);
+        let IndexFirst { walk, blocks_listed } = data.progress().index_first;
+        let most_blocks = MIN_BLOCKS.max(data.owner().page_count() / PAGES_PER_BLOCK);
         if !walk.is_done()
             && blocks_listed < most_blocks
-            && data.owner.can_rebuild(RepairScope::All, &io)
-            && !data.owner.is_undecodable()
+            && data.owner().can_rebuild(RepairScope::All, &io)
+            && !data.owner().is_undecodable()
         {
-            let awaited = data.owner.decodes_ahead_in_flight();
+            let awaited = data.owner().decodes_ahead_in_flight();
             in_flight += awaited;
             unfinished.push((walk.depth(), id, walk.is_between_passes() && awaited > 0));
         }
@@ -55,13 +53,14 @@ pub fn decode_indexes(
             break;
         }
         let Some((data, _)) = table.data_mut(id) else { continue };
-        let (mut walk, mut blocks) = (data.index_first.walk, Vec::new());
+        let (mut walk, mut blocks) = (data.progress().index_first.walk, Vec::new());
         table.request_pages(id, options, &mut |keys| keys.walk_index(&mut walk, room, &mut blocks));
         let Some((data, mut io)) = table.data_mut(id) else { continue };
-        has_more |= walk != std::mem::replace(&mut data.index_first.walk, walk);
-        data.index_first.blocks_listed += blocks.len() as u32;
+        has_more |= walk != std::mem::replace(&mut data.progress_mut().index_first.walk, walk);
+        data.progress_mut().index_first.blocks_listed += blocks.len() as u32;
         room -= blocks.len();
-        pages += blocks.into_iter().map(|it| data.owner.decode_ahead(it, &mut io)).sum::<u32>();
+        pages +=
+            blocks.into_iter().map(|it| data.owner_mut().decode_ahead(it, &mut io)).sum::<u32>();
         // The next step is due even if this one has sent nothing that will be answered.
         if has_more {
             table.mark_dirty(id);

@@ -28,6 +28,7 @@ use self::hurry::RebuildHurrier;
 use self::index_first::decode_indexes;
 use self::window::{BackgroundWindow, LANES_AT_ONCE};
 use super::scrub::ScrubScheduler;
+use crate::jobs::JobTable;
 use crate::lanes::held::LaneRole;
 use crate::lanes::io::NodeLaneIo;
 use crate::lanes::table::LaneTable;
@@ -62,7 +63,7 @@ impl RepairScheduler {
     }
 
     pub fn tick(&mut self, table: &LaneTable, scrub: &ScrubScheduler) {
-        self.window.tick(table.resources.outbox.round_trip(), !self.is_idle(scrub));
+        self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
         self.hurrier.tick();
     }
 
@@ -87,17 +88,22 @@ impl RepairScheduler {
             return None;
         }
         let urgent_until = Some(self.urgent_until).filter(|&until| now < until);
-        table.resources.rate_limiter.throttled_until().into_iter().chain(urgent_until).min()
+        table.rate_limiter().throttled_until().into_iter().chain(urgent_until).min()
     }
 
     /// Does one turn's repair work, in the order that the module's header gives.
-    pub fn run(&mut self, table: &mut LaneTable, scrub: &mut ScrubScheduler, options: TxnOptions) {
+    pub fn run(
+        &mut self,
+        table: &mut JobTable<'_>,
+        scrub: &mut ScrubScheduler,
+        options: TxnOptions,
+    ) {
         let now = options.now;
         if self.is_idle(scrub) {
             return;
         }
-        let turn_bytes = WINDOWS_PER_TURN * table.limits.window_bytes;
-        table.resources.rate_limiter.begin_turn(turn_bytes, now);
+        let turn_bytes = WINDOWS_PER_TURN * table.limits().window_bytes;
+        table.rate_limiter_mut().begin_turn(turn_bytes, now);
 
         self.hurrier.run(table, options);
         let in_flight = self.answer_rebuilds(table, now);
@@ -106,13 +112,13 @@ impl RepairScheduler {
         requested += scrub.run(table, self.window.allowance(in_flight + requested));
         self.for_each_lane(table, |role, _, io| {
             if let LaneRole::Data(data) = role {
-                data.owner.answer_scrub_requests(io);
+                data.owner_mut().answer_scrub_requests(io);
             }
         });
-        let has_work = |id| table.held.get(&id).is_some_and(|lane| lane.has_background_work());
+        let has_work = |id| table.get(id).is_some_and(|lane| lane.has_background_work());
         self.lanes.retain(|&(_, id)| has_work(id));
 
-        let outbox = &mut table.resources.outbox;
+        let outbox = table.outbox_mut();
         if !self.is_idle(scrub) {
             outbox.record_queue();
         }
@@ -126,11 +132,11 @@ impl RepairScheduler {
     }
 
     /// Sends the pages that other nodes' rebuilds wait for. Returns how many this node's own wait for.
-    fn answer_rebuilds(&mut self, table: &mut LaneTable, now: MonoTime) -> u32 {
+    fn answer_rebuilds(&mut self, table: &mut JobTable<'_>, now: MonoTime) -> u32 {
         let (mut in_flight, mut urgent_until) = (0, self.urgent_until);
         self.for_each_lane(table, |role, slack, io| {
             let has_sent = match role {
-                LaneRole::Data(data) => data.owner.answer_rebuild_requests(io),
+                LaneRole::Data(data) => data.owner_mut().answer_rebuild_requests(io),
                 LaneRole::Parity(parity) => parity.answer_rebuild_requests(io),
             };
             if has_sent && slack == 0 {
@@ -145,7 +151,7 @@ impl RepairScheduler {
     /// Starts decodes and fills, and returns how many pages they ask for.
     fn request_repairs(
         &mut self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         allowance: SpanAllowance,
         options: TxnOptions,
     ) -> u32 {
@@ -158,7 +164,9 @@ impl RepairScheduler {
             let pages = left.pages.min(share.saturating_sub(pages_in_flight(role, io)));
             let allowance = SpanAllowance { pages, ..left };
             let pages = match role {
-                LaneRole::Data(data) => data.owner.start_rebuild_decodes(scope, allowance, io),
+                LaneRole::Data(data) => {
+                    data.owner_mut().start_rebuild_decodes(scope, allowance, io)
+                }
                 LaneRole::Parity(parity) => parity.start_fills(scope, allowance, io),
             };
             left.pages -= pages;
@@ -192,7 +200,7 @@ impl RepairScheduler {
     /// Visits the queued lanes with their slack, the most urgent first.
     fn for_each_lane(
         &self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
     ) {
         visit_lanes(self.lanes.iter().copied(), table, visit);
@@ -201,7 +209,7 @@ impl RepairScheduler {
     /// The same, for the lanes that may ask for pages.
     fn for_each_repair(
         &self,
-        table: &mut LaneTable,
+        table: &mut JobTable<'_>,
         visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
     ) {
         visit_lanes(self.repairs(), table, visit);
@@ -214,12 +222,11 @@ impl RepairScheduler {
 
 fn visit_lanes(
     lanes: impl Iterator<Item = (u8, LaneId)>,
-    table: &mut LaneTable,
+    table: &mut JobTable<'_>,
     mut visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
 ) {
     for (slack, id) in lanes {
-        if let Some(lane) = table.held.get_mut(&id) {
-            let (role, mut io) = lane.role_and_io(&mut table.resources);
+        if let Some((role, mut io)) = table.role_mut(id) {
             visit(role, slack, &mut io);
         }
     }
@@ -228,7 +235,7 @@ fn visit_lanes(
 /// How many background pages a lane has asked for, and can expect soon.
 fn pages_in_flight(role: &LaneRole, io: &NodeLaneIo<'_>) -> u32 {
     match role {
-        LaneRole::Data(data) => data.owner.background_pages_in_flight(),
+        LaneRole::Data(data) => data.owner().background_pages_in_flight(),
         LaneRole::Parity(parity) => parity.fill_pages_in_flight(io),
     }
 }

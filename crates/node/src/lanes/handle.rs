@@ -1,0 +1,270 @@
+//! A handle to one data lane, and the transactions that run through it.
+
+use std::time::Duration;
+
+use cluster::MonoTime;
+use commands::TxnBody;
+use keyspace::{FreeMap, KeyAccess, TxnAbort};
+use probes::{RarePath, Rule, follows_rule, reach};
+use stripe::{LaneTxn, Position, VerifyPages};
+
+use super::data::DataLane;
+use super::io::NodeLaneIo;
+use super::memory::{LaneMemory, to_abort};
+use super::txn::{LookBack, ReplyGate, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
+
+/// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
+/// to this many bytes of that a microsecond. Otherwise a hot key's reads would slow its writes, and
+/// so have ever more to undo.
+const LOOK_BACK_BYTES_PER_US: usize = 32;
+const LOOK_BACK_BURST: Duration = Duration::from_millis(1);
+/// A read never looks back past more than this, which would make for a long turn.
+const MAX_LOOK_BACK_BYTES: usize = 4 << 20;
+
+/// One data lane, with all that a transaction on it takes.
+pub struct LaneHandle<'a> {
+    pub(super) data: &'a mut DataLane,
+    pub(super) io: NodeLaneIo<'a>,
+    pub(super) buffers: &'a mut TxnBuffers,
+}
+
+impl LaneHandle<'_> {
+    #[inline]
+    pub fn data(&self) -> &DataLane {
+        self.data
+    }
+
+    #[inline]
+    pub fn data_mut(&mut self) -> &mut DataLane {
+        self.data
+    }
+
+    /// Lets requests run until `lease_until`, unless the lane cannot serve. Then it says why.
+    pub fn admit_until(&mut self, lease_until: MonoTime) -> Result<(), TxnDenial> {
+        self.check_open()?;
+        self.data.admission.runs_until = lease_until;
+        Ok(())
+    }
+
+    /// Runs a client's request on the lane's keys, all or nothing, and returns what its reply must wait for, if
+    /// anything. The lane must have admitted the request, which had `arrived` by some time.
+    ///
+    /// A read that saw another client's unsaved write would have to wait for that write. If it may,
+    /// it runs a second time as a look back, on the lane as of the stable mark, and is answered at
+    /// once. Should that run turn out to write, as a script may, it is dropped and `work` runs a
+    /// third time in the present.
+    #[inline]
+    pub fn serve(
+        &mut self,
+        arrived: MonoTime,
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
+        let (unix_ms, before) = (self.data.unix_ms(options), self.data.owner.position());
+        let mut outcome = self.attempt::<false>(unix_ms, options.may_be_late, work);
+        if let Ok(first) = outcome
+            && first.position > self.data.owner.stable()
+            && first.position <= before
+        {
+            outcome = self.look_back(first, unix_ms, options, work);
+        }
+        match outcome {
+            Ok(outcome) => Ok(self.gate_after(outcome)),
+            Err(TxnDenial::NeedsFloor) => self.read_at_floor(arrived, options, work).map(|()| None),
+            Err(denial) => Err(denial),
+        }
+    }
+
+    /// Runs background work on the lane's keys, all or nothing. It needs no lease, so no client may be shown
+    /// what it reads.
+    pub fn transact(
+        &mut self,
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<Option<ReplyGate>, TxnDenial> {
+        self.check_open()?;
+        let outcome = self.attempt::<false>(self.data.unix_ms(options), false, work)?;
+        Ok(self.gate_after(outcome))
+    }
+
+    /// Removes every key of a serving lane, although it is closed.
+    pub fn clear(&mut self, options: TxnOptions) -> Result<(), TxnDenial> {
+        self.attempt::<false>(self.data.unix_ms(options), false, &mut |keys| keys.clear()).map(drop)
+    }
+
+    /// Runs `work` on a serving lane and rolls it back, so that the pages that it lacks are requested.
+    pub fn dry_run(&mut self, options: TxnOptions, work: TxnBody<'_>) -> Result<(), TxnDenial> {
+        let DataLane { owner, free_map, superblock, .. } = self.data;
+        let mut memory = LaneMemory::begin(owner, free_map, self.buffers, &mut self.io);
+        memory.run(*superblock, options.unix_ms, work).map_err(|abort| memory.deny(abort))
+    }
+
+    /// Begins a transaction on the bare bytes of a closed lane.
+    pub fn begin_overwrite(&mut self) -> LaneTxn<'_> {
+        assert!(self.data.is_closed(), "no key is read while its bytes are replaced");
+        self.data.owner.begin(VerifyPages::Always, &mut self.buffers.delta, &mut self.io)
+    }
+
+    /// Why a write that ran now would have to wait for the followers, if it would.
+    pub fn backpressure(&mut self) -> Option<TxnDenial> {
+        self.data.backpressure(&mut self.io)
+    }
+
+    fn check_open(&self) -> Result<(), TxnDenial> {
+        if !self.data.owner.is_serving() {
+            Err(TxnDenial::NotServing)
+        } else if self.data.is_closed() && follows_rule(Rule::RestoreClosesLanes) {
+            Err(TxnDenial::Closed)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The gate for the reply to what has just run, if it needs one.
+    #[inline]
+    fn gate_after(&self, TxnOutcome { position, wrote }: TxnOutcome) -> Option<ReplyGate> {
+        let waits = wrote || self.data.owner.stable() < position;
+        waits.then(|| ReplyGate {
+            lane: self.io.lane(),
+            generation: self.data.generation,
+            position,
+            wrote,
+        })
+    }
+
+    /// Runs `work` once, and commits it if it has changed anything. A read `AT_FLOOR` is answered even if
+    /// its changes are rolled back.
+    #[inline]
+    pub(super) fn attempt<const AT_FLOOR: bool>(
+        &mut self,
+        unix_ms: u64,
+        may_be_late: bool,
+        work: TxnBody<'_>,
+    ) -> Result<TxnOutcome, TxnDenial> {
+        let Self { data, io, buffers } = self;
+        let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
+        let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
+        memory.run(data.superblock, unix_ms, work).map_err(|abort| memory.deny(abort))?;
+        // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
+        if memory.soonest_deadline_ms < floor_ahead_ms {
+            drop(memory);
+            return Err(if data.is_writable() {
+                TxnDenial::LaneBacklogged
+            } else {
+                TxnDenial::Unprotected
+            });
+        }
+        let has_changes = memory.transaction.has_changes();
+        if AT_FLOOR || !has_changes {
+            memory.confirm_reads()?;
+        }
+        if !has_changes {
+            drop(memory);
+            data.free_map.commit();
+            return Ok(TxnOutcome { position: self.latest_write_seen(), wrote: false });
+        }
+
+        // The braces move all of it, so that its loan of `io` ends with the transaction.
+        let LaneMemory { transaction, free_map, accesses, expiries, .. } = { memory };
+        let wrote =
+            accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
+        if wrote {
+            data.admission.check_write(&transaction, room, may_be_late)?;
+        } else {
+            data.admission.check_upkeep(&transaction, room)?;
+        }
+        let changed_bytes = transaction.changed_bytes();
+        let is_large = wrote && changed_bytes > room.free_bytes;
+        if is_large && !room.has_permits {
+            drop(transaction);
+            let lane = io.lane();
+            io.resources.permits.want(lane, changed_bytes);
+            return Err(TxnDenial::LaneBacklogged);
+        }
+        let position = transaction.commit().map_err(|error| match to_abort(error) {
+            TxnAbort::Full if !wrote => TxnDenial::NeedsFloor,
+            abort => TxnDenial::Aborted(abort),
+        })?;
+        free_map.commit();
+        expiries.commit();
+        data.unsaved.record(accesses, position);
+        if is_large {
+            io.resources.permits.record_sent(position);
+        }
+        if wrote {
+            data.charge_write(io);
+        }
+        Ok(TxnOutcome { position, wrote })
+    }
+
+    /// Orders a read before the unsaved writes that its `first` run saw, if it may be. That is linearizable
+    /// because no client has been told of those writes, and under the lease no later owner can have shown them.
+    #[inline(never)]
+    fn look_back(
+        &mut self,
+        first: TxnOutcome,
+        unix_ms: u64,
+        options: TxnOptions,
+        work: TxnBody<'_>,
+    ) -> Result<TxnOutcome, TxnDenial> {
+        let Self { data, io, buffers } = self;
+        let is_wanted = match options.look_back {
+            LookBack::Never => false,
+            LookBack::IfStalled => data.owner.is_stalled(io) || data.owner.is_follower_full(),
+            LookBack::Always => true,
+        };
+        let is_possible = is_wanted
+            && only_reads(&buffers.accesses)
+            && !data.unsaved.has_barrier_above(data.owner.stable())
+            && data.owner.unsaved_bytes() <= MAX_LOOK_BACK_BYTES
+            && data.owner.prepare_look_back(io);
+        if !is_possible {
+            return Ok(first);
+        }
+        if let Err(later) = data.pay_for_look_back(options.now) {
+            // Waiting for the write is quicker, unless it will not be saved soon.
+            let is_stalled = data.owner.is_stalled(io);
+            return if is_stalled { Err(TxnDenial::LookBackThrottled(later)) } else { Ok(first) };
+        }
+        let mut past = FreeMap::default();
+        let mut memory = LaneMemory::begin(&mut data.owner, &mut past, buffers, io);
+        memory.transaction.look_back();
+        let ran = memory.run(data.superblock, unix_ms, work).is_ok();
+        if ran && !memory.transaction.has_changes() && only_reads(memory.accesses) {
+            memory.confirm_reads()?;
+            reach(RarePath::LookedBack);
+            return Ok(TxnOutcome { position: Position::default(), wrote: false });
+        }
+        drop(memory);
+        self.attempt::<false>(unix_ms, options.may_be_late, work)
+    }
+
+    /// A read waits for the unsaved writes that it saw. [read-waits]
+    #[inline]
+    pub(super) fn latest_write_seen(&self) -> Position {
+        let DataLane { owner, unsaved, .. } = &*self.data;
+        if owner.shown() < owner.position() && follows_rule(Rule::ReadWaits) {
+            unsaved.seen_by(&self.buffers.accesses)
+        } else {
+            Position::default()
+        }
+    }
+}
+
+impl DataLane {
+    /// Charges the lane for one more look back, or returns when it can afford one.
+    fn pay_for_look_back(&mut self, now: MonoTime) -> Result<(), MonoTime> {
+        let debt = self.look_back_paid_at - now;
+        if debt > LOOK_BACK_BURST {
+            return Err(self.look_back_paid_at);
+        }
+        let cost_us = self.owner.unsaved_bytes() / LOOK_BACK_BYTES_PER_US;
+        self.look_back_paid_at = now + debt + Duration::from_micros(cost_us as u64);
+        Ok(())
+    }
+}
+
+/// A write that leaves the same bytes is still a write: it breaks a watch.
+fn only_reads(accesses: &[KeyAccess]) -> bool {
+    accesses.iter().all(|access| matches!(access, KeyAccess::Read(_)))
+}
