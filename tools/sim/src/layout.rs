@@ -75,6 +75,11 @@ impl ClusterLayout {
         node_address.0 / self.nodes_per_host
     }
 
+    /// The nodes that share a host with this one, and it among them.
+    pub fn nodes_of_host(self, node_address: NodeAddress) -> impl Iterator<Item = NodeAddress> {
+        self.node_addresses().filter(move |&it| self.host(it) == self.host(node_address))
+    }
+
     pub fn rack(self, node_address: NodeAddress) -> Option<usize> {
         self.racks.map(|racks| self.host(node_address) % racks)
     }

@@ -19,6 +19,8 @@ use crate::time::{EventQueue, TrueTime, millis};
 
 const DIAL_TIMEOUT: Duration = millis(5000);
 const RETRANSMIT_DELAY: Duration = millis(200);
+/// Nodes lower TCP's least timeout to this on their connections to each other.
+const PEER_RETRANSMIT_DELAY: Duration = millis(8);
 
 /// The network's parameters when there is no fault.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +111,8 @@ pub struct SimNetwork {
     rejected_until: FxHashMap<(ActorId, ActorId), TrueTime>,
     /// The extra latency of each slow path, and until when it is slow.
     delays: FxHashMap<(ActorId, ActorId), (Duration, TrueTime)>,
+    /// The share of each lossy machine's packets that are lost, and until when.
+    losses: FxHashMap<ActorId, (f64, TrueTime)>,
     /// The narrow links out of machines: their bytes a second, and when their queues will be empty.
     uplinks: FxHashMap<ActorId, (u64, TrueTime)>,
     /// Until when each machine has a slow path or a queue, in which its TCP would lose packets.
@@ -138,6 +142,7 @@ impl SimNetwork {
             stalled_until: FxHashMap::default(),
             rejected_until: FxHashMap::default(),
             delays: FxHashMap::default(),
+            losses: FxHashMap::default(),
             uplinks: FxHashMap::default(),
             strained_until: FxHashMap::default(),
             held_paths: Vec::new(),
@@ -323,6 +328,12 @@ impl SimNetwork {
         self.strained_until.insert(from, until);
     }
 
+    /// Loses this share of the packets to and from `actor`, until `until`.
+    pub fn lose_packets(&mut self, actor: ActorId, share: f64, until: TrueTime) {
+        self.losses.insert(actor, (share, until));
+        self.strained_until.insert(actor, until);
+    }
+
     /// Makes all that `actor` sends share one queue, which drains at this rate.
     #[cfg(test)]
     pub fn limit_uplink(&mut self, actor: ActorId, bytes_per_s: u64) {
@@ -371,6 +382,7 @@ impl SimNetwork {
     /// Whether no path is stalled or slow, and no process paused.
     pub fn is_clear(&self) -> bool {
         let slow_until = self.delays.values().map(|(_, until)| until);
+        let slow_until = slow_until.chain(self.losses.values().map(|(_, until)| until));
         let cut_until = self.stalled_until.values().chain(self.rejected_until.values());
         cut_until.chain(slow_until).all(|&until| until <= self.now)
             && self.scheduler.paused_until() <= self.now
@@ -423,9 +435,24 @@ impl SimNetwork {
             let path = (self.remote(to), self.ends[to.0].actor);
             let (delay, until) = self.delays.get(&path).copied().unwrap_or_default();
             let sent_at = self.uplinks.get(&path.0).map_or(self.now, |it| it.1.max(self.now));
+            let sent_at = sent_at.max(self.end_of_retransmissions(path));
             let due = (self.now + delay).min(until).max(sent_at) + self.latency();
             self.events.add(due, NetworkEvent::Deliver { to });
         }
+    }
+
+    /// When a packet that is sent now gets through. The timeout doubles with each loss.
+    fn end_of_retransmissions(&mut self, (from, to): (ActorId, ActorId)) -> TrueTime {
+        let loss = |actor| self.losses.get(&actor).copied().filter(|it| it.1 > self.now);
+        let Some((share, until)) = loss(from).or(loss(to)) else { return self.now };
+        let is_between_peers = matches!((from, to), (ActorId::Node(_), ActorId::Node(_)));
+        let mut timeout = if is_between_peers { PEER_RETRANSMIT_DELAY } else { RETRANSMIT_DELAY };
+        let mut sent_at = self.now;
+        while sent_at < until && self.rng.chance(share) {
+            sent_at += timeout;
+            timeout *= 2;
+        }
+        sent_at.min(until)
     }
 
     fn try_deliver(&mut self, to: SocketId) {

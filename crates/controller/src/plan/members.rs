@@ -21,6 +21,8 @@ pub(crate) fn update_member_states(builder: &mut MapBuilder, input: &PlanInput) 
 pub(crate) fn next_state(state: MemberState, liveness: Liveness) -> MemberState {
     match liveness {
         Liveness::Living => MemberState::Up,
+        // A node that the map has called away refuses the next write on each of its connections.
+        Liveness::Absent { cause: AbsenceCause::JustStopped, .. } => state,
         Liveness::Absent { .. } if state == MemberState::Up => MemberState::Silent,
         Liveness::Absent { .. } | Liveness::Unknown => state,
         Liveness::Dead { .. } => MemberState::Dead,
@@ -65,9 +67,7 @@ pub(crate) fn drop_departed(builder: &mut MapBuilder, input: &PlanInput) {
         Liveness::Absent { since, cause: AbsenceCause::Silent } => {
             input.now - since >= DEPARTURE_TIMEOUT
         }
-        Liveness::Absent { cause: AbsenceCause::Blamed, .. }
-        | Liveness::Living
-        | Liveness::Unknown => false,
+        Liveness::Absent { .. } | Liveness::Living | Liveness::Unknown => false,
     };
     let departed = members.iter().filter(|&(&node, member)| has_departed(node, member));
     let departed: Vec<NodeId> = departed.map(|(&node, _)| node).collect();

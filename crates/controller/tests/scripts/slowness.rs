@@ -160,6 +160,19 @@ fn a_node_with_a_hot_key_is_left_alone() {
 }
 
 #[test]
+fn a_node_whose_clients_fill_its_link_is_left_alone() {
+    for (own_bytes_per_s, slow_nodes) in [(9_000_000, vec![]), (1_000_000, vec![3])] {
+        let mut cluster = TestCluster::of(8);
+        cluster.nodes.iter_mut().for_each(|node| node.client_bytes_per_s = 1_000_000);
+        cluster.nodes[3].client_bytes_per_s = own_bytes_per_s;
+        cluster.run(ms(200));
+        cluster.slow_down(3);
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.slow_nodes(), slow_nodes);
+    }
+}
+
+#[test]
 fn no_host_is_named_for_the_queues_of_a_rebuild_a_fill_or_a_scrub() {
     let transfers: [fn(&mut TestCluster); 3] = [
         |cluster| cluster.set([0], Killed),

@@ -135,6 +135,8 @@ impl Holding {
         self.peak_bytes = self.peak_bytes.max(self.lane_bytes(lanes));
         reconcile::apply_map(self, lanes, map, known, now);
         self.leases.handle_map(map, now);
+        // A node that was replaced in a short stop gets its lanes back once it has offered them.
+        self.heartbeat_due |= !self.kept(lanes, Some(map)).is_empty();
         self.lease_news.extend(lanes.data_lanes().map(|(id, _)| id));
     }
 

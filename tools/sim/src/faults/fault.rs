@@ -33,6 +33,8 @@ pub enum Fault {
     Reject(Vec<ActorId>, Vec<ActorId>, Duration),
     /// Adds the first duration to the latency from any actor in the first list to any in the second.
     Delay(Vec<ActorId>, Vec<ActorId>, Duration, Duration),
+    /// This share of the packets to and from these actors is lost, and sent again as TCP would.
+    Lose(Vec<ActorId>, f64, Duration),
     /// Has every controller take a node for unreachable, whatever the evidence.
     Suspect(NodeAddress, Duration),
     Reset(ActorId, ActorId),
@@ -111,6 +113,9 @@ impl World {
                         .iter()
                         .for_each(|&to| self.network.delay(from, to, delay, ends(span)));
                 }
+            }
+            Fault::Lose(actors, share, span) => {
+                actors.into_iter().for_each(|it| self.network.lose_packets(it, share, ends(span)));
             }
             Fault::Suspect(node_address, span) => self.suspects.push((node_address, ends(span))),
             Fault::Reset(one, other) => self.network.reset(one, other),

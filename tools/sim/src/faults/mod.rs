@@ -3,6 +3,7 @@
 
 mod fault;
 mod nemesis;
+mod noise;
 mod pattern;
 mod restarts;
 mod script;

@@ -16,6 +16,7 @@ mod halts;
 mod handovers;
 mod late_changes;
 mod overload;
+mod quick_failovers;
 mod quorum;
 mod random_splits;
 mod repair;

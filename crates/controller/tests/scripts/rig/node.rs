@@ -46,6 +46,7 @@ pub struct FakeNode {
     /// The peers whose reports a controller has asked the node to relay, and until when.
     pub relays_for: BTreeMap<NodeId, MonoTime>,
     pub cpu_percent: u8,
+    pub client_bytes_per_s: u64,
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
@@ -75,6 +76,7 @@ impl FakeNode {
             probed: BTreeSet::new(),
             relays_for: BTreeMap::new(),
             cpu_percent: 0,
+            client_bytes_per_s: 0,
             tick_lateness: Duration::ZERO,
             rejection: None,
             whole_maps_received: 0,
@@ -113,6 +115,7 @@ impl FakeNode {
             | ToNode::Time(_)
             | ToNode::EndWatches(_)
             | ToNode::NoHandover
+            | ToNode::RollCall(_)
             | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
         }
@@ -163,6 +166,7 @@ impl FakeNode {
                 slow_peers: self.slow_peers.clone(),
                 longest_wait,
                 cpu_percent: self.cpu_percent,
+                client_bytes_per_s: self.client_bytes_per_s,
                 tick_lateness: self.tick_lateness,
             },
         }

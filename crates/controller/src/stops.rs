@@ -1,0 +1,126 @@
+//! Decides when a roll call's finding may cost a host its lanes ahead of the usual timeout (`journal/880`).
+//!
+//! A *stopped* node's parities are replaced at once, which no client sees. Its data lanes follow
+//! [`OWNER_GRACE`] later, since a new owner is cold. The stop ends as soon as the node is heard. Most stops are
+//! short, so what they cost must stay bounded:
+//!
+//! - **The pod must be whole.** A rebuild's own queues make answers overdue, and each replacement would add to
+//!   them. So a stop never adds a layer to a place that has one. Up to m hosts may stop together.
+//! - **It must have a spare host** for each that stops. A stand-in or a vacancy would refuse writes.
+//! - **A host that keeps stopping is *starved*.** `slowness` puts it on probation, so that it is not given its
+//!   lanes back between two stops, and its owners get no more grace.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::timeouts::{OWNER_GRACE, STARVATION_WINDOW};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
+use probes::{RarePath, reach};
+
+use crate::plan::AbsenceCause;
+use crate::roll_call::Finding;
+
+/// A host is starved if it stops this many times within [`STARVATION_WINDOW`].
+const STOPS_WHEN_STARVED: usize = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Stops {
+    /// When each stopped node's data lanes are due to be replaced.
+    stopped: BTreeMap<NodeId, MonoTime>,
+    /// The pods in which every place has a whole holder that is up, and no lane is moving.
+    whole_pods: BTreeSet<PodId>,
+    episodes: BTreeMap<PodId, Episode>,
+    /// Each host's findings of the last [`STARVATION_WINDOW`], since one that was acted on.
+    recent: BTreeMap<String, Vec<(MonoTime, Finding)>>,
+}
+
+/// The stops that began together in a pod that was whole.
+#[derive(Debug)]
+struct Episode {
+    /// Other hosts may join it until then.
+    open_until: MonoTime,
+    /// How many more of them the pod can afford.
+    hosts_left: usize,
+}
+
+impl Stops {
+    pub fn handle_new_map(&mut self, map: &ClusterMap) {
+        self.stopped.retain(|node, _| map.members.contains_key(node));
+        self.whole_pods = map.whole_pods();
+    }
+
+    /// Whether a finding about a node of this host could have any effect.
+    pub fn is_worth_a_call(&self, host: &str, pod: PodId, now: MonoTime) -> bool {
+        self.whole_pods.contains(&pod)
+            || self.episodes.get(&pod).is_some_and(|it| now < it.open_until)
+            || self.recent.contains_key(host)
+    }
+
+    /// Returns whether the finding has stopped its nodes.
+    pub fn handle_finding(&mut self, finding: Finding, map: &ClusterMap, now: MonoTime) -> bool {
+        let is_on_probation = |node| map.members.get(node).is_some_and(|it| it.slowness.is_some());
+        let keeps_stopping = self.recent.contains_key(&finding.host);
+        let is_starved = keeps_stopping && finding.nodes.iter().all(is_on_probation);
+        let is_stopped = is_starved || self.join_episode(finding.pod, map, now);
+        if is_stopped {
+            reach(RarePath::StopFoundByRollCall);
+            let owners_due = if is_starved { now } else { now + OWNER_GRACE };
+            self.stopped.extend(finding.nodes.iter().map(|&node| (node, owners_due)));
+        }
+        if finding.is_whole_host && (is_stopped || keeps_stopping) {
+            self.recent.entry(finding.host.clone()).or_default().push((now, finding));
+        }
+        is_stopped
+    }
+
+    /// Any word from a node ends its stop. Returns whether it had one.
+    pub fn handle_heard(&mut self, node: NodeId) -> bool {
+        self.stopped.remove(&node).is_some()
+    }
+
+    pub fn forget_old_findings(&mut self, now: MonoTime) {
+        self.recent.retain(|_, findings| {
+            findings.retain(|&(at, _)| now - at < STARVATION_WINDOW);
+            !findings.is_empty()
+        });
+    }
+
+    pub fn is_stopped(&self, node: NodeId) -> bool {
+        self.stopped.contains_key(&node)
+    }
+
+    /// The stopped nodes, and how far each stop has come.
+    pub fn absences(&self, now: MonoTime) -> impl Iterator<Item = (NodeId, AbsenceCause)> {
+        self.stopped.iter().map(move |(&node, &owners_due)| {
+            (node, if now < owners_due { AbsenceCause::JustStopped } else { AbsenceCause::Stopped })
+        })
+    }
+
+    /// When the next grace ends, after `now`.
+    pub fn next_grace_end(&self, now: MonoTime) -> Option<MonoTime> {
+        self.stopped.values().copied().filter(|&due| due > now).min()
+    }
+
+    /// The nodes of starved hosts, each with how long its last stop lasted at least.
+    pub fn starved(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let starved = self.recent.values().filter(|it| it.len() >= STOPS_WHEN_STARVED);
+        let latest = starved.filter_map(|findings| findings.last());
+        latest.flat_map(|(_, it)| it.nodes.iter().map(|&node| (node, it.silence)))
+    }
+
+    /// Counts one more host as stopped in the pod, if the pod can afford that.
+    fn join_episode(&mut self, pod: PodId, map: &ClusterMap, now: MonoTime) -> bool {
+        self.episodes.retain(|_, episode| now < episode.open_until);
+        // The map does not show a stop until a vote has ended, and never shows one that moves no lane.
+        let is_in_pod = |node| map.members.get(node).is_some_and(|it| it.pod == pod);
+        let is_up = |node| map.members[node].state == MemberState::Up;
+        let has_hidden_stop = self.stopped.keys().any(|node| is_in_pod(node) && is_up(node));
+        if self.whole_pods.contains(&pod) && !has_hidden_stop {
+            let spare_hosts = map.up_host_count(pod).saturating_sub(map.code.width());
+            let hosts_left = spare_hosts.min(map.code.m.into());
+            self.episodes.insert(pod, Episode { open_until: now + OWNER_GRACE, hosts_left });
+        }
+        let episode = self.episodes.get_mut(&pod).filter(|it| it.hosts_left > 0);
+        episode.map(|it| it.hosts_left -= 1).is_some()
+    }
+}
