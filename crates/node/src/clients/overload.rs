@@ -62,7 +62,12 @@ impl AdmissionCheck {
 
 impl ClientConn {
     /// What the connection's requests wait for, unless that is their own client or their own scan.
-    fn backlog_cause(&self, unread_bytes: usize, now: MonoTime) -> Option<BacklogCause> {
+    fn backlog_cause(
+        &self,
+        unread_bytes: usize,
+        are_links_full: bool,
+        now: MonoTime,
+    ) -> Option<BacklogCause> {
         // Short waits for leases and parities are part of being busy. A long one is for a node that has failed.
         let cause_of_wait = |since| {
             if now - since < PAUSE_THRESHOLD { BacklogCause::Cpu } else { BacklogCause::Recovery }
@@ -75,9 +80,12 @@ impl ClientConn {
             ClientState::Paced => Some(BacklogCause::Links),
             ClientState::Waiting { wait, .. } if wait.is_for_memory => Some(BacklogCause::Recovery),
             ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),
-            ClientState::OutputFull => {
-                Some(cause_of_wait(self.pipeline.replies.held_since().unwrap_or(now)))
-            }
+            ClientState::OutputFull => match self.pipeline.replies.held_since() {
+                Some(since) => Some(cause_of_wait(since)),
+                // The client has yet to take its replies, and the links are not to blame for that.
+                None if !are_links_full && !self.pipeline.replies.output().is_empty() => None,
+                None => Some(BacklogCause::Cpu),
+            },
         }
     }
 }
@@ -89,13 +97,17 @@ impl ClientConns {
     }
 
     pub fn handle_survey(&mut self, unread: impl Iterator<Item = (ConnId, usize)>, now: MonoTime) {
+        let are_links_full = self.runner.admission.are_links_full();
         let samples = unread.filter_map(|(conn, unread_bytes)| {
             let client_conn = self.conns.get(&conn)?;
+            let (drains, drained_offset) = client_conn.pipeline.drains();
             Some(BacklogSample {
                 conn,
                 offset: client_conn.pipeline.consumed_bytes(),
                 bytes: client_conn.input_bytes() + unread_bytes,
-                cause: client_conn.backlog_cause(unread_bytes, now)?,
+                cause: client_conn.backlog_cause(unread_bytes, are_links_full, now)?,
+                drains,
+                drained_offset,
             })
         });
         for conn in self.runner.admission.handle_survey(samples, now) {

@@ -9,10 +9,11 @@
 //!   and leases starve. So `pacer` lets requests run only as fast as the links carry them, and the rest
 //!   queue here. The pacer only delays requests.
 //!
-//! `backlogs` dates the queue, tells an overload from a burst or a bulk load, and says which requests are
-//! too old. `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
+//! `backlog` dates one connection's requests, and says which are too old. `backlogs` tells an overload from
+//! a burst or a bulk load. `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
 //! but [`OverloadControl::is_engaged`].
 
+mod backlog;
 mod backlogs;
 mod hot_slot;
 mod pacer;
@@ -24,8 +25,8 @@ use std::collections::VecDeque;
 use cluster::{HashSlot, MonoTime, OverloadStats};
 use rustc_hash::FxHashMap;
 
+pub use self::backlog::{BacklogCause, BacklogSample};
 use self::backlogs::Backlogs;
-pub use self::backlogs::{BacklogCause, BacklogSample};
 use self::hot_slot::HotSlotFinder;
 pub use self::pacer::LinkReading;
 use self::pacer::Pacer;
@@ -177,6 +178,7 @@ impl OverloadControl {
 
     /// Every request of a connection has been answered, which ends its turn.
     pub fn handle_drained(&mut self, conn: ConnId) {
+        self.backlogs.handle_drained(conn);
         if let Some(Place::InLine | Place::Left) = self.places.remove(&conn) {
             self.places.insert(conn, Place::Left);
         }

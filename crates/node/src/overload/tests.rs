@@ -21,13 +21,17 @@ struct Queues {
     conns: Vec<ConnId>,
     cause: BacklogCause,
     do_read: bool,
+    /// How often their input ran out before the test.
+    drains: u64,
+    /// What their sockets hold. The rest of `bytes` waits in the clients.
+    socket_bytes: usize,
     offset: u64,
     bytes: usize,
     now: MonoTime,
 }
 
 impl Queues {
-    const SERVED_BYTES: usize = 2000;
+    const SERVED_BYTES: usize = 900;
 
     fn new(conns: usize) -> Self {
         Self {
@@ -35,6 +39,8 @@ impl Queues {
             conns: conn_ids(conns),
             cause: BacklogCause::Cpu,
             do_read: true,
+            drains: 0,
+            socket_bytes: usize::MAX,
             offset: 0,
             bytes: 0,
             now: MonoTime(0),
@@ -54,9 +60,16 @@ impl Queues {
             let served_bytes = self.bytes.min(Self::SERVED_BYTES);
             self.bytes -= served_bytes;
             self.offset += served_bytes as u64;
-            let Self { offset, bytes, cause, .. } = *self;
-            let samples =
-                self.conns.iter().map(|&conn| BacklogSample { conn, offset, bytes, cause });
+            let Self { offset, cause, drains, .. } = *self;
+            let bytes = self.bytes.min(self.socket_bytes);
+            let samples = self.conns.iter().map(|&conn| BacklogSample {
+                conn,
+                offset,
+                bytes,
+                cause,
+                drains,
+                drained_offset: 0,
+            });
             self.admission.handle_survey(samples.filter(|it| it.bytes > 0), self.now);
             for &conn in self.conns.iter().filter(|_| self.do_read) {
                 self.admission.backlogs.handle_read(conn);
@@ -122,6 +135,33 @@ fn a_few_clients_are_refused_only_once_several_have_given_up() {
     assert!(!queues.refuses_in(500, 200));
     queues.reset(1);
     assert!(queues.refuses_in(SURVEY_MS, 200));
+}
+
+#[test]
+fn a_few_interactive_clients_that_keep_their_sockets_full_are_refused_before_they_time_out() {
+    let flood = |conns, drains| Queues { drains, socket_bytes: 64 << 10, ..Queues::new(conns) };
+    let mut queues = flood(3, 1000);
+    assert!(!queues.refuses_in(1200, 2000));
+    assert!(queues.refuses_in(500, 2000) && queues.is_refused(u64::MAX));
+    queues.admission.handle_drained(queues.conns[0]);
+    assert!(!queues.is_refused(u64::MAX), "the client's own queue is gone");
+
+    assert!(!flood(2, 1000).refuses_in(10_000, 2000), "a job may borrow a connection or two");
+    assert!(!flood(100, 3).refuses_in(10_000, 2000), "these jobs have connections of their own");
+}
+
+#[test]
+fn in_an_overload_a_small_backlog_may_wait_longer_than_a_large_one() {
+    let first_refusal_ms = |bytes| {
+        let mut backlog = backlog::Backlog::default();
+        let (conn, cause) = (conn_ids(1)[0], BacklogCause::Cpu);
+        let sample = BacklogSample { conn, offset: 0, bytes, cause, drains: 0, drained_offset: 0 };
+        (0..).step_by(SURVEY_MS as usize).find(|&ms| {
+            backlog.handle_survey(sample, backlog::AgeLimits::new(Duration::ZERO), false, ms * MS);
+            backlog.is_too_old(0, false)
+        })
+    };
+    assert_eq!([500, 20_000].map(first_refusal_ms), [Some(500), Some(100)]);
 }
 
 #[test]
