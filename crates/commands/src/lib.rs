@@ -6,14 +6,14 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//! 1. `screening`, `late_write`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
+//!    `hot_keys`, `slot_traffic`, `recent_writes`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
 //!    `random`: the basic types.
@@ -33,12 +33,14 @@ mod glob;
 mod groups;
 mod host;
 mod hot_keys;
+mod late_write;
 mod long_double;
 mod lookahead;
 mod manual;
 mod meter;
 mod observers;
 mod random;
+mod recent_writes;
 mod request;
 mod scan_progress;
 mod score;
@@ -68,6 +70,7 @@ pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };
 pub use hot_keys::HotKeys;
+pub use late_write::LateEffect;
 pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use screening::ScreeningResult;

@@ -1,5 +1,6 @@
 //! Everything outside a lane that follows what transactions do to its keys.
 
+use crate::recent_writes::RecentWrites;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
 use crate::watch::WatchTable;
@@ -8,6 +9,8 @@ use crate::watch::WatchTable;
 /// commit.
 pub struct TxnObservers {
     pub watches: WatchTable,
+    /// This one is told at once, since it may take a key for written that is not.
+    pub recent_writes: RecentWrites,
     pub tracker: InvalidationTracker,
     pub stats: RequestStats,
 }

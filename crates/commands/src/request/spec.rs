@@ -270,6 +270,13 @@ impl CommandSpec {
         one.into_iter().chain(args.skip(first.into()).iter().step_by(step.into()).take(count))
     }
 
+    /// Whether the command is a write, or runs a script that may make one.
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        self.has_flag(CommandFlag::Write)
+            || (self.keys == KeySpec::SCRIPT && !self.has_flag(CommandFlag::Read))
+    }
+
     /// The one slot of the request's keys, if it has any.
     #[inline]
     pub fn slot(&self, args: RequestArgs<'_>) -> CommandResult<Option<HashSlot>> {

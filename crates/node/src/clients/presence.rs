@@ -1,8 +1,8 @@
-//! Whether a client still waits for the write that it has sent (journal/732).
+//! Whether a client still waits for the write that it has sent (journal/732 and journal/842).
 //!
 //! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
 //! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
-//! a write that follows a silence first waits for a [`Probe`].
+//! a write that follows a silence first waits for a [`Probe`], if any of its keys may have been written meanwhile.
 
 use std::time::Duration;
 
@@ -35,6 +35,11 @@ pub enum Probe {
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
+    /// When the last silence began. With `None`, every write is taken to meet a later one.
+    silent_since: Option<MonoTime>,
+    resumed_at: MonoTime,
+    /// Whether a write has run since then with no probe.
+    has_spared_probe: bool,
     state: State,
 }
 
@@ -44,7 +49,9 @@ enum State {
     Present,
     /// The input came after a silence. It is in doubt only if a hangup shows before it has run.
     Resumed,
-    /// The next write must wait for a probe.
+    /// The input has run with no probe. If it was delayed, more of it may be just behind.
+    Unprobed,
+    /// A write that could undo another must wait for a probe.
     InDoubt(Probe),
     /// The driver has been asked for the probe.
     Requested(Probe),
@@ -57,7 +64,7 @@ enum State {
 
 impl Presence {
     pub fn new(now: MonoTime) -> Self {
-        Self { heard_at: now, state: State::Present }
+        Self { heard_at: now, ..Self::default() }
     }
 
     /// The connection was made this long before it was accepted.
@@ -67,7 +74,22 @@ impl Presence {
 
     #[inline]
     pub fn handle_input(&mut self, now: MonoTime) {
-        let silence = now - std::mem::replace(&mut self.heard_at, now);
+        let heard_at = std::mem::replace(&mut self.heard_at, now);
+        if self.state != State::Present || now - heard_at >= MIN_SILENCE {
+            self.handle_doubtful_input(heard_at, now);
+        }
+    }
+
+    fn handle_doubtful_input(&mut self, heard_at: MonoTime, now: MonoTime) {
+        let silence = now - heard_at;
+        if self.state == State::Unprobed {
+            let is_just_behind = now - self.resumed_at < MIN_SILENCE;
+            self.state =
+                if is_just_behind { State::InDoubt(Probe::Acknowledge) } else { State::Present };
+        }
+        if self.state == State::Present {
+            self.end_silence(heard_at, now);
+        }
         match &mut self.state {
             State::Present if silence < MIN_SILENCE => {}
             // The hangup has shown ahead of the input.
@@ -83,25 +105,56 @@ impl Presence {
         }
     }
 
+    fn end_silence(&mut self, since: MonoTime, now: MonoTime) {
+        self.silent_since = Some(since);
+        self.resumed_at = now;
+        self.has_spared_probe = false;
+    }
+
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
-        self.state = State::Present;
+        self.state = match self.state {
+            State::InDoubt(Probe::Acknowledge) if self.has_spared_probe => State::Unprobed,
+            State::InDoubt(Probe::UrgentByte) | State::Unprobed if self.has_spared_probe => {
+                self.state
+            }
+            _ => State::Present,
+        };
     }
 
     pub fn handle_hangup(&mut self, now: MonoTime) {
-        if self.state != State::Present || now - self.heard_at >= MIN_SILENCE {
-            self.state = State::InDoubt(Probe::UrgentByte);
+        if self.state == State::Unprobed && now - self.resumed_at >= MIN_SILENCE {
+            self.state = State::Present;
         }
+        if self.state == State::Present {
+            if now - self.heard_at < MIN_SILENCE {
+                return;
+            }
+            self.end_silence(self.heard_at, now);
+        }
+        self.state = State::InDoubt(Probe::UrgentByte);
     }
 
     #[inline]
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
-            State::Present | State::Resumed => false,
+            State::Present | State::Resumed | State::Unprobed => false,
             State::InDoubt(_) | State::Requested(_) => true,
             State::Probing { until, .. } => now < until,
         }
+    }
+
+    /// Since when a write that is in doubt may have been on its way, unless it must wait for a probe in any case.
+    pub fn silent_since(&self) -> Option<MonoTime> {
+        self.silent_since
+    }
+
+    /// A write that is in doubt has been offered with no probe. If it `has_strayed` to keys that it did not name, it
+    /// has not run, and must wait for one.
+    pub fn handle_spared_probe(&mut self, has_strayed: bool) {
+        self.has_spared_probe = true;
+        self.silent_since = self.silent_since.filter(|_| !has_strayed);
     }
 
     /// When a write that is in doubt may run, unless the probe has yet to be sent.
@@ -149,5 +202,18 @@ mod tests {
         presence.handle_hangup(arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
         assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
+    }
+
+    #[test]
+    fn input_that_is_just_behind_an_unprobed_write_is_as_doubtful() {
+        for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_SILENCE, false)] {
+            let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(7) + LONG_SILENCE);
+            presence.handle_input(arrival);
+            presence.handle_spared_probe(false);
+            presence.handle_input_drained();
+            presence.handle_input(arrival + gap);
+            assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
+            assert_eq!(presence.silent_since() == Some(MonoTime(7)), is_doubtful);
+        }
     }
 }

@@ -37,6 +37,8 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
         format!("GET {key}\r\n{set}"),
         format!("MULTI\r\n{set}EXEC\r\n"),
         "FLUSHALL\r\n".into(),
+        format!("EVAL \"return redis.call('DEL', ARGV[1])\" 1 {{{key}}}:other {key}\r\n"),
+        format!("SET {{{key}}}:other harmless\r\n{set}"),
         script,
         set,
     ];
@@ -48,10 +50,7 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
         for (socket, request) in sockets.into_iter().zip(&requests) {
             write_with_hangup(&socket, request)?;
         }
-        wait_for("the node to close them", TEST_TIMEOUT, || {
-            ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));
-            Ok(())
-        })?;
+        await_only_client(&mut client)?;
         assert_eq!(client.call(&["GET", &key])?, "latest");
     }
     Ok(())
@@ -79,6 +78,34 @@ fn a_client_may_connect_write_and_close_without_reading() -> Result<()> {
     write_with_hangup(&connect(cluster.address(0))?, &format!("SET {key} sent\r\n"))?;
     wait_for("the write to be applied", TEST_TIMEOUT, || {
         ensure!(client.call(&["GET", &key])? == "sent");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_client_may_idle_write_and_close_unless_its_key_was_written_meanwhile() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let [kept, deleted] = ["kept", "deleted"].map(|name| format!("{{{key}}}:{name}"));
+    for (count, silence) in (1..).zip(SILENCES) {
+        let sockets = [used_connection(&cluster)?, used_connection(&cluster)?];
+        sleep(silence);
+        // This changes nothing, and must not be undone either.
+        assert_eq!(client.call(&["DEL", &deleted])?, "0");
+        for (socket, key) in sockets.into_iter().zip([&kept, &deleted]) {
+            write_with_hangup(&socket, &format!("INCR {key}\r\n"))?;
+        }
+        await_only_client(&mut client)?;
+        assert_eq!(client.call(&["GET", &kept])?, count.to_string());
+        assert_eq!(client.call(&["EXISTS", &deleted])?, "0");
+    }
+    Ok(())
+}
+
+fn await_only_client(client: &mut RawClient<TcpStream>) -> Result<()> {
+    wait_for("the node to close the others", TEST_TIMEOUT, || {
+        ensure!(client.call(&["INFO", "clients"])?.contains("connected_clients:1\r"));
         Ok(())
     })
 }
