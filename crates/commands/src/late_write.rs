@@ -1,26 +1,50 @@
-//! Whether a request could undo a later write, if the network had delayed it. This is told without running it.
+//! Whether a request would do harm, if its client had given up on it. This is told without running it (journal/842).
+//!
+//! Such a request may undo a later write. Or it may arrive before its client sends it again, and so count twice.
 
 use cluster::MonoTime;
 use resp::{ParsedRequest, RequestArgs};
 
+use crate::arg::ArgExt;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::AUTHENTICATED_LIMITS;
 use crate::recent_writes::RecentWrites;
-use crate::request::{ClientId, CommandSpec, KeySpec, MultiQueue};
+use crate::request::{ClientId, CommandSpec};
 
-/// A request with more keys is taken to meet a later write, so that judging it takes little time.
-const MAX_JUDGED_KEYS: usize = 256;
+/// A request with more words is taken to be harmful, so that judging it takes little time.
+const MAX_JUDGED_WORDS: usize = 512;
+/// The writes that leave the same keys whether they run once or twice, whatever their arguments.
+const IDEMPOTENT_COMMANDS: &[&str] = &[
+    "del",
+    "expire",
+    "expireat",
+    "hdel",
+    "hmset",
+    "hset",
+    "mset",
+    "persist",
+    "pexpire",
+    "pexpireat",
+    "psetex",
+    "sadd",
+    "setex",
+    "srem",
+    "unlink",
+    "zrem",
+];
+/// The options with which `SET` does not depend on the old value.
+const PLAIN_SET_OPTIONS: &[&str] = &["ex", "exat", "keepttl", "px", "pxat"];
 
-/// What a request could do, if it had been sent long ago. The cases get worse in this order.
+/// What a request would do, if it had been sent long ago. The cases get worse in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LateEffect {
     /// It changes no key.
     Reads,
-    /// It changes only keys that nobody else has written.
-    UndoesNothing,
-    /// It is a write to a key that may have been written since.
-    MayUndo,
+    /// It can be repeated, and changes only keys that nobody has written since.
+    Harmless,
+    /// It may undo a later write, or count twice.
+    Harmful,
 }
 
 impl CommandEngine {
@@ -30,8 +54,7 @@ impl CommandEngine {
         self.shared.observers.recent_writes.set_time(now);
     }
 
-    /// What the first request in `input` could do, if it had been on its way `since` then, or for ever. Call
-    /// [`Self::end_doubtful_request`] once it has been offered.
+    /// What the first request in `input` would do, if it had been on its way `since` then, or for ever.
     #[cold]
     pub fn late_effect(
         &mut self,
@@ -48,56 +71,53 @@ impl CommandEngine {
             return LateEffect::Reads;
         }
         let Ok(command) = COMMAND_TABLE.resolve(args) else { return LateEffect::Reads };
-        let writes = &mut self.shared.observers.recent_writes;
-        let mut judge = Judge { writes, since, key_count: 0 };
-        let effect = match &session.queue {
-            Some(queue) if command.name == "exec" => judge.effect_of_queue(queue),
+        let mut judge = Judge { writes: &self.shared.observers.recent_writes, since, words: 0 };
+        match &session.queue {
+            Some(queue) if command.name == "exec" => {
+                // A client whose watched transaction has timed out reads again, and so would build on it.
+                judge.since = since.filter(|_| session.watches.iter().len() == 0);
+                let effects = queue.iter().map(|(command, args)| judge.effect_of(command, args));
+                effects.take(MAX_JUDGED_WORDS + 1).max().unwrap_or(LateEffect::Reads)
+            }
             Some(_) => LateEffect::Reads,
-            None => judge.effect_of(command, args),
-        };
-        if effect == LateEffect::UndoesNothing {
-            writes.begin_clearance();
+            None if command.may_write() => judge.effect_of(command, args),
+            None => LateEffect::Reads,
         }
-        effect
-    }
-
-    /// Returns whether the request has yielded because a script wrote a key that it had not declared.
-    pub fn end_doubtful_request(&mut self) -> bool {
-        let writes = &mut self.shared.observers.recent_writes;
-        let has_exceeded = writes.is_clearance_exceeded();
-        writes.end_clearance();
-        has_exceeded
     }
 }
 
 struct Judge<'a> {
-    writes: &'a mut RecentWrites,
+    writes: &'a RecentWrites,
     since: Option<MonoTime>,
-    key_count: usize,
+    /// The words of the commands so far.
+    words: usize,
 }
 
 impl Judge<'_> {
-    fn effect_of_queue(&mut self, queue: &MultiQueue) -> LateEffect {
-        if queue.len() > MAX_JUDGED_KEYS {
-            return LateEffect::MayUndo;
-        }
-        let effects = queue.iter().map(|(command, args)| self.effect_of(command, args));
-        effects.max().unwrap_or(LateEffect::Reads)
-    }
-
     fn effect_of(&mut self, command: &CommandSpec, args: RequestArgs<'_>) -> LateEffect {
+        self.words += args.len();
+        if self.words > MAX_JUDGED_WORDS {
+            return LateEffect::Harmful;
+        }
         if !command.may_write() {
             return LateEffect::Reads;
         }
-        // A flush names no key, and writes them all.
-        let may_undo = command.keys == KeySpec::None
-            || self.since.is_none()
-            || command.keys_in(args).any(|key| {
-                self.key_count += 1;
-                self.writes.allow(key);
-                self.key_count > MAX_JUDGED_KEYS
-                    || self.since.is_some_and(|since| self.writes.may_be_written(key, since))
-            });
-        if may_undo { LateEffect::MayUndo } else { LateEffect::UndoesNothing }
+        let undoes_nothing =
+            |since| !command.keys_in(args).any(|key| self.writes.may_be_written(key, since));
+        if is_idempotent(command, args) && self.since.is_some_and(undoes_nothing) {
+            LateEffect::Harmless
+        } else {
+            LateEffect::Harmful
+        }
+    }
+}
+
+fn is_idempotent(command: &CommandSpec, args: RequestArgs<'_>) -> bool {
+    let is_plain = |word: &[u8]| {
+        PLAIN_SET_OPTIONS.iter().any(|option| word.is_keyword(option)) || word.integer().is_ok()
+    };
+    match command.name {
+        "set" => args.skip(3).iter().all(is_plain),
+        name => IDEMPOTENT_COMMANDS.contains(&name),
     }
 }

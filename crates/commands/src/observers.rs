@@ -9,7 +9,6 @@ use crate::watch::WatchTable;
 /// commit.
 pub struct TxnObservers {
     pub watches: WatchTable,
-    /// This one is told at once, since it may take a key for written that is not.
     pub recent_writes: RecentWrites,
     pub tracker: InvalidationTracker,
     pub stats: RequestStats,
@@ -26,6 +25,7 @@ impl TxnObservers {
     #[inline]
     pub fn roll_back(&mut self) {
         self.watches.roll_back();
+        self.recent_writes.roll_back();
         self.tracker.roll_back();
         self.stats.roll_back();
     }
@@ -33,6 +33,7 @@ impl TxnObservers {
     #[inline]
     pub fn commit(&mut self) {
         self.watches.commit();
+        self.recent_writes.commit();
         self.tracker.commit();
         self.stats.commit();
     }

@@ -1,7 +1,7 @@
 //! About when each key was last written, so that a doubtful write that could undo nothing need not wait (journal/842).
 //!
-//! A write that follows a silence may be one that its client has given up on. That does harm only if another
-//! client has written the same key in the silence. This is a Bloom filter whose cells hold times: it may take a
+//! A write that follows a silence may be one that its client has given up on. It can undo another write only
+//! if that has had the same key, in the silence. This is a Bloom filter whose cells hold times: it may take a
 //! key for written later than it was, and never for earlier.
 
 use std::time::Duration;
@@ -29,17 +29,8 @@ pub struct RecentWrites {
     now_cell: u16,
     /// When keys may last have been written that no command has named.
     all_written_ticks: u64,
-    /// The hashes of the keys that a doubtful request has been cleared to write, while that request runs.
-    cleared: Vec<u64>,
-    clearance: Clearance,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Clearance {
-    NotNeeded,
-    Granted,
-    /// A script has written a key that it did not declare.
-    Exceeded,
+    /// The hashes of the running transaction's keys. A write that had to wait must not find its own first try.
+    uncommitted: Vec<u64>,
 }
 
 fn ticks_of(time: MonoTime) -> u64 {
@@ -55,8 +46,7 @@ impl RecentWrites {
             now_ticks: 0,
             now_cell: 1,
             all_written_ticks: 0,
-            cleared: Vec::new(),
-            clearance: Clearance::NotNeeded,
+            uncommitted: Vec::new(),
         }
     }
 
@@ -70,32 +60,20 @@ impl RecentWrites {
     /// `DEL` of a key that was absent.
     #[inline]
     pub fn record(&mut self, key: &[u8]) {
-        let hash = self.hash(key);
-        let (row, cells) = cells_of(hash);
-        cells.into_iter().for_each(|cell| self.rows[row].0[cell] = self.now_cell);
-        if self.clearance == Clearance::Granted && !self.cleared.contains(&hash) {
-            self.clearance = Clearance::Exceeded;
-        }
+        self.uncommitted.push(self.hash(key));
     }
 
-    /// The next request may write only the keys that are then given to [`Self::allow`].
-    pub fn begin_clearance(&mut self) {
-        self.clearance = Clearance::Granted;
-    }
-
-    pub fn allow(&mut self, key: &[u8]) {
-        self.cleared.push(self.hash(key));
-    }
-
-    /// Whether the running request has written a key that was not cleared, and so must be rolled back.
     #[inline]
-    pub fn is_clearance_exceeded(&self) -> bool {
-        self.clearance == Clearance::Exceeded
+    pub fn roll_back(&mut self) {
+        self.uncommitted.clear();
     }
 
-    pub fn end_clearance(&mut self) {
-        self.clearance = Clearance::NotNeeded;
-        self.cleared.clear();
+    #[inline]
+    pub fn commit(&mut self) {
+        while let Some(hash) = self.uncommitted.pop() {
+            let (row, cells) = cells_of(hash);
+            cells.into_iter().for_each(|cell| self.rows[row].0[cell] = self.now_cell);
+        }
     }
 
     /// Any key may have been written, as by a flush.
@@ -140,6 +118,7 @@ mod tests {
             let written_at = START + 2 * TICK;
             writes.set_time(written_at);
             writes.record(b"key");
+            writes.commit();
             writes.set_time(written_at + Duration::from_secs(age_s));
             assert!(writes.may_be_written(b"key", START), "after {age_s} s");
             assert!(!writes.may_be_written(b"other", START));
@@ -151,6 +130,7 @@ mod tests {
         let mut writes = RecentWrites::new(1);
         writes.set_time(START);
         writes.record(b"key");
+        writes.commit();
         writes.set_time(START + Duration::from_secs(2));
         assert!(!writes.may_be_written(b"key", START));
         writes.record_all();
@@ -163,6 +143,7 @@ mod tests {
         for number in 0..100_000_u32 {
             writes.set_time(START + number * Duration::from_micros(800));
             writes.record(format!("session:{number}").as_bytes());
+            writes.commit();
         }
         let since = START + Duration::from_secs(78);
         let seems_written = |it: &u32| writes.may_be_written(format!("new:{it}").as_bytes(), since);

@@ -2,7 +2,7 @@
 //!
 //! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
 //! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
-//! a write that follows a silence first waits for a [`Probe`], if any of its keys may have been written meanwhile.
+//! a write that follows a silence first waits for a [`Probe`], unless it [could do no harm](commands::LateEffect).
 
 use std::time::Duration;
 
@@ -35,8 +35,8 @@ pub enum Probe {
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
-    /// When the last silence began. With `None`, every write is taken to meet a later one.
-    silent_since: Option<MonoTime>,
+    /// When the last silence began and ended.
+    silent_since: MonoTime,
     resumed_at: MonoTime,
     /// Whether a write has run since then with no probe.
     has_spared_probe: bool,
@@ -51,7 +51,7 @@ enum State {
     Resumed,
     /// The input has run with no probe. If it was delayed, more of it may be just behind.
     Unprobed,
-    /// A write that could undo another must wait for a probe.
+    /// A write that could do harm must wait for a probe.
     InDoubt(Probe),
     /// The driver has been asked for the probe.
     Requested(Probe),
@@ -106,7 +106,7 @@ impl Presence {
     }
 
     fn end_silence(&mut self, since: MonoTime, now: MonoTime) {
-        self.silent_since = Some(since);
+        self.silent_since = since;
         self.resumed_at = now;
         self.has_spared_probe = false;
     }
@@ -145,16 +145,14 @@ impl Presence {
         }
     }
 
-    /// Since when a write that is in doubt may have been on its way, unless it must wait for a probe in any case.
-    pub fn silent_since(&self) -> Option<MonoTime> {
+    /// Since when a write that is in doubt may have been on its way.
+    pub fn silent_since(&self) -> MonoTime {
         self.silent_since
     }
 
-    /// A write that is in doubt has been offered with no probe. If it `has_strayed` to keys that it did not name, it
-    /// has not run, and must wait for one.
-    pub fn handle_spared_probe(&mut self, has_strayed: bool) {
+    /// A write that is in doubt has been let through with no probe.
+    pub fn handle_spared_probe(&mut self) {
         self.has_spared_probe = true;
-        self.silent_since = self.silent_since.filter(|_| !has_strayed);
     }
 
     /// When a write that is in doubt may run, unless the probe has yet to be sent.
@@ -209,11 +207,11 @@ mod tests {
         for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_SILENCE, false)] {
             let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(7) + LONG_SILENCE);
             presence.handle_input(arrival);
-            presence.handle_spared_probe(false);
+            presence.handle_spared_probe();
             presence.handle_input_drained();
             presence.handle_input(arrival + gap);
             assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
-            assert_eq!(presence.silent_since() == Some(MonoTime(7)), is_doubtful);
+            assert_eq!(presence.silent_since() == MonoTime(7), is_doubtful);
         }
     }
 }
