@@ -37,7 +37,8 @@ pub fn later_owners_writes(
     let (Some(served_at), Some(node)) = (first_answer, node_of(own)) else { return Vec::new() };
     let sent_at = calls[index].made;
     let may_have_proof = first_proof_of(own).is_some_and(|at| at <= sent_at);
-    let known_recent_at = if may_have_proof { sent_at } else { served_at };
+    // A write that was sent before the first answer may have come ahead of its lane, whose last owner still served.
+    let known_recent_at = if may_have_proof { sent_at.max(served_at) } else { served_at };
     let is_proof = |call: &RecordedCall| {
         call.made > known_recent_at
             && is_saved_write(call)
