@@ -3,9 +3,11 @@
 //! If the store is emptied while the controller is down, the record says which cluster it had. The controller
 //! then takes no other, and forms none (`journal/721`).
 //!
-//! The file has its format, the cluster's id, its k, and then the peer address of each member, one to a line.
-//! If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the same without
-//! the first line.
+//! If the store is set back, the record says that there has been a later version (`journal/832`).
+//!
+//! The file has its format, the cluster's id, its k, the map's version, and then the peer address of each member,
+//! one to a line. If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the
+//! same without the format and the version.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -13,7 +15,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use cluster::MapVersion;
+use cluster::{ClusterId, MapVersion};
 use controller::{Controller, FormerMembers, MembersRecord};
 use runtime::local_nodes::loopback_address;
 use tokio::sync::watch;
@@ -23,6 +25,7 @@ use tracing::{info, warn};
 /// Every format is text, and its first line is this and the format's number.
 const FORMAT_PREFIX: &str = "stripewell members ";
 const FORMAT: u32 = 2;
+const VERSION_PREFIX: &str = "version ";
 const KEEPS_LANES: &str = " state-dirs";
 
 /// The file has this format, which is not this build's.
@@ -36,6 +39,8 @@ struct UnknownFormat(u32);
 pub struct MembersFile {
     wanted: watch::Sender<Option<FormerMembers>>,
     version: Option<MapVersion>,
+    /// The cluster and version that the file named when it was opened.
+    found_version: Option<(ClusterId, MapVersion)>,
 }
 
 impl MembersFile {
@@ -46,10 +51,16 @@ impl MembersFile {
 
     /// Returns the file, and what it held. Fails if another build wrote it, since it would be written over.
     pub fn open(path: PathBuf) -> anyhow::Result<(Self, MembersRecord)> {
-        let record = read_record(&path)?;
+        let loaded = load(&path);
+        let found_version = loaded.iter().flatten().find_map(|it| Some((it.cluster, it.version?)));
+        let record = to_record(loaded, &path)?;
         let (wanted, changes) = watch::channel(None);
         tokio::spawn(keep_saved(path, changes));
-        Ok((Self { wanted, version: None }, record))
+        Ok((Self { wanted, version: None, found_version }, record))
+    }
+
+    pub fn found_version(&self) -> Option<(ClusterId, MapVersion)> {
+        self.found_version
     }
 
     /// Records the members of the controller's map, if it has one.
@@ -57,16 +68,17 @@ impl MembersFile {
         if let Some(map) = controller.map()
             && self.version.replace(map.version()) != Some(map.version())
         {
-            let members = Some(FormerMembers::of(map));
-            if *self.wanted.borrow() != members {
-                self.wanted.send_replace(members);
-            }
+            let version = controller.version_to_record();
+            self.wanted.send_replace(Some(FormerMembers { version, ..FormerMembers::of(map) }));
         }
     }
 }
 
-fn read_record(path: &Path) -> anyhow::Result<MembersRecord> {
-    Ok(match load(path) {
+fn to_record(
+    loaded: anyhow::Result<Option<FormerMembers>>,
+    path: &Path,
+) -> anyhow::Result<MembersRecord> {
+    Ok(match loaded {
         Ok(None) => MembersRecord::Missing,
         Ok(Some(members)) => {
             info!(
@@ -123,20 +135,24 @@ fn load(path: &Path) -> anyhow::Result<Option<FormerMembers>> {
     let cluster = lines.next().and_then(|it| it.parse().ok()).context("it names no cluster")?;
     let code = lines.next().unwrap_or_default();
     let k = code.trim_end_matches(KEEPS_LANES).parse().context("it names no code")?;
+    let version = lines.next_if(|line| line.starts_with(VERSION_PREFIX));
+    let version = version.map(|line| line[VERSION_PREFIX.len()..].parse().map(MapVersion));
+    let version = version.transpose().context("it names no version")?;
     let (keeps_lanes, addresses) =
         (code.ends_with(KEEPS_LANES), lines.map(str::to_owned).collect());
-    Ok(Some(FormerMembers { cluster, k, keeps_lanes, addresses }))
+    Ok(Some(FormerMembers { cluster, version, k, keeps_lanes, addresses }))
 }
 
 fn save(path: &Path, members: &FormerMembers) -> io::Result<()> {
-    let FormerMembers { cluster, k, keeps_lanes, addresses } = members;
+    let FormerMembers { cluster, version, k, keeps_lanes, addresses } = members;
     let suffix = if *keeps_lanes { KEEPS_LANES } else { "" };
+    let version = version.map_or(String::new(), |it| format!("{VERSION_PREFIX}{}\n", it.0));
     let addresses = String::from_iter(addresses.iter().flat_map(|it| [it, "\n"]));
     let draft = path.with_added_extension("draft");
     _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     file.write_all(
-        format!("{FORMAT_PREFIX}{FORMAT}\n{cluster}\n{k}{suffix}\n{addresses}").as_bytes(),
+        format!("{FORMAT_PREFIX}{FORMAT}\n{cluster}\n{k}{suffix}\n{version}{addresses}").as_bytes(),
     )?;
     file.sync_all()?;
     fs::rename(draft, path)

@@ -9,14 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::{ClusterId, ClusterMap, ErasureCode, LogThrottle, MemberState};
+use cluster::{ClusterId, ClusterMap, ErasureCode, LogThrottle, MapVersion, MemberState};
 use status::{ClusterStatus, Health, pluralize};
 use tracing::{info, warn};
 
 use crate::Controller;
 use crate::sessions::{MapRelation, NodeRecord};
 
-const MEMBERS_FILE: &str = "--members-file, which by default is DIR.members, beside its --dir";
+pub(crate) const MEMBERS_FILE: &str =
+    "--members-file, which by default is DIR.members, beside its --dir";
 
 /// When a controller whose store is empty may form a new cluster. It never does while a node has a map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,8 @@ impl Formation {
 pub struct FormerMembers {
     /// Their cluster.
     pub cluster: ClusterId,
+    /// The latest version of its map. Release 0.1.0 recorded none.
+    pub version: Option<MapVersion>,
     /// So many of them could hold a whole stripe.
     pub k: u8,
     /// Whether any has a state directory, whose keys outlive its process.
@@ -55,7 +58,13 @@ impl FormerMembers {
         // The state directory of a dead member has keys too.
         let keeps_lanes = map.members.values().any(|it| it.profile.keeps_lanes);
         let addresses = members.map(|it| it.profile.peer_address.clone()).collect();
-        Self { cluster: map.cluster, k: map.code.k, keeps_lanes, addresses }
+        Self {
+            cluster: map.cluster,
+            version: Some(map.version()),
+            k: map.code.k,
+            keeps_lanes,
+            addresses,
+        }
     }
 }
 

@@ -27,7 +27,7 @@ impl Controller {
     /// node forgets one whose controller has gone.
     pub(crate) fn review_standstill(&mut self, map: &ClusterMap) {
         let standstill = self.find_standstill(map);
-        let is_due = self.standstill.as_ref().map_or(!standstill.away.is_empty(), |last| {
+        let is_due = self.standstill.as_ref().map_or(!standstill.states.is_empty(), |last| {
             *last.standstill != standstill
                 || self.now - last.announced_at >= CONTROLLER_KEEPALIVE_INTERVAL
         });
@@ -56,7 +56,7 @@ impl Controller {
     /// Ends a node's standstill if this controller hears a quorum. The one that began it may have died.
     pub(crate) fn refute_standstill(&mut self, session: SessionId) {
         let Some(map) = self.map().filter(|_| self.hears_quorum()) else { return };
-        let ended = Standstill { base: (map.cluster, map.version()), away: Vec::new() };
+        let ended = Standstill { base: (map.cluster, map.version()), states: Vec::new() };
         self.outputs.push_back(ControllerOutput::Send(session, ToNode::Standstill(ended.into())));
     }
 
@@ -83,13 +83,14 @@ impl Controller {
 
     fn find_standstill(&self, map: &ClusterMap) -> Standstill {
         let lacks_only_votes = self.lacks_only_votes();
-        let mut away = Vec::new();
+        let mut states = Vec::new();
         for (&node, member) in map.members.iter().take_while(|_| lacks_only_votes) {
             let state = plan::next_state(member.state, self.detector.liveness(node));
-            if state != member.state && state != MemberState::Up {
-                away.push((node, state));
+            // A member that is back counts too, since owners may need it for a lease.
+            if state != member.state {
+                states.push((node, state));
             }
         }
-        Standstill { base: (map.cluster, map.version()), away }
+        Standstill { base: (map.cluster, map.version()), states }
     }
 }

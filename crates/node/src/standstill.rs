@@ -1,6 +1,6 @@
 //! What a node tells its clients while too few voters are left to [change the map](cluster::Standstill).
 //!
-//! It only ever refuses more: the keys of the missing lanes, and writes to their stripes.
+//! It refuses the keys of the missing lanes, and writes to their stripes. Every answer still needs its lease.
 
 use cluster::timeouts::CONTROLLER_IDLE_TIMEOUT;
 use cluster::{ClusterMap, MonoTime};

@@ -115,6 +115,39 @@ fn the_map_does_not_fork_when_most_state_directories_come_back_to_an_old_store()
     assert!(cluster.is_in_step(5) && cluster.map().settings.unverified_stripes.is_empty());
 }
 
+/// The loss of five state directories is accepted. They then come back with an old store, before the sixth node.
+#[test]
+fn the_map_does_not_fork_when_state_directories_come_back_after_their_loss_was_accepted() {
+    let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
+    let before = cluster.map();
+    cluster.set(0..5, Killed);
+    (0..5).for_each(|node| cluster.start(keeping(node)));
+    cluster.run(ms(5000));
+    let list = LossList { unverified_keys: Some(UnverifiedKeys::Keep), ..cluster.list_loss() };
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert!(matches!(reply, AdminReply::LossAccepted(_)), "{reply:?}");
+    cluster.settle();
+    let latest = cluster.map();
+
+    cluster.set(6..11, Killed);
+    cluster.set([5], ProcessState::Paused);
+    cluster.store = Some(before.clone());
+    (0..5).for_each(|node| _ = cluster.restart(node));
+    // The record must outlast a controller that has seen only the old store.
+    for _ in 0..2 {
+        let recorded = cluster.controllers[0].controller.version_to_record();
+        cluster.recorded_version = recorded.map(|version| (before.cluster, version));
+        cluster.restart_controllers();
+        cluster.run(ms(5000));
+        assert_eq!(cluster.map(), before);
+        assert!(cluster.status().suspended_reason.is_some_and(|it| it.contains("--members-file")));
+    }
+    cluster.set([5], ProcessState::Running);
+    cluster.run(ms(5000));
+    assert!(cluster.map().descends_from(&latest));
+}
+
 /// Three were first started without their state directories, and two never had any.
 #[test]
 fn the_doubt_ends_by_itself_when_the_holders_are_back_with_their_memory() {

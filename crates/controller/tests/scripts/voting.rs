@@ -61,6 +61,15 @@ fn a_version_that_the_store_has_lost_is_finished_by_the_next_controller() {
     assert!(cluster.is_in_step(0));
 }
 
+#[test]
+fn a_version_that_only_the_members_file_and_the_voters_remember_is_finished() {
+    let (mut cluster, chosen) = with_a_version_that_only_one_node_has(false);
+    cluster.recorded_version = Some((chosen.cluster, chosen.version()));
+    cluster.restart_controllers();
+    assert!(cluster.until("node 0 is replaced", |it| it.lanes(0) == 0) < ms(1500));
+    assert!(cluster.map().descends_from(&chosen));
+}
+
 #[cfg(debug_assertions)]
 #[test]
 #[should_panic(expected = "the map has forked")]

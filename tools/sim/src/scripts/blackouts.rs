@@ -165,8 +165,7 @@ fn a_lane_is_kept_though_its_restarted_heir_had_never_heard_of_it() {
 /// Every process forgets the last versions, and the cluster goes on from an earlier one. The store is then set to a
 /// copy of one of the forgotten versions.
 #[test]
-#[should_panic(expected = "the controller keeps the abandoned map")]
-fn known_bug_a_store_that_is_set_to_an_abandoned_version_must_be_emptied() {
+fn a_store_that_is_set_to_an_abandoned_version_is_given_the_nodes_map() {
     let mut world = cluster("4+2", 8, |it| it.controllers = 1);
     let [root, abandoned] = [(); 2].map(|()| {
         let version = world.map().version();
@@ -205,4 +204,40 @@ fn a_lane_is_kept_if_its_heir_was_restarted_before_it_knew_and_no_quorum_is_left
     world.start_all(&dead);
     world.wait(5000);
     world.accept_loss().unwrap();
+}
+
+/// The operator says truly that three processes have stopped. Their successors run, and are heard a moment later.
+#[test]
+fn no_lane_is_given_up_whose_node_was_started_just_before_the_request() {
+    let mut world = cluster("4+2", 8, |it| {
+        it.controllers = 1;
+        it.keeps_lanes = true;
+    });
+    let ended = world.holders(0..3);
+    world.end_all(&ended, MachineState::Stopped);
+    world.wait(5000);
+    world.cut(&ended, &[CONTROLLER], 1000);
+    world.start_all(&ended);
+    world.accept_loss().unwrap();
+    world.assert_heals();
+}
+
+/// The revocations of the last epoch never come, so the owner can save no deletion though its parities run.
+#[test]
+fn an_expired_key_is_read_though_the_map_stands_in_an_epoch_that_is_never_confirmed() {
+    let mut world = cluster("4+2", 7, |it| {
+        it.controllers = 1;
+        it.skew = millis(0);
+    });
+    world.stop_clients().unwrap();
+    let key = world.key_at(0);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["SET", &key, "brief", "PX", "4000"]), "+OK\r\n");
+    let (replaced, doomed) = (world.holder(1), world.holders(2..4));
+    world.kill(&[1]);
+    world.wait_until(|it| it.holder(1) != replaced);
+    world.end_all(&doomed, MachineState::Stopped);
+    world.wait(8000);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["GET", &key]), "$-1\r\n");
 }

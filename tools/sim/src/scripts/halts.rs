@@ -139,8 +139,7 @@ fn a_controller_trusts_its_store_again_once_another_has_written_the_map_back() {
 
 /// The owner reaches m holders. But the map has called one of them dead, and no quorum is left to take that back.
 #[test]
-#[should_panic(expected = "a living owner is not read")]
-fn known_bug_a_holder_that_was_taken_for_dead_grants_no_lease_while_the_map_stands() {
+fn a_holder_that_was_taken_for_dead_grants_leases_while_the_map_stands() {
     let mut world = cluster("4+2", 8, |it| it.keeps_lanes = true);
     world.wait(2000);
     let (key, version, holder) = (world.key_at(0), world.map().version(), world.holders([1]));

@@ -154,7 +154,7 @@ impl FakeNode {
             unwatched_lanes: None,
             stop_stage: None,
             has_open_vote: self.log.map().is_some_and(|map| self.vote.is_open(map)),
-            is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.away.is_empty()),
+            is_in_standstill: self.standstill.as_ref().is_some_and(|it| !it.states.is_empty()),
             sequence: now.0,
             map: self.log.map().map(|map| (map.cluster, map.version())),
             whole: if self.rebuilds { self.unfinished.clone() } else { Vec::new() },

@@ -1,0 +1,83 @@
+//! What the vote cannot settle: a store that is set back across a version which the last resort made.
+//!
+//! No majority chose such a version, so the voters of the one before may never have heard of it (`journal/832`).
+//!
+//! - If those voters come back to an old store, they could choose a second successor. The controller's record of
+//!   the latest version stops that.
+//! - If the store is given a copy of a version that the cluster has since done without, no node can follow it. The
+//!   controller then writes the nodes' map over it.
+
+use cluster::{ClusterId, ClusterMap, MapVersion, Voters};
+
+use crate::Controller;
+use crate::formation::MEMBERS_FILE;
+use crate::voting::Turnout;
+
+/// The latest version that a controller had when it last ran, for as long as its map is older.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecordedVersion {
+    cluster: ClusterId,
+    version: MapVersion,
+}
+
+impl RecordedVersion {
+    /// Whether `map` is that version or a later one, on any timeline, or is of another cluster.
+    pub fn is_passed_by(&self, map: &ClusterMap) -> bool {
+        map.cluster != self.cluster || map.version() >= self.version
+    }
+}
+
+impl Controller {
+    /// Gives the controller the [version that it recorded](Self::version_to_record) when it last ran.
+    pub fn with_recorded_version(self, recorded: Option<(ClusterId, MapVersion)>) -> Self {
+        let recorded_version =
+            recorded.map(|(cluster, version)| RecordedVersion { cluster, version });
+        Self { recorded_version, ..self }
+    }
+
+    /// The version to record outside the store, once there is a map. An old store does not lower it.
+    pub fn version_to_record(&self) -> Option<MapVersion> {
+        let version = self.map()?.version();
+        Some(self.recorded_version.map_or(version, |recorded| recorded.version))
+    }
+
+    /// Why no change may be proposed, if a majority has promised a ballot and knows of no successor, though there
+    /// has been one. Had a majority chosen that successor, some promise would have named it.
+    pub(crate) fn describe_lost_version(&self) -> Option<String> {
+        let RecordedVersion { version, .. } = self.recorded_version?;
+        let is_unknown_to_voters =
+            self.turnout == Turnout::Majority && self.proposer.ballot().is_some();
+        is_unknown_to_voters.then(|| {
+            format!(
+                "the map has had version {version}, which neither the store nor the nodes that are heard \
+                 know of, so their keys may be out of date. Start the nodes that ran last. Only to go back \
+                 to the older keys, stop the controllers and remove each one's {MEMBERS_FILE}"
+            )
+        })
+    }
+
+    /// Whether a node has `shown` the map of a later timeline than the store's, on which most voters run, while no
+    /// node is heard on the store's own.
+    pub(crate) fn has_superseded_stored_map(&self, shown: &ClusterMap) -> bool {
+        let Some(stored) = self.map() else { return false };
+        let is_later_rival = shown.cluster == stored.cluster
+            && shown.version() > stored.version()
+            && !shown.descends_from(stored);
+        if !is_later_rival || !shown.has_shape_of(stored) || shown.validate().is_err() {
+            return false;
+        }
+        let followers_of = |map: &ClusterMap, rival: &ClusterMap| {
+            let follows = |(cluster, version)| {
+                cluster == map.cluster
+                    && map.history.includes(version)
+                    && !rival.history.includes(version)
+            };
+            let heard = self.nodes.heard(self.now).map(|(_, record)| record);
+            Vec::from_iter(
+                heard.filter(|it| it.reported_map.is_some_and(follows)).map(|it| &it.profile),
+            )
+        };
+        followers_of(stored, shown).is_empty()
+            && Voters::of(shown).is_majority(followers_of(shown, stored))
+    }
+}
