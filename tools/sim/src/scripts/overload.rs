@@ -184,6 +184,17 @@ fn an_overloaded_node_serves_what_it_can_in_time_and_applies_nothing_that_it_ref
 }
 
 #[test]
+fn a_node_is_not_called_slow_for_the_replies_that_a_surge_has_left_in_its_sockets() {
+    for (factor, ms) in [(2, 2000), (2, 5000), (3, 1500), (4, 800), (4, 6000)] {
+        let mut crowd = Crowd::new(Shortage::Bandwidth, false);
+        let version = crowd.world.map().version();
+        crowd.offer(factor * CAPACITY, ms);
+        crowd.offer(CAPACITY / 20, 8000);
+        assert_eq!(crowd.world.map().version(), version, "after {ms} ms at {factor}x");
+    }
+}
+
+#[test]
 fn a_burst_a_pause_and_a_failover_are_not_refused() {
     for shortage in [Shortage::Cpu, Shortage::Bandwidth] {
         let mut crowd = Crowd::new(shortage, false);
