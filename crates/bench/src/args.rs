@@ -115,7 +115,7 @@ pub(crate) struct TrafficArgs {
     /// How long the run phase lasts, unless SIGUSR1 ends it sooner
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
-    /// Requests a second, in open loop [default: closed loop, as fast as answers come]
+    /// Requests a second, in open loop, where one that gets OVERLOADED is dropped [default: closed loop, as fast as answers come]
     #[arg(long)]
     pub rate: Option<NonZeroU32>,
     /// The most requests in flight on one connection [default: 1; 4096 in open loop]
@@ -153,6 +153,9 @@ pub(crate) struct ClientArgs {
     /// Connections to each node, shared out among the threads [default: 64, fewer above 32 nodes]
     #[arg(long)]
     pub connections: Option<NonZeroUsize>,
+    /// In open loop, send reads and writes on the same connections, as applications do
+    #[arg(long)]
+    pub share_connections: bool,
     /// A write counts only once WAIT says that this many replicas hold it
     #[arg(long, value_name = "REPLICAS")]
     pub wait: Option<u32>,

@@ -55,6 +55,11 @@ impl LatencyRecorder {
         self.0.add(&other.0).expect("the histogram grows as needed");
     }
 
+    /// How many requests took no longer than `limit`.
+    pub fn count_within(&self, limit: Duration) -> u64 {
+        self.0.count_between(0, limit.as_nanos() as u64)
+    }
+
     pub(crate) fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_nanos() as u64).expect("the histogram grows as needed");
     }

@@ -33,6 +33,7 @@ pub(crate) struct PhasePlan {
     /// How many connections each pool of each thread has.
     pub connections: usize,
     pub pipeline: usize,
+    shares_connections: bool,
     /// A sweep visits keys this far apart. With the same stride each time, rewrites would free
     /// memory in the order in which it was filled, which flatters any allocator.
     pub stride: u64,
@@ -59,7 +60,7 @@ impl PhasePlan {
                 let thread_rate = f64::from(rate.get()) / threads as f64;
                 (
                     LoadMode::OpenLoop { thread_rate },
-                    connections.div_ceil(2),
+                    if client.share_connections { connections } else { connections.div_ceil(2) },
                     given(traffic.pipeline, OPEN_PIPELINE),
                 )
             }
@@ -71,6 +72,7 @@ impl PhasePlan {
             spins: client.spin,
             connections,
             pipeline,
+            shares_connections: client.share_connections,
             stride: coprime_to(args.data.keys.get().into()),
             timeout: client.timeout,
             give_up_after: client.give_up_after,
@@ -82,7 +84,11 @@ impl PhasePlan {
 
     /// An open loop measures latency, so there a read must never queue behind a write that is held.
     pub fn pools_per_node(&self) -> usize {
-        if matches!(self.mode, LoadMode::OpenLoop { .. }) { 2 } else { 1 }
+        if self.is_open_loop() && !self.shares_connections { 2 } else { 1 }
+    }
+
+    pub fn is_open_loop(&self) -> bool {
+        matches!(self.mode, LoadMode::OpenLoop { .. })
     }
 
     /// How many requests a thread may have open on this many pools.

@@ -67,6 +67,8 @@ pub struct RequestStats {
     pub errors: BTreeMap<String, u64>,
     /// Requests that were given up.
     pub unanswered: u64,
+    /// Requests of an open loop that got `OVERLOADED`, and were not sent again.
+    pub dropped: u64,
     /// Answers that were corrupt, stale or missing.
     pub wrong: u64,
     /// The first few wrong answers.
@@ -179,6 +181,7 @@ impl RequestStats {
         self.found_bytes += other.found_bytes;
         other.errors.iter().for_each(|(kind, &errors)| self.count_errors(kind, errors));
         self.unanswered += other.unanswered;
+        self.dropped += other.dropped;
         self.wrong += other.wrong;
         self.wrong_examples.extend_from_slice(&other.wrong_examples);
         self.wrong_examples.truncate(MAX_EXAMPLES);

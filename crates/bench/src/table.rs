@@ -76,6 +76,9 @@ fn write_verdict(f: &mut Formatter<'_>, total: &RequestStats) -> fmt::Result {
     if total.unanswered > 0 {
         writeln!(f, "{} requests were never answered.", HumanCount(total.unanswered))?;
     }
+    if total.dropped > 0 {
+        writeln!(f, "{} requests got OVERLOADED, and were dropped.", HumanCount(total.dropped))?;
+    }
     if total.wrong == 0 {
         return writeln!(f, "All {} answers were right.", HumanCount(total.answered()));
     }

@@ -55,18 +55,21 @@ pub(crate) struct ReplyVerifier<'a> {
     /// Requests that are neither answered nor given up.
     pub open: usize,
     pub has_given_up: bool,
+    /// An open loop's retries would add to the load, so it drops what an overloaded node refuses.
+    drops_overloaded: bool,
     name: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl<'a> ReplyVerifier<'a> {
-    pub fn new(workload: &'a Workload) -> Self {
+    pub fn new(workload: &'a Workload, drops_overloaded: bool) -> Self {
         Self {
             workload,
             stats: RequestStats::default(),
             retries: Vec::new(),
             open: 0,
             has_given_up: false,
+            drops_overloaded,
             name: Vec::new(),
             value: Vec::new(),
         }
@@ -197,6 +200,11 @@ impl<'a> ReplyVerifier<'a> {
             SentRequest::Read(..) => {}
         }
         self.stats.count_errors(kind, 1);
+        if self.drops_overloaded && kind == "OVERLOADED" {
+            self.stats.dropped += 1;
+            self.open -= 1;
+            return;
+        }
         request.failures += 1;
         self.retries.push(RetryRequest { request, moved_to });
     }

@@ -61,7 +61,7 @@ impl<'a> Worker<'a> {
             plan,
             watch,
             router: RequestRouter::new(plan, watch.latest()),
-            verifier: ReplyVerifier::new(workload),
+            verifier: ReplyVerifier::new(workload, plan.is_open_loop()),
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
             delayed_retries: VecDeque::new(),

@@ -18,6 +18,8 @@ pub enum Figure {
     PipelinedPerCpuSecond,
     OperationsPerSecond,
     RateWithinLimits,
+    GoodReadsOverCapacity,
+    GoodWritesOverCapacity,
     BusyCores,
     LargeOverSmallCpu,
     ChangeCpuUs,
@@ -87,6 +89,8 @@ impl Figure {
             Self::PipelinedPerCpuSecond => ("Operations per server CPU second, 16 deep", ""),
             Self::OperationsPerSecond => ("Operations a second", ""),
             Self::RateWithinLimits => ("Most requests a second within the limits on p99", ""),
+            Self::GoodReadsOverCapacity => ("Good reads, over those at capacity", "x"),
+            Self::GoodWritesOverCapacity => ("Good writes, over those at capacity", "x"),
             Self::BusyCores => ("Cores that the servers kept busy", ""),
             Self::LargeOverSmallCpu => {
                 ("CPU time of a change among a million members, over ten", "x")

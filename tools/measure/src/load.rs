@@ -91,23 +91,35 @@ impl RunningBench {
 
     /// Fails unless every request got a right answer.
     pub fn finish(self) -> anyhow::Result<BenchReport> {
-        let report = self.finish_despite_wrong_answers()?;
+        self.finish_despite_overload().and_then(check_answered)
+    }
+
+    /// Fails unless every request got an answer.
+    pub fn finish_despite_wrong_answers(self) -> anyhow::Result<BenchReport> {
+        self.wait().and_then(check_answered)
+    }
+
+    /// Fails if any answer was wrong.
+    pub fn finish_despite_overload(self) -> anyhow::Result<BenchReport> {
+        let report = self.wait()?;
         let total = report.total();
         ensure!(total.wrong == 0, "{} WRONG answers: {:?}", total.wrong, total.wrong_examples);
         Ok(report)
     }
 
-    /// Fails unless every request got an answer.
-    pub fn finish_despite_wrong_answers(mut self) -> anyhow::Result<BenchReport> {
+    fn wait(mut self) -> anyhow::Result<BenchReport> {
         while !self.has_ended() {
             thread::sleep(POLL_INTERVAL);
         }
         let printed = self.process.log();
-        let report: BenchReport = serde_json::from_str(&printed).ok().context(printed)?;
-        let total = report.total();
-        ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
-        Ok(report)
+        serde_json::from_str(&printed).ok().context(printed)
     }
+}
+
+fn check_answered(report: BenchReport) -> anyhow::Result<BenchReport> {
+    let total = report.total();
+    ensure!(total.unanswered == 0, "{} never answered: {:?}", total.unanswered, total.errors);
+    Ok(report)
 }
 
 fn open_loop_rate(flags: &str) -> Option<usize> {

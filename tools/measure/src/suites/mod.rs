@@ -8,6 +8,7 @@ mod failover_run;
 mod fleet;
 mod kestrel;
 mod memory;
+mod overload;
 mod peaks;
 mod peaks_run;
 mod recovery;
@@ -35,6 +36,7 @@ pub fn all() -> Vec<Suite> {
         speed::suite(),
         server::suite(),
         speed::tls_suite(),
+        overload::suite(),
         failover::suite(),
         failover::rebuild_suite(),
         recovery::suite(),
