@@ -17,15 +17,18 @@ func main() {
 		runWorkload(os.Args[2:])
 		return
 	}
-	ctx := context.Background()
 	cluster := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs:                      os.Args[1:],
+		ContextTimeoutEnabled:      true,
 		DialTimeout:                time.Second,
-		ReadTimeout:                2 * time.Second,
+		ReadTimeout:                time.Second,
+		MaxRedirects:               8,
 		ClusterStateReloadInterval: time.Second,
 	})
 
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		// Without a deadline, go-redis tries a silent node again and again, and may apply a write twice.
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		var reply string
 		var err error
 		if key, value, isWrite := strings.Cut(lines.Text(), " "); isWrite {
@@ -33,6 +36,7 @@ func main() {
 		} else {
 			reply, err = cluster.Get(ctx, key).Result()
 		}
+		cancel()
 		if err != nil && err != redis.Nil {
 			reply = fmt.Sprintf("ERROR %q", err)
 		}

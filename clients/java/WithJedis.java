@@ -10,13 +10,13 @@ import redis.clients.jedis.RedisClusterClient;
 public class WithJedis {
   public static void main(String[] addresses) {
     var timeouts =
-        DefaultJedisClientConfig.builder().connectionTimeoutMillis(1000).socketTimeoutMillis(2000);
+        DefaultJedisClientConfig.builder().connectionTimeoutMillis(1000).socketTimeoutMillis(1000);
     var cluster =
         RedisClusterClient.builder()
             .nodes(Arrays.stream(addresses).map(HostAndPort::from).collect(Collectors.toSet()))
             .clientConfig(timeouts.build())
             .maxAttempts(5)
-            .maxTotalRetriesDuration(Duration.ofSeconds(3))
+            .maxTotalRetriesDuration(Duration.ofSeconds(1))
             .topologyRefreshPeriod(Duration.ofSeconds(1))
             .build();
 

@@ -10,7 +10,7 @@ import java.util.Scanner;
 /** Lettuce, set up to recover quickly. See docs/develop.md. */
 public class WithLettuce {
   public static void main(String[] addresses) {
-    var seeds = Arrays.stream(addresses).map(at -> RedisURI.create("redis://" + at + "?timeout=2s"));
+    var seeds = Arrays.stream(addresses).map(at -> RedisURI.create("redis://" + at + "?timeout=1s"));
     var client = RedisClusterClient.create(seeds.toList());
     var refresh =
         ClusterTopologyRefreshOptions.builder()

@@ -5,7 +5,9 @@ const { Cluster } = require("ioredis");
 
 const cluster = new Cluster(process.argv.slice(2), {
   slotsRefreshInterval: 1000,
-  redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
+  slotsRefreshTimeout: 500,
+  commandTimeoutIncludesOfflineQueue: true,
+  redisOptions: { connectTimeout: 1000, commandTimeout: 1000 },
 });
 cluster.on("error", (error) => console.error(error.message));
 

@@ -9,7 +9,7 @@ from redis.retry import Retry
 seeds = [address.rsplit(":", 1) for address in sys.argv[1:]]
 cluster = RedisCluster(
     startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
-    socket_timeout=2,
+    socket_timeout=1,
     socket_connect_timeout=1,
     retry=Retry(ConstantBackoff(0.1), 10),
     require_full_coverage=False,

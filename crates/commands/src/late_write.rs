@@ -2,15 +2,15 @@
 //!
 //! Such a request may undo a later write. Or it may arrive before its client sends it again, and so count twice.
 
-use cluster::MonoTime;
-use resp::{ParsedRequest, RequestArgs};
+use cluster::{HashSlot, MonoTime};
+use resp::{ParsedRequest, RequestArgs, RequestParser};
 
 use crate::arg::ArgExt;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::AUTHENTICATED_LIMITS;
 use crate::recent_writes::RecentWrites;
-use crate::request::{ClientId, CommandSpec};
+use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec};
 
 /// A request with more words is taken to be harmful, so that judging it takes little time.
 const MAX_JUDGED_WORDS: usize = 512;
@@ -63,14 +63,10 @@ impl CommandEngine {
         since: Option<MonoTime>,
     ) -> LateEffect {
         let session = &self.shared.sessions[&client];
-        // A large request arrives in many pieces, and must not be parsed from its start for each.
-        let mut progress = session.progress;
-        let parsed = self.parser.parse(input, &mut progress, AUTHENTICATED_LIMITS);
-        let Ok(Some(ParsedRequest { args, .. })) = parsed else { return LateEffect::Reads };
-        if args.is_empty() {
+        let Some((command, ParsedRequest { args, .. })) = peek(&mut self.parser, session, input)
+        else {
             return LateEffect::Reads;
-        }
-        let Ok(command) = COMMAND_TABLE.resolve(args) else { return LateEffect::Reads };
+        };
         let mut judge = Judge { writes: &self.shared.observers.recent_writes, since, words: 0 };
         match &session.queue {
             Some(queue) if command.name == "exec" => {
@@ -84,6 +80,32 @@ impl CommandEngine {
             None => LateEffect::Reads,
         }
     }
+
+    /// The slot of the request that is all of `input`, if that is a read outside any transaction.
+    #[cold]
+    pub fn slot_of_lone_read(&mut self, client: ClientId, input: &[u8]) -> Option<HashSlot> {
+        let session = &self.shared.sessions[&client];
+        let (command, ParsedRequest { args, length }) = peek(&mut self.parser, session, input)?;
+        let is_lone_read = length == input.len()
+            && command.has_flag(CommandFlag::Read)
+            && matches!(command.handler, CommandHandler::Data(_))
+            && session.queue.is_none()
+            && session.watches.iter().len() == 0;
+        command.slot(args).ok()?.filter(|_| is_lone_read)
+    }
+}
+
+/// The first request in a client's `input`, if that is complete and names a command.
+fn peek<'a>(
+    parser: &'a mut RequestParser,
+    session: &ClientSession,
+    input: &'a [u8],
+) -> Option<(&'static CommandSpec, ParsedRequest<'a>)> {
+    // A large request arrives in many pieces, and must not be parsed from its start for each.
+    let mut progress = session.progress;
+    let request = parser.parse(input, &mut progress, AUTHENTICATED_LIMITS).ok()?;
+    let request = request.filter(|it| !it.args.is_empty())?;
+    Some((COMMAND_TABLE.resolve(request.args).ok()?, request))
 }
 
 struct Judge<'a> {

@@ -42,6 +42,8 @@ pub struct OwnershipLog {
     last_move: Option<(OwnershipStamp, MonoTime)>,
     /// The last of them that may have taken a slot from this node, and the count of moves with it.
     last_loss: (OwnershipStamp, u64),
+    /// The last of them that took a slot from a node that is away, and so cannot send its clients on.
+    last_failover: Option<(OwnershipStamp, MonoTime)>,
     followed_at: MonoTime,
     /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
     started_at: Option<MonoTime>,
@@ -85,6 +87,22 @@ impl OwnershipLog {
     pub fn handle_long_pause(&mut self, now: MonoTime) {
         self.woke_at = Some(now);
         self.handle_absence();
+    }
+
+    #[inline]
+    pub fn last_failover(&self) -> Option<(OwnershipStamp, MonoTime)> {
+        self.last_failover
+    }
+
+    /// Whether `lane` has been this node's for as long as a connection with this stamp has been open.
+    pub fn has_owned_since(&self, lane: LaneId, connected: OwnershipStamp) -> bool {
+        let index = usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
+        match self.lanes.get(index).map(|it| it.tenure) {
+            Some(Tenure::First { since, .. } | Tenure::Returned(since)) => {
+                since.max(self.absence) <= connected
+            }
+            _ => false,
+        }
     }
 
     /// Whether the node's map is older than `time`.
@@ -145,6 +163,11 @@ impl OwnershipLog {
                 node == holder.node && (incarnation == holder.incarnation || has_missed_none)
             });
             let is_elsewhere = before.is_some() && (!has_stayed || was_shown_at != shown_at);
+            let is_away =
+                |node| map.members.get(&node).is_none_or(|it| it.state != MemberState::Up);
+            if is_elsewhere && was_shown_at.is_some_and(is_away) {
+                self.last_failover = Some((stamp, now));
+            }
             // Clients that this process has served come for their lanes on a first try.
             if is_elsewhere && was_shown_at == Some(id) {
                 self.started_at = None;

@@ -391,6 +391,47 @@ fn go_redis_is_not_redirected_from_a_watch_by_a_node_that_has_just_come_back() {
     }
 }
 
+#[test]
+fn after_a_failover_one_lone_read_has_go_redis_refresh_its_map() {
+    let mut world = idle_cluster(6);
+    let owner = owner_in(&world.map());
+    let clients = ["go-redis", "go-redis", "go-redis", "go-redis", "ioredis"].map(|library| {
+        let socket = connect(&mut world, LATE_CLIENT, owner);
+        assert_eq!(
+            exchange(&mut world, socket, &format!("CLIENT SETINFO LIB-NAME {library}")),
+            "+OK"
+        );
+        socket
+    });
+    let [reader, writer, pipeline, watcher, ioredis] = clients;
+    assert_eq!(exchange(&mut world, watcher, "WATCH @; MULTI; EXEC"), "+OK +OK *0");
+    wait(&mut world, 2000);
+    let place = (0..3).find(|&place| world.holder(place) != owner).unwrap();
+    let victim = world.holder(place);
+    world.end_all(&[victim], MachineState::PoweredOff);
+    world.wait_until(|it| it.holder(place) != victim);
+    wait(&mut world, 20);
+    let get: &[&str] = &["GET", KEY];
+    for socket in [reader, watcher, ioredis] {
+        send(&mut world, socket, &encode(&[get]));
+    }
+    send(&mut world, pipeline, &encode(&[get, get]));
+    send(&mut world, writer, &encode(&[&["DEL", KEY]]));
+    wait(&mut world, 20);
+    send(&mut world, reader, &encode(&[&["ASKING"], get, get]));
+
+    let prompt = format!(
+        "-ASK {} {}\r\n",
+        commands::slot_of(KEY.as_bytes()).0,
+        owner.address(PortKind::Client)
+    );
+    assert_eq!(receive(&mut world, reader).0, prompt + "+OK\r\n$-1\r\n$-1\r\n");
+    for socket in [writer, pipeline, watcher, ioredis] {
+        let (replies, has_ended) = receive(&mut world, socket);
+        assert!(!replies.contains("-ASK") && !has_ended, "{replies}");
+    }
+}
+
 /// A lane can leave a stand-in with no notice, and ioredis would follow it without the watch.
 #[test]
 fn a_stand_in_refuses_a_watch_as_it_does_a_write() {

@@ -130,6 +130,16 @@ impl Recency {
         self.doubt.is_none()
     }
 
+    /// Whether a request for `slot` neither answers a refusal nor follows one.
+    pub fn is_undisturbed(&self, slot: HashSlot) -> bool {
+        self.doubt.as_ref().is_none_or(|it| !it.is_asking && !it.blocked_slots.contains_key(&slot))
+    }
+
+    /// A read is refused only as a prompt. Its slot keeps its order for as long as after a late write.
+    pub fn handle_prompt(&mut self, now: MonoTime) {
+        self.doubt.get_or_insert_default().refused_at = now;
+    }
+
     pub fn handle_library(&mut self, library: &str) {
         let doubt = self.doubt.get_or_insert_default();
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
