@@ -1,9 +1,10 @@
 //! Tells operators and clients of a disaster that has left too few voters to write it into the map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
-use cluster::{ClusterMap, MemberState, MonoTime, Standstill, ToNode};
+use cluster::{ClusterMap, MemberState, MonoTime, NodeId, Standstill, ToNode};
 
 use crate::{Controller, ControllerOutput, MapQuorum, SessionId, plan};
 
@@ -35,14 +36,21 @@ impl Controller {
             return;
         }
         let standstill = Arc::new(standstill);
+        let mut view = standstill.view_of(map);
         // A member that the map calls away may be cut off together with this controller, from a majority that
-        // goes on. It must still send its clients there.
-        let up = map.members.iter().filter(|(_, member)| member.state == MemberState::Up);
-        for session in up.filter_map(|(&node, _)| self.nodes.session(node)) {
+        // goes on. It must still send its clients there. But an owner that is back must know which of its
+        // holders are away, in order to report the lanes that it can get no lease for.
+        let is_up = |map: &ClusterMap, node| map.members[&node].state == MemberState::Up;
+        let owners = BTreeSet::from_iter(map.slots.iter().map(|range| map.owner(range.lane).node));
+        let is_told = |&node: &NodeId| {
+            is_up(map, node)
+                || (owners.contains(&node) && view.as_ref().is_some_and(|it| is_up(it, node)))
+        };
+        let told = map.members.keys().copied().filter(is_told);
+        for session in told.filter_map(|node| self.nodes.session(node)) {
             self.outputs
                 .push_back(ControllerOutput::Send(session, ToNode::Standstill(standstill.clone())));
         }
-        let mut view = standstill.view_of(map);
         // With a node at every socket, the missing votes are not merely out of reach.
         if let Some(view) = &mut view
             && map.unaccounted_members(self.electorate(map)).is_empty()

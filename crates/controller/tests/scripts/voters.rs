@@ -277,3 +277,22 @@ fn with_no_quorum_the_keys_of_a_blamed_node_that_is_heard_are_not_called_lost() 
     let (map, lost) = (cluster.map(), cluster.status().lost_slots);
     assert!(!lost.is_empty() && lost.iter().all(|range| map.owner(range.lane).node.0 < 7));
 }
+
+/// Only the owner can tell that it gets no lease, and the status names its keys by that report.
+#[test]
+fn an_owner_that_is_back_in_a_standstill_is_told_which_holders_are_away() {
+    let mut cluster = TestCluster::of(6);
+    cluster.hold_rebuilds(true);
+    cluster.set(0..2, ProcessState::Paused);
+    cluster.until("both are replaced", |it| it.lanes(0) + it.lanes(1) == 0);
+    // The map in which node 2 is away needs its vote.
+    (3..6).for_each(|other| cluster.cut(2, other));
+    cluster.until("it is called away", |it| it.member_state(2) == Some(MemberState::Silent));
+    cluster.set([0, 1, 3], ProcessState::Killed);
+    cluster.run(ms(500));
+    cluster.heal();
+    cluster.run(ms(5000));
+    assert_eq!(cluster.member_state(2), Some(MemberState::Silent), "the map has changed");
+    let told = cluster.nodes[2].standstill.as_ref().expect("it is told of no standstill");
+    assert!(told.states.contains(&(cluster.nodes[3].id, MemberState::Dead)), "{told:?}");
+}
