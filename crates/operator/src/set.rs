@@ -13,7 +13,7 @@ use crate::{TargetArgs, print_line};
 #[derive(clap::Args)]
 pub struct SetArgs {
     setting: SettingName,
-    /// Such as 200MiB for the rate, tight for compression, or 2 for the version
+    /// Such as 200MiB for the rate, tight for compression, 2 for the version, or rebuild for a lost rack
     value: String,
     #[command(flatten)]
     target: TargetArgs,
@@ -27,6 +27,8 @@ enum SettingName {
     Compress,
     /// The protocol version of the whole cluster. Raising it ends an upgrade, and cannot be undone
     ClusterVersion,
+    /// What to do when a rack or zone is lost and too few are left for a stripe: wait, or rebuild in the others
+    LostRack,
 }
 
 pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<ExitCode> {
@@ -50,6 +52,20 @@ pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<
                 }
             };
             (AdminRequest::SetCompression(mode), format!("Compression is now `{mode}`. {effect}."))
+        }
+        SettingName::LostRack => {
+            let (is_on, effect) = match value.as_str() {
+                "wait" => {
+                    (false, "its stripes refuse writes until it is back, or another is added")
+                }
+                "rebuild" => (
+                    true,
+                    "the others take its lanes after 10 s. Until those have moved back, a second lost rack loses data",
+                ),
+                _ => anyhow::bail!("lost-rack is `wait` or `rebuild`"),
+            };
+            let confirmation = format!("If a lost rack leaves too few for a stripe: {effect}.");
+            (AdminRequest::RebuildLostRacks(is_on), confirmation)
         }
         SettingName::ClusterVersion => {
             let version = value.parse().context("write the version as a number, such as 2")?;

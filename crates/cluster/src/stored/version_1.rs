@@ -196,6 +196,7 @@ impl ClusterSettings {
             repair_bytes_per_s: self.repair_bytes_per_s,
             scrub_round: self.scrub_round,
             unverified_stripes: BTreeSet::new(),
+            rebuilds_lost_racks: false,
             cluster_version: CONVERTED.newest,
             compression: self.compression,
             backup: self.backup,

@@ -82,6 +82,8 @@ pub enum AdminRequest {
     },
     /// Says that an operator is waiting for nodes, to form a new cluster of them. It holds for a few seconds.
     ExpectNewCluster,
+    /// Sets [`ClusterSettings::rebuilds_lost_racks`](cluster::ClusterSettings::rebuilds_lost_racks).
+    RebuildLostRacks(bool),
 }
 
 /// What accepting a loss would give up, or in a request, the most that it may.

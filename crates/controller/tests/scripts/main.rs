@@ -11,6 +11,7 @@ mod hiccups;
 mod lane_formats;
 mod log;
 mod loss;
+mod lost_racks;
 mod partitions;
 mod placement;
 mod returns;
