@@ -8,7 +8,7 @@
 //! list command, is accepted and has no effect, so that a file written for Redis can be loaded.
 
 use crate::acl::{
-    AclRights, AclUser, DEFAULT_USER, KeyAccess, KeyPattern, UserTable, hash_password,
+    AclRights, AclUser, DEFAULT_USER, IMPORT_USER, KeyAccess, KeyPattern, UserTable, hash_password,
     is_foreign_category, is_foreign_command,
 };
 use crate::category::Category;
@@ -69,6 +69,15 @@ impl UserTable {
             users.push(user_from_rules(DEFAULT_USER, ["off"]).expect("that rule is valid"));
         }
         Ok(Self::of(users))
+    }
+
+    /// Admits the processes of a live import, which give one of `passwords` and may do nothing else.
+    pub fn with_import_user(mut self, passwords: &[String]) -> Self {
+        let access = passwords.iter().map(|password| format!(">{password}"));
+        let rules = ["on", "+stripewell|import"].map(String::from).into_iter().chain(access);
+        self.import =
+            Some(user_from_rules(IMPORT_USER, rules).expect("these rules are valid").into());
+        self
     }
 }
 

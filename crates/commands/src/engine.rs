@@ -43,7 +43,8 @@ impl CommandEngine {
         let shared = &mut self.shared;
         for (&client, session) in &mut shared.sessions {
             let Some(old) = &session.user else { continue };
-            session.user = users.get(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
+            session.user =
+                users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
             shared.killed.extend(session.user.is_none().then_some(client));
         }
         shared.access.users = users;
@@ -148,6 +149,16 @@ impl CommandEngine {
     /// The bytes held for clients between requests: queues, watches, unfinished scans and tracked keys.
     pub fn held_bytes(&self) -> usize {
         self.shared.session_bytes + self.shared.observers.tracker.held_bytes()
+    }
+
+    /// The bytes of the keys that are listed for an import's way back.
+    pub fn change_log_bytes(&self) -> usize {
+        self.shared.observers.changes.held_bytes()
+    }
+
+    /// Drops the keys that were listed for an import's way back, once there is none.
+    pub fn forget_changes(&mut self) {
+        self.shared.observers.changes.clear();
     }
 
     /// The state of `CLIENT TRACKING`.

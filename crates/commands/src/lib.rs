@@ -11,7 +11,7 @@
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `statistics`, `script_cache`, `script_source`,
+//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `statistics`, `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `recent_writes`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
@@ -22,6 +22,7 @@ mod acl;
 mod acl_file;
 mod arg;
 mod category;
+mod change_log;
 mod client_id;
 mod cluster_cursor;
 mod cost;
@@ -60,12 +61,13 @@ mod typed_keyspace;
 mod unsupported;
 mod watch;
 
-pub use acl::UserTable;
+pub use acl::{IMPORT_USER, UserTable};
 pub use acl_file::AclFileError;
 pub use client_id::ClientId;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
+pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };

@@ -1,5 +1,6 @@
 //! Everything outside a lane that follows what transactions do to its keys.
 
+use crate::change_log::ChangeLogs;
 use crate::recent_writes::RecentWrites;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
@@ -12,6 +13,7 @@ pub struct TxnObservers {
     pub recent_writes: RecentWrites,
     pub tracker: InvalidationTracker,
     pub stats: RequestStats,
+    pub changes: ChangeLogs,
 }
 
 impl TxnObservers {
@@ -20,6 +22,7 @@ impl TxnObservers {
     pub fn record_write(&mut self, key: &[u8]) {
         self.watches.record_write(key);
         self.tracker.record_write(key);
+        self.changes.record_write(key);
     }
 
     #[inline]

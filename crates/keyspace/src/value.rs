@@ -140,6 +140,21 @@ impl Value {
         }
     }
 
+    /// A form in which equal values compare equal, whatever order their members came in. Fields that expire by
+    /// `horizon_ms` are left out, and a hash that has no others is `None`.
+    pub fn in_canonical_form(mut self, horizon_ms: u64) -> Option<Self> {
+        match &mut self {
+            Self::String(_) => return Some(self),
+            Self::Hash(fields) => {
+                fields.retain(|field| field.expires_at_ms.is_none_or(|at_ms| at_ms > horizon_ms));
+                fields.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+            }
+            Self::Set(members) => members.sort_unstable(),
+            Self::SortedSet(members) => members.sort_unstable_by(|one, other| one.0.cmp(&other.0)),
+        }
+        (self.member_count() > 0).then_some(self)
+    }
+
     /// Whether this is a hash in which some field has an expiry.
     pub fn has_expiring_fields(&self) -> bool {
         matches!(self, Self::Hash(fields) if fields.iter().any(|it| it.expires_at_ms.is_some()))

@@ -20,7 +20,8 @@ impl NodeAccess {
         peers: SocketAddr,
     ) -> anyhow::Result<Self> {
         let users = UserTable::new(credentials.acl_text(), credentials.passwords())
-            .context("--acl-file cannot be used")?;
+            .context("--acl-file cannot be used")?
+            .with_import_user(&credentials.import_passwords());
         credentials.require_password(clients, users.has_open_user())?;
         credentials.require_secret(peers)?;
         Ok(Self { credentials, users })

@@ -48,18 +48,7 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
 
     let (id, start) = (runtime::process::seed(), Instant::now());
     client.request(AdminRequest::Flush { id }).await?;
-    let job = follow(&mut client, id, args.wait).await?;
-    // A finished job closes nothing, so it does no harm if it stays in the map.
-    if let Err(error) = client.request(AdminRequest::EndRestore { id }).await {
-        print_line(format!("The finished flush may stay in `stripewell status --json`: {error:#}"));
-    }
-    ensure!(
-        job.unflushed_slots.is_empty(),
-        "the flush is not complete: slots {} may still have their keys, because nodes went missing and \
-         they could not be written. The other slots were emptied. Bring those nodes back or add hosts, \
-         and run this again",
-        format::slots(&job.unflushed_slots, 24)
-    );
+    complete(&mut client, id, args.wait).await?;
     let seconds = start.elapsed().as_secs_f64();
     print_line(format!("Deleted every key of cluster {cluster} ({seconds:.1} s)."));
     if status.backup.is_some() {
@@ -71,6 +60,27 @@ pub async fn run(args: FlushArgs) -> anyhow::Result<ExitCode> {
         ));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Waits for the flush with this id, and fails unless it has emptied every lane.
+pub async fn complete(
+    client: &mut ControllerClient,
+    id: u64,
+    wait: WaitArgs,
+) -> anyhow::Result<()> {
+    let job = follow(client, id, wait).await?;
+    // A finished job closes nothing, so it does no harm if it stays in the map.
+    if let Err(error) = client.request(AdminRequest::EndRestore { id }).await {
+        print_line(format!("The finished flush may stay in `stripewell status --json`: {error:#}"));
+    }
+    ensure!(
+        job.unflushed_slots.is_empty(),
+        "the flush is not complete: slots {} may still have their keys, because nodes went missing and \
+         they could not be written. The other slots were emptied. Bring those nodes back or add hosts, \
+         and flush again",
+        format::slots(&job.unflushed_slots, 24)
+    );
+    Ok(())
 }
 
 /// Waits until the flush has opened every lane.

@@ -7,7 +7,9 @@ mod drain;
 mod export;
 mod flush;
 mod import;
+mod import_job;
 mod init;
+mod live_import;
 mod loss;
 mod node_client;
 mod progress;
@@ -17,6 +19,7 @@ mod safe_to_stop;
 mod scrub;
 mod set;
 mod status;
+mod switch;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -45,6 +48,12 @@ pub enum OperatorCommand {
     Backup(Box<backup::BackupArgs>),
     /// Load a backup or RDB files into an empty cluster, or bring back the slots that are lost
     Restore(restore::RestoreArgs),
+    /// Copy a running Redis or Valkey into this empty cluster, and follow its writes
+    Import(Box<live_import::ImportArgs>),
+    /// Move the clients from an import's source to this cluster, once both have the same keys
+    CutOver(switch::CutOverArgs),
+    /// Move the clients back to the source, with every write that they have made here
+    GoBack(Box<switch::GoBackArgs>),
     /// Delete every key of the cluster
     Flush(flush::FlushArgs),
     /// Turn a backup into RDB files, for Redis or Valkey
@@ -79,6 +88,9 @@ pub fn run(command: OperatorCommand) -> anyhow::Result<ExitCode> {
             OperatorCommand::AcceptLoss(args) => loss::run(args).await,
             OperatorCommand::Backup(args) => backup::run(*args).await,
             OperatorCommand::Restore(args) => restore::run(args).await,
+            OperatorCommand::Import(args) => live_import::run(*args).await,
+            OperatorCommand::CutOver(args) => switch::cut_over(args).await,
+            OperatorCommand::GoBack(args) => switch::go_back(*args).await,
             OperatorCommand::Flush(args) => flush::run(args).await,
             OperatorCommand::Export(args) => export::run(args).await,
             OperatorCommand::Set(args) => set::run(args).await,

@@ -20,6 +20,12 @@ pub struct WaitArgs {
     stall_timeout: u64,
 }
 
+impl WaitArgs {
+    pub fn stall_timeout(self) -> Duration {
+        Duration::from_secs(self.stall_timeout)
+    }
+}
+
 pub enum WorkProgress {
     Finished,
     /// This much is left, in the units of the bar.
@@ -28,8 +34,16 @@ pub enum WorkProgress {
 
 /// A bar of no length yet. `units` is the part of its template that shows the count.
 pub fn bar(work: &str, units: &str) -> anyhow::Result<ProgressBar> {
-    let template = format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left");
-    let style = ProgressStyle::with_template(&template)?.progress_chars("━╸─");
+    bar_of(&format!("{work} {{wide_bar:.cyan/dim}} {units}, {{eta}} left"))
+}
+
+/// A bar of no length yet, whose message says all the rest.
+pub fn bar_with_message() -> anyhow::Result<ProgressBar> {
+    bar_of("{bar:16.cyan/dim} {wide_msg}")
+}
+
+fn bar_of(template: &str) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template(template)?.progress_chars("━╸─");
     Ok(ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear))
 }
 

@@ -57,6 +57,8 @@ pub struct FileReader<R> {
     input: Input<Checksummed<R>>,
     dialect: Dialect,
     has_checksum: bool,
+    /// Whether other bytes may follow the file's end.
+    is_in_stream: bool,
     database: u64,
     function_libraries: u64,
     decoder: ValueDecoder,
@@ -75,10 +77,16 @@ impl<R: BufRead> FileReader<R> {
             input,
             dialect: Dialect::of_version(version)?,
             has_checksum: version >= FIRST_VERSION_WITH_CHECKSUM,
+            is_in_stream: false,
             database: 0,
             function_libraries: 0,
             decoder: ValueDecoder::Done,
         })
+    }
+
+    /// The same for a file within a replication stream. Nothing beyond its end is consumed.
+    pub fn in_stream(source: R) -> RdbResult<Self> {
+        Ok(Self { is_in_stream: true, ..Self::new(source)? })
     }
 
     /// Passes over what is left of the last value. `None` is the end of a file that matches its
@@ -139,6 +147,9 @@ impl<R: BufRead> FileReader<R> {
         let stated = if self.has_checksum { u64::from_le_bytes(self.input.array()?) } else { 0 };
         if stated != 0 && stated != actual {
             return Err(RdbError::WrongChecksum);
+        }
+        if self.is_in_stream {
+            return Ok(());
         }
         // An append-only file may begin as an RDB file, and have its latest writes after that.
         match self.input.source.inner.fill_buf()? {

@@ -30,4 +30,4 @@ pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
 pub use keyspace::{HashField, Value};
-pub use payload::{PayloadReader, dump};
+pub use payload::{PayloadReader, dump, dump_for};

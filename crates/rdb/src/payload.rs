@@ -16,7 +16,12 @@ use crate::input::Input;
 /// A payload that any Redis since 5.0 and any Valkey accepts, unless the value is a hash with fields
 /// that expire. Then it takes Valkey 9.
 pub fn dump(value: &Value) -> Vec<u8> {
-    let dialect = if value.has_expiring_fields() { Dialect::Valkey } else { Dialect::Common };
+    dump_for(value, Dialect::Valkey)
+}
+
+/// The same, but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
+pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
+    let dialect = if value.has_expiring_fields() { dialect } else { Dialect::Common };
     let mut payload = vec![type_code(value, dialect)];
     write_value(&mut payload, value, dialect).expect("writing to a vector cannot fail");
     payload.extend(dialect.version().to_le_bytes());

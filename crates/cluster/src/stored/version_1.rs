@@ -201,6 +201,7 @@ impl ClusterSettings {
             compression: self.compression,
             backup: self.backup,
             restore: self.restore.map(RestoreJob::convert),
+            import: None,
             departures: self.departures,
             drains: self.drains,
         }

@@ -15,15 +15,22 @@ pub use self::rights::{AclRights, KeyAccess, KeyPattern};
 pub use self::user::{AclUser, DEFAULT_USER, hash_password};
 use crate::client_id::ClientId;
 
+/// The user that a live import logs in as. No ACL file can name it, because of the space.
+pub const IMPORT_USER: &str = "stripewell import";
+
 /// Every user of a node. One of them is `default`.
 #[derive(Clone)]
-pub struct UserTable(BTreeMap<String, Arc<AclUser>>);
+pub struct UserTable {
+    listed: BTreeMap<String, Arc<AclUser>>,
+    /// No command shows this user, since its passwords are derived from the cluster secret.
+    pub(crate) import: Option<Arc<AclUser>>,
+}
 
 impl UserTable {
     pub(crate) fn of(users: impl IntoIterator<Item = AclUser>) -> Self {
-        let table =
-            Self(users.into_iter().map(|user| (user.name.clone(), Arc::new(user))).collect());
-        assert!(table.0.contains_key(DEFAULT_USER));
+        let listed = users.into_iter().map(|user| (user.name.clone(), Arc::new(user))).collect();
+        let table = Self { listed, import: None };
+        assert!(table.listed.contains_key(DEFAULT_USER));
         table
     }
 
@@ -39,15 +46,20 @@ impl UserTable {
 
     /// The user that a new connection starts as, if any.
     pub(crate) fn anonymous(&self) -> Option<&Arc<AclUser>> {
-        Some(&self.0[DEFAULT_USER]).filter(|user| user.is_enabled && user.accepts_any_password)
+        Some(&self.listed[DEFAULT_USER]).filter(|user| user.is_enabled && user.accepts_any_password)
     }
 
     pub(crate) fn get(&self, name: &[u8]) -> Option<&Arc<AclUser>> {
-        self.0.get(str::from_utf8(name).ok()?)
+        self.listed.get(str::from_utf8(name).ok()?)
+    }
+
+    /// As [`Self::get`], but finds [`IMPORT_USER`] too.
+    pub(crate) fn for_login(&self, name: &[u8]) -> Option<&Arc<AclUser>> {
+        self.get(name).or(self.import.as_ref().filter(|user| user.name.as_bytes() == name))
     }
 
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<AclUser>> {
-        self.0.values()
+        self.listed.values()
     }
 }
 

@@ -55,7 +55,8 @@ fn log_in(context: &mut RequestContext, name: &[u8], password: &[u8]) -> Command
     let has_other_users = context.shared.access.users.iter().len() > 1;
     let is_locked_out =
         |session: &ClientSession| has_other_users && session.wrong_passwords >= MAX_WRONG_PASSWORDS;
-    let user = context.shared.access.users.get(name).filter(|user| user.accepts(password)).cloned();
+    let user =
+        context.shared.access.users.for_login(name).filter(|user| user.accepts(password)).cloned();
     let session = context.session();
     // One `EXEC` could make thousands of guesses before its connection is closed.
     if user.is_some() && !is_locked_out(session) {

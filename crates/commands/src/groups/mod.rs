@@ -11,6 +11,7 @@ mod connection;
 mod counters;
 mod dump;
 mod expiry;
+mod import;
 mod info;
 mod introspection;
 mod keys;
@@ -30,6 +31,7 @@ mod transactions;
 use std::sync::LazyLock;
 
 pub use dump::{is_large_restore, restore_in_steps};
+pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};
 

@@ -3,9 +3,10 @@
 use resp::RequestArgs;
 use status::ClusterStatus;
 
+use super::import::import;
 use super::introspection::help;
 use crate::failure::{CommandResult, NOT_FORMED};
-use crate::request::CommandFlag::NoAuth;
+use crate::request::CommandFlag::{NoAuth, NoMulti};
 use crate::request::{CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -16,7 +17,7 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 #[cfg(debug_assertions)]
 const DEBUG_SUBCOMMANDS: &[CommandSpec] = {
-    use crate::request::CommandFlag::{NoMulti, NoScript, Read};
+    use crate::request::CommandFlag::{NoScript, Read};
     use crate::request::{KeySpec, data};
     &[
         node("debug|flip", 3, &[NoMulti], flip, "Flips a bit of a data or parity lane.").admin(),
@@ -51,6 +52,15 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         status,
         "Returns what this node's map says of the cluster's health, as JSON.",
     )
+    .with_difference(OWN_COMMAND_NOTE),
+    node(
+        "stripewell|import",
+        -7,
+        &[NoMulti],
+        import,
+        "Carries a live import. No client may send it.",
+    )
+    .admin()
     .with_difference(OWN_COMMAND_NOTE),
     node("stripewell|help", 2, &[], help, "Lists the subcommands.")
         .with_difference(OWN_COMMAND_NOTE),

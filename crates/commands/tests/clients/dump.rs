@@ -25,7 +25,7 @@ fn a_hostile_payload_gets_an_error_and_changes_nothing() {
     for (payload, error) in [
         (Vec::new(), "version or checksum"),
         (sealed(b"\0\x01v", 9)[2..].to_vec(), "version or checksum"),
-        (sealed(b"\0\x01v", 13), "version or checksum"),
+        (sealed(b"\0\x01v", 18), "version or checksum"),
         (sealed(b"\0\x02v", 9), "Bad data format"),
         (sealed(b"\x04\0", 9), "Bad data format"),
         (sealed(b"\x04\x81\xff\xff\xff\xff\xff\xff\xff\xff\x01f\x01v", 9), "Bad data format"),

@@ -1,6 +1,11 @@
 //! What operators ask of a controller, and what it answers.
 
-use cluster::{CompressionMode, MapVersion, NodeId, ProtocolVersion, RestoreSource, SlotRange};
+use std::sync::Arc;
+
+use cluster::{
+    ClusterMap, CompressionMode, ImportJob, MapVersion, NodeId, ProtocolVersion, RestoreSource,
+    SlotRange,
+};
 use serde::{Deserialize, Serialize};
 use status::ClusterStatus;
 
@@ -84,6 +89,19 @@ pub enum AdminRequest {
     ExpectNewCluster,
     /// Sets [`ClusterSettings::rebuilds_lost_racks`](cluster::ClusterSettings::rebuilds_lost_racks).
     RebuildLostRacks(bool),
+    /// Asks for the controller's map, which an import's commands need to reach the lanes.
+    Map,
+    /// Begins a live import, or changes it. It is refused unless the map has the job's previous revision.
+    SetImport(Box<ImportJob>),
+    /// Takes this revision of an import out of the map. Unless the lanes are open or untouched, a flush follows.
+    EndImport {
+        /// The job.
+        id: u64,
+        /// Its revision.
+        revision: u64,
+        /// A random number that names the flush.
+        flush_id: u64,
+    },
 }
 
 /// What accepting a loss would give up, or in a request, the most that it may.
@@ -185,4 +203,6 @@ pub enum AdminReply {
         /// The number of this round.
         round: u64,
     },
+    /// The answer to [`AdminRequest::Map`]. There is none before the cluster has formed.
+    Map(Option<Arc<ClusterMap>>),
 }

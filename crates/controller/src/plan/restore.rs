@@ -41,6 +41,7 @@ pub(crate) fn begin_flush(builder: &mut MapBuilder, id: u64) -> Result<(), Objec
 /// Objects to closing the lanes of `scope` unless all of them can be written. They would otherwise stay
 /// out of service until their stripes had enough nodes again.
 pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(), Objection> {
+    super::import::check_no_import(map)?;
     let is_writing =
         |job: &RestoreJob| job.phase != RestorePhase::Checking && !job.closed.is_empty();
     let is_under_way = map.settings.restore.as_ref().is_some_and(is_writing);

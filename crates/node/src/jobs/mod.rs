@@ -42,6 +42,8 @@ pub struct Jobs {
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
     restore: Option<RestoreScheduler>,
+    /// The driver does a live import's work, as a client of the lanes, and reports this.
+    import: Option<cluster::ImportStats>,
 }
 
 impl Jobs {
@@ -59,6 +61,7 @@ impl Jobs {
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
             restore: None,
+            import: None,
         }
     }
 
@@ -160,14 +163,20 @@ impl Jobs {
             scrub_pending_bytes: self.repairs.scrub.pending().filter_map(unscrubbed).sum(),
             backup: self.backup.as_ref().map(|it| it.stats(table, table.clocks.instant)),
             restore: self.restore.as_ref().map(|it| it.stats(table)),
+            import: self.import.clone(),
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
             ..stats
         }
     }
 
+    pub fn set_import_stats(&mut self, stats: Option<cluster::ImportStats>) {
+        self.import = stats;
+    }
+
     pub fn buffer_bytes(&self) -> usize {
-        self.backup.as_ref().map_or(0, BackupWriter::buffer_bytes)
+        let import_bytes = self.import.as_ref().map_or(0, |it| it.buffer_bytes as usize);
+        self.backup.as_ref().map_or(0, BackupWriter::buffer_bytes) + import_bytes
     }
 }
 

@@ -98,6 +98,9 @@ impl DataLane {
     /// The lane's time of day. [obey-floor]
     #[inline]
     pub(super) fn unix_ms(&self, options: TxnOptions) -> u64 {
+        if options.unix_ms == TxnOptions::HELD_UNIX_MS {
+            return options.unix_ms;
+        }
         let floor_ms = if follows_rule(Rule::ObeyFloor) { self.owner.floor_ms() } else { 0 };
         options.unix_ms.max(floor_ms)
     }

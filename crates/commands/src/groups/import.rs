@@ -1,0 +1,354 @@
+//! `STRIPEWELL IMPORT`: how the workers of a live import, and its operator, reach the lanes.
+//!
+//! ```text
+//! STRIPEWELL IMPORT verb job revision shard slot ...
+//! ```
+//!
+//! Each request is about one *part*: the slots that the lane of `slot` has in common with a shard of the source.
+//! It runs only on an owner whose map has at least that revision of the job.
+//!
+//! A part's *mark* says how much of the source it has. It is an ordinary key, so it is in the same delta as the
+//! writes that it covers. Its last eight bytes are a position, and the rest means nothing here. It expired
+//! in 1970, so it exists only while the import holds expiry, and no client or backup ever shows it.
+
+use std::ops::RangeInclusive;
+
+use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
+use rdb::PayloadReader;
+use resp::{ParseProgress, RequestArgs, RequestParser};
+
+use crate::acl::IMPORT_USER;
+use crate::arg::ArgExt;
+use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
+use crate::host::RequestNote;
+use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable};
+use crate::request::{CommandTxn, RequestContext};
+use crate::settings::MAX_REQUEST_BYTES;
+use crate::slot::{slot_of, tag_of};
+
+/// The word that begins a piece of a snapshot, in place of a command: `PIECE key expiry payload`.
+pub const PIECE_WORD: &str = "PIECE";
+/// The position of a mark once its part has been cleared.
+pub const CLEARED_POSITION: u64 = u64::MAX;
+
+const MARK_EXPIRY_MS: u64 = 1;
+/// A request does no more than its first item once it has run for this long, which leaves that much again
+/// for the commit and for the last item.
+const BATCH_TIME_US: u64 = 8_000;
+/// Nor does one that has read this much.
+const BATCH_REPLY_BYTES: usize = 256 << 10;
+const KEYS_PER_SCAN: usize = 512;
+const COMMAND_LIMITS: resp::ParseLimits =
+    resp::ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: u32::MAX };
+
+const WRONG_REVISION: &str = "TRYAGAIN this node's map does not have that revision of the import";
+const WRONG_PHASE: &str = "TRYAGAIN the import is in another phase";
+
+/// The part that a request is about.
+struct Part {
+    /// Its first slot.
+    slot: HashSlot,
+    lane: LaneId,
+    lane_slots: RangeInclusive<u16>,
+    shard: SourceShard,
+    phase: ImportPhase,
+    mark_key: Vec<u8>,
+}
+
+impl Part {
+    fn of(map: &ClusterMap, args: RequestArgs) -> CommandResult<Self> {
+        let (id, revision) = (number(&args[3])?, number(&args[4])?);
+        let job =
+            map.settings.import.as_ref().filter(|job| job.id == id && job.revision >= revision);
+        let job = job.ok_or(WRONG_REVISION)?;
+        let shard = job.source.shards.get(number(&args[5])? as usize).ok_or(SYNTAX)?;
+        let slot = u16::try_from(number(&args[6])?).ok().map(HashSlot);
+        let slot = slot.filter(|&slot| shard.contains(slot)).ok_or(SYNTAX)?;
+        let range = map.slots[map.slots.partition_point(|range| range.last < slot)];
+        Ok(Self {
+            slot,
+            lane: range.lane,
+            lane_slots: range.first.0..=range.last.0,
+            // Only these servers' slots matter here.
+            shard: SourceShard { slots: shard.slots.clone(), servers: Vec::new() },
+            phase: job.phase,
+            mark_key: format!("{{{}}}\0stripewell import", tag_of(slot)).into_bytes(),
+        })
+    }
+
+    fn contains(&self, slot: HashSlot) -> bool {
+        self.lane_slots.contains(&slot.0) && self.shard.contains(slot)
+    }
+
+    /// The mark, or nothing. Once the lanes are open, this removes it.
+    fn mark(&self, txn: &mut CommandTxn) -> CommandResult<Vec<u8>> {
+        Ok(txn.keys.string(&self.mark_key)?.unwrap_or_default().to_vec())
+    }
+
+    fn set_mark(&self, txn: &mut CommandTxn, header: &[u8], position: u64) -> CommandResult {
+        let mark = [header, &position.to_le_bytes()].concat();
+        txn.keys.put_string(&self.mark_key, &mark, Some(MARK_EXPIRY_MS))?;
+        txn.reply.bulk(mark);
+        Ok(())
+    }
+
+    /// The next cursor, and the part's keys at this one.
+    fn scan(&self, txn: &mut CommandTxn, cursor: u64) -> CommandResult<(u32, Vec<Vec<u8>>)> {
+        let mut keys = Vec::new();
+        let next = txn.keys.scan(cursor as u32, KEYS_PER_SCAN, &mut |key| {
+            if self.contains(slot_of(key)) && key != self.mark_key {
+                keys.push(key.to_vec());
+            }
+        })?;
+        Ok((next, keys))
+    }
+
+    fn generation(&self, context: &mut RequestContext) -> CommandResult<u64> {
+        // The transaction redirects or holds the request, unless the lane serves here.
+        context.transact(Some(self.slot), |_| Ok(()))?;
+        Ok(context.host.lane_generation(self.lane).ok_or("TRYAGAIN the lane has just left")?)
+    }
+}
+
+pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    if context.session().user_name() != IMPORT_USER {
+        return fail("NOPERM only Stripewell's own processes may send this");
+    }
+    context.await_map()?;
+    let part = &Part::of(context.host.map().ok_or(NOT_FORMED)?, args)?;
+    context.host.note(RequestNote::Import);
+    // Each answer must cover the writes that have run, even those that are not saved yet.
+    context.host.forbid_look_back();
+    context.meter.start_clock();
+    let (slot, phase, words) = (Some(part.slot), part.phase, args.skip(7));
+    match (&*args[2].to_ascii_lowercase(), words.len()) {
+        (b"inspect", 0) => inspect(context, part),
+        (b"clear", 2) if phase == ImportPhase::Following => {
+            context.transact(slot, |txn| clear(txn, part, &words[0], &words[1]))
+        }
+        (b"apply", count @ 4..) if count % 2 == 0 && phase.holds_expiry() => {
+            context.transact(slot, |txn| apply(txn, part, words))
+        }
+        _ if matches!(phase, ImportPhase::Checking | ImportPhase::GoneBack) => fail(WRONG_PHASE),
+        (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
+        (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
+        (b"track", 1 | 2) => track(context, part, &words[0], words.get(1)),
+        (b"changes", 2) if phase.sends_back() => changes(context, part, &words[0], &words[1]),
+        _ => fail(WRONG_PHASE),
+    }
+}
+
+/// Replies with the mark, the number of keys in the whole lane, and the basis and the length of the part's log.
+fn inspect(context: &mut RequestContext, part: &Part) -> CommandResult {
+    context.transact(Some(part.slot), |txn| {
+        let mark = part.mark(txn)?;
+        let keys = txn.keys.key_count()?;
+        txn.reply.array(4);
+        txn.reply.bulk(mark);
+        txn.reply.count(keys as usize);
+        Ok(())
+    })?;
+    let generation = context.host.lane_generation(part.lane);
+    let log = generation.and_then(|it| context.shared.observers.changes.get(part.slot, it));
+    context.reply.bulk(log.as_ref().map_or(&[][..], |log| &log.basis));
+    context.reply.count(log.map_or(0, |log| log.len()));
+    Ok(())
+}
+
+/// Deletes some of the part's keys if its mark is the `expected` one, and replies with the mark that it then has.
+fn clear(txn: &mut CommandTxn, part: &Part, expected: &[u8], header: &[u8]) -> CommandResult {
+    let mark = part.mark(txn)?;
+    if mark != expected {
+        txn.reply.bulk(mark);
+        return Ok(());
+    }
+    let cursor = mark.strip_prefix(header).and_then(|rest| rest.try_into().ok());
+    let (next, keys) = part.scan(txn, cursor.map_or(0, u64::from_le_bytes))?;
+    for key in &keys {
+        txn.keys.remove(key)?;
+    }
+    part.set_mark(txn, header, if next == 0 { CLEARED_POSITION } else { next.into() })
+}
+
+/// `APPLY expected header position commands...` runs as many entries as there is time for, if the mark is the
+/// expected one. It replies with the mark that the part then has.
+fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult {
+    let mark = part.mark(txn)?;
+    // The batch may have been applied already, by a request whose reply was lost.
+    if mark != words[0] {
+        txn.reply.bulk(mark);
+        return Ok(());
+    }
+    // A command deletes a key rather than give it an expiry that has passed.
+    txn.now_us = 0;
+    let (mut parser, mut reached) = (RequestParser::default(), 0);
+    for (position, mut commands) in words.skip(2).pairs() {
+        while !commands.is_empty() {
+            let parsed = parser.parse(commands, &mut ParseProgress::default(), COMMAND_LIMITS);
+            let Some(request) = parsed.ok().flatten().filter(|it| !it.args.is_empty()) else {
+                return exceed(SYNTAX);
+            };
+            apply_command(txn, part, request.args)?;
+            commands = &commands[request.length..];
+        }
+        reached = number(position).or_else(|_| exceed(SYNTAX))?;
+        if txn.meter.elapsed_us() > BATCH_TIME_US {
+            break;
+        }
+    }
+    part.set_mark(txn, &words[1], reached)
+}
+
+/// The source passes on only the commands that have succeeded. So an error shows that the two differ, and it
+/// rolls the whole batch back.
+fn apply_command(txn: &mut CommandTxn, part: &Part, args: RequestArgs) -> CommandResult {
+    let start = txn.reply.mark();
+    let outcome = if args.len() == 4 && args[0] == *PIECE_WORD.as_bytes() {
+        add_piece(txn, args)
+    } else {
+        resolve_write(txn.table, args).and_then(|(command, slot)| match part.contains(slot) {
+            true => txn.run(command, args),
+            false => fail("ERR its key belongs elsewhere"),
+        })
+    };
+    txn.reply.rewind(start);
+    match outcome {
+        Err(CommandFailure::Reply(error) | CommandFailure::LimitExceeded(error)) => {
+            exceed(format!("ERR {}", describe_failure(args, &error)))
+        }
+        outcome => outcome,
+    }
+}
+
+fn add_piece(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let piece = PayloadReader::new(&args[3], MAX_REQUEST_BYTES).and_then(PayloadReader::into_value);
+    let piece = piece.ok().flatten().ok_or("ERR Bad data format")?;
+    if let Some(limit) = piece.exceeded_limit(&args[1]) {
+        return fail(format!("ERR Stripewell cannot hold keys {limit}"));
+    }
+    txn.keys.add_piece(&args[1], &piece, Some(number(&args[2])?).filter(|&at_ms| at_ms > 0))
+}
+
+fn list_keys(txn: &mut CommandTxn, part: &Part, cursor: &[u8]) -> CommandResult {
+    let (next, keys) = part.scan(txn, number(cursor)?)?;
+    txn.reply.array(2);
+    txn.reply.integer(next.into());
+    txn.reply.bulks(&keys);
+    Ok(())
+}
+
+/// `READ key cursor...` replies for as many keys as there is time for. A key that exists gives its expiry, the
+/// next cursor and a piece of its value. Zero stands for no expiry, and for no further piece.
+fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    for (key, cursor) in words.pairs() {
+        // The source may have keys that no lane could hold.
+        let piece = match key.len() {
+            ..=keyspace::MAX_KEY_BYTES => txn.keys.read_piece(key, number(cursor)?)?,
+            _ => None,
+        };
+        let piece = piece.map(|it| (it.expires_at_ms, it.next_cursor, rdb::dump(&it.value)));
+        bytes += piece.as_ref().map_or(0, |(_, _, payload)| payload.len());
+        pieces.push(piece);
+        if bytes > BATCH_REPLY_BYTES || txn.meter.elapsed_us() > BATCH_TIME_US {
+            break;
+        }
+    }
+    txn.reply.array(pieces.len());
+    for piece in pieces {
+        let Some((expires_at_ms, next_cursor, payload)) = piece else {
+            txn.reply.null();
+            continue;
+        };
+        txn.reply.array(3);
+        txn.reply.integer(expires_at_ms.unwrap_or(0).cast_signed());
+        txn.reply.integer(next_cursor.unwrap_or(0).cast_signed());
+        txn.reply.bulk(payload);
+    }
+    Ok(())
+}
+
+/// `TRACK basis` begins an empty log. `TRACK basis former` renames the basis of the log that has the former one.
+fn track(
+    context: &mut RequestContext,
+    part: &Part,
+    basis: &[u8],
+    former: Option<&[u8]>,
+) -> CommandResult {
+    let generation = part.generation(context)?;
+    let changes = &mut context.shared.observers.changes;
+    match (former, changes.get(part.slot, generation)) {
+        (Some(former), Some(log)) if log.basis == former => log.basis = basis.to_vec(),
+        (Some(_), _) => {}
+        (None, _) => {
+            let slots = part.lane_slots.clone().map(HashSlot).filter(|&slot| part.contains(slot));
+            changes.begin(&Vec::from_iter(slots), basis, generation, context.random_seed);
+        }
+    }
+    context.reply.ok();
+    Ok(())
+}
+
+/// Replies with a batch's number, how many keys the log lists, and the batch's keys. If the part has no log with
+/// this `basis`, the reply is null.
+fn changes(
+    context: &mut RequestContext,
+    part: &Part,
+    basis: &[u8],
+    confirmed: &[u8],
+) -> CommandResult {
+    let (generation, confirmed) = (part.generation(context)?, number(confirmed)?);
+    let changes = &mut context.shared.observers.changes;
+    if changes.get(part.slot, generation).is_none_or(|log| log.basis != basis) {
+        context.reply.null();
+        return Ok(());
+    }
+    let (batch_number, keys) = changes.batch(part.slot, confirmed);
+    context.reply.array(3);
+    context.reply.integer(batch_number.cast_signed());
+    context.reply.bulks(keys);
+    context.reply.count(changes.get(part.slot, generation).map_or(0, |log| log.len()));
+    Ok(())
+}
+
+/// The command that `args` name and the slot of its keys, if it is a write that can run in a batch.
+fn resolve_write(
+    table: &CommandTable,
+    args: RequestArgs,
+) -> CommandResult<(&'static CommandSpec, HashSlot)> {
+    let command = table.resolve(args)?;
+    let is_write =
+        command.has_flag(CommandFlag::Write) && matches!(command.handler, CommandHandler::Data(_));
+    match command.slot(args)? {
+        Some(slot) if is_write => Ok((command, slot)),
+        _ => fail("ERR it is no write to a key"),
+    }
+}
+
+/// The slot that a command of the source's stream writes to, or else why an import cannot apply it.
+pub fn slot_of_write(args: RequestArgs) -> Result<HashSlot, String> {
+    match resolve_write(&super::COMMAND_TABLE, args) {
+        Ok((_, slot)) => Ok(slot),
+        Err(CommandFailure::Reply(error) | CommandFailure::LimitExceeded(error)) => {
+            Err(describe_failure(args, &error))
+        }
+        Err(_) => unreachable!("finding a command runs nothing"),
+    }
+}
+
+/// Whether Stripewell has a command of this name.
+pub fn has_command(name: &[u8]) -> bool {
+    super::COMMAND_TABLE.find_by_full_name(name).is_some()
+}
+
+/// This goes to logs and to `status`, so it leaves out the values that an error may quote.
+fn describe_failure(args: RequestArgs, error: &str) -> String {
+    let error = error.trim_start_matches("ERR ");
+    let error = error.split_once(", with args").map_or(error, |(start, _)| start);
+    let key = args.get(1).map(|key| format!(" on {}", status::format::key(key)));
+    format!("cannot apply {}{}: {error}", args[0].excerpt().to_uppercase(), key.unwrap_or_default())
+}
+
+fn number(word: &[u8]) -> CommandResult<u64> {
+    word.integer().map(i64::cast_unsigned)
+}

@@ -1,0 +1,96 @@
+//! The steps of a live import in the map. The operator's command decides each, and the controller only
+//! checks that it follows from the job that the command saw.
+
+use cluster::{ClusterMap, ImportJob, ImportPhase, RestoreJob};
+
+use super::{MapBuilder, Objection, begin_flush};
+
+const OVERTAKEN: &str = "another command has changed the import meanwhile: see `stripewell status`";
+
+/// Begins `job`, or puts it in place of its previous revision.
+pub(crate) fn set_import(builder: &mut MapBuilder, job: &ImportJob) -> Result<(), Objection> {
+    let settings = &builder.map.settings;
+    if !job.source.is_complete() {
+        return refuse("the source's shards must have each slot once");
+    }
+    let began = match &settings.import {
+        None if job.revision != 0 || job.phase != ImportPhase::Checking => {
+            return refuse(OVERTAKEN);
+        }
+        None if settings.restore.as_ref().is_some_and(is_unfinished) => {
+            return refuse("a restore or a flush is under way: see `stripewell status`");
+        }
+        None => builder.version(),
+        // A repeated request gets no exception. Two commands can ask for equal jobs, and each must know
+        // whether it was the one that made the change.
+        Some(former)
+            if former.id != job.id || former.revision.checked_add(1) != Some(job.revision) =>
+        {
+            return refuse(OVERTAKEN);
+        }
+        Some(former) if !former.phase.may_become(job.phase) || !has_same_slots(former, job) => {
+            return refuse("the import cannot take that step");
+        }
+        Some(former) => former.began,
+    };
+    builder.map.settings.import = Some(ImportJob { began, ..job.clone() });
+    Ok(())
+}
+
+/// Takes the job out of the map. Lanes that hold an incomplete or outdated copy are handed to a flush
+/// in the same version, so that no client sees those keys.
+pub(crate) fn end_import(
+    builder: &mut MapBuilder,
+    id: u64,
+    revision: u64,
+    flush_id: u64,
+) -> Result<(), Objection> {
+    let job = builder.map.settings.import.take_if(|job| job.id == id && job.revision == revision);
+    match job.map(|job| job.phase) {
+        None => refuse(OVERTAKEN),
+        Some(ImportPhase::Checking | ImportPhase::WayBack) => Ok(()),
+        Some(ImportPhase::GoingBack) => refuse("`stripewell go-back` is unfinished: run it again"),
+        Some(ImportPhase::Following | ImportPhase::CuttingOver | ImportPhase::GoneBack) => {
+            begin_flush(builder, flush_id)
+        }
+    }
+}
+
+/// Objects to a restore or a flush during an import. Either would undo what the import has written, or on the
+/// way back be copied to the source.
+pub(crate) fn check_no_import(map: &ClusterMap) -> Result<(), Objection> {
+    match map.import_phase() {
+        None => Ok(()),
+        Some(phase) if phase.sends_back() => refuse(
+            "the same keys would be deleted or replaced in the cluster that this one has moved in \
+             from. Return to that one with `stripewell go-back`, or leave it alone from now on with \
+             `stripewell import --finish`",
+        ),
+        Some(_) => refuse("an import is under way: end it with `stripewell import --cancel`"),
+    }
+}
+
+/// Objects to giving lanes up while the source follows this cluster, since it may have the only copy of their
+/// keys. An import that is still following copies such lanes again by itself.
+pub(crate) fn check_no_way_back(map: &ClusterMap) -> Result<(), Objection> {
+    match map.import_phase() {
+        Some(phase) if phase.sends_back() => check_no_import(map),
+        Some(ImportPhase::CuttingOver) => {
+            refuse("`stripewell cut-over` is unfinished: run it again")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_unfinished(job: &RestoreJob) -> bool {
+    !job.closed.is_empty()
+}
+
+fn has_same_slots(one: &ImportJob, other: &ImportJob) -> bool {
+    let [one, other] = [one, other].map(|job| job.source.shards.iter().map(|shard| &shard.slots));
+    one.eq(other)
+}
+
+fn refuse(reason: &str) -> Result<(), Objection> {
+    Err(Objection::Refused(reason.to_owned()))
+}

@@ -1,0 +1,161 @@
+//! What a Redis or a Valkey says in reply to `INFO`.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use rdb::Dialect;
+
+use crate::mark::{Mark, Stage};
+
+/// The fields of a reply to `INFO`.
+#[derive(Clone, Debug, Default)]
+pub struct ServerInfo(BTreeMap<String, String>);
+
+/// The history of a master's writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lineage {
+    /// Its replication id.
+    pub id: String,
+    /// The id of the master that it has replaced, and the last offset that it got from that one.
+    pub former: Option<(String, u64)>,
+}
+
+impl Lineage {
+    /// The offset up to which a part with this mark has the master's writes, if it has no others.
+    pub fn offset_of(&self, mark: &Mark) -> Option<u64> {
+        let is_inherited =
+            |(id, last): &(String, u64)| mark.history == *id && mark.position <= *last;
+        let is_prefix = mark.history == self.id || self.former.as_ref().is_some_and(is_inherited);
+        (mark.stage == Stage::Streaming && is_prefix).then_some(mark.position)
+    }
+}
+
+impl ServerInfo {
+    /// Reads the lines `name:value`, and ignores all others.
+    pub fn parse(text: &[u8]) -> Self {
+        let text = String::from_utf8_lossy(text);
+        let fields = text.lines().filter_map(|line| line.split_once(':'));
+        Self(fields.map(|(name, value)| (name.to_owned(), value.to_owned())).collect())
+    }
+
+    /// A field, if the server has given it in that form.
+    pub fn get<T: FromStr>(&self, name: &str) -> Option<T> {
+        self.0.get(name)?.parse().ok()
+    }
+
+    /// The fields whose names are `prefix` and something more, by that remainder.
+    pub fn with_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.iter().filter_map(move |(name, value)| Some((name.strip_prefix(prefix)?, &**value)))
+    }
+
+    /// Whether the server takes writes from clients.
+    pub fn is_master(&self) -> bool {
+        self.0.get("role").is_some_and(|role| role == "master")
+    }
+
+    /// How long the server's replication stream is.
+    pub fn offset(&self) -> u64 {
+        self.get("master_repl_offset").unwrap_or(0)
+    }
+
+    /// The history of the server's writes.
+    pub fn lineage(&self) -> Lineage {
+        // The server gives the first offset that it did not get, or -1.
+        let last = self.get::<u64>("second_repl_offset").and_then(|first| first.checked_sub(1));
+        Lineage {
+            id: self.get("master_replid").unwrap_or_default(),
+            former: self.get("master_replid2").zip(last),
+        }
+    }
+
+    /// The address of the server's master, if it is a replica.
+    pub fn master(&self) -> Option<String> {
+        Some(join_address(self.0.get("master_host")?, self.0.get("master_port")?))
+    }
+
+    /// The addresses of the server's replicas. An import names no port, and so is not among them.
+    pub fn replicas(&self) -> Vec<String> {
+        let address = |(_, line): (&str, &str)| {
+            let port = item(line, "port").filter(|&port| port != "0")?;
+            Some(join_address(item(line, "ip")?, port))
+        };
+        self.with_prefix("slave").filter_map(address).collect()
+    }
+
+    /// How many keys each database has, if it has any.
+    pub fn databases(&self) -> impl Iterator<Item = (u64, u64)> {
+        let counts = |(number, line): (&str, &str)| {
+            number.parse().ok().zip(item(line, "keys")?.parse().ok())
+        };
+        self.with_prefix("db").filter_map(counts)
+    }
+
+    /// How many keys database 0 has, with those that have expired and are not yet deleted.
+    pub fn keys(&self) -> u64 {
+        self.databases().find(|&(number, _)| number == 0).map_or(0, |(_, keys)| keys)
+    }
+
+    /// The commands that have succeeded since the statistics were last reset.
+    pub fn used_commands(&self) -> impl Iterator<Item = &str> {
+        let count =
+            |line, name| item(line, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        let used = self.with_prefix("cmdstat_");
+        used.filter(move |(_, line)| count(line, "calls") > count(line, "failed_calls"))
+            .map(|(name, _)| name)
+    }
+
+    /// Why an import cannot follow this server, if it cannot.
+    pub fn check_version(&self) -> Result<(), String> {
+        match self.version("redis_version") {
+            Some((7.., _)) => Ok(()),
+            _ => Err(
+                "a live import needs Redis 7 or later, or Valkey, since older servers give their \
+                      replicas relative times of expiry. Upgrade it, or move in from RDB files"
+                    .to_owned(),
+            ),
+        }
+    }
+
+    /// The newest encodings that the server can restore.
+    pub fn dialect(&self) -> Dialect {
+        match (self.version("valkey_version"), self.version("redis_version")) {
+            (Some((9.., _)), _) => Dialect::Valkey,
+            (None, Some(version)) if version >= (7, 4) => Dialect::Redis,
+            _ => Dialect::Common,
+        }
+    }
+
+    fn version(&self, field: &str) -> Option<(u32, u32)> {
+        let mut numbers = self.0.get(field)?.split('.').map(|number| number.parse().ok());
+        numbers.next()?.zip(numbers.next()?)
+    }
+}
+
+/// One of the items of a value such as `keys=5,expires=0`.
+fn item<'a>(line: &'a str, name: &str) -> Option<&'a str> {
+    line.split(',').find_map(|item| item.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Redis writes IPv6 addresses without their brackets.
+pub fn join_address(host: &str, port: &str) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_beyond_what_a_promoted_replica_got_is_no_prefix_of_its_history() {
+        let info = b"master_replid:new\r\nmaster_replid2:old\r\nsecond_repl_offset:101\r\n";
+        let lineage = ServerInfo::parse(info).lineage();
+        let offset = |stage, history: &str, position| {
+            lineage.offset_of(&Mark { stage, history: history.to_owned(), position })
+        };
+        assert_eq!(offset(Stage::Streaming, "old", 100), Some(100));
+        assert_eq!(offset(Stage::Streaming, "old", 101), None);
+        assert_eq!(offset(Stage::Streaming, "new", 500), Some(500));
+        assert_eq!(offset(Stage::Streaming, "other", 5), None);
+        assert_eq!(offset(Stage::Copying, "new", 5), None);
+    }
+}

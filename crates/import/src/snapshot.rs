@@ -1,0 +1,98 @@
+//! Turns a master's snapshot into writes. It knows no type but the string, which has a shorter way.
+
+use std::io::BufRead;
+
+use commands::{PIECE_WORD, slot_of};
+use rdb::{FileKey, FileReader, RdbError, Value};
+use resp::encode_request;
+
+use crate::feed::{FeedError, ShardFeed};
+
+/// Why a snapshot was not read to its end.
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    /// It may have been damaged on its way, so another one can succeed.
+    #[error("cannot read the snapshot: {0}")]
+    Unreadable(RdbError),
+    /// It has something that no lane can hold.
+    #[error(transparent)]
+    Feed(#[from] FeedError),
+}
+
+impl From<RdbError> for SnapshotError {
+    fn from(error: RdbError) -> Self {
+        match error {
+            RdbError::Io(_) | RdbError::Truncated | RdbError::WrongChecksum => {
+                Self::Unreadable(error)
+            }
+            _ => FeedError::Inapplicable(format!("cannot read its snapshot: {error}")).into(),
+        }
+    }
+}
+
+/// A snapshot that is being read.
+pub struct SnapshotReader<R> {
+    file: FileReader<R>,
+    /// The key whose pieces come next.
+    key: Option<FileKey>,
+    keys: u64,
+}
+
+impl<R: BufRead> SnapshotReader<R> {
+    /// Reads the header. Nothing beyond the snapshot's end is ever consumed.
+    pub fn new(source: R) -> Result<Self, SnapshotError> {
+        Ok(Self { file: FileReader::in_stream(source)?, key: None, keys: 0 })
+    }
+
+    /// How many keys have been read.
+    pub fn keys(&self) -> u64 {
+        self.keys
+    }
+
+    /// Pushes the next piece, if there is one. Returns false at the end of a snapshot that matches its checksum.
+    pub fn push_next(&mut self, feed: &mut ShardFeed) -> Result<bool, SnapshotError> {
+        loop {
+            if let (Some(key), Some(piece)) = (&self.key, self.file.next_piece()?) {
+                push_piece(key, &piece, feed)?;
+                return Ok(true);
+            }
+            self.key = self.file.next_key()?;
+            let Some(key) = &self.key else { return Ok(false) };
+            self.keys += 1;
+            if let Some(name) = key.unsupported_type {
+                return Err(refusal(key, &format!("holding a {name}")).into());
+            }
+        }
+    }
+}
+
+fn push_piece(key: &FileKey, piece: &Value, feed: &mut ShardFeed) -> Result<(), FeedError> {
+    let limit = piece.exceeded_limit(&key.name);
+    if let Some(limit) = limit.or((key.database != 0).then_some("in databases other than 0")) {
+        return Err(refusal(key, limit));
+    }
+    let expiry = key.expires_at_ms.map(|at_ms| at_ms.max(1).to_string());
+    let mut command = Vec::with_capacity(key.name.len() + piece.raw_bytes() + 80);
+    match (piece, expiry.as_ref().map(String::as_bytes)) {
+        (Value::String(bytes), None) => {
+            encode_request(&mut command, &[b"SET", &key.name[..], bytes])
+        }
+        (Value::String(bytes), Some(at_ms)) => {
+            encode_request(&mut command, &[b"SET", &key.name[..], bytes, b"PXAT", at_ms]);
+        }
+        (_, at_ms) => {
+            let words =
+                [PIECE_WORD.as_bytes(), &key.name, at_ms.unwrap_or(b"0"), &rdb::dump(piece)];
+            encode_request(&mut command, &words);
+        }
+    }
+    let position = feed.position() + 1;
+    feed.push(position, slot_of(&key.name), command, piece.member_count().max(1))?;
+    feed.advance(position);
+    Ok(())
+}
+
+fn refusal(key: &FileKey, limit: &str) -> FeedError {
+    let name = status::format::key(&key.name);
+    FeedError::Inapplicable(format!("Stripewell cannot hold keys {limit}, such as {name}"))
+}

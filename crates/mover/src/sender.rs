@@ -1,0 +1,288 @@
+//! The way back: sends the keys that change in one shard's parts to that shard's master.
+//!
+//! It sends a key's saved value, not its writes, so anything may be sent twice. Three rules keep the master right:
+//!
+//! - Only one connection can write to it, and values are read after that connection has ended all others.
+//! - A key leaves its part's log only once the master has confirmed a value that was read after it was listed.
+//! - A log's basis is the master's replication id. A failover there may lose confirmed writes, and changes that id.
+//!
+//! A part that has no log with that basis is sent whole, and the keys that only the master has are deleted.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use cluster::{ImportPhase, ShardState};
+use commands::slot_of;
+use import::{PartTable, fence};
+use rdb::Dialect;
+use resp::{RespReply, encode_request};
+
+use crate::connection::{Connection, strings};
+use crate::follower::Periodic;
+use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
+use crate::random_name;
+use crate::source::{self, BUSY_SERVER_TIMEOUT};
+use crate::values::{KeyWalk, StoredValue, read_values};
+use crate::worker::{Attempt, Worker};
+
+/// The role in which a sender logs in to the master.
+pub const SENDER_ROLE: &str = "sender";
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A round asks every part, so the pause between rounds grows with their number.
+const PAUSE_PER_PART: Duration = Duration::from_micros(100);
+/// How long whole parts are sent for, before the logs are emptied again.
+const RESEND_SLICE: Duration = Duration::from_millis(50);
+const MASTER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Commands for the master are sent once they take this much.
+const FLUSH_BYTES: usize = 256 << 10;
+const KEYS_PER_SCAN: usize = 1024;
+
+/// Sends changes until the node stops the worker.
+pub fn run(mut worker: Worker) {
+    loop {
+        let Err(error) = attempt(&mut worker);
+        if worker.state.stop.check().is_err() {
+            return;
+        }
+        worker.set_problem(Some(format!("{error:#}")));
+        worker.state.update(|progress| progress.state = ShardState::Connecting);
+        _ = worker.state.stop.sleep(RECONNECT_DELAY);
+    }
+}
+
+fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
+    let Attempt { table, lanes, mut master, info, .. } = worker.connect()?;
+    source::take_over(&mut master, SENDER_ROLE)?;
+    master.timeout = BUSY_SERVER_TIMEOUT;
+    let id = info.lineage().id;
+    let logs = vec![PartLog { basis: id.clone(), confirmed: 0 }; table.parts().len()];
+    let master =
+        MasterWriter { server: master, dialect: info.dialect(), requests: Vec::new(), count: 0 };
+    let mut sender = Sender { table, lanes, master, id, logs, resend: None };
+    let (mut master_checks, mut complete_at) =
+        (Periodic::new(MASTER_CHECK_INTERVAL), Instant::now());
+    let mut is_fenced = false;
+    loop {
+        let began = Instant::now();
+        let round = sender.send_changes()?;
+        // A server that has restarted has lost its fence. Going back ends this connection before it lowers the
+        // fence, and only after every owner has begun to refuse the round.
+        if round.has_any_answer && !std::mem::replace(&mut is_fenced, true) {
+            source::change_users(&mut sender.master.server, fence::raise)?;
+        }
+        if sender.resend.is_none() && !round.stale.is_empty() {
+            worker.state.update(|progress| progress.copies += 1);
+            sender.begin_resend(&round.stale)?;
+        }
+        let is_whole = sender.resend.is_none();
+        if is_whole && round.obstacle.is_none() && !round.has_more {
+            complete_at = began;
+        }
+        worker.state.update(|progress| {
+            progress.state = if is_whole { ShardState::Streaming } else { ShardState::Copying };
+            progress.lag_ms = complete_at.elapsed().as_millis() as u64;
+        });
+        let is_lasting = complete_at.elapsed() > FAILOVER_PATIENCE / 2;
+        worker.set_problem(
+            round.obstacle.filter(|_| is_lasting).map(|it| format!("a lane cannot be read: {it}")),
+        );
+        worker.set_held_bytes(2 * FLUSH_BYTES + sender.lanes.held_bytes());
+
+        if master_checks.is_due() {
+            let info = source::replication_info(&mut sender.master.server)?;
+            ensure!(
+                info.is_master() && info.lineage().id == sender.id,
+                "its role or its replication id has changed"
+            );
+        }
+        if !is_whole {
+            sender.resend_for(RESEND_SLICE)?;
+        } else if worker.phase() == Some(ImportPhase::GoingBack) {
+            worker.state.stop.sleep(RETRY_DELAY)?;
+        } else if !round.has_more {
+            worker.state.stop.sleep(RETRY_DELAY.max(PAUSE_PER_PART * sender.logs.len() as u32))?;
+        }
+    }
+}
+
+/// What the sender knows of a part's log.
+#[derive(Clone)]
+struct PartLog {
+    basis: String,
+    /// The number of the last batch that the master has confirmed.
+    confirmed: i64,
+}
+
+/// Whole parts that are being sent. Their logs have a basis of their own until that has ended.
+struct Resend {
+    basis: String,
+    walk: KeyWalk,
+    /// Where the scan for keys that only the master has goes on.
+    master_cursor: u64,
+}
+
+/// What came of asking each part for its changes.
+#[derive(Default)]
+struct ChangeRound {
+    /// The parts that have no log with the expected basis.
+    stale: Vec<usize>,
+    /// Whether some log had more keys than were taken.
+    has_more: bool,
+    has_any_answer: bool,
+    obstacle: Option<String>,
+}
+
+struct Sender {
+    table: PartTable,
+    lanes: LaneClient,
+    master: MasterWriter,
+    /// The master's replication id.
+    id: String,
+    logs: Vec<PartLog>,
+    resend: Option<Resend>,
+}
+
+impl Sender {
+    /// How many parts are asked at once, which bounds the keys that are held.
+    const PARTS_AT_ONCE: usize = 64;
+
+    /// A part that cannot be reached keeps its log, and does not hold the others up.
+    fn send_changes(&mut self) -> anyhow::Result<ChangeRound> {
+        let mut outcome = ChangeRound::default();
+        for first in (0..self.logs.len()).step_by(Self::PARTS_AT_ONCE) {
+            let parts =
+                self.table.parts().iter().zip(&self.logs).skip(first).take(Self::PARTS_AT_ONCE);
+            let requests = parts.map(|(&part, log)| {
+                (part, part.request("CHANGES", &[&log.basis, &log.confirmed.to_string()]))
+            });
+            let requests = Vec::from_iter(requests);
+            let round = self.lanes.send(requests.iter().map(|(part, bytes)| (*part, &bytes[..])));
+            let (mut keys, mut batches) = (Vec::new(), Vec::new());
+            self.lanes.receive(round, |index, reply| {
+                outcome.has_any_answer |= !matches!(reply, RespReply::Error(_));
+                match (reply, reply.as_array()) {
+                    (RespReply::Error(error), _) => {
+                        outcome.obstacle = Some(String::from_utf8_lossy(error).into())
+                    }
+                    (_, Some([number, batch, listed])) => {
+                        let (number, batch) =
+                            number.as_integer().zip(strings(batch)).context(UNREADABLE_REPLY)?;
+                        outcome.has_more |= listed.as_integer() > Some(batch.len() as i64);
+                        batches.push((first + index, number));
+                        keys.extend(batch);
+                    }
+                    _ => outcome.stale.push(first + index),
+                }
+                Ok(())
+            })?;
+            outcome.obstacle = outcome.obstacle.or(self.lanes.failure.take());
+            self.send_keys(keys, |_| true)?;
+            for (index, number) in batches {
+                self.logs[index].confirmed = number;
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Returns once the master has confirmed those of `keys` whose values are `wanted`.
+    fn send_keys(
+        &mut self,
+        keys: Vec<Vec<u8>>,
+        wanted: fn(&Option<StoredValue>) -> bool,
+    ) -> anyhow::Result<()> {
+        read_values(&mut self.lanes, &self.table, keys, |key, stored| match wanted(&stored) {
+            true => self.master.write(&key, stored),
+            false => Ok(()),
+        })?;
+        self.master.flush()
+    }
+
+    /// The new logs begin before any key is read, so they list whatever the walk may miss.
+    fn begin_resend(&mut self, stale: &[usize]) -> anyhow::Result<()> {
+        tracing::info!(master = %self.master.server.address, "sending the keys of {} back in full", status::pluralize(stale.len(), "lane"));
+        let basis = random_name();
+        let parts = Vec::from_iter(stale.iter().map(|&index| self.table.parts()[index]));
+        let requests =
+            Vec::from_iter(parts.iter().map(|&part| (part, part.request("TRACK", &[&basis]))));
+        self.lanes.ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))?;
+        for &index in stale {
+            self.logs[index].basis.clone_from(&basis);
+        }
+        self.resend = Some(Resend { basis, walk: KeyWalk::new(parts), master_cursor: 0 });
+        Ok(())
+    }
+
+    fn resend_for(&mut self, time: Duration) -> anyhow::Result<()> {
+        let (mut resend, start) =
+            (self.resend.take().expect("a resend is under way"), Instant::now());
+        while start.elapsed() < time {
+            if let Some(keys) = resend.walk.step(&mut self.lanes)? {
+                self.send_keys(keys, Option::is_some)?;
+                continue;
+            }
+            let (cursor, mut keys) =
+                source::scan(&mut self.master.server, resend.master_cursor, KEYS_PER_SCAN)?;
+            keys.retain(|key| {
+                self.table
+                    .index_of(slot_of(key))
+                    .is_some_and(|it| self.logs[it].basis == resend.basis)
+            });
+            self.send_keys(keys, Option::is_none)?;
+            resend.master_cursor = cursor;
+            if cursor == 0 {
+                return self.finish_resend(&resend.basis);
+            }
+        }
+        self.resend = Some(resend);
+        Ok(())
+    }
+
+    /// A log that has been dropped meanwhile is not renamed, so the next round finds its part stale again.
+    fn finish_resend(&mut self, basis: &str) -> anyhow::Result<()> {
+        let mut requests = Vec::new();
+        for (&part, log) in
+            self.table.parts().iter().zip(&mut self.logs).filter(|(_, log)| log.basis == basis)
+        {
+            requests.push((part, part.request("TRACK", &[&*self.id, basis])));
+            log.basis.clone_from(&self.id);
+        }
+        self.lanes.ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
+    }
+}
+
+/// Pipelines commands to the master.
+struct MasterWriter {
+    server: Connection,
+    dialect: Dialect,
+    requests: Vec<u8>,
+    count: usize,
+}
+
+impl MasterWriter {
+    fn write(&mut self, key: &[u8], stored: Option<StoredValue>) -> anyhow::Result<()> {
+        match stored {
+            None => encode_request(&mut self.requests, &[b"UNLINK", key]),
+            Some(StoredValue { value, expires_at_ms }) => {
+                ensure!(
+                    self.dialect != Dialect::Common || !value.has_expiring_fields(),
+                    "it cannot hold {}, whose fields expire. That takes Redis 7.4 or Valkey 9",
+                    status::format::key(key)
+                );
+                let (expiry, payload) =
+                    (expires_at_ms.unwrap_or(0).to_string(), rdb::dump_for(&value, self.dialect));
+                encode_request(
+                    &mut self.requests,
+                    &[b"RESTORE", key, expiry.as_bytes(), &payload, b"REPLACE", b"ABSTTL"],
+                );
+            }
+        }
+        self.count += 1;
+        if self.requests.len() < FLUSH_BYTES { Ok(()) } else { self.flush() }
+    }
+
+    fn flush(&mut self) -> anyhow::Result<()> {
+        self.server.send(&std::mem::take(&mut self.requests))?;
+        (0..std::mem::take(&mut self.count)).try_for_each(|_| self.server.expect(|_| Some(())))
+    }
+}

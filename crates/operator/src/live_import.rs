@@ -1,0 +1,300 @@
+//! `stripewell import`. The import is a job in the map, so the nodes go on with it whatever becomes of this command.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use cluster::{ImportJob, ImportPhase, ImportSource, MapVersion, ShardState};
+use controller::{AdminRequest, RestoreScope};
+use mover::{Fence, Source, SourceArgs, SourceCheck};
+use runtime::settings::values;
+use status::{ClusterStatus, format};
+use tokio::time::sleep;
+
+use crate::controller_client::ControllerClient;
+use crate::import_job::{JobHandle, NO_IMPORT, read_map};
+use crate::progress::{self, WaitArgs};
+use crate::{TargetArgs, flush, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The command ends once no shard is further behind than this.
+const CAUGHT_UP_MS: u64 = 500;
+/// Where there is no progress bar, a line says the same this often.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// Beyond this share of the room, little is left for the reserves that rebuilds need, or for growth.
+const COMFORTABLE_FILL: f64 = 0.6;
+
+#[derive(clap::Args)]
+pub struct ImportArgs {
+    /// The Redis or Valkey to follow, or any node of its cluster. Leave it out to go on with an import
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
+    from: Option<String>,
+    /// Only check the source, and say what would not fit or cannot be held
+    #[arg(long, requires = "from")]
+    dry_run: bool,
+    /// Start even if the keys fit only when they are compressed
+    #[arg(long, requires = "from")]
+    count_on_compression: bool,
+    /// End an import before its cut-over, or after going back, and delete the keys that are here
+    #[arg(long, conflicts_with_all = ["from", "finish"])]
+    cancel: bool,
+    /// After the cut-over, stop sending changes to the source, and so give up the way back
+    #[arg(long, conflicts_with = "from")]
+    finish: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    target: TargetArgs,
+    #[command(flatten)]
+    source: SourceArgs,
+}
+
+pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
+    let client = &mut args.target.controller_client().await?;
+    match (JobHandle::read(client).await?, &args.from) {
+        (Some(handle), _) if args.cancel => cancel(client, handle, args.wait).await?,
+        (Some(handle), _) if args.finish => finish(client, handle).await?,
+        (None, _) if args.cancel || args.finish => {
+            print_line("No import is under way, so nothing was changed.")
+        }
+        (Some(_), _) if args.dry_run => {
+            bail!("an import is under way already: see `stripewell status`")
+        }
+        (Some(handle), _) => go_on(client, handle, &args).await?,
+        (None, Some(from)) => start(client, from, &args).await?,
+        (None, None) => bail!(NO_IMPORT),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> anyhow::Result<()> {
+    let login = args.source.load()?;
+    let sealed_login = login.seal(client.credentials())?;
+    let mut check = SourceCheck::run(&Source::new(login)?, from)?;
+    // Closing a cluster that is in use would be an outage, so the statistics are asked first. They must be new,
+    // since the cluster may have just been flushed.
+    let mut status = client.status().await?;
+    if status.traffic.keys > 0 {
+        status = progress::refreshed(client, status).await;
+    }
+    if status.traffic.keys > 0 {
+        check.obstacles.insert(not_empty(status.traffic.keys));
+    }
+    describe_source(&mut check, &status, args.count_on_compression);
+    check.warnings.iter().for_each(|warning| print_line(format!("Warning: {warning}")));
+    let obstacles = Vec::from_iter(check.obstacles.iter().map(String::as_str));
+    ensure!(obstacles.is_empty(), "nothing was changed.\n{}", obstacles.join("\n"));
+    client.request(AdminRequest::CheckRestore(RestoreScope::Everything)).await?;
+    if args.dry_run {
+        print_line("Nothing was found that would stop an import. Nothing was changed.");
+        return Ok(());
+    }
+
+    let job = ImportJob {
+        id: runtime::process::seed(),
+        began: MapVersion::default(),
+        revision: 0,
+        phase: ImportPhase::Checking,
+        retries: 0,
+        source: ImportSource { sealed_login, ..check.source },
+    };
+    client.request(AdminRequest::SetImport(job.clone().into())).await?;
+    let handle = JobHandle { map: read_map(client).await?, job };
+    begin_following(client, handle).await?;
+    follow(client, args.wait).await
+}
+
+/// Says how large the source is, and adds what follows from the cluster's room.
+fn describe_source(check: &mut SourceCheck, status: &ClusterStatus, counts_on_compression: bool) {
+    let lane_bytes = status.code.map_or(0, |code| check.lane_bytes(code));
+    print_line(format!(
+        "{} has {} on {}, about {} going by {} of them. They take up to {} here.",
+        check.source.address,
+        format::count(check.keys as usize, "key"),
+        format::count(check.source.shards.len(), "master"),
+        format::bytes(check.raw_bytes),
+        format::amount(check.sampled_keys),
+        format::bytes(lane_bytes),
+    ));
+    let rooms =
+        status.nodes.iter().filter(|node| node.living).map(|node| node.stats.as_ref()?.memory.room);
+    let Some(room) = rooms.sum::<Option<u64>>() else {
+        check.warnings.insert(
+            "Some nodes have no --memory, so nothing shows whether the keys fit.".to_owned(),
+        );
+        return;
+    };
+    let sizes = format!(
+        "The nodes have room for {}, with their reserves for rebuilds.",
+        format::bytes(room)
+    );
+    let advice = "`stripewell estimate` says how well the keys compress";
+    if lane_bytes > room && !counts_on_compression {
+        check.obstacles.insert(format!("{sizes} Add nodes, or --count-on-compression: {advice}."));
+    } else if lane_bytes as f64 > room as f64 * COMFORTABLE_FILL {
+        check
+            .warnings
+            .insert(format!("{sizes} The import may have to wait for more nodes: {advice}."));
+    }
+}
+
+fn not_empty(keys: u64) -> String {
+    let keys = format::count(keys as usize, "key");
+    format!("This cluster has {keys}, and an import needs an empty one: see `stripewell flush`.")
+}
+
+/// A client may have written a key just before the lanes closed, and the import would delete it.
+async fn begin_following(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+) -> anyhow::Result<()> {
+    let refusal = match mover::count_keys(handle.map.clone(), &handle.job, client.credentials()) {
+        Ok(0) => return handle.store(client, ImportPhase::Following).await,
+        Ok(keys) => not_empty(keys),
+        Err(error) => format!("{error:#}"),
+    };
+    handle
+        .end(client)
+        .await
+        .context("the import could not start, and the cluster is still closed")?;
+    bail!("nothing was changed. {refusal}")
+}
+
+/// Starts the shards that have stopped again, with new credentials if there are any.
+async fn go_on(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+    args: &ImportArgs,
+) -> anyhow::Result<()> {
+    let before = handle.job.clone();
+    if let Some(from) = &args.from {
+        let login = args.source.load()?;
+        let sealed_login = login.seal(client.credentials())?;
+        let found = SourceCheck::locate(&Source::new(login)?, from)?;
+        let is_known =
+            |server: &String| before.source.shards.iter().any(|it| it.servers.contains(server));
+        ensure!(
+            *from == before.source.address
+                || found.shards.iter().flat_map(|it| &it.servers).any(is_known),
+            "an import from {} is under way: end it first, with --cancel or --finish",
+            before.source.address
+        );
+        handle.job.source = ImportSource { sealed_login, ..found };
+    }
+    let status = client.status().await?;
+    if status.import.is_some_and(|it| it.count(ShardState::Stopped) > 0) {
+        handle.job.retries += 1;
+    }
+    match before.phase {
+        ImportPhase::Checking => begin_following(client, handle).await?,
+        ImportPhase::GoneBack => {
+            bail!("the clients have gone back. Run `stripewell import --cancel` first")
+        }
+        phase if handle.job != before => handle.store(client, phase).await?,
+        _ => {}
+    }
+    follow(client, args.wait).await
+}
+
+/// Shows the progress until every shard has caught up.
+async fn follow(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<()> {
+    let bar = progress::bar_with_message()?;
+    let (start, mut unhindered_at, mut reported_at) =
+        (Instant::now(), Instant::now(), Instant::now());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let problem = match client.status().await {
+            Ok(status) => {
+                let import = status.import.context("another command has ended the import")?;
+                let problem = import.problem();
+                if import.lag_ms().is_some_and(|lag_ms| lag_ms <= CAUGHT_UP_MS) && problem.is_none()
+                {
+                    drop(bar);
+                    let next = match import.phase.sends_back() {
+                        true => "",
+                        false => " Clients are refused here until `stripewell cut-over`.",
+                    };
+                    print_line(format!(
+                        "Caught up after {:.1} s: {}.{next}",
+                        start.elapsed().as_secs_f64(),
+                        import.describe()
+                    ));
+                    return Ok(());
+                }
+                ensure!(
+                    import.count(ShardState::Stopped) == 0,
+                    "the import has stopped at {}. Nothing was skipped. Remove the cause and run this again, \
+                     which copies that master anew, or give --cancel",
+                    problem.unwrap_or_default()
+                );
+                let (copied, total) = import.copied_keys();
+                bar.set_length(total);
+                bar.set_position(copied);
+                bar.set_message(import.describe());
+                if bar.is_hidden() && reported_at.elapsed() > REPORT_INTERVAL {
+                    reported_at = Instant::now();
+                    print_line(import.describe());
+                }
+                problem
+            }
+            Err(error) => Some(format!("{error:#}")),
+        };
+        match problem {
+            Some(problem) if unhindered_at.elapsed() > wait.stall_timeout() => {
+                bail!("the import is held up, though the nodes keep trying: {problem}")
+            }
+            Some(_) => {}
+            None => unhindered_at = Instant::now(),
+        }
+    }
+}
+
+async fn cancel(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+    wait: WaitArgs,
+) -> anyhow::Result<()> {
+    let (phase, source) = (handle.job.phase, handle.job.source.address.clone());
+    ensure!(
+        !phase.sends_back(),
+        "the cut-over is done, so clients may have written here. Return them to {source} with `stripewell \
+         go-back`, or keep them here with `stripewell import --finish`"
+    );
+    // A command that was interrupted may have left the source fenced.
+    if phase != ImportPhase::Checking {
+        let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
+        let lowered = handle
+            .take_over(client, phase)
+            .await
+            .and_then(|mut switch| switch.fence.lower().map(|()| switch.fence.close(true)));
+        if let Err(error) = lowered {
+            print_line(format!(
+                "Warning: {error:#}. If {source} refuses its clients with NOPERM, run `stripewell go-back \
+                 --lose-unsent-writes --from {source}`."
+            ));
+        }
+    }
+    let flush_id = handle.end(client).await?;
+    if phase != ImportPhase::Checking {
+        flush::complete(client, flush_id, wait).await?;
+    }
+    print_line(format!("The import from {source} has ended, and none of its keys is left here."));
+    Ok(())
+}
+
+async fn finish(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Result<()> {
+    let source = &handle.job.source;
+    ensure!(
+        handle.job.phase == ImportPhase::WayBack,
+        "the clients are not served here, so there is no way back to give up: see `stripewell status`"
+    );
+    handle.end(client).await?;
+    if let Ok(fence) = handle.servers(client).and_then(|servers| Fence::open(&servers, source)) {
+        fence.close(true);
+    }
+    print_line(format!(
+        "The move is finished. {} gets no more changes, and goes on refusing its clients. It can be shut down.",
+        source.address
+    ));
+    Ok(())
+}
