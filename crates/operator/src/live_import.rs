@@ -1,5 +1,6 @@
 //! `stripewell import`. The import is a job in the map, so the nodes go on with it whatever becomes of this command.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -100,8 +101,9 @@ async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> 
     };
     client.request(AdminRequest::SetImport(job.clone().into())).await?;
     let handle = JobHandle { map: read_map(client).await?, job };
+    let shards = 0..handle.job.source.shards.len();
     begin_following(client, handle).await?;
-    follow(client, args.wait).await
+    follow(client, args.wait, shards.collect()).await
 }
 
 /// Says how large the source is, and adds what follows from the cluster's room.
@@ -160,7 +162,7 @@ async fn begin_following(
     bail!("nothing was changed. {refusal}")
 }
 
-/// Starts the shards that have stopped again, with new credentials if there are any.
+/// Goes on with the import, with new credentials if there are any.
 async fn go_on(
     client: &mut ControllerClient,
     mut handle: JobHandle,
@@ -181,10 +183,6 @@ async fn go_on(
         );
         handle.job.source = ImportSource { sealed_login, ..found };
     }
-    let status = client.status().await?;
-    if status.import.is_some_and(|it| it.count(ShardState::Stopped) > 0) {
-        handle.job.retries += 1;
-    }
     match before.phase {
         ImportPhase::Checking => begin_following(client, handle).await?,
         ImportPhase::GoneBack => {
@@ -193,11 +191,16 @@ async fn go_on(
         phase if handle.job != before => handle.store(client, phase).await?,
         _ => {}
     }
-    follow(client, args.wait).await
+    follow(client, args.wait, BTreeSet::new()).await
 }
 
-/// Shows the progress until every shard has caught up.
-async fn follow(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result<()> {
+/// Shows the progress until every shard has caught up. A shard that stops is copied anew, unless it is among
+/// those that this run has `copied` already. It may stop only later, if its worker has just been replaced.
+async fn follow(
+    client: &mut ControllerClient,
+    wait: WaitArgs,
+    mut copied: BTreeSet<usize>,
+) -> anyhow::Result<()> {
     let bar = progress::bar_with_message()?;
     let (start, mut unhindered_at, mut reported_at) =
         (Instant::now(), Instant::now(), Instant::now());
@@ -221,15 +224,24 @@ async fn follow(client: &mut ControllerClient, wait: WaitArgs) -> anyhow::Result
                     ));
                     return Ok(());
                 }
+                let stopped = import.shards.iter().filter(|it| it.state == ShardState::Stopped);
+                let stopped = BTreeSet::from_iter(stopped.map(|it| it.shard));
+                if !stopped.is_subset(&copied) {
+                    copied.extend(stopped);
+                    let mut handle = JobHandle::read(client).await?.context(NO_IMPORT)?;
+                    handle.job.retries += 1;
+                    handle.store(client, handle.job.phase).await?;
+                    continue;
+                }
                 ensure!(
-                    import.count(ShardState::Stopped) == 0,
+                    stopped.is_empty(),
                     "the import has stopped at {}. Nothing was skipped. Remove the cause and run this again, \
                      which copies that master anew, or give --cancel",
                     problem.unwrap_or_default()
                 );
-                let (copied, total) = import.copied_keys();
+                let (copied_keys, total) = import.copied_keys();
                 bar.set_length(total);
-                bar.set_position(copied);
+                bar.set_position(copied_keys);
                 bar.set_message(import.describe());
                 if bar.is_hidden() && reported_at.elapsed() > REPORT_INTERVAL {
                     reported_at = Instant::now();

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use cluster::ImportPhase::{self, Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
+use cluster::ShardState;
 use mover::{Fence, Source, SourceArgs, SourceCheck, Switch};
 use runtime::settings::values;
 use status::format;
@@ -74,9 +75,13 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
             bail!("the import is not following {source}: see `stripewell status`")
         }
     }
+    let import = client.status().await?.import;
     let mut switch = handle.take_over(client, Following).await?;
     // An earlier run may have been killed with the fence up.
     switch.fence.lower()?;
+    if let Some(import) = import.filter(|it| it.count(ShardState::Stopped) > 0) {
+        bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());
+    }
     let prepared = switch.await_source_writes(Instant::now() + PREPARATION_TIME);
     let compared =
         prepared.and_then(|_| compare(&mut switch, args.compare, false)).context(UNCHANGED)?;

@@ -36,6 +36,7 @@ mod s3_server;
 pub mod samples;
 mod slot;
 mod socket_owner;
+mod source_servers;
 pub mod spoil;
 mod status;
 mod supervised;
@@ -60,6 +61,7 @@ pub use port::ReservedPort;
 pub use process::ChildProcess;
 pub use s3_server::S3Server;
 pub use slot::{Slot, SlotSet};
+pub use source_servers::SourceServers;
 pub use status::{LaneJson, NodeJson, StatusJson, StripeJson};
 pub use supervised::{ProcessId, ProcessState, SupervisedProcess};
 

@@ -19,6 +19,7 @@ mod hangups;
 mod key_oracle;
 mod leases;
 mod limits;
+mod live_import;
 mod loaded;
 mod many_clients;
 mod memory_bound;

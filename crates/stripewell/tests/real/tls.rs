@@ -42,7 +42,7 @@ impl TestCertificates {
         Ok(Self { dir, authority: authority.der().clone() })
     }
 
-    fn path(&self, file: &str) -> String {
+    pub fn path(&self, file: &str) -> String {
         self.dir.path().join(file).display().to_string()
     }
 

@@ -1,0 +1,126 @@
+//! An import goes on from exactly where its lanes are, or else copies the shard again.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::*;
+
+/// Raises counters, which no write may be applied to twice, for as long as `scene` runs.
+fn while_counting(source: &SourceServers, scene: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (mut server, is_done) = (RawClient::connect(source.address(0))?, AtomicBool::new(false));
+    thread::scope(|scope| {
+        let counter = scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                server.call(&[
+                    "EVAL",
+                    "for i = 1, 200 do redis.call('INCR', 'counter:' .. i) end",
+                    "0",
+                ])?;
+                thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        });
+        let outcome = scene();
+        is_done.store(true, Ordering::Relaxed);
+        outcome.and(counter.join().expect("it does not panic"))
+    })
+}
+
+fn cut_over_and_compare(
+    cluster: &TestCluster,
+    source: &SourceServers,
+    master: usize,
+) -> Result<()> {
+    let expected = contents_of_server(&ClusterTarget::at(vec![source.address(master)]))?;
+    switch(cluster, "cut-over")?;
+    check_same(
+        &expected,
+        &wait_for("the keys", TEST_TIMEOUT, || contents_of_cluster(&cluster.target()))?,
+    )
+}
+
+#[test]
+fn deaths_and_broken_connections_cost_no_copy_and_double_no_write() -> Result<()> {
+    let source = filled_valkey("")?;
+    let mut cluster = TestCluster::start(small_plan())?;
+    while_counting(&source, || {
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        source.call(0, "CLIENT KILL TYPE replica")?;
+        // With a parity frozen, some batches have run and are not yet answered when their connections break.
+        let worker = worker_of(&cluster, 0)?;
+        let frozen = ProcessId::Node((worker + 1) % 4);
+        cluster.pause(frozen);
+        thread::sleep(Duration::from_millis(100));
+        for node in cluster.running_nodes() {
+            RawClient::connect(cluster.address(node))?
+                .call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+        }
+        cluster.resume(frozen);
+        cluster.wait_until("protected")?;
+        kill_worker(&mut cluster, 0)
+    })?;
+    cut_over_and_compare(&cluster, &source, 0)?;
+    ensure!(source.figure(0, "sync_full")? == 1 && source.figure(0, "sync_partial_ok")? >= 2);
+    Ok(())
+}
+
+#[test]
+fn a_promoted_replica_that_has_every_write_is_followed_with_no_copy() -> Result<()> {
+    let mut source = filled_valkey("--repl-ping-replica-period 3600")?;
+    let replica = source.add_replica(0)?;
+    let cluster = TestCluster::start(small_plan())?;
+    while_counting(&source, || cluster.run(&["import", "--from", &source.address(0)]).map(drop))?;
+    source.kill_without_loss(0, replica)?;
+    source.call(replica, "REPLICAOF NO ONE")?;
+    source.call(replica, "INCR counter:1")?;
+    cut_over_and_compare(&cluster, &source, replica)?;
+    ensure!(source.figure(replica, "sync_full")? == 0);
+    Ok(())
+}
+
+#[test]
+fn writes_that_a_failover_of_the_source_has_lost_are_taken_back() -> Result<()> {
+    let mut source = filled_valkey("")?;
+    let replica = source.add_replica(0)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(replica, "REPLICAOF NO ONE")?;
+    let offset = source.figure(0, "master_repl_offset")?;
+    source.call(0, "MSET lost 1 string:7 lost")?;
+    wait_for("the lanes to have them", TEST_TIMEOUT, || {
+        let info = source.call(0, "INFO replication")?;
+        let acknowledged =
+            info.split("port=0,state=online,offset=").nth(1).and_then(|it| it.split(',').next());
+        ensure!(acknowledged.context("no import is connected")?.parse::<u64>()? > offset + 40);
+        Ok(())
+    })?;
+    source.process(0).kill();
+    // The new master's stream grows past the lanes' marks, so that only its history tells the two apart.
+    source.call(replica, &format!("SET kept {}", "x".repeat(1000)))?;
+    cut_over_and_compare(&cluster, &source, replica)
+}
+
+#[test]
+fn a_flush_of_the_source_empties_the_lanes() -> Result<()> {
+    let source = filled_valkey("")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, "FLUSHALL")?;
+    source.call(0, "SET later 1")?;
+    cut_over_and_compare(&cluster, &source, 0)
+}
+
+#[test]
+fn a_whole_cluster_that_is_killed_resumes_from_its_state_directories() -> Result<()> {
+    let source = filled_valkey("")?;
+    let mut cluster = TestCluster::start(ClusterPlan { keeps_lanes: true, ..small_plan() })?;
+    while_counting(&source, || {
+        cluster.run(&["import", "--from", &source.address(0)])?;
+        let all = cluster.parts();
+        cluster.kill_at_once(&all);
+        all.into_iter().try_for_each(|part| cluster.restart(part))?;
+        cluster.wait_until("protected")
+    })?;
+    cut_over_and_compare(&cluster, &source, 0)?;
+    ensure!(source.figure(0, "sync_full")? == 1);
+    Ok(())
+}
