@@ -62,8 +62,12 @@ fn contents_of_server(target: &ClusterTarget) -> Result<Contents> {
         .collect()
 }
 
-/// What a cluster holds, whether it is Stripewell or Valkey. Its lanes or slots must not be moving.
+/// What a cluster holds, whether it is Stripewell or Valkey. A node refuses `KEYS` just after lanes have moved.
 fn contents_of_cluster(target: &ClusterTarget) -> Result<Contents> {
+    wait_for("the keys", TEST_TIMEOUT, || read_cluster(target))
+}
+
+fn read_cluster(target: &ClusterTarget) -> Result<Contents> {
     let (mut client, mut contents) = (ClusterClient::new(target, TEST_TIMEOUT), Contents::new());
     client.refresh();
     let masters =
@@ -187,7 +191,7 @@ fn go_redis_moves_in_from_a_valkey_cluster_and_back_through_failures_on_both_sid
         )?;
     }
     let still_keys = |target: &ClusterTarget| {
-        wait_for("the keys", TEST_TIMEOUT, || contents_of_cluster(target)).map(|all| {
+        contents_of_cluster(target).map(|all| {
             Contents::from_iter(all.into_iter().filter(|(key, _)| key.starts_with("still:")))
         })
     };

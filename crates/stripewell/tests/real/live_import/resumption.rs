@@ -32,10 +32,7 @@ fn cut_over_and_compare(
 ) -> Result<()> {
     let expected = contents_of_server(&ClusterTarget::at(vec![source.address(master)]))?;
     switch(cluster, "cut-over")?;
-    check_same(
-        &expected,
-        &wait_for("the keys", TEST_TIMEOUT, || contents_of_cluster(&cluster.target()))?,
-    )
+    check_same(&expected, &contents_of_cluster(&cluster.target())?)
 }
 
 #[test]

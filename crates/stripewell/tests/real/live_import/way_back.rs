@@ -12,7 +12,7 @@ fn moved_in(source: &SourceServers) -> Result<TestCluster> {
 }
 
 fn go_back_and_compare(cluster: &TestCluster, source: &SourceServers, master: usize) -> Result<()> {
-    let expected = wait_for("the keys", TEST_TIMEOUT, || contents_of_cluster(&cluster.target()))?;
+    let expected = contents_of_cluster(&cluster.target())?;
     // The comparison would refuse to go back on a difference, and it is not what is being tested.
     wait_for("go-back", TEST_TIMEOUT, || cluster.run(&["go-back", "--compare", "1"]))?;
     check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(master)]))?)
