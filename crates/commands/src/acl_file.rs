@@ -4,8 +4,8 @@
 //! user shop on >sesame ~cart:* %R~price:* +@read +@write +@connection -@dangerous
 //! ```
 //!
-//! Rules apply from left to right. One about something that Stripewell lacks, such as a channel or a
-//! list command, is accepted and has no effect, so that a file written for Redis can be loaded.
+//! Rules apply from left to right. One about something that Stripewell lacks, such as a module's
+//! command, is accepted and has no effect, so that a file written for Redis can be loaded.
 
 use crate::acl::{
     AclRights, AclUser, DEFAULT_USER, IMPORT_USER, KeyAccess, KeyPattern, UserTable, hash_password,
@@ -36,7 +36,8 @@ impl UserTable {
         let mut users = Vec::new();
         if file.is_none() || !passwords.is_empty() {
             let access = passwords.iter().map(|password| format!(">{password}"));
-            let rules = ["on", "~*", "+@all", "nopass"].map(String::from).into_iter().chain(access);
+            let rules =
+                ["on", "~*", "&*", "+@all", "nopass"].map(String::from).into_iter().chain(access);
             users.push(user_from_rules(DEFAULT_USER, rules).expect("these rules are valid"));
         }
         for (index, line) in file.unwrap_or_default().lines().enumerate() {
@@ -87,7 +88,7 @@ fn find_ambiguous_word(words: &[&str]) -> Option<(usize, &'static str)> {
     let doubt_about = |word: &str| {
         let value = match word.strip_prefix(['>', '<']) {
             Some(password) => password,
-            None => word.split_once('~').map_or(word, |(_, glob)| glob),
+            None => word.split_once(['~', '&']).map_or(word, |(_, glob)| glob),
         };
         if value.strip_prefix(QUOTES).is_some_and(|rest| rest.ends_with(QUOTES)) {
             // Redis keeps quotes in an ACL file, and removes them from the same line in redis.conf.
@@ -212,7 +213,7 @@ impl RightsDraft {
                 add_keys(rights, glob, access)?;
             }
             ("+" | "-", _) => set_commands(rights, &rule.to_lowercase())?,
-            ("&", _) => {}
+            ("&", glob) => add_channels(rights, glob)?,
             _ => self.apply_keyword(&rule.to_lowercase())?,
         }
         Ok(())
@@ -225,7 +226,8 @@ impl RightsDraft {
             "resetkeys" => rights.key_patterns.clear(),
             "allcommands" => set_commands(rights, "+@all")?,
             "nocommands" => set_commands(rights, "-@all")?,
-            "allchannels" | "resetchannels" => {}
+            "allchannels" => add_channels(rights, "*")?,
+            "resetchannels" => rights.channel_patterns.clear(),
             "alldbs" => self.lacks_database = false,
             "resetdbs" => self.lacks_database = true,
             _ if let Some(list) = keyword.strip_prefix("db=") => {
@@ -273,13 +275,22 @@ fn add_keys(rights: &mut AclRights, glob: &str, access: KeyAccess) -> Result<(),
     Ok(())
 }
 
+fn add_channels(rights: &mut AclRights, glob: &str) -> Result<(), &'static str> {
+    GlobPattern::new(glob.as_bytes()).or(Err("the pattern is too long"))?;
+    if !rights.channel_patterns.iter().any(|known| known == glob) {
+        rights.channel_patterns.push(glob.to_owned());
+    }
+    Ok(())
+}
+
 impl Default for AclRights {
-    /// No command and no key.
+    /// No command, key or channel.
     fn default() -> Self {
         Self {
             allowed_commands: vec![false; COMMAND_TABLE.all_with_subcommands().count()],
             command_rules: vec!["-@all".into()],
             key_patterns: Vec::new(),
+            channel_patterns: Vec::new(),
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::groups::COMMAND_TABLE;
 use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::meter::RequestMeter;
+use crate::pubsub::{PubSubAction, Subscriptions, TopicKind};
 use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
@@ -38,13 +39,20 @@ impl CommandEngine {
     }
 
     /// Replaces the users. Open connections get their users' new rights, and need not give a new
-    /// password. Those of a user who is gone or off are killed.
+    /// password. Those of a user who is gone or off are killed, and so are those that have lost the right
+    /// to one of their subscriptions.
     pub fn set_users(&mut self, users: UserTable) {
         let shared = &mut self.shared;
         for (&client, session) in &mut shared.sessions {
             let Some(old) = &session.user else { continue };
             session.user =
                 users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
+            let subscriptions = &shared.observers.pubsub.subscriptions;
+            session.user.take_if(|user| {
+                !TopicKind::ALL.into_iter().all(|kind| {
+                    subscriptions.topics_of(client, kind).all(|it| user.may_listen_to(kind, it))
+                })
+            });
             shared.killed.extend(session.user.is_none().then_some(client));
         }
         shared.access.users = users;
@@ -83,6 +91,7 @@ impl CommandEngine {
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
         self.shared.observers.tracker.disable(client);
+        self.shared.observers.pubsub.subscriptions.remove_client(client);
         self.shared.sweeps.handle_close(session.fingerprint(), session.sweep_warnings);
         self.shared.session_bytes -= session.held_bytes();
         self.shared.closed.extend(Some(session.watches).filter(|it| it.held_bytes() > 0));
@@ -146,9 +155,10 @@ impl CommandEngine {
         self.shared.sessions.get(&client).map_or("", |session| &session.library)
     }
 
-    /// The bytes held for clients between requests: queues, watches, unfinished scans and tracked keys.
+    /// The bytes held for clients between requests: queues, watches, unfinished scans, tracked keys and
+    /// subscriptions.
     pub fn held_bytes(&self) -> usize {
-        self.shared.session_bytes + self.shared.observers.tracker.held_bytes()
+        self.shared.session_bytes + self.tracker().held_bytes() + self.subscriptions().held_bytes()
     }
 
     /// The bytes of the keys that are listed for an import's way back.
@@ -181,5 +191,39 @@ impl CommandEngine {
     /// One client's part of [`Self::held_bytes`].
     pub fn held_by(&self, client: ClientId) -> usize {
         self.shared.sessions.get(&client).map_or(0, ClientSession::held_bytes)
+            + self.subscriptions().held_by(client)
+    }
+
+    /// What the clients have subscribed to.
+    #[inline]
+    pub fn subscriptions(&self) -> &Subscriptions {
+        &self.shared.observers.pubsub.subscriptions
+    }
+
+    /// The node takes the changes of the subscriptions, and sweeps those that have ended.
+    pub fn subscriptions_mut(&mut self) -> &mut Subscriptions {
+        &mut self.shared.observers.pubsub.subscriptions
+    }
+
+    /// What the last request has left for the node to do. The node must empty this before the next.
+    #[inline]
+    pub fn pubsub_actions(&mut self) -> &mut Vec<PubSubAction> {
+        &mut self.shared.observers.pubsub.actions
+    }
+
+    /// The protocol in which a client gets messages, unless it has been logged out or closed.
+    #[inline]
+    pub fn protocol_of(&self, client: ClientId) -> Option<resp::RespVersion> {
+        self.shared.sessions.get(&client).filter(|it| it.user.is_some()).map(|it| it.protocol)
+    }
+
+    /// Logs a client out, and has [`Self::poll_killed`] name it.
+    pub fn kill(&mut self, client: ClientId) {
+        self.shared.kill(client);
+    }
+
+    /// Says which events of keys the commands announce.
+    pub fn set_key_event_flags(&mut self, flags: cluster::KeyEventFlags) {
+        self.shared.observers.pubsub.set_key_event_flags(flags);
     }
 }

@@ -1,4 +1,4 @@
-//! The patterns of `KEYS`, `SCAN` and `CONFIG GET`.
+//! The patterns of `KEYS`, `SCAN`, `PSUBSCRIBE` and `CONFIG GET`.
 
 use cluster::HashSlot;
 
@@ -25,18 +25,32 @@ impl<'a> GlobPattern<'a> {
         Ok(Self(pattern))
     }
 
+    /// The text before the first wildcard or escape, with which every match begins.
+    pub fn literal_prefix(pattern: &[u8]) -> &[u8] {
+        pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default()
+    }
+
     /// The slot of all keys that match, if the pattern has no wildcard, or has a hash tag before the first.
     pub fn only_slot(self) -> Option<HashSlot> {
-        let literal = self.0.split(|byte| b"*?[\\".contains(byte)).next()?;
+        let literal = Self::literal_prefix(self.0);
         let is_one_key = !literal.is_empty() && literal == self.0;
         (is_one_key || hash_tag(literal).is_some()).then(|| slot_of(literal))
     }
 
-    pub fn matches(self, mut text: &[u8], meter: &RequestMeter) -> CommandResult<bool> {
+    pub fn matches(self, text: &[u8], meter: &RequestMeter) -> CommandResult<bool> {
+        self.matches_within(text, |work_ns| meter.charge(work_ns))
+    }
+
+    /// Tells `charge` of the work as it goes, and stops at its first error.
+    pub fn matches_within<Error>(
+        self,
+        mut text: &[u8],
+        mut charge: impl FnMut(usize) -> Result<(), Error>,
+    ) -> Result<bool, Error> {
         // An attempt is one try at matching what follows the latest star. It goes over the pattern
         // at most once.
         let attempt_ns = ATTEMPT_NS_PER_BYTE * self.0.len();
-        meter.charge(attempt_ns)?;
+        charge(attempt_ns)?;
         let mut pattern = self.0;
         // Backtracking to the latest star alone is enough, which avoids exponential time. This
         // holds the pattern after that star, and the text that it was last tried against.
@@ -50,7 +64,7 @@ impl<'a> GlobPattern<'a> {
                 }
                 _ => match star {
                     Some((rest, [_, after @ ..])) => {
-                        meter.charge(attempt_ns)?;
+                        charge(attempt_ns)?;
                         *star.insert((rest, after))
                     }
                     _ => return Ok(false),

@@ -11,7 +11,8 @@
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `statistics`, `script_cache`, `script_source`,
+//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `recent_writes`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
@@ -40,6 +41,7 @@ mod lookahead;
 mod manual;
 mod meter;
 mod observers;
+mod pubsub;
 mod random;
 mod recent_writes;
 mod request;
@@ -75,6 +77,10 @@ pub use hot_keys::HotKeys;
 pub use late_write::LateEffect;
 pub use lookahead::PeekedKey;
 pub use manual::manual;
+pub use pubsub::{
+    InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
+    TopicKind, TopicMatch, TopicName, TopicTable,
+};
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, RequestLimits};
 pub use slot::slot_of;

@@ -1,6 +1,7 @@
 //! Everything outside a lane that follows what transactions do to its keys.
 
 use crate::change_log::ChangeLogs;
+use crate::pubsub::PubSubState;
 use crate::recent_writes::RecentWrites;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
@@ -12,6 +13,7 @@ pub struct TxnObservers {
     pub watches: WatchTable,
     pub recent_writes: RecentWrites,
     pub tracker: InvalidationTracker,
+    pub pubsub: PubSubState,
     pub stats: RequestStats,
     pub changes: ChangeLogs,
 }
@@ -23,6 +25,7 @@ impl TxnObservers {
         self.watches.record_write(key);
         self.tracker.record_write(key);
         self.changes.record_write(key);
+        self.pubsub.record_write(key);
     }
 
     #[inline]
@@ -30,14 +33,19 @@ impl TxnObservers {
         self.watches.roll_back();
         self.recent_writes.roll_back();
         self.tracker.roll_back();
+        self.pubsub.roll_back();
         self.stats.roll_back();
     }
 
+    /// The transaction has committed, on `lane` if it had keys.
     #[inline]
-    pub fn commit(&mut self) {
+    pub fn commit(&mut self, lane: Option<cluster::LaneId>) {
         self.watches.commit();
         self.recent_writes.commit();
         self.tracker.commit();
+        if self.pubsub.has_uncommitted() {
+            self.pubsub.commit(lane);
+        }
         self.stats.commit();
     }
 }

@@ -36,12 +36,6 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
                    xreadgroup xrevrange xsetid xtrim",
     },
     AbsentFeature {
-        name: "publish and subscribe",
-        advice: "keep a Redis beside it for messages, or use CLIENT TRACKING to hear of changes",
-        commands: "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe \
-                   sunsubscribe unsubscribe",
-    },
-    AbsentFeature {
         name: "geospatial indexes",
         advice: KEEP_A_REDIS,
         commands: "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \

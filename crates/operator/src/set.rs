@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use cluster::{CompressionMode, ProtocolVersion};
+use cluster::{CompressionMode, KeyEventScope, ProtocolVersion};
 use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
@@ -13,7 +13,7 @@ use crate::{TargetArgs, print_line};
 #[derive(clap::Args)]
 pub struct SetArgs {
     setting: SettingName,
-    /// Such as 200MiB for the rate, tight for compression, 2 for the version, or rebuild for a lost rack
+    /// Such as 200MiB for the rate, tight for compression, cluster for key events, 2 for the version, or rebuild for a lost rack
     value: String,
     #[command(flatten)]
     target: TargetArgs,
@@ -25,6 +25,8 @@ enum SettingName {
     RepairRate,
     /// How values are compressed: fast, tight or none. Stored values follow in the background
     Compress,
+    /// Who hears the events of a key: the subscribers of its own node, or of the whole cluster
+    KeyEvents,
     /// The protocol version of the whole cluster. Raising it ends an upgrade, and cannot be undone
     ClusterVersion,
     /// What to do when a rack or zone is lost and too few are left for a stripe: wait, or rebuild in the others
@@ -66,6 +68,16 @@ pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<
             };
             let confirmation = format!("If a lost rack leaves too few for a stripe: {effect}.");
             (AdminRequest::RebuildLostRacks(is_on), confirmation)
+        }
+        SettingName::KeyEvents => {
+            let scope = value.parse().map_err(anyhow::Error::msg)?;
+            let effect = match scope {
+                KeyEventScope::Node => "A subscriber now hears the events of its own node's keys.",
+                KeyEventScope::Cluster => {
+                    "A subscriber at any node now hears the events of all keys."
+                }
+            };
+            (AdminRequest::SetKeyEventScope(scope), effect.to_owned())
         }
         SettingName::ClusterVersion => {
             let version = value.parse().context("write the version as a number, such as 2")?;

@@ -30,6 +30,7 @@ pub enum PortKind {
 impl ActorId {
     /// A client whose sockets a test works by hand. Its paths can be held without stopping any other.
     pub const SCRIPTED_CLIENT: Self = Self::Client(1000);
+    pub const MESSAGING_CLIENT: Self = Self::Client(1001);
 
     pub fn address(self, port: PortKind) -> String {
         format!("{self:?}:{}", port as u16)

@@ -23,6 +23,10 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
     match rule {
         Rule::CachedReadWaits | Rule::MoveInvalidates => scenario.has_caching_client,
         Rule::LapseInvalidates => scenario.has_caching_client && cuts_an_owner_off,
+        Rule::PublishOnceSaved
+        | Rule::PublisherOrder
+        | Rule::CountAbsentMembers
+        | Rule::TellOfGap => scenario.has_messaging_client,
         Rule::RefuseLateWrites => stages(&[LateRequests]),
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),
         Rule::CheckPages | Rule::CheckEveryPage => scenario.storms.contains(&FaultPhase::Decay),

@@ -199,6 +199,7 @@ impl ClusterSettings {
             rebuilds_lost_racks: false,
             cluster_version: CONVERTED.newest,
             compression: self.compression,
+            key_events: crate::KeyEventSettings::default(),
             backup: self.backup,
             restore: self.restore.map(RestoreJob::convert),
             import: None,

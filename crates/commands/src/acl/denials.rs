@@ -11,11 +11,12 @@ pub enum DenialReason {
     Auth,
     Command,
     Key,
+    Channel,
 }
 
 impl DenialReason {
     pub fn name(self) -> &'static str {
-        ["auth", "command", "key"][self as usize]
+        ["auth", "command", "key", "channel"][self as usize]
     }
 }
 
@@ -37,7 +38,7 @@ impl DenialContext {
 pub struct Denial {
     pub reason: DenialReason,
     pub context: DenialContext,
-    /// The command's name, or the start of the key.
+    /// The command's name, or the start of the key or the channel.
     pub object: String,
     pub user: String,
 }
@@ -55,7 +56,7 @@ pub struct DenialLog {
     /// The newest first.
     pub entries: VecDeque<LoggedDenial>,
     /// How many denials there have been for each [`DenialReason`].
-    pub totals: [u64; 3],
+    pub totals: [u64; 4],
 }
 
 impl DenialLog {

@@ -22,7 +22,7 @@ const SUBCOMMANDS: &[(&str, &str)] = &[
          syncslots",
     ),
     ("command", "getkeysandflags"),
-    ("config", "resetstat rewrite set"),
+    ("config", "resetstat rewrite"),
     ("memory", "doctor malloc-stats purge stats"),
     ("script", "debug show"),
 ];
@@ -36,7 +36,7 @@ fn is_listed(list: &str, name: &str) -> bool {
     list.split(' ').any(|it| it == name)
 }
 
-/// Whether this is an absent command, or an absent subcommand such as `config|set`.
+/// Whether this is an absent command, or an absent subcommand such as `config|rewrite`.
 pub fn is_foreign_command(name: &str) -> bool {
     let (command, subcommand) = name.split_once('|').unwrap_or((name, ""));
     // A module names its commands as in `json.get`.

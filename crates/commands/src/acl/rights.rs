@@ -1,8 +1,9 @@
-//! One set of rights: some commands, on some keys.
+//! One set of rights: some commands, on some keys and channels.
 
 use crate::failure::CommandResult;
 use crate::glob::GlobPattern;
 use crate::meter::RequestMeter;
+use crate::pubsub::TopicKind;
 use crate::statistics::CommandId;
 
 /// What a pattern allows, or what a request does with a key.
@@ -25,11 +26,13 @@ pub struct AclRights {
     /// The rules that led to `allowed_commands`, for showing.
     pub command_rules: Vec<String>,
     pub key_patterns: Vec<KeyPattern>,
+    pub channel_patterns: Vec<String>,
 }
 
 impl AclRights {
     pub fn allows_everything(&self) -> bool {
         self.allowed_commands.iter().all(|&is_allowed| is_allowed)
+            && self.has_all_channels()
             && self
                 .key_patterns
                 .iter()
@@ -55,6 +58,33 @@ impl AclRights {
         Ok(false)
     }
 
+    fn has_all_channels(&self) -> bool {
+        self.channel_patterns.iter().any(|glob| glob == "*")
+    }
+
+    /// As in Redis, a subscription's pattern must be the very text of a rule. `charge` is told of the work.
+    pub fn may_use_topic(
+        &self,
+        kind: TopicKind,
+        name: &[u8],
+        charge: impl Fn(usize) -> CommandResult + Copy,
+    ) -> CommandResult<bool> {
+        for glob in self.channel_patterns.iter().map(String::as_bytes) {
+            let is_allowed = match kind {
+                TopicKind::Pattern => glob == b"*" || glob == name,
+                _ => GlobPattern::new(glob)?.matches_within(name, charge)?,
+            };
+            if is_allowed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn channel_rules(&self) -> Vec<String> {
+        self.channel_patterns.iter().map(|glob| format!("&{glob}")).collect()
+    }
+
     pub fn key_rules(&self) -> Vec<String> {
         let rule = |KeyPattern { glob, access }: &KeyPattern| match access {
             KeyAccess::Read => format!("%R~{glob}"),
@@ -66,6 +96,6 @@ impl AclRights {
 
     /// The rights as rules of an ACL file.
     pub fn describe(&self) -> String {
-        [self.key_rules(), self.command_rules.clone()].concat().join(" ")
+        [self.key_rules(), self.channel_rules(), self.command_rules.clone()].concat().join(" ")
     }
 }

@@ -4,6 +4,7 @@ use sha2::{Digest, Sha256};
 use subtle::{Choice, ConstantTimeEq};
 
 use super::AclRights;
+use crate::pubsub::TopicKind;
 
 pub const DEFAULT_USER: &str = "default";
 /// No longer password fits in the request of a client that has yet to authenticate.
@@ -20,7 +21,7 @@ pub struct AclUser {
     pub rights: AclRights,
     /// Further sets of rights. A request is allowed if any one set allows all of it.
     pub selectors: Vec<AclRights>,
-    /// Whether the user may run every command on every key, so that nothing need be checked.
+    /// Whether the user may run every command on every key and channel, so that nothing need be checked.
     pub is_unrestricted: bool,
 }
 
@@ -38,6 +39,12 @@ impl AclUser {
         };
         (self.accepts_any_password || password.len() <= MAX_PASSWORD_BYTES && is_known())
             && self.is_enabled
+    }
+
+    /// Whether any of the user's sets of rights covers a topic.
+    pub fn may_listen_to(&self, kind: TopicKind, name: &[u8]) -> bool {
+        let mut all_rights = [&self.rights].into_iter().chain(&self.selectors);
+        all_rights.any(|rights| matches!(rights.may_use_topic(kind, name, |_| Ok(())), Ok(true)))
     }
 
     pub fn flags(&self) -> Vec<&'static str> {

@@ -104,7 +104,7 @@ fn getuser(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
 fn describe_rights(reply: &mut ReplyWriter, rights: &AclRights) {
     reply.key("commands").bulk(rights.command_rules.join(" "));
     reply.key("keys").bulk(rights.key_rules().join(" "));
-    reply.key("channels").bulk("");
+    reply.key("channels").bulk(rights.channel_rules().join(" "));
 }
 
 fn dryrun(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
@@ -113,8 +113,11 @@ fn dryrun(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let request = args.skip(3);
     match missing_right(user, context.shared.table.resolve(request)?, request, context.meter)? {
         None => context.reply.ok(),
-        Some((DenialReason::Key, key)) => {
-            context.reply.bulk(format!("This user has no permissions to access the '{key}' key"));
+        Some((reason @ (DenialReason::Key | DenialReason::Channel), name)) => {
+            let what = reason.name();
+            context
+                .reply
+                .bulk(format!("This user has no permissions to access the '{name}' {what}"));
         }
         Some((_, name)) => {
             context.reply.bulk(format!("This user has no permissions to run the '{name}' command"));

@@ -5,16 +5,18 @@ use std::collections::BTreeSet;
 use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
+use super::kill::ClientType;
 use super::{kill, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
+use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
 use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
 use crate::tracking::TrackingMode;
 
 pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
 
-const NO_BUFFERS: &str = "Lacks the fields on buffers, descriptors and subscriptions.";
+const NO_BUFFERS: &str = "Lacks the fields on buffers and descriptors.";
 
 const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|id", 2, &[], id, "Returns the connection's number."),
@@ -98,8 +100,8 @@ fn list(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let clients = match args.len() {
         2 => everyone.collect(),
         4 if args[2].is_keyword("type") => {
-            let is_normal = kill::is_normal_type(&args[3])?;
-            everyone.filter(|_| is_normal).collect()
+            let wanted = ClientType::parse(&args[3])?;
+            everyone.filter(|&client| ClientType::of(client, context) == wanted).collect()
         }
         4.. if args[2].is_keyword("id") => {
             let ids = args.skip(3).iter().map(|id| Some(ClientId(parse_integer(id)? as u64)));
@@ -128,7 +130,11 @@ fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> 
         .map(|then| context.now_us.saturating_sub(then) / 1_000_000);
     let queued = session.queue.as_ref().map_or(-1, |queue| queue.len() as i64);
     let tracking = context.shared.observers.tracker.client(client).map(|it| it.mode);
+    let subscriptions = &context.shared.observers.pubsub.subscriptions;
+    let [channels, patterns, shard_channels] =
+        TopicKind::ALL.map(|kind| subscriptions.count_of(client, kind));
     let flags = [
+        (subscriptions.is_subscriber(client), 'P'),
         (queued >= 0, 'x'),
         (tracking.is_some(), 't'),
         (tracking == Some(TrackingMode::Broadcast), 'B'),
@@ -137,7 +143,8 @@ fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> 
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
     let flags = if flags.is_empty() { "N" } else { &flags };
     format!(
-        "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 multi={queued} \
+        "id={} addr={address} name={name} age={age} idle={idle} flags={flags} db=0 \
+         sub={channels} psub={patterns} ssub={shard_channels} multi={queued} \
          cmd={latest_command} user={} resp={} lib-name={library} lib-ver={library_version}\n",
         client.0,
         session.user_name(),

@@ -158,6 +158,7 @@ fn select(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     context.shared.end_transaction(context.client);
     context.shared.observers.tracker.disable(context.client);
+    context.shared.observers.pubsub.subscriptions.remove_client(context.client);
     let user = context.shared.access.users.anonymous().cloned();
     let session = context.session();
     session.user = user;

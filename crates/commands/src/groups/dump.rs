@@ -132,9 +132,11 @@ pub fn restore_in_steps(
             return fail(BAD_FORMAT);
         }
         context.transact(slot, |txn| {
-            let expires_at_ms = check_restore(txn, args)?;
-            finish_restore(txn, &args[1], expires_at_ms, |keys, at_ms| {
-                keys.put_staged(&args[1], collection, at_ms)
+            txn.announcing(command, args, |txn| {
+                let expires_at_ms = check_restore(txn, args)?;
+                finish_restore(txn, &args[1], expires_at_ms, |keys, at_ms| {
+                    keys.put_staged(&args[1], collection, at_ms)
+                })
             })
         })
     })

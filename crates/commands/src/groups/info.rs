@@ -9,6 +9,7 @@ use super::server::max_memory;
 use crate::arg::ArgExt;
 use crate::failure::CommandResult;
 use crate::observers::TxnObservers;
+use crate::pubsub::TopicKind;
 use crate::request::{CommandSpec, RequestContext, node};
 use crate::settings::REDIS_VERSION;
 use crate::statistics::CommandStats;
@@ -84,6 +85,8 @@ fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
     report.field("connected_clients", context.shared.sessions.len());
     report.field("maxclients", context.host.counters().max_clients);
     report.field("blocked_clients", 0);
+    report
+        .field("pubsub_clients", context.shared.observers.pubsub.subscriptions.subscribers().len());
     report.field("tracking_clients", context.shared.observers.tracker.counts()[0]);
 }
 
@@ -151,12 +154,16 @@ fn stats(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) {
     report.field("evicted_keys", 0);
     report.field("keyspace_hits", requests.lookups.keys - requests.lookups.misses);
     report.field("keyspace_misses", requests.lookups.misses);
+    let topics = context.shared.observers.pubsub.subscriptions.table();
+    report.field("pubsub_channels", topics.count(TopicKind::Channel));
+    report.field("pubsub_patterns", topics.count(TopicKind::Pattern));
+    report.field("pubsubshard_channels", topics.count(TopicKind::ShardChannel));
     report.field("tracking_total_items", tracked_reads);
     report.field("tracking_total_prefixes", tracked_prefixes);
     report.field("tracking_evictions", tracker.evictions);
     report.field("total_error_replies", context.shared.errors);
     for (reason, count) in
-        ["auth", "cmd", "key"].iter().zip(context.shared.access.denials.borrow().totals)
+        ["auth", "cmd", "key", "channel"].iter().zip(context.shared.access.denials.borrow().totals)
     {
         report.field(&format!("acl_access_denied_{reason}"), count);
     }

@@ -90,7 +90,7 @@ fn getkeys(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         .table
         .resolve(request)
         .or(fail("ERR Invalid number of arguments specified for command"))?;
-    if command.keys == KeySpec::None {
+    if command.keys == KeySpec::None || command.categories.contains(Category::PubSub) {
         return fail("ERR The command has no key arguments");
     }
     context.reply.bulks(&command.keys_in(request).collect::<Vec<_>>());
@@ -126,7 +126,9 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     let flags =
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
     let movable = command.keys.count_index().map(|_| "movablekeys");
-    write_statuses(&flags.chain(movable).collect::<Vec<_>>(), reply);
+    // redis-py looks for channels in the commands that have this flag.
+    let pubsub = command.categories.contains(Category::PubSub).then_some("pubsub");
+    write_statuses(&flags.chain(movable).chain(pubsub).collect::<Vec<_>>(), reply);
     key_range(command).into_iter().for_each(|number| reply.integer(number));
     reply.set(command.categories.names().count());
     command.categories.names().for_each(|name| reply.simple(format!("@{name}")));
@@ -158,7 +160,8 @@ fn key_range(command: &CommandSpec) -> [i64; 3] {
 fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
     let ([first, last, step], count_index) = (key_range(command), command.keys.count_index());
     reply.set(usize::from(first > 0) + usize::from(count_index.is_some()));
-    let access: &[_] = if command.has_flag(CommandFlag::RoutedByCursor) {
+    let is_channel = command.categories.contains(Category::PubSub);
+    let access: &[_] = if is_channel || command.has_flag(CommandFlag::RoutedByCursor) {
         &["not_key"]
     } else if command.has_flag(CommandFlag::Read) {
         &["RO", "access"]

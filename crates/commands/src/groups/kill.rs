@@ -13,8 +13,7 @@ struct KillFilter<'a> {
     address: Option<&'a [u8]>,
     user: Option<&'a [u8]>,
     opened_by_us: Option<u64>,
-    /// Whether the request names a type of client that Stripewell does not have.
-    is_other_type: bool,
+    client_type: Option<ClientType>,
     skips_caller: bool,
 }
 
@@ -37,7 +36,7 @@ impl<'a> KillFilter<'a> {
                     let age_us = (age_s as u64).saturating_mul(1_000_000);
                     filter.opened_by_us = Some(context.now_us.saturating_sub(age_us));
                 }
-                "type" => filter.is_other_type = !is_normal_type(value)?,
+                "type" => filter.client_type = Some(ClientType::parse(value)?),
                 "skipme" if value.is_keyword("yes") || value.is_keyword("no") => {
                     filter.skips_caller = value.is_keyword("yes");
                 }
@@ -47,8 +46,8 @@ impl<'a> KillFilter<'a> {
         if args.len().is_multiple_of(2) { Ok(filter) } else { fail(SYNTAX) }
     }
 
-    fn matches(&self, id: ClientId, session: &ClientSession) -> bool {
-        !self.is_other_type
+    fn matches(&self, id: ClientId, session: &ClientSession, context: &RequestContext) -> bool {
+        self.client_type.is_none_or(|wanted| wanted == ClientType::of(id, context))
             && self.id.is_none_or(|wanted| wanted == id)
             && self.address.is_none_or(|wanted| wanted == session.address.as_bytes())
             && self.user.is_none_or(|wanted| wanted == session.user_name().as_bytes())
@@ -56,12 +55,28 @@ impl<'a> KillFilter<'a> {
     }
 }
 
-/// Whether one of Redis's types of client is `normal`, which all are here.
-pub fn is_normal_type(name: &[u8]) -> CommandResult<bool> {
-    match &*name.excerpt().to_lowercase() {
-        "normal" => Ok(true),
-        "master" | "replica" | "slave" | "pubsub" => Ok(false),
-        _ => fail(format!("ERR Unknown client type '{}'", name.excerpt())),
+/// Redis's types of client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientType {
+    Normal,
+    Subscriber,
+    /// A master or a replica, which no client is here.
+    Replication,
+}
+
+impl ClientType {
+    pub fn parse(name: &[u8]) -> CommandResult<Self> {
+        match &*name.excerpt().to_lowercase() {
+            "normal" => Ok(Self::Normal),
+            "pubsub" => Ok(Self::Subscriber),
+            "master" | "replica" | "slave" => Ok(Self::Replication),
+            _ => fail(format!("ERR Unknown client type '{}'", name.excerpt())),
+        }
+    }
+
+    pub fn of(client: ClientId, context: &RequestContext) -> Self {
+        let subscriptions = &context.shared.observers.pubsub.subscriptions;
+        if subscriptions.is_subscriber(client) { Self::Subscriber } else { Self::Normal }
     }
 }
 
@@ -72,8 +87,11 @@ pub fn kill(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     } else {
         KillFilter::parse(args.skip(2), context)?
     };
-    let matching =
-        context.shared.sessions.iter().filter(|(id, session)| filter.matches(**id, session));
+    let matching = context
+        .shared
+        .sessions
+        .iter()
+        .filter(|(id, session)| filter.matches(**id, session, context));
     let is_spared = |id: &ClientId| filter.skips_caller && *id == context.client;
     let victims: Vec<_> = matching.map(|(id, _)| *id).filter(|id| !is_spared(id)).collect();
     match (is_old_form, victims.len()) {

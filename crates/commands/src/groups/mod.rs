@@ -18,6 +18,7 @@ mod keys;
 mod kill;
 mod lcs;
 mod object;
+mod pubsub;
 mod scan;
 mod scripting;
 mod server;
@@ -32,6 +33,7 @@ use std::sync::LazyLock;
 
 pub use dump::{is_large_restore, restore_in_steps};
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
+pub use pubsub::intercept_while_subscribed;
 pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};
 
@@ -67,6 +69,7 @@ static GROUPS: &[CommandGroup] = &[
     },
     CommandGroup { title: "Transactions", group: "transactions", parts: &[transactions::COMMANDS] },
     CommandGroup { title: "Scripts", group: "scripting", parts: &[scripting::COMMANDS] },
+    CommandGroup { title: "Publish and subscribe", group: "pubsub", parts: &[pubsub::COMMANDS] },
     CommandGroup {
         title: "Connections",
         group: "connection",

@@ -1,27 +1,35 @@
 //! Commands that report on the node: its time, role, configuration, memory and slow log.
 
+use cluster::{KeyEventFlags, KeyEventSettings};
 use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, fail};
 use crate::glob::GlobPattern;
-use crate::request::CommandFlag::{Fast, Read};
+use crate::host::HostError;
+use crate::request::CommandFlag::{Fast, NoMulti, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::slowlog;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("time", 1, &[Fast], time, "Returns the node's clock.").keyless(),
     node("role", 1, &[Fast], role, "Says that the node is a master without replicas.").admin(),
-    container("config", CONFIG, "Reads settings."),
+    container("config", CONFIG, "Reads and changes settings."),
     container("memory", MEMORY, "Measures memory."),
     container("slowlog", SLOWLOG, "Lists slow commands."),
 ];
 
+const KEY_EVENTS: &str = "notify-keyspace-events";
+
 const CONFIG: &[CommandSpec] = &[
     node("config|get", -3, &[], config_get, "Returns the settings that match.")
         .admin()
-        .with_difference("Has only the few that stock tools ask for. None can be set."),
+        .with_difference("Has only the few that stock tools ask for."),
+    node("config|set", -4, &[NoMulti], config_set, "Chooses which events of keys are announced.")
+        .admin()
+        .tips(&["request_policy:all_nodes", "response_policy:all_succeeded"])
+        .with_difference("Sets only `notify-keyspace-events`, and does so [for the whole cluster](../develop.md#events-of-keys)."),
     node("config|help", 2, &[], help, "Lists the subcommands."),
 ];
 
@@ -63,6 +71,7 @@ pub fn max_memory(context: &RequestContext) -> u64 {
 }
 
 fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let key_event_flags = context.host.map().map(|map| map.settings.key_events.flags);
     let mut unmatched = vec![
         ("appendonly", "no".to_owned()),
         ("cluster-enabled", "yes".to_owned()),
@@ -71,7 +80,7 @@ fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         ("maxclients", context.host.counters().max_clients.to_string()),
         ("maxmemory", max_memory(context).to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
-        ("notify-keyspace-events", String::new()),
+        (KEY_EVENTS, key_event_flags.unwrap_or_default().to_string()),
         ("proto-max-bulk-len", keyspace::MAX_VALUE_BYTES.to_string()),
         ("save", String::new()),
         ("slowlog-log-slower-than", slowlog::THRESHOLD_US.to_string()),
@@ -91,6 +100,37 @@ fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
     context.reply.map(settings.len());
     settings.iter().for_each(|(name, value)| context.reply.key(name).bulk(value));
     Ok(())
+}
+
+fn config_set(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let failed = |why: &str| {
+        format!("ERR CONFIG SET failed (possibly related to argument '{KEY_EVENTS}') - {why}")
+    };
+    if !args.len().is_multiple_of(2) {
+        return fail(SYNTAX);
+    }
+    if let Some((name, _)) = args.skip(2).pairs().find(|(name, _)| !name.is_keyword(KEY_EVENTS)) {
+        return fail(format!(
+            "ERR Unknown option or number of arguments for CONFIG SET - '{}'",
+            name.excerpt()
+        ));
+    }
+    if args.len() > 4 {
+        return fail(failed("duplicate parameter"));
+    }
+    let flags = KeyEventFlags::parse(&args[3])
+        .ok_or_else(|| failed("Invalid event class character. Use 'Ag$lshzxeKEtmdn'."))?;
+    context.await_map()?;
+    let settings = &context.host.map().ok_or(NOT_FORMED)?.settings;
+    if settings.key_events.flags == flags {
+        context.reply.ok();
+        return Ok(());
+    }
+    KeyEventSettings::check_version(settings.cluster_version).map_err(failed)?;
+    Err(match context.host.change_key_event_flags(flags) {
+        HostError::Refused(error) => error.into(),
+        _ => CommandFailure::Wait,
+    })
 }
 
 fn memory_usage(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {

@@ -9,8 +9,8 @@ use crate::tracking::{InvalidationTracker, TrackingClient, TrackingMode};
 
 pub const NEEDS_RESP3: &str =
     "ERR invalidations are sent as RESP3 pushes, so tracking needs HELLO 3";
-const NO_REDIRECT: &str = "ERR Stripewell has no REDIRECT, nor publish and subscribe: use HELLO 3, \
-                           and invalidations arrive on this connection";
+const NO_REDIRECT: &str =
+    "ERR Stripewell has no REDIRECT: use HELLO 3, and invalidations arrive on this connection";
 
 #[derive(Default)]
 struct TrackingOptions<'a> {

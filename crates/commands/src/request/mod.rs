@@ -6,6 +6,7 @@
 //! context carries.
 
 mod context;
+mod key_events;
 mod rights;
 mod session;
 mod spec;

@@ -11,8 +11,9 @@ use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::failure::{CommandResult, fail};
 use crate::meter::RequestMeter;
+use crate::pubsub::TopicKind;
 
-/// What `user` lacks to make a request: the command or a key, and its name.
+/// What `user` lacks to make a request: the command, a key or a channel, and its name.
 pub fn missing_right(
     user: &AclUser,
     command: &CommandSpec,
@@ -45,6 +46,9 @@ fn missing_from(
     {
         return Ok(Some((DenialReason::Command, command.name.to_owned())));
     }
+    if command.categories.contains(Category::PubSub) {
+        return missing_channel(rights, command, args, meter);
+    }
     let writes = command.has_flag(CommandFlag::Write)
         || (command.categories.contains(Category::Scripting)
             && !command.has_flag(CommandFlag::Read));
@@ -59,6 +63,27 @@ fn missing_from(
         };
         if !is_allowed {
             return Ok(Some((DenialReason::Key, key.excerpt().into_owned())));
+        }
+    }
+    Ok(None)
+}
+
+/// A shard channel is routed as a key is, but needs no right to any key. Anyone may unsubscribe.
+fn missing_channel(
+    rights: &AclRights,
+    command: &CommandSpec,
+    args: RequestArgs<'_>,
+    meter: &RequestMeter,
+) -> CommandResult<Option<(DenialReason, String)>> {
+    let (kind, names) = match command.name {
+        "publish" | "spublish" => (TopicKind::Channel, args.slice(1..2)),
+        "subscribe" | "ssubscribe" => (TopicKind::Channel, args.skip(1)),
+        "psubscribe" => (TopicKind::Pattern, args.skip(1)),
+        _ => return Ok(None),
+    };
+    for name in names.iter() {
+        if !rights.may_use_topic(kind, name, |work_ns| meter.charge(work_ns))? {
+            return Ok(Some((DenialReason::Channel, name.excerpt().into_owned())));
         }
     }
     Ok(None)
@@ -100,11 +125,19 @@ fn error(reason: DenialReason, context: DenialContext, command: &CommandSpec) ->
              the command arguments"
                 .into()
         }
+        (DenialContext::Script, DenialReason::Channel) => {
+            "ERR The user executing the script can't publish to the channel mentioned in the command"
+                .into()
+        }
         (DenialContext::Script, _) => {
             "ERR The user executing the script can't run this command or subcommand".into()
         }
         (_, DenialReason::Key) => {
             "NOPERM this user has no permissions to access one of the keys used as arguments".into()
+        }
+        (_, DenialReason::Channel) => {
+            "NOPERM this user has no permissions to access one of the channels used as arguments"
+                .into()
         }
         _ => format!("NOPERM this user has no permissions to run the '{}' command", command.name),
     }

@@ -22,9 +22,7 @@ pub fn check_input(bytes: &[u8]) {
         let step = clients.step(client, &input[..arrived], &mut host, &mut reply);
         if !reply.is_empty() {
             assert!(matches!(step, StepResult::Answered { .. } | StepResult::Close));
-            assert!(
-                matches!(RespReply::parse(&reply), Ok(Some((_, length))) if length == reply.len())
-            );
+            check_reply(&reply);
         }
         match step {
             StepResult::Answered { consumed } => {
@@ -43,4 +41,21 @@ pub fn check_input(bytes: &[u8]) {
             .check()
             .unwrap();
     }
+}
+
+/// Only a request that changes subscriptions gets several replies, one for each.
+fn check_reply(mut bytes: &[u8]) {
+    let mut replies = Vec::new();
+    while !bytes.is_empty() {
+        let (reply, length) = RespReply::parse(bytes).unwrap().unwrap();
+        replies.push(reply);
+        bytes = &bytes[length..];
+    }
+    let is_change = |reply: &RespReply<'_>| match reply {
+        RespReply::Array(items) | RespReply::Push(items) => {
+            items.len() == 3 && items[0].as_bytes().is_some_and(|it| it.ends_with(b"subscribe"))
+        }
+        _ => false,
+    };
+    assert!(replies.len() == 1 || replies.iter().all(is_change));
 }

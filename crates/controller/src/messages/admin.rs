@@ -13,6 +13,11 @@ use status::ClusterStatus;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AdminRequestId(pub u64);
 
+impl AdminRequestId {
+    /// Marks a request that a node has made. It gets no reply, since the node watches the map.
+    pub(crate) const OF_NODE: Self = Self(u64::MAX - 1);
+}
+
 /// An operator's request. Each gets one reply within seconds, and a request that changes the map is
 /// answered once the change is stored. Any request may be repeated without harm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +107,10 @@ pub enum AdminRequest {
         /// A random number that names the flush.
         flush_id: u64,
     },
+    /// Sets who hears the events of keys.
+    SetKeyEventScope(cluster::KeyEventScope),
+    /// Sets which events of keys are announced.
+    ChangeKeyEventFlags(cluster::KeyEventFlagsChange),
 }
 
 /// What accepting a loss would give up, or in a request, the most that it may.

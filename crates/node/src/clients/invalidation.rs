@@ -23,7 +23,8 @@ impl ClientConns {
         tracker.expire_reads(context.txn_options.unix_ms);
         if is_tick {
             tracker.sweep();
-            self.runner.stats.tracking_bytes = tracker.held_bytes();
+            self.runner.stats.tracking_bytes =
+                tracker.held_bytes() + self.runner.subscription_bytes();
         }
     }
 

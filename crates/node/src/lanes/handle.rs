@@ -165,7 +165,7 @@ impl LaneHandle<'_> {
         }
 
         // The braces move all of it, so that its loan of `io` ends with the transaction.
-        let LaneMemory { transaction, free_map, accesses, expiries, .. } = { memory };
+        let LaneMemory { transaction, free_map, accesses, .. } = { memory };
         let wrote =
             accesses.iter().any(|it| matches!(it, KeyAccess::Changed(_) | KeyAccess::ChangedAll));
         if wrote {
@@ -186,8 +186,9 @@ impl LaneHandle<'_> {
             abort => TxnDenial::Aborted(abort),
         })?;
         free_map.commit();
-        expiries.commit();
         data.unsaved.record(accesses, position);
+        let generation = data.generation;
+        buffers.expiries.commit(|| ReplyGate { lane: io.lane(), generation, position, wrote });
         if is_large {
             io.resources.permits.record_sent(position);
         }

@@ -39,6 +39,8 @@ pub struct PeerLink {
     /// Whether the peer shares a stripe with us. Such a link stays connected, so that we learn at
     /// once if the peer dies.
     pub is_stripe_peer: bool,
+    /// Whether the link has been used for publish and subscribe.
+    pub carries_messages: bool,
     /// The connection that we send on.
     pub conn: Option<ConnId>,
     /// The connection before `conn`, which the peer may still be sending on if both ends dialled.
@@ -72,6 +74,7 @@ impl PeerLink {
             address: None,
             member_at,
             is_stripe_peer: false,
+            carries_messages: false,
             conn: None,
             previous_conn: None,
             dial: None,

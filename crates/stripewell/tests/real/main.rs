@@ -32,6 +32,7 @@ mod parity_nodes;
 mod planned_operations;
 mod planned_stops;
 mod program;
+mod pubsub;
 mod readiness;
 mod real_memory;
 mod released;

@@ -4,11 +4,13 @@ mod caching;
 mod client;
 mod key;
 mod members;
+mod messaging;
 mod resp_codec;
 mod workload;
 
 pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
 pub use key::{KeyId, KeyKind, KeyUnderTest};
+pub use messaging::MessagingClient;
 pub use resp_codec::{failure, stored_value};
 pub use workload::{LoadLevel, Workload};

@@ -1,0 +1,226 @@
+//! Publish and subscribe.
+
+use resp::RequestArgs;
+
+use super::introspection::help;
+use crate::failure::{CommandResult, SYNTAX, exceed, fail, wrong_arity};
+use crate::glob::GlobPattern;
+use crate::pubsub::TopicKind::{Channel, Pattern, ShardChannel};
+use crate::pubsub::{Message, MessageOrigin, PubSubAction, TopicKind, TopicName, write_change};
+use crate::request::CommandFlag::{Fast, NoMulti};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
+
+pub const COMMANDS: &[CommandSpec] = &[
+    data("publish", 3, &[Fast], |txn, args| publish(txn, args, MessageOrigin::Plain),
+        "Sends a message to a channel's subscribers on every node, and counts those on this one.")
+        .keyless()
+        .with_difference("A channel may take 2 KiB, and a message 8 MiB. See [publish and subscribe](../develop.md#publish-and-subscribe)."),
+    data("spublish", 3, &[Fast], |txn, args| publish(txn, args, MessageOrigin::Sharded),
+        "`PUBLISH`, for a shard channel, at the owner of its slot.")
+        .with_difference("A shard channel may take 1 KiB."),
+    node("subscribe", -2, &[NoMulti], |context, args| subscribe(context, args, Channel),
+        "Listens to channels.").with_difference(NOT_QUEUED),
+    node("psubscribe", -2, &[NoMulti], |context, args| subscribe(context, args, Pattern),
+        "Listens to the channels that match patterns.").with_difference(NOT_QUEUED),
+    node("ssubscribe", -2, &[NoMulti], |context, args| subscribe(context, args, ShardChannel),
+        "Listens to shard channels of one slot, at its owner.")
+        .keys(KeySpec::Every(1))
+        .with_difference("The subscription lasts when its slot moves."),
+    node("unsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, Channel),
+        "Stops listening to some channels, or to all.").with_difference(NOT_QUEUED),
+    node("punsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, Pattern),
+        "The same for patterns.").with_difference(NOT_QUEUED),
+    node("sunsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, ShardChannel),
+        "The same for shard channels.")
+        .keys(KeySpec::Every(1))
+        .with_difference("Is never redirected. Cannot follow `MULTI`."),
+    container("pubsub", SUBCOMMANDS, "Describes this node's subscriptions."),
+];
+
+const SUBCOMMANDS: &[CommandSpec] = &[
+    data(
+        "pubsub|channels",
+        -2,
+        &[],
+        |txn, args| list(txn, args, Channel),
+        "Names the channels with subscribers on this node.",
+    )
+    .keyless(),
+    data(
+        "pubsub|shardchannels",
+        -2,
+        &[],
+        |txn, args| list(txn, args, ShardChannel),
+        "The same for shard channels.",
+    )
+    .keyless(),
+    data(
+        "pubsub|numsub",
+        -2,
+        &[],
+        |txn, args| count(txn, args, Channel),
+        "Counts this node's subscribers to each channel.",
+    )
+    .keyless(),
+    data(
+        "pubsub|shardnumsub",
+        -2,
+        &[],
+        |txn, args| count(txn, args, ShardChannel),
+        "The same for shard channels.",
+    )
+    .keyless(),
+    data("pubsub|numpat", 2, &[], count_patterns, "Counts this node's patterns.").keyless(),
+    node("pubsub|help", 2, &[], help, "Lists the subcommands."),
+];
+
+const NOT_QUEUED: &str = "Cannot follow `MULTI`.";
+/// There is room for the channel of the longest key's events. The bound limits the time of matching.
+const MAX_CHANNEL_BYTES: usize = 2 << 10;
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// About the time to count one subscriber, or to look one channel up.
+const SUBSCRIBER_NS: usize = 2;
+const CHANNEL_NS: usize = 500;
+/// About what the node keeps of a message until it is delivered, beside its bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+fn check_channel(name: &[u8]) -> CommandResult {
+    if name.len() > MAX_CHANNEL_BYTES {
+        return exceed(format!("ERR a channel may take at most {MAX_CHANNEL_BYTES} bytes"));
+    }
+    Ok(())
+}
+
+fn publish(txn: &mut CommandTxn, args: RequestArgs, origin: MessageOrigin) -> CommandResult {
+    let (channel, payload) = (&args[1], &args[2]);
+    check_channel(channel)?;
+    if payload.len() > MAX_MESSAGE_BYTES {
+        return exceed(format!("ERR a message may take at most {MAX_MESSAGE_BYTES} bytes"));
+    }
+    txn.meter.charge_memory(MESSAGE_OVERHEAD_BYTES + channel.len() + payload.len())?;
+    let message = Message::new(origin, channel, payload);
+    let pubsub = &mut txn.keys.observers.pubsub;
+    let mut subscribers = 0;
+    let matching_ns =
+        pubsub.subscriptions.match_channel(message.kind(), channel, |_, _| subscribers += 1);
+    txn.meter.charge(CHANNEL_NS + matching_ns + subscribers * SUBSCRIBER_NS)?;
+    pubsub.stage(message);
+    txn.reply.count(subscribers);
+    Ok(())
+}
+
+fn subscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -> CommandResult {
+    let (command, names) = (context.shared.table.resolve(args)?, args.skip(1));
+    for name in names.iter() {
+        if kind == Pattern { GlobPattern::new(name).map(drop) } else { check_channel(name) }?;
+    }
+    check_room_for_replies(context, names.iter())?;
+    match command.slot(args)? {
+        // An empty transaction sends the client to the slot's owner.
+        slot @ Some(_) => context.transact(slot, |_| Ok(()))?,
+        None => context.await_map()?,
+    }
+    let pubsub = &mut context.shared.observers.pubsub;
+    for name in names.iter().map(TopicName::from) {
+        pubsub.subscriptions.subscribe(context.client, kind, &name);
+        let count = pubsub.subscriptions.reported_count(context.client, kind);
+        write_change(&mut context.reply, command.name, Some(&name), count);
+        pubsub.actions.push(PubSubAction::Confirm(kind, name));
+    }
+    Ok(())
+}
+
+fn unsubscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -> CommandResult {
+    let (verb, client) = (context.shared.table.resolve(args)?.name, context.client);
+    if args.len() == 1 {
+        return unsubscribe_all(context, verb, kind);
+    }
+    check_room_for_replies(context, args.skip(1).iter())?;
+    let subscriptions = &mut context.shared.observers.pubsub.subscriptions;
+    for name in args.skip(1).iter() {
+        subscriptions.unsubscribe(client, kind, name);
+        let count = subscriptions.reported_count(client, kind);
+        write_change(&mut context.reply, verb, Some(name), count);
+    }
+    Ok(())
+}
+
+fn unsubscribe_all(context: &mut RequestContext, verb: &str, kind: TopicKind) -> CommandResult {
+    let subscriptions = &mut context.shared.observers.pubsub.subscriptions;
+    let mut count = subscriptions.reported_count(context.client, kind);
+    if subscriptions.count_of(context.client, kind) == 0 {
+        write_change(&mut context.reply, verb, None, count);
+    }
+    for name in subscriptions.topics_of(context.client, kind) {
+        count -= 1;
+        write_change(&mut context.reply, verb, Some(name), count);
+        context.meter.check_reply(&context.reply)?;
+    }
+    subscriptions.unsubscribe_all(context.client, kind);
+    Ok(())
+}
+
+/// A change of subscriptions cannot be rolled back, so a reply that would pass its limit must fail first.
+fn check_room_for_replies<'n>(
+    context: &RequestContext,
+    names: impl Iterator<Item = &'n [u8]>,
+) -> CommandResult {
+    const MAX_FRAMING_BYTES: usize = 48;
+    context.meter.check_size(names.map(|name| MAX_FRAMING_BYTES + name.len()).sum())
+}
+
+/// Deals with a subscriber's request, unless it may run as usual. In RESP2 a subscriber takes whatever it
+/// reads for a message, so it may send little else.
+#[cold]
+pub fn intercept_while_subscribed(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> Option<CommandResult> {
+    Some(match command.name {
+        _ if context.reply.protocol == resp::RespVersion::Resp3 => return None,
+        name if name.ends_with("subscribe") || matches!(name, "quit" | "reset") => return None,
+        "ping" if args.len() > 2 => wrong_arity("ping"),
+        "ping" => {
+            context.reply.bulks(&[&b"pong"[..], args.get(1).unwrap_or_default()]);
+            context.meter.check_reply(&context.reply)
+        }
+        name => fail(format!(
+            "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / \
+             RESET are allowed in this context"
+        )),
+    })
+}
+
+fn list(txn: &mut CommandTxn, args: RequestArgs, kind: TopicKind) -> CommandResult {
+    if args.len() > 3 {
+        return fail(SYNTAX);
+    }
+    let text = args.get(2).unwrap_or(b"*");
+    let (pattern, mut names) = (GlobPattern::new(text)?, Vec::new());
+    let table = txn.keys.observers.pubsub.subscriptions.table();
+    for (name, _) in table.names(kind, GlobPattern::literal_prefix(text)) {
+        names.extend(pattern.matches(name, txn.meter)?.then_some(name));
+    }
+    txn.reply.array(names.len());
+    names.into_iter().try_for_each(|name| {
+        txn.reply.bulk(name);
+        txn.meter.charge_reply_item(&txn.reply)
+    })
+}
+
+fn count(txn: &mut CommandTxn, args: RequestArgs, kind: TopicKind) -> CommandResult {
+    let table = txn.keys.observers.pubsub.subscriptions.table();
+    txn.reply.array(2 * args.skip(2).len());
+    for name in args.skip(2).iter() {
+        txn.meter.charge(CHANNEL_NS + name.len())?;
+        txn.reply.bulk(name);
+        txn.reply.count(table.members(kind, name).len());
+    }
+    Ok(())
+}
+
+fn count_patterns(txn: &mut CommandTxn, _: RequestArgs) -> CommandResult {
+    txn.reply.count(txn.keys.observers.pubsub.subscriptions.table().count(Pattern));
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! Publish and subscribe, as far as one node's clients are concerned: what they have subscribed to, and what
+//! their requests have published. The node finds the subscribers elsewhere, and delivers.
+
+mod message;
+mod subscriptions;
+mod topics;
+
+use cluster::{KeyEventFlags, LaneId};
+use resp::OwnedArgs;
+
+pub use self::message::{KEYEVENT_PREFIX, Message, MessageOrigin, TopicKind, write_change};
+pub use self::subscriptions::{InterestChange, Subscriptions};
+pub use self::topics::{TopicMatch, TopicName, TopicTable};
+
+/// What an answered request has left for the node to do.
+#[derive(Debug)]
+pub enum PubSubAction {
+    /// Deliver a message. If it came from a transaction on a lane, that must first be saved.
+    Publish(Option<LaneId>, Message),
+    /// Keep the reply back until the whole cluster would send this topic's messages here.
+    Confirm(TopicKind, TopicName),
+}
+
+#[derive(Default)]
+pub struct PubSubState {
+    pub subscriptions: Subscriptions,
+    pub actions: Vec<PubSubAction>,
+    /// The messages of the running transaction. They are published only if it commits.
+    uncommitted: Vec<Message>,
+    /// `None` unless they announce something.
+    key_event_flags: Option<KeyEventFlags>,
+    /// The keys that the running command has written, while events are announced.
+    written_keys: OwnedArgs,
+}
+
+impl PubSubState {
+    #[inline]
+    pub fn key_event_flags(&self) -> Option<KeyEventFlags> {
+        self.key_event_flags
+    }
+
+    pub fn set_key_event_flags(&mut self, flags: KeyEventFlags) {
+        self.key_event_flags = flags.announce_any().then_some(flags);
+    }
+
+    #[inline]
+    pub fn record_write(&mut self, key: &[u8]) {
+        if self.key_event_flags.is_some() {
+            self.written_keys.push(key);
+        }
+    }
+
+    /// The keys that have been written since the last call, in order. A key may be there several times.
+    pub fn take_written_keys(&mut self) -> OwnedArgs {
+        std::mem::take(&mut self.written_keys)
+    }
+
+    /// The running transaction publishes a message.
+    pub fn stage(&mut self, message: Message) {
+        self.uncommitted.push(message);
+    }
+
+    #[inline]
+    pub fn has_uncommitted(&self) -> bool {
+        !self.uncommitted.is_empty()
+    }
+
+    #[inline]
+    pub fn roll_back(&mut self) {
+        if self.has_uncommitted() {
+            self.uncommitted = Vec::new();
+        }
+    }
+
+    /// The transaction has committed, on `lane` if it had keys.
+    pub fn commit(&mut self, lane: Option<LaneId>) {
+        self.actions.extend(self.uncommitted.drain(..).map(|it| PubSubAction::Publish(lane, it)));
+        self.uncommitted.shrink_to(16);
+    }
+}

@@ -1,0 +1,296 @@
+//! The messages that this node has yet to send, and what each waits for.
+//!
+//! A *batch* is what one request or one transaction has published. It passes through these stages:
+//!
+//! 1. `Saving`: its own writes, and the earlier ones of its connection, must be saved. [publish-once-saved]
+//! 2. `Routing`: the homes are asked who wants its messages. That must come after the save. A client may
+//!    subscribe, read the value from before an unsaved write, and then wait for that write's message.
+//! 3. `Routed`: the earlier batches of its connection and of its lane must have been sent. [publisher-order]
+//! 4. `Sent`: the nodes that got its messages must deliver them. Its request is then answered.
+//!
+//! A batch waits only for earlier ones, so none can wait in a circle.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
+
+use cluster::{LaneId, MonoTime, NodeId};
+use commands::Message;
+use probes::{RarePath, Rule, follows_rule, reach};
+use rustc_hash::FxHashMap;
+
+use super::peers::Peers;
+use super::timers::{SAVE_TIMEOUT, TICKET_TIMEOUT};
+use crate::ConnId;
+use crate::lanes::{GateState, ReplyGate};
+
+/// About what a batch takes for each message, beside the message's bytes.
+const OVERHEAD_BYTES: usize = 256;
+
+/// Names a batch, and is the ticket of the reply that waits for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BatchId(NonZeroU64);
+
+/// What a request or a transaction hands to the broker.
+#[derive(Default)]
+pub struct Publication {
+    pub messages: Vec<Message>,
+    /// The lane of the transaction. A lane's messages are sent in the order of its writes.
+    pub lane: Option<LaneId>,
+    /// The connection whose reply waits for the batch. Its messages are sent in the order of its requests.
+    pub conn: Option<ConnId>,
+    /// What the transaction made or saw. If this is not saved, the messages are dropped.
+    pub own_gates: Vec<ReplyGate>,
+    /// The connection's writes since its last batch. The messages are sent whatever becomes of these.
+    pub earlier_gates: Vec<ReplyGate>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Sequence {
+    Conn(ConnId),
+    Lane(LaneId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Saving,
+    Routing,
+    Routed,
+    Sent,
+}
+
+struct Batch {
+    stage: Stage,
+    /// How many things the present stage still waits for: gates, answers or deliveries.
+    awaited: usize,
+    /// Each message, with the other nodes that want it.
+    messages: Vec<(Message, Vec<NodeId>)>,
+    bytes: usize,
+    lane: Option<LaneId>,
+    conn: Option<ConnId>,
+    /// Whether the connection's reply still waits.
+    holds_reply: bool,
+    unsent_predecessors: u8,
+    next_of_conn: Option<BatchId>,
+    next_of_lane: Option<BatchId>,
+    since: MonoTime,
+}
+
+struct AwaitedGate {
+    gate: ReplyGate,
+    batch: BatchId,
+    is_own: bool,
+}
+
+/// What has to be done for a batch.
+pub enum Step {
+    /// Find who wants each of its messages, and then call [`Batches::complete`].
+    Route(BatchId),
+    /// Take its messages and send them, and then call [`Batches::complete`].
+    Send(BatchId),
+}
+
+#[derive(Default)]
+pub struct Batches {
+    batches: FxHashMap<BatchId, Batch>,
+    latest_id: u64,
+    /// The last batch of each sequence, while that is unsent.
+    tails: FxHashMap<Sequence, BatchId>,
+    gates: BTreeMap<LaneId, VecDeque<AwaitedGate>>,
+    steps: VecDeque<Step>,
+    opened_tickets: Vec<(ConnId, BatchId)>,
+    /// What the unsent batches take.
+    bytes: usize,
+}
+
+impl Batches {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.opened_tickets.is_empty()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn add(&mut self, publication: Publication, now: MonoTime) -> BatchId {
+        let Publication { messages, lane, conn, mut own_gates, mut earlier_gates } = publication;
+        if !follows_rule(Rule::PublishOnceSaved) {
+            own_gates.clear();
+            earlier_gates.clear();
+        }
+        self.latest_id += 1;
+        let id = BatchId(self.latest_id.try_into().expect("it has been raised"));
+        let bytes = messages.iter().map(|it| OVERHEAD_BYTES + it.size_bytes()).sum();
+        let mut batch = Batch {
+            stage: Stage::Saving,
+            awaited: 1 + own_gates.len() + earlier_gates.len(),
+            messages: messages.into_iter().map(|message| (message, Vec::new())).collect(),
+            bytes,
+            lane,
+            conn,
+            holds_reply: conn.is_some(),
+            unsent_predecessors: 0,
+            next_of_conn: None,
+            next_of_lane: None,
+            since: now,
+        };
+        for sequence in batch.sequences() {
+            let Some(tail) = self.tails.insert(sequence, id) else { continue };
+            let tail = self.batches.get_mut(&tail).expect("a tail is unsent");
+            batch.unsent_predecessors += 1;
+            match sequence {
+                Sequence::Lane(_) => tail.next_of_lane = Some(id),
+                Sequence::Conn(_) => {
+                    tail.next_of_conn = Some(id);
+                    // The tail waits for the connection's writes from before `earlier_gates`.
+                    batch.awaited += usize::from(tail.stage == Stage::Saving);
+                }
+            }
+        }
+        for (gates, is_own) in [(earlier_gates, false), (own_gates, true)] {
+            for gate in gates {
+                let awaited = AwaitedGate { gate, batch: id, is_own };
+                self.gates.entry(gate.lane).or_default().push_back(awaited);
+            }
+        }
+        self.bytes += bytes;
+        self.batches.insert(id, batch);
+        self.complete(id);
+        id
+    }
+
+    /// Lets the batches go on whose writes have been saved, or never will be.
+    pub fn check_gates(&mut self, peers: &Peers<'_>) {
+        let mut passed = Vec::new();
+        self.gates.retain(|_, gates| {
+            while let Some(&AwaitedGate { ref gate, batch: id, is_own }) = gates.front() {
+                let batch = self.batches.get_mut(&id).expect("a batch outlasts its gates");
+                match peers.check_gate(gate) {
+                    GateState::Pending if peers.now - batch.since < SAVE_TIMEOUT => break,
+                    GateState::Pending | GateState::Failed if is_own => {
+                        reach(RarePath::MessageOfUnsavedWrite);
+                        batch.messages.clear();
+                    }
+                    _ => {}
+                }
+                passed.push(id);
+                gates.pop_front();
+            }
+            !gates.is_empty()
+        });
+        passed.into_iter().for_each(|id| self.complete(id));
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    pub fn poll_step(&mut self) -> Option<Step> {
+        self.steps.pop_front()
+    }
+
+    /// The lane and the messages of a batch that is being routed, each with its list of nodes.
+    pub fn routes_of(&mut self, id: BatchId) -> (Option<LaneId>, &mut [(Message, Vec<NodeId>)]) {
+        let batch = self.batch_mut(id);
+        (batch.lane, &mut batch.messages)
+    }
+
+    /// Takes a batch's messages, to send them. Also returns whether a reply waits for their delivery.
+    pub fn take_messages(&mut self, id: BatchId) -> (Vec<(Message, Vec<NodeId>)>, bool) {
+        let batch = self.batch_mut(id);
+        (std::mem::take(&mut batch.messages), batch.conn.is_some())
+    }
+
+    /// The batch's present stage has one more thing to wait for.
+    pub fn expect(&mut self, id: BatchId) {
+        self.batch_mut(id).awaited += 1;
+    }
+
+    /// One of the things has happened that the batch's present stage waits for.
+    pub fn complete(&mut self, id: BatchId) {
+        let mut next = Some(id);
+        while let Some(id) = next.take() {
+            let batch = self.batch_mut(id);
+            batch.awaited -= 1;
+            if batch.awaited > 0 {
+                return;
+            }
+            match batch.stage {
+                Stage::Saving => {
+                    batch.stage = Stage::Routing;
+                    batch.awaited = 1;
+                    next = batch.next_of_conn;
+                    self.steps.push_back(Step::Route(id));
+                }
+                Stage::Routing => {
+                    batch.stage = Stage::Routed;
+                    self.send_if_first(id);
+                }
+                Stage::Routed => unreachable!("it waits only for its predecessors"),
+                Stage::Sent => {
+                    let batch = self.batches.remove(&id).expect("it was just there");
+                    let waiter = batch.conn.filter(|_| batch.holds_reply);
+                    self.opened_tickets.extend(waiter.map(|conn| (conn, id)));
+                }
+            }
+        }
+    }
+
+    /// A batch's messages have been handed to the links, so those behind it may follow.
+    pub fn handle_sent(&mut self, id: BatchId) {
+        let batch = self.batches.get(&id).expect("it is being sent");
+        self.bytes -= batch.bytes;
+        for sequence in batch.sequences() {
+            if self.tails.get(&sequence) == Some(&id) {
+                self.tails.remove(&sequence);
+            }
+        }
+        for next in [batch.next_of_conn, batch.next_of_lane].into_iter().flatten() {
+            self.batch_mut(next).unsent_predecessors -= 1;
+            self.send_if_first(next);
+        }
+        self.complete(id);
+    }
+
+    /// The next reply that need wait no longer.
+    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+        std::mem::take(&mut self.opened_tickets)
+    }
+
+    /// The connections whose replies wait.
+    pub fn waiters(&self) -> impl Iterator<Item = ConnId> {
+        self.batches.values().filter(|it| it.holds_reply).filter_map(|it| it.conn)
+    }
+
+    /// Lets the replies go that have waited too long, and frees what a burst has left behind.
+    pub fn tick(&mut self, now: MonoTime) {
+        for (&id, batch) in &mut self.batches {
+            if now - batch.since >= TICKET_TIMEOUT && std::mem::take(&mut batch.holds_reply) {
+                self.opened_tickets.extend(batch.conn.map(|conn| (conn, id)));
+            }
+        }
+        self.batches.shrink_to(1024.max(2 * self.batches.len()));
+        self.tails.shrink_to(1024.max(2 * self.tails.len()));
+        self.steps.shrink_to(1024);
+    }
+
+    fn send_if_first(&mut self, id: BatchId) {
+        let batch = self.batch_mut(id);
+        if batch.stage == Stage::Routed && batch.unsent_predecessors == 0 {
+            batch.stage = Stage::Sent;
+            batch.awaited = 1;
+            self.steps.push_back(Step::Send(id));
+        }
+    }
+
+    fn batch_mut(&mut self, id: BatchId) -> &mut Batch {
+        self.batches.get_mut(&id).expect("a batch stays until nothing is awaited")
+    }
+}
+
+impl Batch {
+    fn sequences(&self) -> impl Iterator<Item = Sequence> + use<> {
+        let conn = self.conn.filter(|_| follows_rule(Rule::PublisherOrder));
+        conn.map(Sequence::Conn).into_iter().chain(self.lane.map(Sequence::Lane))
+    }
+}

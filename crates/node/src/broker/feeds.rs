@@ -1,0 +1,115 @@
+//! The messages that have been sent to other nodes, and that those have yet to deliver.
+//!
+//! A link keeps all that it is given until its peer has it. So a node that is away for a while loses no message,
+//! up to a bound. Beyond that it is told of a *gap* when it is back, and closes its subscribers.
+//! [tell-of-gap]
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cluster::{MemberState, NodeId};
+use commands::{Message, TopicKind};
+use probes::{RarePath, Rule, follows_rule, reach};
+
+use super::BatchId;
+use super::peers::Peers;
+use crate::transport::PubSubMessage;
+
+/// About what a message takes here and in its link, beside its bytes.
+const OVERHEAD_BYTES: usize = 40;
+
+#[derive(Default)]
+struct Feed {
+    /// The size of each message, and the batch that waits for it, if one does.
+    undelivered: VecDeque<(usize, Option<BatchId>)>,
+    bytes: usize,
+    /// Whether the peer was not responsive when last looked at. No batch then waits for it.
+    is_stalled: bool,
+    has_gap: bool,
+}
+
+#[derive(Default)]
+pub struct Feeds {
+    feeds: BTreeMap<NodeId, Feed>,
+    /// The bytes of the feeds that are not stalled, and of those that are.
+    bytes: [usize; 2],
+}
+
+impl Feeds {
+    /// What is on its way to the nodes that keep up.
+    pub fn flowing_bytes(&self) -> usize {
+        self.bytes[0]
+    }
+
+    /// Sends a message, unless its peer is too far behind. Returns whether `batch` should wait for it.
+    ///
+    /// Stalled feeds share `most_bytes`. Any other slows the publishers down instead, and so has a gap only
+    /// if `is_unpaced` messages fill it, such as the events of expiry.
+    pub fn send(
+        &mut self,
+        to: NodeId,
+        message: &Message,
+        (batch, is_unpaced): (BatchId, bool),
+        most_bytes: usize,
+        peers: &mut Peers<'_>,
+    ) -> bool {
+        let Some(state) = peers.state_of(to) else { return false };
+        let is_stalled = !peers.is_responsive(to);
+        let feed = self.feeds.entry(to).or_insert_with(|| Feed { is_stalled, ..Feed::default() });
+        let is_full = match feed.is_stalled {
+            true => state == MemberState::Dead || self.bytes[1] > most_bytes,
+            false => is_unpaced && feed.bytes > 2 * most_bytes,
+        };
+        // The gap is told once the feed has been emptied, so a feed with a gap must not be empty.
+        if feed.has_gap || (is_full && !feed.undelivered.is_empty()) {
+            reach(RarePath::MessageDropped);
+            feed.has_gap = true;
+            return false;
+        }
+        let bytes = OVERHEAD_BYTES + message.size_bytes();
+        feed.undelivered.push_back((bytes, Some(batch).filter(|_| !feed.is_stalled)));
+        feed.bytes += bytes;
+        self.bytes[usize::from(feed.is_stalled)] += bytes;
+        let is_sharded = message.kind() == TopicKind::ShardChannel;
+        let (channel, payload) = (message.channel(), message.payload());
+        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload });
+        !feed.is_stalled
+    }
+
+    /// A peer has delivered `count` more messages. Adds the batches that waited for them to `released`.
+    pub fn handle_delivered(
+        &mut self,
+        peer: NodeId,
+        count: u64,
+        released: &mut Vec<BatchId>,
+        peers: &mut Peers<'_>,
+    ) {
+        let Some(feed) = self.feeds.get_mut(&peer) else { return };
+        let count = feed.undelivered.len().min(count.try_into().unwrap_or(usize::MAX));
+        for (bytes, batch) in feed.undelivered.drain(..count) {
+            feed.bytes -= bytes;
+            self.bytes[usize::from(feed.is_stalled)] -= bytes;
+            released.extend(batch);
+        }
+        // The gap is told at its end, so that a client which subscribes again is not in it.
+        let is_gap_over = feed.undelivered.is_empty() && std::mem::take(&mut feed.has_gap);
+        if is_gap_over && follows_rule(Rule::TellOfGap) {
+            peers.send(peer, PubSubMessage::Gap);
+        }
+    }
+
+    /// Notes which peers have stalled or gone, and adds the batches that waited for them to `released`.
+    pub fn review(&mut self, released: &mut Vec<BatchId>, peers: &Peers<'_>) {
+        self.bytes = [0; 2];
+        self.feeds.retain(|&peer, feed| {
+            let was_stalled = std::mem::replace(&mut feed.is_stalled, !peers.is_responsive(peer));
+            if feed.is_stalled && !was_stalled {
+                released.extend(feed.undelivered.iter_mut().filter_map(|(_, batch)| batch.take()));
+            }
+            let is_kept = !feed.undelivered.is_empty() && peers.state_of(peer).is_some();
+            if is_kept {
+                self.bytes[usize::from(feed.is_stalled)] += feed.bytes;
+            }
+            is_kept
+        });
+    }
+}

@@ -1,0 +1,78 @@
+//! The part of a node with subscribers: telling the homes which topics it wants.
+
+use std::collections::BTreeSet;
+
+use cluster::{LaneId, NodeId};
+use commands::{InterestChange, Subscriptions, TopicKind};
+
+use super::peers::Peers;
+use crate::transport::PubSubMessage;
+
+#[derive(Default)]
+pub struct Interests {
+    /// The homes that have called on this node in a census. Any other keeps no list yet, and needs to hear nothing.
+    callers: BTreeSet<NodeId>,
+    /// The callers that were out of reach when there was a change for them. To queue the changes instead would
+    /// take memory without bound.
+    stale_callers: BTreeSet<NodeId>,
+}
+
+impl Interests {
+    pub fn callers(&self) -> impl Iterator<Item = NodeId> {
+        self.callers.iter().copied()
+    }
+
+    pub fn announce(&mut self, change: &InterestChange, peers: &mut Peers<'_>) {
+        let InterestChange { kind, ref name, is_wanted } = *change;
+        let lane = peers.home_lane(kind, name);
+        let epoch = lane.map(|lane| peers.epoch_of(lane));
+        let homes = match lane.map(|lane| peers.map.owner(lane).node) {
+            Some(home) => self.callers.range(home..=home),
+            None => self.callers.range(..),
+        };
+        for &home in homes {
+            if self.stale_callers.contains(&home) || !peers.is_reachable(home) {
+                self.stale_callers.insert(home);
+            } else {
+                peers.send(home, PubSubMessage::Interest { epoch, kind, name, is_wanted });
+            }
+        }
+    }
+
+    pub fn answer_census(
+        &mut self,
+        home: NodeId,
+        call: u64,
+        lanes: &[LaneId],
+        subscriptions: &Subscriptions,
+        peers: &mut Peers<'_>,
+    ) {
+        self.callers.insert(home);
+        let lanes = BTreeSet::from_iter(lanes);
+        for kind in TopicKind::ALL {
+            for (name, slot) in subscriptions.table().names(kind, b"") {
+                let slot = slot.filter(|_| !peers.is_event_of_all_lanes(kind, name));
+                let lane = slot.map(|slot| peers.map.lane_of(slot));
+                if lane.is_none_or(|lane| lanes.contains(&lane)) {
+                    let epoch = lane.map(|lane| peers.epoch_of(lane));
+                    peers
+                        .send(home, PubSubMessage::Interest { epoch, kind, name, is_wanted: true });
+                }
+            }
+        }
+        peers.send(home, PubSubMessage::CensusDone { call });
+    }
+
+    /// Has the homes that have missed a change call again, once they can be reached.
+    pub fn resync(&mut self, peers: &mut Peers<'_>) {
+        let reachable = self.stale_callers.extract_if(.., |&home| peers.is_reachable(home));
+        for home in Vec::from_iter(reachable) {
+            peers.send(home, PubSubMessage::Resync);
+        }
+    }
+
+    pub fn handle_map(&mut self, peers: &Peers<'_>) {
+        self.callers.retain(|node| peers.map.members.contains_key(node));
+        self.stale_callers.retain(|node| peers.map.members.contains_key(node));
+    }
+}

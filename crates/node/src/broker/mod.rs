@@ -1,0 +1,364 @@
+//! Carries messages from the node where they are published to the nodes that have subscribers.
+//!
+//! A channel's *home* is the owner of its slot. The home keeps only the list of those nodes, and a message
+//! never passes through it:
+//!
+//! ```text
+//!  publisher's node                  home                  subscriber's node
+//!        |                             | <------ Interest ------- |    once
+//!        | ------- Lookup -----------> |                          |
+//!        | <------ Answer ------------ |                          |
+//!        | ------------------------ Deliver --------------------> |    to each node on the list
+//!        | <----------------------- Delivered ------------------- |    and then the publisher is answered
+//! ```
+//!
+//! So a message costs the same in any size of cluster. All of a publisher's messages reach a subscriber over
+//! one link, and so keep their order, whatever their channels (journal/900). A node always delivers to its own
+//! subscribers.
+
+mod batches;
+mod directory;
+mod feeds;
+mod interests;
+mod lookups;
+mod peers;
+mod timers;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use cluster::{KeyEventScope, LaneId, MonoTime, NodeId};
+use commands::{Message, MessageOrigin, Subscriptions, TopicKind, TopicName};
+
+pub use self::batches::{BatchId, Publication};
+use self::batches::{Batches, Step};
+use self::directory::{Directory, Listing};
+use self::feeds::Feeds;
+use self::interests::Interests;
+use self::lookups::{Asker, Lookups, Subject};
+pub use self::peers::Peers;
+use crate::ConnId;
+use crate::transport::PubSubMessage;
+
+/// How many changes of interest, and how many steps of batches, one turn takes. Each is about a millisecond.
+const CHANGES_PER_TURN: usize = 4096;
+const STEPS_PER_TURN: usize = 16384;
+/// About what a message takes in the inbox, beside its bytes.
+const INBOX_OVERHEAD_BYTES: usize = 64;
+
+/// Who is to hear that a message has been delivered.
+#[derive(Clone, Copy)]
+enum Sender {
+    Batch(BatchId),
+    Peer(NodeId),
+}
+
+/// A peer's lookup, without its channel.
+#[derive(Clone, Copy)]
+struct PeerLookup {
+    peer: NodeId,
+    question: u64,
+    lane: LaneId,
+    kind: TopicKind,
+}
+
+#[derive(Default)]
+pub struct Broker {
+    batches: Batches,
+    lookups: Lookups,
+    feeds: Feeds,
+    directory: Directory,
+    /// The lookups that wait for a census.
+    held_lookups: Vec<(PeerLookup, Box<[u8]>)>,
+    interests: Interests,
+    /// The topics of each subscription whose reply waits, until the homes are asked.
+    unconfirmed: BTreeMap<BatchId, Vec<(TopicKind, TopicName)>>,
+    /// Those subscriptions that wait only for the changes of interest to have been sent.
+    confirmable: Vec<BatchId>,
+    /// The messages for this node's subscribers, in order.
+    inbox: VecDeque<(Message, Sender)>,
+    inbox_bytes: usize,
+    /// How many of each peer's messages have been delivered since it was last told.
+    unacknowledged: BTreeMap<NodeId, u64>,
+    has_gap: bool,
+    has_steps_left: bool,
+}
+
+impl Broker {
+    /// Whether [`Self::run`] has nothing to do, and nothing waits for it.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.batches.is_empty()
+            && self.inbox.is_empty()
+            && !self.directory.is_calling()
+            && !self.has_gap
+    }
+
+    pub fn inbox_bytes(&self) -> usize {
+        self.inbox_bytes
+    }
+
+    /// Whether [`Self::run`] has left work over.
+    #[inline]
+    pub fn has_steps(&self) -> bool {
+        self.has_steps_left
+    }
+
+    /// What the messages take that have yet to be sent or delivered here.
+    pub fn queued_bytes(&self) -> usize {
+        self.batches.held_bytes() + self.inbox_bytes
+    }
+
+    /// The same, with those that are on their way to nodes that keep up. Publishers are paced by this.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.queued_bytes() + self.feeds.flowing_bytes()
+    }
+
+    pub fn directory_bytes(&self) -> usize {
+        self.directory.held_bytes()
+    }
+
+    /// Returns the ticket that the connection's reply waits for, if the publication names one.
+    pub fn publish(&mut self, publication: Publication, now: MonoTime) -> BatchId {
+        self.batches.add(publication, now)
+    }
+
+    /// Returns the ticket of a reply that waits until the homes of these topics know of this node's interest.
+    pub fn confirm(
+        &mut self,
+        conn: ConnId,
+        topics: Vec<(TopicKind, TopicName)>,
+        now: MonoTime,
+    ) -> BatchId {
+        let id = self.batches.add(Publication { conn: Some(conn), ..Publication::default() }, now);
+        self.unconfirmed.insert(id, topics);
+        id
+    }
+
+    /// Moves everything on as far as it can go. Nodes that are away may be sent `backlog_bytes` between them.
+    pub fn run(
+        &mut self,
+        subscriptions: &mut Subscriptions,
+        backlog_bytes: usize,
+        peers: &mut Peers<'_>,
+    ) {
+        subscriptions.sweep();
+        self.interests.resync(peers);
+        for change in std::iter::from_fn(|| subscriptions.poll_change()).take(CHANGES_PER_TURN) {
+            self.interests.announce(&change, peers);
+        }
+        if self.directory.settle(peers) {
+            self.review_questions(subscriptions, peers);
+        }
+        self.batches.check_gates(peers);
+        for _ in 0..STEPS_PER_TURN {
+            match self.batches.poll_step() {
+                Some(Step::Route(id)) if self.unconfirmed.contains_key(&id) => {
+                    self.confirmable.push(id);
+                }
+                Some(Step::Route(id)) => self.route(id, peers),
+                Some(Step::Send(id)) => self.send(id, backlog_bytes, peers),
+                None if self.confirmable.is_empty() || subscriptions.has_changes() => break,
+                None => {
+                    let confirmable = std::mem::take(&mut self.confirmable);
+                    confirmable.into_iter().for_each(|id| self.ask_homes(id, peers));
+                }
+            }
+        }
+        self.has_steps_left = self.batches.has_steps() || !self.confirmable.is_empty();
+    }
+
+    /// The next message for this node's subscribers. It stays until [`Self::handle_delivered`].
+    #[inline]
+    pub fn next_message(&self) -> Option<&Message> {
+        self.inbox.front().map(|(message, _)| message)
+    }
+
+    pub fn handle_delivered(&mut self) {
+        let (message, sender) = self.inbox.pop_front().expect("there was a next message");
+        self.inbox_bytes -= INBOX_OVERHEAD_BYTES + message.size_bytes();
+        match sender {
+            Sender::Batch(id) => self.batches.complete(id),
+            Sender::Peer(peer) => *self.unacknowledged.entry(peer).or_default() += 1,
+        }
+    }
+
+    /// Tells the peers what has been delivered.
+    pub fn acknowledge(&mut self, peers: &mut Peers<'_>) {
+        for (peer, count) in std::mem::take(&mut self.unacknowledged) {
+            peers.send(peer, PubSubMessage::Delivered { count });
+        }
+    }
+
+    /// Whether this node's subscribers may have missed a message, since the last call.
+    pub fn take_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_gap)
+    }
+
+    /// The replies that need wait no longer.
+    pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
+        self.batches.take_opened_tickets()
+    }
+
+    /// The connections whose replies still wait.
+    pub fn waiters(&self) -> impl Iterator<Item = ConnId> {
+        self.batches.waiters()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        message: PubSubMessage<'_>,
+        subscriptions: &Subscriptions,
+        peers: &mut Peers<'_>,
+    ) {
+        let Self { batches, directory, .. } = self;
+        match message {
+            PubSubMessage::Interest { epoch, kind, name, is_wanted } => {
+                directory.handle_interest(peer, epoch, (kind, name), is_wanted, peers);
+            }
+            PubSubMessage::Resync => directory.handle_resync(peer, peers),
+            PubSubMessage::Census { call, lanes, .. } => {
+                self.interests.answer_census(peer, call, &lanes, subscriptions, peers);
+            }
+            PubSubMessage::CensusDone { call } => directory.handle_census_done(peer, call),
+            // Every map has the same lanes, so no sound peer names another.
+            PubSubMessage::Lookup { lane, .. } if peers.map.holder(lane).is_none() => {}
+            PubSubMessage::Lookup { question, lane, kind, channel, .. } => {
+                let lookup = PeerLookup { peer, question, lane, kind };
+                if !self.answer(lookup, channel, subscriptions, peers) {
+                    self.held_lookups.push((lookup, channel.into()));
+                }
+            }
+            PubSubMessage::Barrier { question, .. } => {
+                peers.send(
+                    peer,
+                    PubSubMessage::Answer { question, version: None, nodes: Vec::new() },
+                );
+            }
+            PubSubMessage::Answer { question, nodes, .. } => {
+                self.lookups.handle_answer(question, nodes, batches);
+            }
+            PubSubMessage::NotHome { question, .. } => {
+                let asker = &mut Asker { batches, directory, peers };
+                self.lookups.handle_not_home(peer, question, asker);
+            }
+            PubSubMessage::Deliver { is_sharded, channel, payload } => {
+                let origin = if is_sharded { MessageOrigin::Sharded } else { MessageOrigin::Plain };
+                self.enqueue(Message::new(origin, channel, payload), Sender::Peer(peer));
+            }
+            PubSubMessage::Delivered { count } => {
+                let mut released = Vec::new();
+                self.feeds.handle_delivered(peer, count, &mut released, peers);
+                released.into_iter().for_each(|id| batches.complete(id));
+            }
+            PubSubMessage::Gap => self.has_gap = true,
+        }
+    }
+
+    pub fn handle_map(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
+        self.directory.handle_map(peers);
+        self.interests.handle_map(peers);
+        self.lookups.handle_map(peers);
+        self.review(subscriptions, peers);
+    }
+
+    /// Call this at each tick, even while the node is no member.
+    pub fn tick(&mut self, now: MonoTime) {
+        self.batches.tick(now);
+        self.inbox.shrink_to(1024);
+    }
+
+    /// Follows the peers that have stalled, come back or gone. Call this at each tick.
+    pub fn review(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
+        let mut released = Vec::new();
+        self.feeds.review(&mut released, peers);
+        released.into_iter().for_each(|id| self.batches.complete(id));
+        self.review_questions(subscriptions, peers);
+    }
+
+    fn review_questions(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
+        let mut held = std::mem::take(&mut self.held_lookups);
+        held.retain(|(lookup, channel)| !self.answer(*lookup, channel, subscriptions, peers));
+        self.held_lookups = held;
+        let Self { batches, directory, lookups, .. } = self;
+        lookups.review(&mut Asker { batches, directory, peers });
+    }
+
+    /// Answers a peer's lookup, unless it must wait. Returns whether it has.
+    fn answer(
+        &mut self,
+        PeerLookup { peer, question, lane, kind }: PeerLookup,
+        channel: &[u8],
+        subscriptions: &Subscriptions,
+        peers: &mut Peers<'_>,
+    ) -> bool {
+        let answer = match self.directory.look_up(lane, kind, channel, peers) {
+            Listing::Pending => return false,
+            Listing::NotHome => PubSubMessage::NotHome { question, epoch: peers.epoch_of(lane) },
+            Listing::Nodes(mut nodes) => {
+                let mut is_wanted_here = false;
+                subscriptions.table().match_channel(kind, channel, |_, _| is_wanted_here = true);
+                nodes.extend(is_wanted_here.then_some(peers.local));
+                PubSubMessage::Answer { question, version: self.directory.called_at(), nodes }
+            }
+        };
+        peers.send(peer, answer);
+        true
+    }
+
+    /// Has a subscription's reply wait until every lookup would find it.
+    fn ask_homes(&mut self, id: BatchId, peers: &mut Peers<'_>) {
+        let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
+        let lanes = BTreeSet::from_iter(topics.iter().map(|it| peers.home_lane(it.0, &it.1)));
+        let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
+        if lanes.contains(&None) {
+            // A former owner may still be answering, by an older map.
+            let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
+            let homes = BTreeSet::from_iter(owners.chain(self.interests.callers()));
+            subjects
+                .extend(homes.into_iter().filter(|&it| it != peers.local).map(Subject::Reached));
+        }
+        let Self { batches, directory, lookups, .. } = self;
+        let asker = &mut Asker { batches, directory, peers };
+        subjects.into_iter().for_each(|subject| lookups.ask(id, subject, asker));
+        batches.complete(id);
+    }
+
+    fn route(&mut self, id: BatchId, peers: &mut Peers<'_>) {
+        let Self { batches, directory, lookups, .. } = self;
+        for index in 0..batches.routes_of(id).1.len() {
+            let (own_lane, messages) = batches.routes_of(id);
+            let (message, _) = &messages[index];
+            let lane = if message.is_key_event() {
+                own_lane.filter(|_| peers.map.settings.key_events.scope == KeyEventScope::Cluster)
+            } else {
+                message.kind().home_slot(message.channel()).map(|slot| peers.map.lane_of(slot))
+            };
+            if let Some(lane) = lane {
+                let asker = &mut Asker { batches, directory, peers };
+                lookups.ask(id, Subject::Route(lane, index), asker);
+            }
+        }
+        batches.complete(id);
+    }
+
+    fn send(&mut self, id: BatchId, backlog_bytes: usize, peers: &mut Peers<'_>) {
+        let (messages, is_paced) = self.batches.take_messages(id);
+        for (message, nodes) in messages {
+            let local = peers.local;
+            for node in nodes.into_iter().filter(|&node| node != local) {
+                if self.feeds.send(node, &message, (id, !is_paced), backlog_bytes, peers) {
+                    self.batches.expect(id);
+                }
+            }
+            self.batches.expect(id);
+            self.enqueue(message, Sender::Batch(id));
+        }
+        self.batches.handle_sent(id);
+    }
+
+    fn enqueue(&mut self, message: Message, sender: Sender) {
+        self.inbox_bytes += INBOX_OVERHEAD_BYTES + message.size_bytes();
+        self.inbox.push_back((message, sender));
+    }
+}

@@ -1,0 +1,66 @@
+//! All that the broker knows of the cluster: the map, and a way to send to any member.
+
+use cluster::{ClusterMap, KeyEventScope, LaneId, MapVersion, MemberState, MonoTime, NodeId};
+use commands::{KEYEVENT_PREFIX, TopicKind};
+
+use crate::lanes::{GateState, LaneTable, ReplyGate};
+use crate::transport::{PeerMessage, PubSubMessage, Transport};
+
+/// The parts of a member node that the broker uses, borrowed for one event.
+pub struct Peers<'a> {
+    pub local: NodeId,
+    pub map: &'a ClusterMap,
+    pub now: MonoTime,
+    pub transport: &'a mut Transport,
+    pub lanes: &'a mut LaneTable,
+}
+
+impl Peers<'_> {
+    /// Sends to a member, and first makes a link to it if there is none.
+    pub(super) fn send(&mut self, to: NodeId, message: PubSubMessage<'_>) {
+        let outbox = self.lanes.outbox_mut();
+        self.transport.link_for_messages(to, self.map, outbox);
+        outbox.send(to, &PeerMessage::PubSub(message));
+    }
+
+    /// Whether a member's link is neither stalled nor refused.
+    pub(super) fn is_reachable(&self, node: NodeId) -> bool {
+        self.lanes.outbox().is_reachable(node)
+    }
+
+    /// Whether a node can be expected to answer soon.
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
+        self.state_of(node) == Some(MemberState::Up) && self.is_reachable(node)
+    }
+
+    pub(super) fn state_of(&self, node: NodeId) -> Option<MemberState> {
+        self.map.members.get(&node).map(|member| member.state)
+    }
+
+    /// Every member but this node.
+    pub(super) fn others(&self) -> Vec<NodeId> {
+        self.map.members.keys().copied().filter(|&node| node != self.local).collect()
+    }
+
+    pub(super) fn epoch_of(&self, lane: LaneId) -> MapVersion {
+        self.map.stripe(lane.stripe).epoch
+    }
+
+    /// The lane whose owner must know of a topic's subscribers, or `None` if every owner must.
+    pub(super) fn home_lane(&self, kind: TopicKind, name: &[u8]) -> Option<LaneId> {
+        let slot = kind.home_slot(name).filter(|_| !self.is_event_of_all_lanes(kind, name))?;
+        Some(self.map.lane_of(slot))
+    }
+
+    /// Whether the owner of every lane announces to this channel. Were its list kept at one home, that node
+    /// would be asked about every event in the cluster.
+    pub(super) fn is_event_of_all_lanes(&self, kind: TopicKind, name: &[u8]) -> bool {
+        self.map.settings.key_events.scope == KeyEventScope::Cluster
+            && kind == TopicKind::Channel
+            && name.starts_with(KEYEVENT_PREFIX)
+    }
+
+    pub(super) fn check_gate(&self, gate: &ReplyGate) -> GateState {
+        self.lanes.check_gate(gate)
+    }
+}

@@ -1,0 +1,86 @@
+//! What nodes say to each other for publish and subscribe. `broker` has the protocol.
+
+use cluster::{LaneId, MapVersion, NodeId};
+use commands::TopicKind;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PubSubMessage<'a> {
+    /// To a home: the sender has its first subscriber to a topic, or has lost its last. For a topic with one
+    /// home, `epoch` is that of the home's stripe at the sender.
+    Interest {
+        epoch: Option<MapVersion>,
+        kind: TopicKind,
+        #[serde(with = "serde_bytes")]
+        name: &'a [u8],
+        is_wanted: bool,
+    },
+    /// To a home: the sender has left out some `Interest`s, so the home should call on it again.
+    Resync,
+    /// From a home: asks for an `Interest` for each topic that it has to know of for these lanes, and then
+    /// for `CensusDone`.
+    Census {
+        call: u64,
+        version: MapVersion,
+        lanes: Vec<LaneId>,
+    },
+    CensusDone {
+        call: u64,
+    },
+    /// To a home: asks which nodes want the messages of a channel.
+    Lookup {
+        question: u64,
+        lane: LaneId,
+        epoch: MapVersion,
+        kind: TopicKind,
+        #[serde(with = "serde_bytes")]
+        channel: &'a [u8],
+    },
+    /// Asks for an empty `Answer` once the receiver has this version of the map, and all that came before.
+    Barrier {
+        question: u64,
+        version: MapVersion,
+    },
+    /// The map of this version has all the nodes.
+    Answer {
+        question: u64,
+        version: Option<MapVersion>,
+        nodes: Vec<NodeId>,
+    },
+    /// The answer of a node that does not own the lane, as of this epoch of its stripe.
+    NotHome {
+        question: u64,
+        epoch: MapVersion,
+    },
+    /// A message for the receiver's subscribers.
+    Deliver {
+        is_sharded: bool,
+        #[serde(with = "serde_bytes")]
+        channel: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// So many more of the receiver's messages are in their subscribers' buffers.
+    Delivered {
+        count: u64,
+    },
+    /// The sender has dropped messages that the receiver's subscribers may have wanted.
+    Gap,
+}
+
+impl PubSubMessage<'_> {
+    /// The version that the receiver's map must include before it acts on this.
+    pub fn min_map_version(&self) -> Option<MapVersion> {
+        match *self {
+            Self::Interest { epoch, .. } => epoch,
+            Self::Answer { version, .. } => version,
+            Self::Census { version, .. } | Self::Barrier { version, .. } => Some(version),
+            Self::Lookup { epoch, .. } | Self::NotHome { epoch, .. } => Some(epoch),
+            Self::Resync
+            | Self::CensusDone { .. }
+            | Self::Deliver { .. }
+            | Self::Delivered { .. }
+            | Self::Gap => None,
+        }
+    }
+}

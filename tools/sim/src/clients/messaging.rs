@@ -1,0 +1,325 @@
+//! A simulated client that publishes and subscribes at random nodes, and judges what it is sent.
+//!
+//! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
+//! message tells only of a write that was saved. After each storm, every subscription that is still connected
+//! must have every message whose publisher was answered, unless that publisher's node has ended. A subscription
+//! that was made in a storm is held to that only from the calm after it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use cluster::{ClusterMap, NodeId};
+use resp::{RespReply, encode_request};
+
+use super::workload::LoadLevel;
+use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::checks::Violation;
+use crate::fleet::ProcessTable;
+use crate::network::SimNetwork;
+use crate::rng::SimRng;
+use crate::stream::BufferedSocket;
+use crate::time::{TrueTime, millis};
+
+const CONNECTIONS: usize = 6;
+const MAX_PENDING_REQUESTS: usize = 16;
+const CHANNELS: [&str; 5] = ["room0", "room1", "room2", "hall", "lobby"];
+/// It matches the rooms.
+const PATTERN: &str = "r??m*";
+const SHARD_CHANNEL: &str = "shard";
+/// Publishes the counter's new value before the message's number. Two saved writes never have one value.
+const SCRIPT: &str =
+    "return redis.call('publish', ARGV[1], redis.call('incr', KEYS[1]) .. ':' .. ARGV[2])";
+
+pub struct MessagingClient {
+    pub actor: ActorId,
+    rng: SimRng,
+    conns: Vec<MessagingConn>,
+    conns_made: usize,
+    messages: Vec<SentMessage>,
+    /// The scripts' counter gets a new key whenever saved writes may have been given up.
+    counter: usize,
+    /// The message that has told of each value of that counter.
+    counter_values: BTreeMap<String, usize>,
+    is_calm: bool,
+    next_round: TrueTime,
+}
+
+struct MessagingConn {
+    number: usize,
+    node: NodeAddress,
+    stream: BufferedSocket,
+    pending: VecDeque<Pending>,
+    subscriptions: BTreeMap<String, Subscription>,
+}
+
+enum Pending {
+    Ignored,
+    Publish(usize),
+    Subscribe { topic: String, is_calm: bool },
+    Unsubscribe(String),
+}
+
+#[derive(Default)]
+struct Subscription {
+    /// The first message that it must get, by number.
+    owed_from: Option<usize>,
+    received: BTreeSet<usize>,
+    /// The last message from each publishing connection.
+    latest: BTreeMap<usize, usize>,
+}
+
+struct SentMessage {
+    channel: &'static str,
+    conn: usize,
+    node: Option<NodeId>,
+    counter: usize,
+    is_answered: bool,
+}
+
+impl MessagingClient {
+    pub fn new(actor: ActorId, rng: SimRng) -> Self {
+        Self {
+            actor,
+            rng,
+            conns: Vec::new(),
+            conns_made: 0,
+            messages: Vec::new(),
+            counter: 0,
+            counter_values: BTreeMap::new(),
+            is_calm: false,
+            next_round: TrueTime::ZERO,
+        }
+    }
+
+    pub fn handle_forfeit(&mut self) {
+        self.counter += 1;
+        self.counter_values.clear();
+    }
+
+    /// From a calm on, every subscription is owed every message.
+    pub fn set_calm(&mut self, is_calm: bool) {
+        self.is_calm = is_calm;
+        let subscriptions = self.conns.iter_mut().flat_map(|it| it.subscriptions.values_mut());
+        for subscription in subscriptions.filter(|_| is_calm) {
+            subscription.owed_from.get_or_insert(self.messages.len());
+        }
+    }
+
+    /// Says what is still missing, if anything is.
+    pub fn check_deliveries(&self, processes: &ProcessTable) -> Result<(), String> {
+        let is_owed = |message: &SentMessage| {
+            message.is_answered && message.node.is_some_and(|it| processes.address_of(it).is_some())
+        };
+        for conn in &self.conns {
+            if !conn.pending.is_empty() {
+                return Err(format!("{:?} does not answer a publisher or a subscriber", conn.node));
+            }
+            for (topic, subscription) in &conn.subscriptions {
+                let owed = subscription.owed_from.unwrap_or(usize::MAX)..self.messages.len();
+                let mut lacking = owed.filter(|number| !subscription.received.contains(number));
+                let is_missed = |&it: &usize| {
+                    covers(topic, self.messages[it].channel) && is_owed(&self.messages[it])
+                };
+                if let Some(number) = lacking.find(is_missed) {
+                    return Err(format!("{topic} at {:?} never gets message {number}", conn.node));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn turn(
+        &mut self,
+        network: &mut SimNetwork,
+        load_level: LoadLevel,
+        map: &ClusterMap,
+        processes: &ProcessTable,
+    ) -> Result<(), Violation> {
+        network.poll(self.actor);
+        for mut conn in std::mem::take(&mut self.conns) {
+            let is_open = conn.stream.fill(network);
+            self.read_replies(&mut conn).map_err(|why| Violation::BadMessage(conn.node, why))?;
+            if is_open && !network.is_orphan(conn.stream.socket) {
+                self.conns.push(conn);
+            } else {
+                network.close(conn.stream.socket);
+            }
+        }
+        if load_level != LoadLevel::Idle {
+            if self.next_round <= network.now {
+                let gap = if load_level == LoadLevel::Steady { millis(25) } else { millis(400) };
+                self.next_round = network.now + self.rng.within(gap);
+                self.play_round(network, map, processes);
+            }
+            network.wake(self.actor, self.next_round);
+        }
+        self.conns.iter_mut().for_each(|conn| conn.stream.flush(network));
+        Ok(())
+    }
+
+    fn play_round(&mut self, network: &mut SimNetwork, map: &ClusterMap, processes: &ProcessTable) {
+        let counter_key = format!("messages{}", self.counter);
+        let owner_of = |key: &str| {
+            NodeAddress::of(map.owner(map.lane_of(commands::slot_of(key.as_bytes()))).node, map)
+        };
+        let (kind, channel) = (self.rng.between(0, 9), self.rng.pick(&CHANNELS));
+        let wanted_node = match kind {
+            0..=2 => Some(owner_of(&counter_key)),
+            3 => Some(owner_of(SHARD_CHANNEL)),
+            _ => None,
+        };
+        let any_member = self.rng.any(map.members.keys()).map(|&it| NodeAddress::of(it, map));
+        let has_conn_to = |node| self.conns.iter().any(|it| it.node == node);
+        let new_node = match wanted_node {
+            Some(node) => Some(node).filter(|&it| !has_conn_to(it)),
+            None => any_member.filter(|_| self.conns.len() < CONNECTIONS),
+        };
+        if let Some(node) = new_node {
+            self.connect(node, network);
+        }
+        let is_suitable = |it: &MessagingConn| {
+            wanted_node.is_none_or(|node| node == it.node)
+                && it.pending.len() < MAX_PENDING_REQUESTS
+        };
+        let suitable = (0..self.conns.len()).filter(|&index| is_suitable(&self.conns[index]));
+        let Some(index) = self.rng.any(suitable) else { return };
+        let node = processes.nodes.get(&self.conns[index].node).map(|it| it.node.id());
+        match kind {
+            0..=2 => {
+                self.publish(index, node, &["EVAL", SCRIPT, "1", &counter_key], channel);
+                // This one has no write of its own to wait for, and must not overtake the other.
+                self.publish(index, node, &["PUBLISH"], channel);
+            }
+            3 if self.rng.chance(0.2) => self.toggle(index, "S", SHARD_CHANNEL),
+            3 => self.publish(index, node, &["SPUBLISH"], SHARD_CHANNEL),
+            4 if self.rng.chance(0.3) => self.toggle(index, "P", PATTERN),
+            4 | 5 => self.toggle(index, "", channel),
+            _ => {
+                for _ in 0..self.rng.between(1, 4) {
+                    let channel = self.rng.pick(&CHANNELS);
+                    self.publish(index, node, &["PUBLISH"], channel);
+                }
+            }
+        }
+    }
+
+    fn connect(&mut self, node: NodeAddress, network: &mut SimNetwork) {
+        let socket = network.dial(self.actor, ActorId::Node(node), PortKind::Client);
+        self.conns_made += 1;
+        let mut conn = MessagingConn {
+            number: self.conns_made,
+            node,
+            stream: BufferedSocket::new(socket),
+            pending: VecDeque::new(),
+            subscriptions: BTreeMap::new(),
+        };
+        conn.send(&["HELLO", "3"], Pending::Ignored);
+        self.conns.push(conn);
+        let channel = self.rng.pick(&CHANNELS);
+        self.toggle(self.conns.len() - 1, "", channel);
+    }
+
+    fn publish(
+        &mut self,
+        index: usize,
+        node: Option<NodeId>,
+        words: &[&str],
+        channel: &'static str,
+    ) {
+        let (conn, number) = (&mut self.conns[index], self.messages.len());
+        let counter = self.counter;
+        self.messages.push(SentMessage {
+            channel,
+            conn: conn.number,
+            node,
+            counter,
+            is_answered: false,
+        });
+        conn.send(&[words, &[channel, &number.to_string()]].concat(), Pending::Publish(number));
+    }
+
+    /// Subscribes, or now and then ends the subscription if there is one.
+    fn toggle(&mut self, index: usize, prefix: &str, topic: &str) {
+        let conn = &mut self.conns[index];
+        if !conn.subscriptions.contains_key(topic) {
+            let pending = Pending::Subscribe { topic: topic.to_owned(), is_calm: self.is_calm };
+            conn.send(&[&format!("{prefix}SUBSCRIBE"), topic], pending);
+        } else if self.rng.chance(0.1) {
+            let pending = Pending::Unsubscribe(topic.to_owned());
+            conn.send(&[&format!("{prefix}UNSUBSCRIBE"), topic], pending);
+        }
+    }
+
+    fn read_replies(&mut self, conn: &mut MessagingConn) -> Result<(), String> {
+        let input = std::mem::take(&mut conn.stream.input);
+        let mut rest = &input[..];
+        while let Some((reply, length)) = RespReply::parse(rest).map_err(|it| it.to_string())? {
+            rest = &rest[length..];
+            let words = match &reply {
+                RespReply::Push(items) => items.iter().filter_map(|it| it.as_bytes()).collect(),
+                _ => Vec::new(),
+            };
+            let words = Vec::from_iter(words.into_iter().map(String::from_utf8_lossy));
+            if let [verb, topic, .., payload] = &words[..]
+                && verb.ends_with("message")
+            {
+                self.judge_message(conn, topic, payload)?;
+                continue;
+            }
+            match (conn.pending.pop_front().ok_or("a reply to no request")?, reply) {
+                (Pending::Publish(number), RespReply::Integer(_)) => {
+                    self.messages[number].is_answered = true;
+                }
+                (Pending::Subscribe { topic, is_calm }, RespReply::Push(_)) => {
+                    let owed_from = (is_calm && self.is_calm).then_some(self.messages.len());
+                    let subscription = Subscription { owed_from, ..Subscription::default() };
+                    conn.subscriptions.entry(topic).or_insert(subscription);
+                }
+                (Pending::Unsubscribe(topic), RespReply::Push(_)) => {
+                    conn.subscriptions.remove(&topic);
+                }
+                (Pending::Ignored, _) | (_, RespReply::Error(_)) => {}
+                (_, reply) => return Err(format!("{reply:?}")),
+            }
+        }
+        conn.stream.input = rest.to_vec();
+        Ok(())
+    }
+
+    fn judge_message(
+        &mut self,
+        conn: &mut MessagingConn,
+        topic: &str,
+        payload: &str,
+    ) -> Result<(), String> {
+        let (value, number) = payload.split_once(':').unwrap_or(("", payload));
+        let number: usize = number.parse().map_err(|_| format!("nobody published {payload}"))?;
+        let message = &self.messages[number];
+        let subscription =
+            conn.subscriptions.get_mut(topic).filter(|_| covers(topic, message.channel));
+        let subscription = subscription.ok_or(format!("message {number} was not subscribed to"))?;
+        subscription.received.insert(number);
+        if let Some(latest) = subscription.latest.insert(message.conn, number)
+            && latest >= number
+        {
+            return Err(format!("message {number} came after {latest}"));
+        }
+        if !value.is_empty() && message.counter == self.counter {
+            let first = *self.counter_values.entry(value.to_owned()).or_insert(number);
+            if first != number {
+                return Err(format!("message {first} or {number} tells of a write that was lost"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl MessagingConn {
+    fn send(&mut self, words: &[&str], pending: Pending) {
+        encode_request(&mut self.stream.output, words);
+        self.pending.push_back(pending);
+    }
+}
+
+fn covers(topic: &str, channel: &str) -> bool {
+    topic == channel || (topic == PATTERN && channel.starts_with("room"))
+}
