@@ -31,7 +31,7 @@ pub fn is_aimed_at(seed: u64, rule: Rule) -> bool {
         Rule::AnswerInStream => stages(&[ReplacedParityAsks]),
         Rule::CheckPages | Rule::CheckEveryPage => scenario.storms.contains(&FaultPhase::Decay),
         Rule::RoomFirst => scenario.fault_patterns.contains(&FaultPattern::FullTmpfs),
-        Rule::NeverSkip | Rule::UndoTornChange => scenario.keeps_lanes,
+        Rule::NeverSkip | Rule::UndoTornChange | Rule::FinishTornDelta => scenario.keeps_lanes,
         Rule::CountCommits => stages(&[TamperedRestart(Tampering::OverwriteLanesWithCopy)]),
         Rule::CheckRecovered => stages(&[TamperedRestart(Tampering::OverwritePagesWithCopy)]),
         Rule::RefuseOldPages => stages(&[TamperedRestart(Tampering::ForgeOldLanes)]),

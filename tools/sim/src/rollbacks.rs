@@ -553,12 +553,15 @@ fn a_log_that_changes_under_a_look_back_stops_no_node() {
     assert_eq!(look_back_through_an_old_log(50, LOG_HEADER_BYTES), None);
 }
 
+/// Enough crash points for a small write at its owner and at its first parity.
+const POINTS_IN_A_WRITE: usize = 32;
+
 /// The log is put back at each of the write's crash points in turn, so also while the parity applies it.
-/// The heir then has no other parity, so it may refuse the key.
-#[test]
-fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
+/// The heir then has no other parity, so it may refuse the key. Returns whether the parity ever stopped as it
+/// applied the delta, which it takes from its log if the delta `is_large`.
+fn put_an_old_log_under_a_parity_in_a_write(is_large: bool) -> bool {
     let mut has_hit_the_delta = false;
-    for (point, delay_ms) in (0..16).flat_map(|point| [(point, 0), (point, 50)]) {
+    for (point, delay_ms) in (0..POINTS_IN_A_WRITE).flat_map(|point| [(point, 0), (point, 50)]) {
         let (mut world, key, restorer) = cluster_with_an_old_log(PARITIES[0], "2", 0);
         world.wait(delay_ms);
         let (parity, writer) = (world.holder(PARITIES[0]), DirectClient::connect(&mut world, &key));
@@ -567,7 +570,9 @@ fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
             restorer.take_if(|_| points.next() == Some(point)).into_iter().for_each(|it| it());
         })));
         let write = || writer.ask_briefly(&mut world, &["SET", &key, "4"], millis(8));
+        probes::avoid_shortcuts(is_large);
         let outcome = catch_panic(write);
+        probes::avoid_shortcuts(false);
         probes::set_crash_hook(None);
         has_hit_the_delta |= outcome.is_err();
         restart_if_stopped(&mut world, parity, &outcome);
@@ -583,7 +588,17 @@ fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
             }
         }
     }
-    assert!(has_hit_the_delta);
+    has_hit_the_delta
+}
+
+#[test]
+fn a_parity_gives_an_heir_no_delta_of_an_old_log() {
+    assert!(put_an_old_log_under_a_parity_in_a_write(true));
+}
+
+#[test]
+fn an_old_log_stops_no_parity_that_is_applying_a_small_delta() {
+    assert!(!put_an_old_log_under_a_parity_in_a_write(false));
 }
 
 /// The old page and its old checksum would be decoded together.

@@ -37,19 +37,17 @@ impl LaneLog {
         lane: usize,
         (delta, length): (&[u8], u32),
         pages: &mut LanePages,
-        undo: &mut UndoLog,
     ) -> bool {
         if !self.needs_room() {
             return true;
         }
         let before = self.streams[lane].length;
-        let has_pages = if self.progress.filled_pages == ALL_PAGES {
+        if self.progress.filled_pages == ALL_PAGES {
             pages.reserve(0, length.max(before), Need::Change)
         } else {
             // An heir that took the reserve would stop the node's other lanes.
             pages.reserve(before, length, Need::Growth) && pages.reserve_under(delta, Need::Growth)
-        };
-        has_pages && undo.make_room(delta.len(), false)
+        }
     }
 
     /// Makes room to align some streams with these tails, or to keep the tails, in one change.

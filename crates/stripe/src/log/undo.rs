@@ -1,6 +1,7 @@
 //! The old bytes of the one change that a node has under way, in the file `undo`.
 //!
-//! An XOR that was half done can be neither finished nor reversed without them. A node changes one
+//! A delta needs only a [cursor](super::redo). This is for the other changes: cuts, decodes, fills, and transactions that
+//! work in place. An XOR that was half done can be neither finished nor reversed without its old bytes. A node changes one
 //! lane at a time, so all its lanes share this file, and its few kilobytes stay in the CPU's cache.
 //!
 //! ```text
@@ -12,6 +13,7 @@
 //! batches from the id of the change, so the log fits only the lane and the moment that it was for.
 
 use super::file::hash;
+use super::redo::RedoCursor;
 use crate::Geometry;
 use crate::delta::{self, Extent, PlaneRange};
 use crate::pages::LanePages;
@@ -40,7 +42,8 @@ impl UndoLog {
     /// Decodes, fills and scrubs then need not ask for any.
     pub(crate) fn in_file(file: FileRegion, geometry: &Geometry) -> Option<Self> {
         let span_bytes = geometry.bytes_of(geometry.background_span_pages) as usize;
-        let (mut region, kept_bytes) = (MemoryRegion::File(file), span_bytes + span_bytes / 2);
+        let kept_bytes = (span_bytes + span_bytes / 2).max(RedoCursor::file_bytes(geometry));
+        let mut region = MemoryRegion::File(file);
         let is_allocated = region.try_allocate(0..region.bytes().len(), Need::Vital);
         (is_allocated && region.try_extend_to(kept_bytes)).then(|| Self {
             region,
@@ -60,6 +63,13 @@ impl UndoLog {
             self.region.truncate(self.kept_bytes);
         }
         self.region.write_back();
+    }
+
+    /// Puts the node's cursor before a delta. No other change may be under way.
+    #[inline]
+    pub(crate) fn begin_delta(&mut self, delta_id: u32, geometry: &Geometry) -> RedoCursor<'_> {
+        self.region.extend_to(RedoCursor::file_bytes(geometry));
+        RedoCursor::begin(self.region.bytes_mut(), delta_id, geometry)
     }
 
     /// Makes room for a batch of `bytes`, in the change that `is_begun` or in a new one.

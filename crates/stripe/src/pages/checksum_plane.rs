@@ -45,6 +45,18 @@ impl ChecksumPlane {
         self.own.bytes_mut()
     }
 
+    /// The process's copy and the file's, for a change to both that [`Self::note_change`] has announced.
+    #[inline]
+    pub fn both_mut(&mut self) -> (&mut [u8], Option<&mut [u8]>) {
+        (self.own.bytes_mut(), self.file.as_mut().map(FileRegion::bytes_mut))
+    }
+
+    /// Notes where the next change ends.
+    #[inline]
+    pub fn note_change(&mut self, end: usize) {
+        self.last_end = end;
+    }
+
     #[inline]
     pub fn file(&self) -> Option<&FileRegion> {
         self.file.as_ref()

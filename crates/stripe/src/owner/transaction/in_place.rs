@@ -168,7 +168,7 @@ impl TxnLane<'_> {
         pages.update_checksums(*place, written, delta);
         self.verify_again()?;
         let delta = &mut self.changes.delta;
-        let position = self.owner.publish(&delta.bytes, length, self.io);
+        let position = self.owner.publish_applied(&delta.bytes, length, self.io);
         delta.clear();
         Ok(position)
     }

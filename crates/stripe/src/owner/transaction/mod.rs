@@ -495,14 +495,9 @@ impl TxnLane<'_> {
             let change = old ^ owner.pages.checksum_of(owner.place, page, bytes);
             delta.push(Plane::Checksums, checksum_range(page).offset, &change.to_le_bytes());
         }
-        let undo = &mut self.io.shared_buffers().undo;
-        if !owner.log.make_room_to_save(delta.bytes.len(), undo)
-            || !owner.log.make_room_to_push(delta.bytes.len())
-        {
+        if !owner.log.make_room_to_push(delta.bytes.len()) {
             return Err(TxnError::Full);
         }
-        owner.log.save_old_bytes(delta::ranges(&delta.bytes), &mut owner.pages, undo);
-        owner.pages.xor_delta(&delta.bytes);
         let position = owner.publish(&delta.bytes, length, self.io);
         delta.clear();
         Ok(position)

@@ -1,0 +1,176 @@
+//! Adds a delta to a lane's pages so that a restart can finish the job.
+//!
+//! An owner and its parities all do it in this one way. The delta is committed in the lane's log first, with a flag
+//! that says *redoing*. An XOR that was half done can be neither finished nor reversed without its old bytes. So
+//! each block of the delta takes three steps, in this order:
+//!
+//! 1. The block's old bytes are saved, on the side that the cursor does not name.
+//! 2. One store moves the cursor to that block and that side.
+//! 3. The block is added.
+//!
+//! A restart puts the saved block back, and goes on from the cursor. A node changes one lane at a time, so all its
+//! lanes share one cursor. It lies at the start of the file [`undo`](super::undo), whose own use it excludes.
+//!
+//! ```text
+//! 0  | side: 1 bit, where the block begins in the delta: 31 bits | check: u32 |
+//! 64 | side 0 | side 1 |
+//! ```
+//!
+//! The check ties the cursor to its delta. The saved block needs no hash, since each of its bytes must be
+//! in the page, either as it was or with the delta added (`journal/851`).
+
+use std::ops::Range;
+
+use probes::{RarePath, reach};
+
+use crate::Geometry;
+use crate::delta::{self, Extent, Plane};
+use crate::region::publish_word;
+
+const SIDES_OFFSET: usize = 64;
+
+/// The parts of a lane that a delta changes.
+pub struct Planes<'a> {
+    pub bytes: &'a mut [u8],
+    pub checksums: &'a mut [u8],
+    /// The file's copy of `checksums`, if those are the process's own.
+    pub stored_checksums: Option<&'a mut [u8]>,
+}
+
+/// How far a delta has been added. Invariant: `side` has the old bytes of the block that the file's word names.
+pub struct RedoCursor<'a> {
+    file: &'a mut [u8],
+    delta_id: u32,
+    block_bytes: usize,
+    side: usize,
+}
+
+/// The cursor does not belong to the delta, or to the pages.
+#[derive(Debug)]
+pub struct WrongCursor;
+
+impl<'a> RedoCursor<'a> {
+    /// How much of its file a cursor takes.
+    #[inline]
+    pub fn file_bytes(geometry: &Geometry) -> usize {
+        SIDES_OFFSET + 2 * block_bytes(geometry)
+    }
+
+    /// Puts the cursor before a delta. That must come before the delta's commit.
+    #[inline]
+    pub fn begin(file: &'a mut [u8], delta_id: u32, geometry: &Geometry) -> Self {
+        let mut cursor = Self { file, delta_id, block_bytes: block_bytes(geometry), side: 0 };
+        cursor.publish(0);
+        cursor
+    }
+
+    /// Whether the cursor in `file` is of this delta.
+    pub fn is_of(file: &[u8], delta_id: u32) -> bool {
+        let word = file.first_chunk().map(|&it| u64::from_le_bytes(it));
+        word.is_some_and(|word| word == word_of(word as u32, delta_id))
+    }
+
+    /// Saves the old bytes of the block that begins `at` this index of the delta.
+    #[inline(always)]
+    fn advance(&mut self, at: usize, old: &[u8]) {
+        self.side ^= 1;
+        let start = SIDES_OFFSET + self.side * self.block_bytes;
+        delta::copy_short(&mut self.file[start..][..old.len()], old);
+        self.publish(at);
+    }
+
+    #[inline(always)]
+    fn publish(&mut self, at: usize) {
+        publish_word(self.file, word_of((at << 1 | self.side) as u32, self.delta_id));
+    }
+}
+
+/// Two sides and the word fit in one of the system's pages, and most values in one block.
+#[inline]
+fn block_bytes(geometry: &Geometry) -> usize {
+    geometry.page_bytes() * 15 / 8
+}
+
+#[inline(always)]
+fn word_of(place: u32, delta_id: u32) -> u64 {
+    // The odd factor spreads a flipped bit of the place over many bits.
+    u64::from(place.wrapping_mul(0x9E37_79B1) ^ delta_id) << 32 | u64::from(place)
+}
+
+/// Adds `factor` times a delta to the planes, which must have room for it. A lane with no files needs no cursor.
+#[inline]
+pub fn add(planes: Planes<'_>, factor: u8, delta: &[u8], cursor: Option<RedoCursor<'_>>) {
+    add_from(0, planes, factor, delta, cursor);
+}
+
+/// Finishes a delta that a killed process was adding. The cursor in `file` must be [of](RedoCursor::is_of) it.
+pub fn finish(
+    planes: Planes<'_>,
+    (factor, delta, delta_id): (u8, &[u8], u32),
+    file: &mut [u8],
+    geometry: &Geometry,
+) -> Result<(), WrongCursor> {
+    let file = file.get_mut(..RedoCursor::file_bytes(geometry)).ok_or(WrongCursor)?;
+    let place = u32::from_le_bytes(file.as_chunks().0[0]) as usize;
+    let (at, side, block_bytes) = (place >> 1, place & 1, block_bytes(geometry));
+    if at > 0 {
+        let (_, block) = blocks(delta, block_bytes).find(|it| it.0 == at).ok_or(WrongCursor)?;
+        let old = &file[SIDES_OFFSET + side * block_bytes..][..block.bytes.len()];
+        let mut new = old.to_vec();
+        code::mul_add(&mut new, factor, block.bytes);
+        let plane = match block.plane {
+            Plane::Bytes => &mut *planes.bytes,
+            Plane::Checksums => &mut *planes.checksums,
+        };
+        let found = &mut plane[block.range().indices()];
+        if !(0..old.len()).all(|it| found[it] == old[it] || found[it] == new[it]) {
+            return Err(WrongCursor);
+        }
+        found.copy_from_slice(old);
+    }
+    reach(RarePath::TornDeltaFinished);
+    add_from(at, planes, factor, delta, Some(RedoCursor { file, delta_id, block_bytes, side }));
+    Ok(())
+}
+
+/// Adds the blocks that begin at index `first` of the delta, or later.
+#[inline(always)]
+fn add_from(
+    first: usize,
+    Planes { bytes, checksums, mut stored_checksums }: Planes<'_>,
+    factor: u8,
+    delta: &[u8],
+    mut cursor: Option<RedoCursor<'_>>,
+) {
+    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.block_bytes);
+    for (at, block) in blocks(delta, block_bytes).filter(|&(at, _)| at >= first) {
+        let range: Range<usize> = block.range().indices();
+        let target = match block.plane {
+            Plane::Bytes => &mut bytes[range.clone()],
+            Plane::Checksums => &mut checksums[range.clone()],
+        };
+        if let Some(cursor) = &mut cursor {
+            cursor.advance(at, target);
+        }
+        code::mul_add(target, factor, block.bytes);
+        if let (Plane::Checksums, Some(stored)) = (block.plane, &mut stored_checksums) {
+            delta::copy_short(&mut stored[range], target);
+        }
+    }
+}
+
+/// The extents of a delta, cut into blocks, each with the index in the delta at which its bytes begin.
+#[inline(always)]
+fn blocks(delta: &[u8], block_bytes: usize) -> impl Iterator<Item = (usize, Extent<'_>)> {
+    let mut extents = delta::extents(delta);
+    let mut rest = Extent { plane: Plane::Bytes, offset: 0, bytes: &[] };
+    std::iter::from_fn(move || {
+        while rest.bytes.is_empty() {
+            rest = extents.next()?;
+        }
+        let (bytes, later) = rest.bytes.split_at(rest.bytes.len().min(block_bytes));
+        let block = Extent { bytes, ..rest };
+        rest = Extent { offset: rest.offset + bytes.len() as u32, bytes: later, ..rest };
+        Some((bytes.as_ptr().addr() - delta.as_ptr().addr(), block))
+    })
+}
