@@ -11,7 +11,6 @@
 
 use cluster::wire::MalformedMessage;
 use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion};
-use twox_hash::XxHash3_64;
 
 pub const PREAMBLE_BYTES: usize = 34;
 pub const HEADER_BYTES: usize = 24;
@@ -95,7 +94,7 @@ impl<'a> LinkFrame<'a> {
 
 /// Frames have a checksum because TCP's own is weak, and a corrupted delta would corrupt a parity.
 fn checksum(frame: &[u8]) -> u32 {
-    XxHash3_64::oneshot(&frame[4..]) as u32
+    stripe::xxh3(&frame[4..]) as u32
 }
 
 #[inline]

@@ -1,0 +1,274 @@
+//! XXH3 of long inputs, a cache line at a time, with AVX-512 or AVX2.
+
+#![allow(unsafe_code)]
+
+use std::arch::asm;
+use std::arch::x86_64::*;
+
+use twox_hash::xxhash3_64::SecretBuffer;
+use zerocopy::IntoBytes;
+
+/// XXH3 hashes anything shorter in other ways.
+const MIN_BYTES: usize = 241;
+const LINE_BYTES: usize = 64;
+/// XXH3 scrambles its sums after each block but the last. A real lane's page is one block.
+const BLOCK_BYTES: usize = 1024;
+/// Where XXH3's secret has the keys for scrambling, for the input's last line, and for merging the sums.
+const SCRAMBLE_KEY: usize = 128;
+const LAST_LINE_KEY: usize = 121;
+const MERGE_KEY: usize = 11;
+const PRIME_32: u64 = 0x9E37_79B1;
+const PRIME_64: u64 = 0x9E37_79B1_85EB_CA87;
+const FIRST_SUMS: [u64; 8] = [
+    0xC2B2_AE3D,
+    PRIME_64,
+    0xC2B2_AE3D_27D4_EB4F,
+    0x1656_67B1_9E37_79F9,
+    0x85EB_CA77_C2B2_AE63,
+    0x85EB_CA77,
+    0x27D4_EB2F_1656_67C5,
+    PRIME_32,
+];
+
+type LineBytes = [u8; LINE_BYTES];
+type Block = [u8; BLOCK_BYTES];
+
+/// The hash of `bytes`, if a kernel here can take them.
+#[inline]
+pub fn hash(bytes: &[u8]) -> Option<u64> {
+    if bytes.len() < MIN_BYTES {
+        None
+    } else if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the instructions.
+        Some(unsafe { avx512::hash(bytes) })
+    } else {
+        // SAFETY: likewise.
+        is_x86_feature_detected!("avx2").then(|| unsafe { avx2::hash(bytes) })
+    }
+}
+
+/// Copies one block and returns its hash, if a kernel here can take it. Otherwise does nothing.
+#[inline]
+pub fn copy_and_hash(target: &mut [u8], source: &[u8]) -> Option<u64> {
+    let (target, source) = (target.try_into().ok()?, source.try_into().ok()?);
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has the instructions.
+        Some(unsafe { avx512::copy_and_hash(target, source) })
+    } else {
+        // SAFETY: likewise.
+        is_x86_feature_detected!("avx2").then(|| unsafe { avx2::copy_and_hash(target, source) })
+    }
+}
+
+/// Writes the two kernels of one instruction set, from the operations on a `Line` that its module has.
+macro_rules! kernels {
+    ($feature:literal) => {
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn key(offset: usize) -> Line {
+            load(
+                SecretBuffer::default().into_secret()[offset..]
+                    .first_chunk()
+                    .expect("it has 192 bytes"),
+            )
+        }
+
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn first_sums() -> Line {
+            load(&FIRST_SUMS.as_bytes().as_chunks().0[0])
+        }
+
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn finish(sums: Line, length: usize) -> u64 {
+            let mut keyed = [0; LINE_BYTES];
+            store(&mut keyed, xor(sums, key(MERGE_KEY)));
+            merge(zerocopy::transmute!(keyed), length)
+        }
+
+        #[target_feature(enable = $feature)]
+        pub fn hash(bytes: &[u8]) -> u64 {
+            let (blocks, rest) = bytes[..bytes.len() - 1].as_chunks::<BLOCK_BYTES>();
+            let mut sums = first_sums();
+            for block in blocks {
+                for (index, line) in block.as_chunks().0.iter().enumerate() {
+                    sums = absorb(sums, load(line), key(8 * index));
+                }
+                sums = scramble(sums, key(SCRAMBLE_KEY));
+            }
+            for (index, line) in (0..BLOCK_BYTES / LINE_BYTES).zip(rest.as_chunks().0) {
+                sums = absorb(sums, load(line), key(8 * index));
+            }
+            let last = bytes.last_chunk().expect("the input is long");
+            finish(absorb(sums, load(last), key(LAST_LINE_KEY)), bytes.len())
+        }
+
+        #[target_feature(enable = $feature)]
+        pub fn copy_and_hash(target: &mut Block, source: &Block) -> u64 {
+            let (targets, sources) = (target.as_chunks_mut().0, source.as_chunks().0);
+            let mut sums = first_sums();
+            for (index, (target, source)) in targets.iter_mut().zip(sources).enumerate() {
+                let line = hide_origin(load(source));
+                store(target, line);
+                let is_last = index + 1 == BLOCK_BYTES / LINE_BYTES;
+                sums = absorb(sums, line, key(if is_last { LAST_LINE_KEY } else { 8 * index }));
+            }
+            finish(sums, BLOCK_BYTES)
+        }
+    };
+}
+
+#[inline(always)]
+fn merge(pairs: [[u64; 2]; 4], length: usize) -> u64 {
+    let hash = pairs.into_iter().fold((length as u64).wrapping_mul(PRIME_64), |hash, [a, b]| {
+        let product = u128::from(a) * u128::from(b);
+        hash.wrapping_add(product as u64 ^ (product >> 64) as u64)
+    });
+    let hash = (hash ^ (hash >> 37)).wrapping_mul(0x1656_6791_9E37_79F9);
+    hash ^ (hash >> 32)
+}
+
+mod avx512 {
+    use super::*;
+
+    type Line = __m512i;
+
+    kernels!("avx512f");
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn load(bytes: &LineBytes) -> Line {
+        // SAFETY: there are 64 bytes, and the load needs no alignment.
+        unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn store(bytes: &mut LineBytes, line: Line) {
+        // SAFETY: there are 64 bytes, and the store needs no alignment.
+        unsafe { _mm512_storeu_si512(bytes.as_mut_ptr().cast(), line) }
+    }
+
+    /// Keeps the compiler from loading the line a second time, when its memory may have changed.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn hide_origin(mut line: Line) -> Line {
+        // SAFETY: it is only a comment.
+        unsafe { asm!("/* {} */", inout(zmm_reg) line, options(nomem, nostack, preserves_flags)) };
+        line
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn xor(a: Line, b: Line) -> Line {
+        _mm512_xor_si512(a, b)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn absorb(sums: Line, line: Line, key: Line) -> Line {
+        let keyed = xor(line, key);
+        let product = _mm512_mul_epu32(keyed, _mm512_srli_epi64::<32>(keyed));
+        _mm512_add_epi64(sums, _mm512_add_epi64(product, _mm512_shuffle_epi32::<0x4e>(line)))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn scramble(sums: Line, key: Line) -> Line {
+        let keyed = xor(xor(sums, _mm512_srli_epi64::<47>(sums)), key);
+        _mm512_mullox_epi64(keyed, _mm512_set1_epi64(PRIME_32 as i64))
+    }
+}
+
+mod avx2 {
+    use super::*;
+
+    type Line = [__m256i; 2];
+
+    kernels!("avx2");
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn load(bytes: &LineBytes) -> Line {
+        // SAFETY: both types are 64 bytes of any value, and the read needs no alignment.
+        unsafe { bytes.as_ptr().cast::<Line>().read_unaligned() }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn store(bytes: &mut LineBytes, line: Line) {
+        // SAFETY: both types are 64 bytes of any value, and the write needs no alignment.
+        unsafe { bytes.as_mut_ptr().cast::<Line>().write_unaligned(line) }
+    }
+
+    /// Keeps the compiler from loading the line a second time, when its memory may have changed.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn hide_origin([mut low, mut high]: Line) -> Line {
+        // SAFETY: it is only a comment.
+        unsafe {
+            asm!(
+                "/* {} {} */",
+                inout(ymm_reg) low,
+                inout(ymm_reg) high,
+                options(nomem, nostack, preserves_flags)
+            );
+        }
+        [low, high]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn xor(a: Line, b: Line) -> Line {
+        [_mm256_xor_si256(a[0], b[0]), _mm256_xor_si256(a[1], b[1])]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn absorb(sums: Line, line: Line, key: Line) -> Line {
+        let keyed = xor(line, key);
+        let half = |it: usize| {
+            let product = _mm256_mul_epu32(keyed[it], _mm256_srli_epi64::<32>(keyed[it]));
+            let swapped = _mm256_shuffle_epi32::<0x4e>(line[it]);
+            _mm256_add_epi64(sums[it], _mm256_add_epi64(product, swapped))
+        };
+        [half(0), half(1)]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn scramble(sums: Line, key: Line) -> Line {
+        let shifted = [_mm256_srli_epi64::<47>(sums[0]), _mm256_srli_epi64::<47>(sums[1])];
+        let (keyed, prime) = (xor(xor(sums, shifted), key), _mm256_set1_epi64x(PRIME_32 as i64));
+        let half = |it: usize| {
+            let high = _mm256_mul_epu32(_mm256_srli_epi64::<32>(keyed[it]), prime);
+            _mm256_add_epi64(_mm256_mul_epu32(keyed[it], prime), _mm256_slli_epi64::<32>(high))
+        };
+        [half(0), half(1)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twox_hash::XxHash3_64;
+
+    use super::*;
+
+    /// The module's other test covers the best kernel that the processor has.
+    #[test]
+    fn the_kernels_for_avx2_hash_as_the_library_does() {
+        if !is_x86_feature_detected!("avx2") {
+            return;
+        }
+        let bytes = crate::hash::noise(5000);
+        for source in (MIN_BYTES..bytes.len()).map(|length| &bytes[..length]) {
+            // SAFETY: the processor has the instructions.
+            assert_eq!(unsafe { avx2::hash(source) }, XxHash3_64::oneshot(source));
+        }
+        let (source, mut copy) = (bytes[7..].first_chunk().unwrap(), [0; BLOCK_BYTES]);
+        // SAFETY: likewise.
+        assert_eq!(unsafe { avx2::copy_and_hash(&mut copy, source) }, XxHash3_64::oneshot(source));
+        assert_eq!(&copy, source);
+    }
+}
