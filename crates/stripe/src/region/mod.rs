@@ -1,6 +1,7 @@
 //! Zeroed memory that grows without moving, and returns pages to the kernel when it shrinks.
 
 mod file;
+mod huge;
 mod space;
 
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::ops::Range;
 use memmap2::{MmapMut, MmapOptions, UncheckedAdvice};
 
 pub use self::file::{FileRegion, publish_word};
+pub use self::huge::HugePageRequest;
 pub use self::space::{DirSpace, LASTING_CACHE_BYTES, Need, fallocate};
 
 /// A region with at most this capacity is a plain `Vec`, rather than a mapping of its own.
@@ -193,10 +195,12 @@ impl MemoryRegion {
         }
     }
 
-    /// Lets the kernel collapse the region into huge pages in the background, which shortens TLB
+    /// Has the region collapsed into huge pages in the background, which shortens TLB
     /// misses. Call this only when the whole region has been written, so that it costs no memory.
     pub fn use_huge_pages(&mut self) {
-        if let Self::Mapped { map, length, huge_bytes } = self
+        if let Self::File(file) = self {
+            file.use_huge_pages();
+        } else if let Self::Mapped { map, length, huge_bytes } = self
             && *length >= MIN_BYTES_FOR_HUGE_PAGES
             && *huge_bytes < huge_prefix_bytes(*length)
         {

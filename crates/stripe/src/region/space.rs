@@ -10,10 +10,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use probes::{RarePath, reach};
 use rustix::fs::{FallocateFlags, Mode, OFlags};
+
+use super::HugePageRequest;
 
 /// Each cached chunk can split a mapping in three, and a process may have only about 65,000.
 const MAX_CACHED_CHUNKS: usize = 16 << 10;
@@ -42,6 +44,7 @@ struct Shared {
     reserve: Mutex<Reserve>,
     cached_chunks: AtomicUsize,
     spare_descriptors: AtomicUsize,
+    collapser: OnceLock<Box<dyn Fn(HugePageRequest) + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -53,9 +56,9 @@ struct Reserve {
 
 impl Default for Shared {
     fn default() -> Self {
-        let (used_bytes, reserve, cached_chunks) = Default::default();
+        let (used_bytes, reserve, cached_chunks, collapser) = Default::default();
         let (quota_bytes, spare_descriptors) = (u64::MAX.into(), usize::MAX.into());
-        Self { used_bytes, quota_bytes, reserve, cached_chunks, spare_descriptors }
+        Self { used_bytes, quota_bytes, reserve, cached_chunks, spare_descriptors, collapser }
     }
 }
 
@@ -64,6 +67,20 @@ impl DirSpace {
     /// others only to grow or shrink them.
     pub fn with_descriptors(descriptors: usize) -> Self {
         Self(Arc::new(Shared { spare_descriptors: descriptors.into(), ..Shared::default() }))
+    }
+
+    /// Has the directory's lanes ask for huge pages. `send` must not wait. Only speed depends on this.
+    pub fn send_huge_page_requests_to(
+        &self,
+        send: impl Fn(HugePageRequest) + Send + Sync + 'static,
+    ) {
+        assert!(self.0.collapser.set(Box::new(send)).is_ok(), "a directory has one collapser");
+    }
+
+    pub(super) fn request_huge_pages(&self, request: impl FnOnce() -> Option<HugePageRequest>) {
+        if let Some(send) = self.0.collapser.get() {
+            request().into_iter().for_each(send);
+        }
     }
 
     /// The bytes that the mapped files take in the file system, whether or not this process has
