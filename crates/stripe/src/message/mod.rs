@@ -1,7 +1,10 @@
 //! The messages between the holders and the layers of a stripe.
 
+mod routine;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::routine::{RoutineMessage, StreamDelta};
 use crate::geometry::PageSpan;
 use crate::pages::PageSlice;
 use crate::tail::StreamTail;

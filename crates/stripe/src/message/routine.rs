@@ -1,0 +1,90 @@
+//! The two messages that every write sends, in a fixed layout.
+//!
+//! A parity looks at each delta twice: to prefetch what it changes, and to apply it. Serde's encoding would take a
+//! tenth of the parity's time for that (`journal/854`).
+//!
+//! ```text
+//! delta  | position: u64 | how far the stable mark is behind it: u32 | length: u32 | size: u32 | extents |
+//! held   | position: u64 |
+//! ```
+
+use super::{LaneMessage, ToFollower, ToOwner};
+use crate::Position;
+
+const DELTA_HEADER_BYTES: usize = 20;
+
+/// A delta or its acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoutineMessage<'a> {
+    /// From an owner to a follower.
+    Delta(StreamDelta<'a>),
+    /// A follower holds every delta up to this position.
+    Held(Position),
+}
+
+/// The next change to a lane. Invariant: its stable mark is at most `u32::MAX` behind its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamDelta<'a> {
+    pub(crate) position: Position,
+    pub(crate) stable: Position,
+    pub(crate) length: u32,
+    pub(crate) extents: &'a [u8],
+}
+
+impl<'a> StreamDelta<'a> {
+    /// The size of the change itself.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.extents.len()
+    }
+
+    /// Appends the delta.
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let lag = (self.position.0 - self.stable.0) as u32;
+        let words = [lag, self.length, self.extents.len() as u32].map(u32::to_le_bytes);
+        let mut header = [0; DELTA_HEADER_BYTES];
+        header[..8].copy_from_slice(&self.position.0.to_le_bytes());
+        header[8..].copy_from_slice(words.as_flattened());
+        out.extend_from_slice(&header);
+        out.extend_from_slice(self.extents);
+    }
+
+    /// The delta at the start of `input`, and what follows it.
+    #[inline]
+    pub fn decode(input: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (header, rest) = input.split_first_chunk::<DELTA_HEADER_BYTES>()?;
+        let position = u64::from_le_bytes(*header.first_chunk()?);
+        let word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
+        let stable = Position(position.checked_sub(word(2).into())?);
+        let (extents, rest) = rest.split_at_checked(word(4) as usize)?;
+        Some((Self { position: Position(position), stable, length: word(3), extents }, rest))
+    }
+}
+
+impl<'a> LaneMessage<'a> {
+    /// The message, if it has a fixed layout.
+    #[inline]
+    pub fn as_routine(&self) -> Option<RoutineMessage<'a>> {
+        match *self {
+            Self::ToFollower(ToFollower::Delta { position, stable, length, extents }) => {
+                u32::try_from(position.0.checked_sub(stable.0)?).ok()?;
+                Some(RoutineMessage::Delta(StreamDelta { position, stable, length, extents }))
+            }
+            Self::ToOwner(ToOwner::Held { position }) => Some(RoutineMessage::Held(position)),
+            _ => None,
+        }
+    }
+}
+
+impl<'a> From<RoutineMessage<'a>> for LaneMessage<'a> {
+    #[inline]
+    fn from(message: RoutineMessage<'a>) -> Self {
+        match message {
+            RoutineMessage::Delta(StreamDelta { position, stable, length, extents }) => {
+                Self::ToFollower(ToFollower::Delta { position, stable, length, extents })
+            }
+            RoutineMessage::Held(position) => Self::ToOwner(ToOwner::Held { position }),
+        }
+    }
+}
