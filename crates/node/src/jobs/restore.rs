@@ -425,7 +425,7 @@ fn read_head(lane: &mut LaneHandle<'_>) -> Result<Vec<u8>, TxnError> {
     let size = lane.data().owner().length().min(OverwriteStage::HEAD_BYTES);
     let mut transaction = lane.begin_overwrite();
     let head = transaction.read(0, size).map(<[u8]>::to_vec);
-    transaction.verify().and(head)
+    transaction.confirm_reads().and(head)
 }
 
 fn write_head(head: &[u8], lane: &mut LaneHandle<'_>) -> Result<(), TxnError> {

@@ -8,8 +8,7 @@ use super::held::{HeldLane, LaneRole, LaneState};
 use super::io::NodeLaneIo;
 use super::table::LaneTable;
 
-/// How much of their deltas a node's parities apply in one flush. With a state directory, each byte
-/// is also copied to the log twice, as an undo record and as a delta.
+/// How much of their deltas a node's parities apply in one flush. A small delta is applied as it comes.
 const APPLY_BUDGET_BYTES: usize = 512 << 10;
 
 /// What has happened to one lane.

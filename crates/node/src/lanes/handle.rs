@@ -6,7 +6,7 @@ use cluster::MonoTime;
 use commands::TxnBody;
 use keyspace::{FreeMap, KeyAccess, TxnAbort};
 use probes::{RarePath, Rule, follows_rule, reach};
-use stripe::{LaneTxn, Position, VerifyPages};
+use stripe::{LaneTxn, Position};
 
 use super::data::DataLane;
 use super::io::NodeLaneIo;
@@ -102,7 +102,7 @@ impl LaneHandle<'_> {
     /// Begins a transaction on the bare bytes of a closed lane.
     pub fn begin_overwrite(&mut self) -> LaneTxn<'_> {
         assert!(self.data.is_closed(), "no key is read while its bytes are replaced");
-        self.data.owner.begin(VerifyPages::Always, &mut self.buffers.delta, &mut self.io)
+        self.data.owner.begin(&mut self.buffers.delta, &mut self.io)
     }
 
     /// Why a write that ran now would have to wait for the followers, if it would.

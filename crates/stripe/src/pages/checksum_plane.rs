@@ -95,7 +95,7 @@ impl ChecksumPlane {
     }
 
     /// Whether the file lacks the last change, as nearly any old copy of it does. That takes one load, so
-    /// reads that verify nothing can ask.
+    /// every change can ask.
     #[inline]
     pub fn lacks_last_change(&self) -> bool {
         let last =

@@ -33,15 +33,6 @@ pub enum TxnError {
     Full,
 }
 
-/// Whether a direct read may skip the checksums. A transaction never does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum VerifyPages {
-    /// It may not.
-    Always,
-    /// It may.
-    OnWrite,
-}
-
 /// A transaction's reusable buffers. A node needs only one set for all its lanes.
 #[derive(Default)]
 pub struct DeltaBuffers {
@@ -116,7 +107,6 @@ impl Owner {
     #[inline]
     pub fn begin<'t>(
         &'t mut self,
-        _: VerifyPages,
         buffers: &'t mut DeltaBuffers,
         io: &'t mut dyn LaneIo,
     ) -> LaneTxn<'t> {
@@ -133,13 +123,6 @@ impl Owner {
         };
         let (untouched, in_place) = (RefCell::new(Some(lane)), OnceCell::new());
         LaneTxn { copies, length, base: (length, 0), untouched, in_place }
-    }
-
-    /// The lane's bytes, if any of them may be read as they are.
-    #[inline]
-    pub fn trusted_bytes(&self, verify: VerifyPages) -> Option<&[u8]> {
-        (verify == VerifyPages::OnWrite && !self.pages.is_in_doubt() && self.is_whole())
-            .then(|| self.bytes())
     }
 
     /// Makes room for a [`LaneTxn::look_back`], which must not be tried if there is none, or if the log is old.
@@ -348,11 +331,6 @@ impl<'t> LaneTxn<'t> {
             Some(_) => Ok(()),
             None => self.lane_mut().verify_again(),
         }
-    }
-
-    /// The same as [`Self::confirm_reads`].
-    pub fn verify(&mut self) -> Result<(), TxnError> {
-        self.confirm_reads()
     }
 
     /// Gives up the copies, if that has not been done, and returns the lane with the delta in its pages.

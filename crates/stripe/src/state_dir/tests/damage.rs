@@ -122,7 +122,7 @@ fn a_bit_that_flips_during_a_transaction_is_not_sealed_in() {
         let (path, mut dir) = new_dir();
         let mut lane = written_lane(&mut dir);
         let mut buffers = DeltaBuffers::default();
-        let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+        let mut txn = lane.owner.begin(&mut buffers, &mut lane.io);
         txn.read(0, 256).unwrap();
         txn.write(0, b"first").unwrap();
         flip(&path.path().join("0.pages"), offset);
@@ -256,7 +256,7 @@ fn a_look_back_or_a_retraction_through_a_changed_delta_fails_and_condemns_the_lo
         |lane| assert!(!lane.owner.retract(&mut lane.io)),
         |lane| {
             let mut buffers = DeltaBuffers::default();
-            let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+            let mut txn = lane.owner.begin(&mut buffers, &mut lane.io);
             txn.look_back();
             assert_eq!(txn.read(700, 7), Err(TxnError::Pending));
             assert_eq!(txn.confirm_reads(), Err(TxnError::Pending));

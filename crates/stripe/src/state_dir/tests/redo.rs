@@ -81,7 +81,8 @@ fn a_parity_finishes_the_delta_of_the_right_stream_with_the_right_factor() {
 
 #[test]
 fn a_torn_lane_is_dropped_if_the_cursor_is_of_another_delta_or_does_not_fit_the_pages() {
-    let spoilers: [fn(&mut Vec<u8>, &[u8]); 4] = [
+    type Spoiler = fn(&mut Vec<u8>, &[u8]);
+    let spoilers: [Spoiler; 4] = [
         |cursor, later| *cursor = later.to_vec(),
         |cursor, _| cursor[64..400].iter_mut().for_each(|byte| *byte ^= 0x55),
         |cursor, _| cursor[0] ^= 1,

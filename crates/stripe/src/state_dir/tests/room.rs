@@ -14,14 +14,14 @@ impl MirroredLane {
             lane.deliver();
             lane.owner.tick(&mut lane.io);
             lane.parity.tick(&mut lane.io);
-            lane.io.buffers.tick(0, false);
+            lane.io.buffers.tick(0);
         }
         lane
     }
 
     fn try_write(&mut self, offset: u32, bytes: &[u8]) -> Result<Position, TxnError> {
         let mut buffers = DeltaBuffers::default();
-        let mut txn = self.owner.begin(VerifyPages::Always, &mut buffers, &mut self.io);
+        let mut txn = self.owner.begin(&mut buffers, &mut self.io);
         txn.write(offset, bytes)?;
         let position = txn.commit()?;
         let mut lane = self.history.last().unwrap().clone();
@@ -32,7 +32,7 @@ impl MirroredLane {
 
     fn try_read(&mut self, offset: u32) -> Result<u8, TxnError> {
         let mut buffers = DeltaBuffers::default();
-        let txn = self.owner.begin(VerifyPages::Always, &mut buffers, &mut self.io);
+        let txn = self.owner.begin(&mut buffers, &mut self.io);
         txn.read(offset, 1).map(|bytes| bytes[0])
     }
 }
@@ -62,7 +62,7 @@ fn the_reserve_lets_logs_grow_in_a_full_file_system_and_lanes_not() {
     let mut lane = MirroredLane::long(&mut dir);
     leave_free(dir.space(), 0);
     let mut buffers = DeltaBuffers::default();
-    let mut txn = lane.owner.begin(VerifyPages::Always, &mut buffers, &mut lane.io);
+    let mut txn = lane.owner.begin(&mut buffers, &mut lane.io);
     assert_eq!(txn.resize(LENGTH + 8000), Err(TxnError::Full));
     drop(txn);
 
