@@ -13,13 +13,14 @@ use cluster::{LaneId, MapVersion, StripeId};
 
 use crate::state_dirs::DirSnapshot;
 
-const FORMAT: u64 = 3;
+const FORMAT: u64 = 4;
 const SLOTS_OFFSET: usize = 64;
 const SLOT_BYTES: usize = 32;
 const RECORD_HEADER_BYTES: usize = 16;
 const FIRST_STREAM_PAIR: usize = 2;
 const KEPT_FLAG: u64 = 1 << 31;
 const CHANGING_FLAG: u64 = 1 << 30;
+const REDOING_FLAG: u64 = 1 << 29;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum FileDamage {
@@ -89,7 +90,7 @@ impl LogLayout {
 
         let mut needed = Vec::from_iter((0..pairs).map(|it| slot(it)..slot(it) + SLOT_BYTES));
         needed.push(0..SLOTS_OFFSET);
-        let mut is_empty = flags & CHANGING_FLAG == 0;
+        let mut is_empty = flags & (CHANGING_FLAG | REDOING_FLAG) == 0;
         for stream in (FIRST_STREAM_PAIR..first_floors).map(slot) {
             let mut record = index(stream + 20, 4)?;
             for _ in 0..index(stream + 16, 4).filter(|&count| count < file.len())? {

@@ -10,19 +10,25 @@
 
 mod copies;
 mod in_place;
+mod kept;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 
 use probes::{RarePath, reach};
 
 use self::copies::PageCopies;
 use self::in_place::TouchedPages;
+pub use self::kept::KeptPages;
 use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
 use crate::pages::checksum_range;
 use crate::region::Need;
 use crate::{LaneIo, Position, PrefetchQueue};
+
+/// A lane keeps pages once it has had this many transactions since its last tick, so the quiet lanes of a node
+/// take no memory for them.
+const BUSY_TRANSACTIONS: u32 = if probes::ENABLED { 2 } else { 32 };
 
 /// Why a transaction cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +85,12 @@ impl DeltaBuffers {
 /// the second, although earlier reads still lend their copies.
 pub struct LaneTxn<'t> {
     copies: &'t mut PageCopies,
+    /// The owner's kept pages. They go back to it if they are still true when the transaction ends.
+    kept: Option<Box<KeptPages>>,
+    /// How much of the lane's start may be read from `kept`: a page, or nothing.
+    kept_head_bytes: Cell<u32>,
+    /// A page that has been copied, and may be worth keeping.
+    hinted_page: Cell<Option<u32>>,
     length: u32,
     /// The lane's length and the delta's size before this transaction's own changes. They differ
     /// from the owner's length and zero only after [`Self::look_back`].
@@ -113,6 +125,10 @@ impl Owner {
         assert!(self.is_serving(), "only a serving owner takes transactions");
         let (DeltaBuffers { copies, changes }, length) = (buffers, self.length);
         copies.reset(self.pages.geometry());
+        self.recent_transactions = self.recent_transactions.saturating_add(1);
+        let kept = self.kept.take();
+        let head_bytes =
+            kept.as_ref().map_or(0, |it| it.bytes().len().min(self.pages.geometry().page_bytes()));
         let lane = TxnLane {
             owner: self,
             changes,
@@ -122,7 +138,16 @@ impl Owner {
             has_written_cache: false,
         };
         let (untouched, in_place) = (RefCell::new(Some(lane)), OnceCell::new());
-        LaneTxn { copies, length, base: (length, 0), untouched, in_place }
+        LaneTxn {
+            copies,
+            kept,
+            kept_head_bytes: Cell::new(head_bytes as u32),
+            hinted_page: Cell::new(None),
+            length,
+            base: (length, 0),
+            untouched,
+            in_place,
+        }
     }
 
     /// Makes room for a [`LaneTxn::look_back`], which must not be tried if there is none, or if the log is old.
@@ -148,6 +173,9 @@ impl<'t> LaneTxn<'t> {
     /// page that has since become absent: in place it is XORed twice, and no transaction can read it in between.
     pub fn look_back(&mut self) {
         assert!(self.copies.page_count() == 0 && !self.has_changes(), "a look back comes first");
+        // The kept pages show the present.
+        self.lane_mut().owner.kept = self.kept.take();
+        self.kept_head_bytes.set(0);
         let lane = self.lane_mut();
         let (unstable, stable) = (lane.owner.unstable(), lane.owner.shown());
         let (length, undone) = (unstable.length_at(stable), &mut lane.changes.delta.bytes);
@@ -172,6 +200,11 @@ impl<'t> LaneTxn<'t> {
     #[inline(always)]
     pub fn read(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
         self.assert_within(offset, length);
+        if let Some(kept) =
+            self.kept.as_ref().filter(|_| offset + length <= self.kept_head_bytes.get())
+        {
+            return Ok(&kept.bytes()[offset as usize..][..length as usize]);
+        }
         match self.copies.find_quickly(offset, length) {
             Some(bytes) => Ok(bytes),
             None => self.read_slowly(offset, length),
@@ -180,10 +213,23 @@ impl<'t> LaneTxn<'t> {
 
     #[inline(never)]
     fn read_slowly(&self, offset: u32, length: u32) -> Result<&[u8], TxnError> {
-        if let Some(lane) = &*self.untouched.borrow()
-            && let Some(bytes) = lane.read_copy(self.copies, offset, length)?
-        {
-            return Ok(bytes);
+        if let Some(lane) = &*self.untouched.borrow() {
+            // A page that has been written has a copy, so it is never looked for among the kept ones.
+            if let Some(bytes) = self.copies.find(offset, length) {
+                return Ok(bytes);
+            }
+            let geometry = lane.owner.pages.geometry();
+            if KeptPages::is_hinted_by(offset, length, geometry) {
+                let kept = self.kept.as_ref().and_then(|it| it.find(offset, length, geometry));
+                if let Some(bytes) = kept {
+                    return Ok(bytes);
+                }
+                self.hinted_page
+                    .set(self.hinted_page.get().or(Some(offset >> geometry.page_shift)));
+            }
+            if let Some(bytes) = lane.add_copy(self.copies, offset, length)? {
+                return Ok(bytes);
+            }
         }
         self.go_in_place()?.read_in_place(offset, length)
     }
@@ -235,6 +281,9 @@ impl<'t> LaneTxn<'t> {
     /// Overwrites the bytes at `offset`, and adds the difference to the delta.
     pub fn write(&mut self, offset: u32, new: &[u8]) -> Result<(), TxnError> {
         self.assert_within(offset, new.len() as u32);
+        if offset < self.kept_head_bytes.get() {
+            self.kept_head_bytes.set(0);
+        }
         if let Some(lane) = self.untouched.get_mut()
             && lane.write_copy(self.copies, offset, new)?
         {
@@ -317,7 +366,7 @@ impl<'t> LaneTxn<'t> {
         }
         let length = self.length;
         match self.untouched.get_mut() {
-            Some(lane) => lane.commit_copies(self.copies, length),
+            Some(lane) => lane.commit_copies(self.copies, self.kept.as_deref_mut(), length),
             None => self.lane_mut().commit_in_place(length),
         }
     }
@@ -341,6 +390,24 @@ impl<'t> LaneTxn<'t> {
             lane.leave_copies(self.copies)?;
         }
         Ok(self.in_place.get_or_init(|| untouched.take().expect("the lane is in one of the two")))
+    }
+
+    /// Gives the kept pages back to the owner, with one more if the lane is busy. `is_present` says whether
+    /// the copies show the lane as it now is.
+    #[inline]
+    fn return_kept_pages(&mut self, is_present: bool) {
+        // A transaction that has worked in place may have changed any of them.
+        let Some(TxnLane { owner, .. }) = self.untouched.get_mut() else { return };
+        if self.kept.is_some() {
+            owner.kept = self.kept.take();
+        }
+        if let Some(page) = self.hinted_page.get()
+            && is_present
+            && owner.recent_transactions >= BUSY_TRANSACTIONS
+            && let Some((bytes, _)) = self.copies.find_page(page)
+        {
+            owner.kept.get_or_insert_default().keep(page, bytes);
+        }
     }
 
     #[inline(always)]
@@ -386,9 +453,9 @@ impl TxnLane<'_> {
         TxnError::Pending
     }
 
-    /// A verified copy of some bytes, or `None` if the transaction must go on in place.
+    /// Makes a verified copy of some bytes, or returns `None` if the transaction must go on in place.
     #[inline(always)]
-    fn read_copy<'c>(
+    fn add_copy<'c>(
         &self,
         copies: &'c PageCopies,
         offset: u32,
@@ -396,9 +463,6 @@ impl TxnLane<'_> {
     ) -> Result<Option<&'c [u8]>, TxnError> {
         if length == 0 {
             return Ok(Some(&[]));
-        }
-        if let Some(bytes) = copies.find(offset, length) {
-            return Ok(Some(bytes));
         }
         if self.has_lost_the_past || !self.request(offset, length) {
             return Err(TxnError::Pending);
@@ -410,7 +474,7 @@ impl TxnLane<'_> {
         if !copies.has_room_for(pages.len()) || is_far_back || !probes::takes_shortcuts() {
             return Ok(None);
         }
-        let skipped = offset as usize % geometry.page_bytes();
+        let skipped = offset as usize & (geometry.page_bytes() - 1);
         let run = copies.add(pages, |page, target| {
             let checksum = self.owner.copy_verified(page, target)?;
             if self.undone_bytes > 0 {
@@ -439,9 +503,10 @@ impl TxnLane<'_> {
             return Ok(false);
         }
         let length = new.len() as u32;
-        let old = match copies.find_quickly(offset, length) {
+        let old = match copies.find_quickly(offset, length).or_else(|| copies.find(offset, length))
+        {
             Some(old) => old,
-            None => match self.read_copy(copies, offset, length)? {
+            None => match self.add_copy(copies, offset, length)? {
                 Some(old) => old,
                 None => return Ok(false),
             },
@@ -465,10 +530,15 @@ impl TxnLane<'_> {
     /// Takes the new checksums from the copies, so they include no bit that has flipped in the lane. Such a
     /// page fails at its next use.
     #[inline]
-    fn commit_copies(&mut self, copies: &PageCopies, length: u32) -> Result<Position, TxnError> {
+    fn commit_copies(
+        &mut self,
+        copies: &PageCopies,
+        kept: Option<&mut KeptPages>,
+        length: u32,
+    ) -> Result<Position, TxnError> {
         let (Changes { delta, written, .. }, owner) = (&mut *self.changes, &mut *self.owner);
         written.sort_unstable();
-        for page in written.drain(..) {
+        for &page in &*written {
             let (bytes, old) = copies.find_page(page).expect("a written page has been copied");
             let change = old ^ owner.pages.checksum_of(owner.place, page, bytes);
             delta.push(Plane::Checksums, checksum_range(page).offset, &change.to_le_bytes());
@@ -476,6 +546,7 @@ impl TxnLane<'_> {
         if !owner.log.make_room_to_push(delta.bytes.len()) {
             return Err(TxnError::Full);
         }
+        kept.into_iter().for_each(|it| it.apply(&delta.bytes, written, owner.pages.geometry()));
         let position = owner.publish(&delta.bytes, length, self.io);
         delta.clear();
         Ok(position)
@@ -501,6 +572,8 @@ impl Drop for LaneTxn<'_> {
         if let Some(lane) = self.in_place.get_mut() {
             lane.roll_back_in_place();
         }
+        let is_present = self.lane_mut().changes.delta.bytes.is_empty();
+        self.return_kept_pages(is_present);
         let lane = self.lane_mut();
         let Changes { delta, written, missing, .. } = &mut *lane.changes;
         if !delta.bytes.is_empty() {

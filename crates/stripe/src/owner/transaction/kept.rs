@@ -1,0 +1,74 @@
+//! Verified copies of the few pages that nearly every request of a busy lane reads a word of: its first page, and
+//! those of its directory. To copy and hash them each time would be nearly half of a `GET`'s work on pages.
+//!
+//! Nothing checks these copies again, so they last only until the next tick, and are only ever read. A write
+//! takes its page from the lane, and verifies it (`journal/855`).
+
+use crate::Geometry;
+use crate::delta;
+
+/// Enough for the directory of half a million keys.
+const MAX_PAGES: usize = 16;
+
+/// Invariant, between transactions: `bytes` has each of `pages` as of the lane's latest delta. The first is page 0.
+#[derive(Default)]
+pub struct KeptPages {
+    pages: [u32; MAX_PAGES],
+    count: usize,
+    bytes: Vec<u8>,
+}
+
+impl KeptPages {
+    /// Whether a read of these bytes suggests that its page is worth keeping. Records and buckets are read in
+    /// longer pieces than a pointer.
+    #[inline]
+    pub fn is_hinted_by(offset: u32, length: u32, geometry: &Geometry) -> bool {
+        length as usize == size_of::<u32>() || offset >> geometry.page_shift == 0
+    }
+
+    /// The kept pages, of which the first is the lane's first.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.capacity()
+    }
+
+    /// Some bytes that lie within one kept page.
+    #[inline]
+    pub fn find(&self, offset: u32, length: u32, geometry: &Geometry) -> Option<&[u8]> {
+        let (index, page_bytes) =
+            (self.index_of(offset >> geometry.page_shift)?, geometry.page_bytes());
+        let page = &self.bytes[index * page_bytes..][..page_bytes];
+        page[offset as usize % page_bytes..].get(..length as usize)
+    }
+
+    /// Keeps a page, unless there is no room for it.
+    pub fn keep(&mut self, page: u32, bytes: &[u8]) {
+        let is_in_turn = (page == 0) == (self.count == 0);
+        if is_in_turn && self.count < MAX_PAGES && self.index_of(page).is_none() {
+            self.pages[self.count] = page;
+            self.count += 1;
+            self.bytes.extend_from_slice(bytes);
+        }
+    }
+
+    /// Follows a delta, which changes only the `written` pages.
+    #[inline]
+    pub fn apply(&mut self, delta: &[u8], written: &[u32], geometry: &Geometry) {
+        for &page in written {
+            if let Some(index) = self.index_of(page) {
+                let copy =
+                    &mut self.bytes[index * geometry.page_bytes()..][..geometry.page_bytes()];
+                delta::xor_into(copy, page << geometry.page_shift, delta);
+            }
+        }
+    }
+
+    #[inline]
+    fn index_of(&self, page: u32) -> Option<usize> {
+        self.pages[..self.count].iter().position(|&it| it == page)
+    }
+}
