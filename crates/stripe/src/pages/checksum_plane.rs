@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use super::CHECKSUM_BYTES;
+use super::{CHECKSUM_BYTES, PageChecksum};
+use crate::PrefetchQueue;
 use crate::region::{FileRegion, MemoryRegion};
 
 /// Fewer checksums than this stay on the heap, since a mapping would take a page, and a page table too.
@@ -98,9 +99,20 @@ impl ChecksumPlane {
     /// every change can ask.
     #[inline]
     pub fn lacks_last_change(&self) -> bool {
-        let last =
-            |bytes: &[u8]| bytes.get(..self.last_end)?.last_chunk::<CHECKSUM_BYTES>().copied();
-        self.file().is_some_and(|file| last(file.bytes()) != last(self.bytes()))
+        self.last_change().is_some_and(|[own, stored]| own != stored)
+    }
+
+    /// Queues a prefetch of what [`Self::lacks_last_change`] compares.
+    #[inline]
+    pub fn prefetch_last_change(&self, prefetches: &mut PrefetchQueue) {
+        self.last_change().into_iter().flatten().for_each(|it| prefetches.push(it));
+    }
+
+    /// The checksum that was changed last, here and in the file.
+    #[inline]
+    fn last_change(&self) -> Option<[&PageChecksum; 2]> {
+        let stored = self.file()?.bytes().get(..self.last_end)?.last_chunk()?;
+        Some([self.bytes().get(..self.last_end)?.last_chunk()?, stored])
     }
 
     /// Stores again those checksums of some pages that the file has lost, and returns how many they are.
