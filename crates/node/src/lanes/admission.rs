@@ -1,6 +1,6 @@
 //! What a data lane lets a request do: whether it may run, and whether its changes may be committed.
 
-use cluster::MonoTime;
+use cluster::{MonoTime, NodeId};
 use keyspace::TxnAbort;
 use stripe::LaneTxn;
 
@@ -10,6 +10,8 @@ use super::txn::TxnDenial;
 
 /// A lane that owes more compaction than this takes no write.
 const MAX_DEBT_BYTES: isize = 64 << 10;
+/// A write of up to this much takes no more memory than its lane's log has anyway.
+const SHORT_WRITE_BYTES: usize = 8 << 10;
 
 /// What the map allows a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +73,10 @@ impl Admission {
 pub(super) struct WriteRoom {
     /// Whether the lane has as much on its way as it may have.
     is_lane_full: bool,
-    are_links_full: bool,
+    /// Whether some follower's link has all the deltas that it has granted.
+    is_window_full: bool,
+    /// A longer write waits until the node has less unsaved.
+    longest_bytes: usize,
     is_backup_full: bool,
     /// A longer write needs a permit from each follower.
     pub free_bytes: usize,
@@ -86,13 +91,14 @@ impl DataLane {
         // A node that has all that it can afford unsaved still lets each lane have one write on its way, so
         // that the lanes with a slow follower cannot stop the others.
         let is_over_share = has_much_unsaved && self.owner.unsaved_bytes() > 0;
-        let saves_too_slowly = self.write_window.is_limited()
-            && self.write_window.is_full(self.owner.position(), self.owner.stable());
+        // Those writes are bounded in turn: a node with many lanes could not afford a long one in each.
+        let has_far_too_much =
+            resources.unsaved.bytes() > 2 * resources.outbox.budget.unsaved_bytes;
+        let followers = self.owner.followers().map(|it| NodeId(it.node));
         WriteRoom {
-            is_lane_full: self.compaction_debt_bytes > MAX_DEBT_BYTES
-                || is_over_share
-                || saves_too_slowly,
-            are_links_full: resources.outbox.is_backlogged(),
+            is_lane_full: self.compaction_debt_bytes > MAX_DEBT_BYTES || is_over_share,
+            is_window_full: resources.outbox.is_any_window_full(followers),
+            longest_bytes: if has_far_too_much { SHORT_WRITE_BYTES } else { usize::MAX },
             is_backup_full: resources.is_backup_full,
             free_bytes: resources.permits.most_free_bytes(has_much_unsaved),
             has_permits: resources.permits.allow(lane),
@@ -118,7 +124,7 @@ impl WriteRoom {
     fn check(self, is_backlogged: bool, is_write: bool) -> Result<(), TxnDenial> {
         if is_backlogged || (is_write && self.is_lane_full) {
             Err(TxnDenial::LaneBacklogged)
-        } else if self.is_backup_full || (is_write && self.are_links_full) {
+        } else if self.is_backup_full || (is_write && self.is_window_full) {
             Err(TxnDenial::LinksBacklogged)
         } else {
             Ok(())
@@ -145,7 +151,11 @@ impl Admission {
         if may_be_late {
             return Err(TxnDenial::Late);
         }
-        room.check(transaction.is_backlogged(), true)
+        room.check(transaction.is_backlogged(), true)?;
+        if transaction.changed_bytes() > room.longest_bytes {
+            return Err(TxnDenial::LinksBacklogged);
+        }
+        Ok(())
     }
 
     /// The same for a transaction that has only reclaimed expired keys or moved records. If that cannot be

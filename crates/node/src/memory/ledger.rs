@@ -55,10 +55,13 @@ pub struct MemoryAccount {
 pub struct MemoryBudget {
     /// The most that the node takes while it keeps to the limits below.
     pub bound_bytes: u64,
-    /// With more than this unsaved in all, a lane takes no write until its last is saved.
+    /// With more than this unsaved in all, a lane takes no write until its last is saved. With twice as much,
+    /// it takes only short ones.
     pub unsaved_bytes: usize,
-    /// Writes wait while the links to reachable peers together have more than this unacknowledged.
+    /// What the links may together have unacknowledged. Background pages get half of it.
     pub backlog_bytes: usize,
+    /// The sum of the windows that the node grants as a follower. Those deltas will lie in its logs.
+    pub granted_bytes: usize,
     /// The links' buffers are shrunk once they take more than this.
     pub link_buffer_bytes: usize,
     /// The unused room that the lanes' logs may keep between them.
@@ -119,6 +122,7 @@ impl MemoryBudget {
             bound_bytes,
             unsaved_bytes,
             backlog_bytes: links / LINK_BYTES_PER_BACKLOG_BYTE,
+            granted_bytes: links / 2,
             link_buffer_bytes: (links / 2).min(limits.backlog_bytes),
             spare_log_bytes: unsaved_bytes + lendable_bytes as usize,
             client_bytes: client_bytes.min(limits.client_bytes),

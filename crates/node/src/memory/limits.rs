@@ -25,7 +25,7 @@ pub struct NodeLimits {
     /// A link may have this much in flight before it needs care: longer frames are announced as they
     /// arrive, and a quarter of this is acknowledged at once.
     pub window_bytes: usize,
-    /// Writes wait while the links to reachable peers together have more than this unacknowledged.
+    /// What the links to reachable peers may together have unacknowledged.
     pub backlog_bytes: usize,
     /// Frames are skipped once the messages that wait for a later map take this much.
     pub deferred_bytes: usize,
@@ -91,6 +91,11 @@ impl NodeLimits {
             SizeProfile::Real => Self::real(memory),
             SizeProfile::Miniature => Self::miniature(memory, settings.seed),
         }
+    }
+
+    /// The least window of a link. It is twice what a peer acknowledges at once, so a sender never waits for a tick.
+    pub fn least_granted_bytes(&self) -> usize {
+        self.window_bytes / 2
     }
 
     pub fn real(memory: Option<u64>) -> Self {

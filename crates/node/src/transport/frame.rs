@@ -2,18 +2,18 @@
 //!
 //! ```text
 //! preamble  | cluster: u64 | from: u64 | to: u64 | version of the sender's map: u64 | protocol: u16 |
-//! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | messages ... |
+//! frame     | checksum: u32 | length: u32 | offset: u64 | received: u64 | window: u32 | messages ... |
 //! ```
 //!
 //! `offset` is where the frame starts in all that its sender has ever sent to this peer, over any
 //! connection. `received` acknowledges how much of the opposite stream the sender has acted on.
-//! Numbers are little-endian.
+//! `window` is how many bytes of deltas it [grants](super::window) beyond that. Numbers are little-endian.
 
 use cluster::wire::MalformedMessage;
 use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion};
 
 pub const PREAMBLE_BYTES: usize = 34;
-pub const HEADER_BYTES: usize = 24;
+pub const HEADER_BYTES: usize = 28;
 /// Far more than the longest message or part of one, after a frame that is almost full.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
@@ -50,16 +50,18 @@ impl Preamble {
 pub struct LinkFrame<'a> {
     pub offset: u64,
     pub received: u64,
+    pub window_bytes: u32,
     pub messages: &'a [u8],
 }
 
 impl<'a> LinkFrame<'a> {
     /// Fills in the header at the start of `frame`.
-    pub fn write_header(frame: &mut [u8], offset: u64, received: u64) {
+    pub fn write_header(frame: &mut [u8], offset: u64, received: u64, window_bytes: u32) {
         let length = frame.len() as u32;
         frame[4..8].copy_from_slice(&length.to_le_bytes());
         frame[8..16].copy_from_slice(&offset.to_le_bytes());
         frame[16..24].copy_from_slice(&received.to_le_bytes());
+        frame[24..28].copy_from_slice(&window_bytes.to_le_bytes());
         let checksum = checksum(frame);
         frame[..4].copy_from_slice(&checksum.to_le_bytes());
     }
@@ -76,7 +78,8 @@ impl<'a> LinkFrame<'a> {
         if checksum(frame) != first as u32 {
             return Err(MalformedMessage);
         }
-        Ok(Some(Self { offset, received, messages: &frame[HEADER_BYTES..] }))
+        let window_bytes = u32::from_le_bytes(header.as_chunks().0[6]);
+        Ok(Some(Self { offset, received, window_bytes, messages: &frame[HEADER_BYTES..] }))
     }
 
     /// How many more bytes complete the frame that `input` begins, or zero if that is not yet known.

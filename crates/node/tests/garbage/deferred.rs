@@ -96,7 +96,7 @@ fn each_tick_one_more_peer_that_is_ahead_is_asked_for_its_map() {
         target.now.instant.0 += 100_000;
         target.node.handle_turn(target.now);
         let was_asked = |conn: &&ConnId| {
-            split_frames(target.node.output(**conn)).any(|frame| frame[24..] == WANT_MAP)
+            split_frames(target.node.output(**conn)).any(|frame| frame[28..] == WANT_MAP)
         };
         assert_eq!(conns.iter().filter(was_asked).count(), ticks);
     }

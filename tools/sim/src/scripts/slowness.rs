@@ -10,27 +10,28 @@ use crate::time::millis;
 use crate::world::World;
 
 #[test]
-fn a_lane_that_has_been_slow_to_save_keeps_fewer_writes_in_flight_for_a_while() {
+fn a_link_has_few_writes_in_flight_until_it_has_delivered_more() {
     let mut world = cluster("4+2", 8, |it| {
         it.controllers = 1;
+        it.compression = cluster::CompressionMode::None;
     });
     world.set_load_level(LoadLevel::Idle);
     let (client, parity) = (DirectClient::connect(&mut world, "{a}"), world.holder(5));
-    assert_eq!(client.ask(&mut world, &["SET", "{a}", "0"]), "+OK\r\n");
+    assert_eq!(client.ask(&mut world, &["SET", "{a}", &"z".repeat(150)]), "+OK\r\n");
     world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
-    world.inject(Fault::Stall(vec![client.owner], vec![parity], millis(1400)));
-    client.send_and_forget(&mut world, &["SET", "{a}", "1"]);
-    world.wait(2000);
-
-    let (client, delay) = (DirectClient::connect(&mut world, "{a}"), millis(30));
+    let delay = millis(30);
     world.network.delay(client.owner, parity, delay, world.network.now + millis(60_000));
-    let time_three_writes = |world: &mut World| {
-        let sets = ["2", "3", "4"].map(|value| ["SET", "{a}", value].map(String::from).to_vec());
-        client.exchange(world, sets.into_iter(), "+OK", 3)
+    // Together they are over the least window, and under what a lane may have unsaved.
+    let time_six_writes = |world: &mut World| {
+        let set = |letter: &str| vec!["SET".into(), "{a}".into(), letter.repeat(150)];
+        client.exchange(world, ["a", "b", "c", "d", "e", "f"].map(set).into_iter(), "+OK", 6)
     };
-    assert!(time_three_writes(&mut world) >= 2 * delay);
-    world.wait(6000);
-    assert!(time_three_writes(&mut world) < 2 * delay);
+    for _ in 0..2 {
+        world.wait(3000);
+        assert!(time_six_writes(&mut world) >= 2 * delay);
+        time_six_writes(&mut world);
+        assert!(time_six_writes(&mut world) < 2 * delay);
+    }
 }
 
 /// Every wait is long enough to be late, and the two spares have no other peer to compare the node with.
