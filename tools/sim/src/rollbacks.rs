@@ -578,8 +578,13 @@ fn put_an_old_log_under_a_parity_in_a_write(is_large: bool) -> bool {
         restart_if_stopped(&mut world, parity, &outcome);
         world.kill(&[0, PARITIES[1]]);
         for _ in 0..40 {
-            let reader = DirectClient::connect(&mut world, &key);
-            let read = || reader.ask_briefly(&mut world, &["GET", &key], millis(10));
+            let read = || {
+                DirectClient::connect(&mut world, &key).ask_briefly(
+                    &mut world,
+                    &["GET", &key],
+                    millis(10),
+                )
+            };
             let reply = catch_panic(read);
             restart_if_stopped(&mut world, parity, &reply);
             if let Some(reply) = reply.ok().filter(|it| it.starts_with('$')) {

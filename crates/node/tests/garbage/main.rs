@@ -20,7 +20,7 @@ proptest! {
     #[test]
     fn a_frame_that_fails_its_checksum_closes_its_connection(checksum: u32, messages: Vec<u8>) {
         let length = 28 + messages.len() as u32;
-        let frame = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &[0; 16], &messages].concat();
+        let frame = [&checksum.to_le_bytes()[..], &length.to_le_bytes(), &[0; 20], &messages].concat();
         prop_assert!(FuzzNode::new().feed(InputFraming::AfterPreamble, &frame));
     }
 }

@@ -21,16 +21,16 @@ fn a_link_has_few_writes_in_flight_until_it_has_delivered_more() {
     world.inject(Fault::End(ActorId::Controller(0), MachineState::Stopped));
     let delay = millis(30);
     world.network.delay(client.owner, parity, delay, world.network.now + millis(60_000));
-    // Together they are over the least window, and under what a lane may have unsaved.
-    let time_six_writes = |world: &mut World| {
-        let set = |letter: &str| vec!["SET".into(), "{a}".into(), letter.repeat(150)];
-        client.exchange(world, ["a", "b", "c", "d", "e", "f"].map(set).into_iter(), "+OK", 6)
+    // Together they are over the window of a link that carries only scrubs, and under what a lane may have unsaved.
+    let time_ten_writes = |world: &mut World| {
+        let set = |digit: u8| vec!["SET".into(), "{a}".into(), digit.to_string().repeat(150)];
+        client.exchange(world, (0..10).map(set), "+OK", 10)
     };
     for _ in 0..2 {
         world.wait(3000);
-        assert!(time_six_writes(&mut world) >= 2 * delay);
-        time_six_writes(&mut world);
-        assert!(time_six_writes(&mut world) < 2 * delay);
+        assert!(time_ten_writes(&mut world) >= 2 * delay);
+        time_ten_writes(&mut world);
+        assert!(time_ten_writes(&mut world) < 2 * delay);
     }
 }
 
