@@ -74,7 +74,7 @@ impl Keyspace<'_> {
         let key = key.into();
         self.copy_trees(key, source, &staged.memory, expires_at_ms, meter)?;
         if source.anchor.soonest_expiry_ms < u64::MAX {
-            self.expect_expiry(source.anchor.soonest_expiry_ms)?;
+            self.expect_expiry(key, source.anchor.soonest_expiry_ms)?;
             // This drops the fields that are due already.
             self.expiry(key)?;
         }

@@ -58,6 +58,6 @@ impl Keyspace<'_> {
         value: &[u8],
     ) -> Result<(), TxnAbort> {
         self.put_record(key, other.kind, value, other.expires_at_ms)?;
-        if other.kind.has_expiring_fields() { self.expect_expiry(self.now_ms) } else { Ok(()) }
+        if other.kind.has_expiring_fields() { self.expect_expiry(key, self.now_ms) } else { Ok(()) }
     }
 }

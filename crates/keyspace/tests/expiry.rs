@@ -108,3 +108,56 @@ fn a_purge_is_urgent_until_nothing_is_left_that_a_slower_clock_would_treat_other
     set_field(1000, memory, "new", Some(2000));
     assert_eq!([1000, 3000].map(|now_ms| field_count(now_ms, memory)), [1801, 1800]);
 }
+
+/// Sessions are added, extended and cut short while the index grows and shrinks. Steps are rolled back, the lane
+/// changes owner, and a month passes in which nothing happens.
+#[test]
+fn every_key_and_field_is_reclaimed_by_the_first_maintenance_after_its_time() {
+    let (memory, mut state) = (&mut PlainMemory::default(), MaintenanceState::default());
+    let (mut random, mut now_ms) = (fastrand::Rng::with_seed(1), 1_800_000_000_000);
+    let mut deadlines = std::collections::BTreeMap::new();
+    for tick in 0..400 {
+        now_ms += if tick == 350 { 30 * 86_400_000 } else { 100 };
+        for _ in 0..if tick < 100 { 300 } else { 3 } {
+            let number = random.u32(..50_000);
+            let lifetime_ms = if number % 100 == 0 { 30 * 86_400_000 } else { 0 };
+            let at_ms = now_ms + lifetime_ms + random.u64(..8000);
+            let (key, expires_at_ms) = (number.to_string(), Some(at_ms));
+            deadlines.insert(key.clone(), at_ms);
+            at(now_ms, memory, |keys| match number % 7 {
+                0 => {
+                    let update = |_: Option<stripewell_keyspace::Member<'_>>| {
+                        Ok(MemberUpdate::field(b"v", expires_at_ms))
+                    };
+                    keys.update_field(key.as_bytes(), b"f", &Unmetered, update)
+                        .map(drop)
+                        .map_err(drop)
+                }
+                _ => {
+                    let entry = KeyEntry { kind: ValueKind::String, expires_at_ms, value: b"v" };
+                    keys.put(key.as_bytes(), entry).map_err(drop)
+                }
+            })
+            .unwrap();
+        }
+        if tick % 90 == 50 {
+            *memory.free_map() = Default::default();
+            state = MaintenanceState::default();
+        }
+        for _ in 0..2 {
+            let rolled_back = at(now_ms, memory, |keys| {
+                keys.maintain(&mut state.clone()).map_err(drop).and(Err::<(), _>(()))
+            });
+            assert!(rolled_back.is_err());
+            while at(now_ms, memory, |keys| keys.maintain(&mut state))
+                == Ok(MaintenanceBacklog::Urgent)
+            {}
+        }
+        deadlines.retain(|_, at_ms| *at_ms >= now_ms);
+        assert_eq!(
+            at(0, memory, |keys| keys.usage()).unwrap().keys,
+            deadlines.len() as u64,
+            "{tick}"
+        );
+    }
+}

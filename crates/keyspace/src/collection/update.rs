@@ -141,7 +141,7 @@ impl Keyspace<'_> {
             }
             write => self.write_collection(key, kind, write, expires_at_ms, meter)?,
         }
-        soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(at_ms))?;
+        soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(key, at_ms))?;
         Ok(true)
     }
 
@@ -202,7 +202,7 @@ impl Keyspace<'_> {
         let write = plan_whole(kind, members, seed, meter)?;
         let expires_at_ms = view.key_expires_at_ms;
         self.write_collection(to, kind, write, expires_at_ms, meter)?;
-        Ok(soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(at_ms))?)
+        Ok(soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(to, at_ms))?)
     }
 
     fn write_collection<M: WorkMeter>(

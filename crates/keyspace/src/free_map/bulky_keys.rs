@@ -1,6 +1,6 @@
 //! The keys that take much of a lane and have an expiry, in the order in which they are due.
 //!
-//! The expiry scan samples keys, so it would be slow to meet a few that hold much of the lane (`journal/257`).
+//! They are reclaimed ahead of any backlog of small keys, and the header sums them up for an heir (`journal/257`).
 
 use std::collections::{BTreeMap, BTreeSet};
 

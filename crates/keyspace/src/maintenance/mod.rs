@@ -15,7 +15,7 @@ use crate::table::HashTable;
 /// The most that one step shrinks the lane by.
 pub const SHRINK_BYTES: u32 = 8 * 1024;
 
-/// The progress of background work. Losing it costs only time.
+/// The progress of background work. Losing it along with the free map costs only time.
 #[derive(Clone, Debug, Default)]
 pub struct MaintenanceState {
     /// Up to this many free bytes are not worth reclaiming, however small the lane is.

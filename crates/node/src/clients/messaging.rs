@@ -200,7 +200,13 @@ impl Node {
     /// Call this for each new map that has this node as a member.
     pub(crate) fn follow_map_for_messages(&mut self) {
         self.with_peers(|runner, peers| {
-            let flags = peers.map.settings.key_events.flags;
+            // The source of an import has announced the writes that are replayed here.
+            let is_replaying = peers.map.import_phase().is_some_and(|it| it.refuses_clients());
+            let flags = if is_replaying {
+                KeyEventFlags::default()
+            } else {
+                peers.map.settings.key_events.flags
+            };
             runner.messaging.key_event_flags = flags;
             runner.engine.set_key_event_flags(flags);
             let has_expiries =
