@@ -17,6 +17,10 @@ func main() {
 		runWorkload(os.Args[2:])
 		return
 	}
+	if os.Args[1] == "--surge" {
+		runSurge(os.Args[2:])
+		return
+	}
 	if os.Args[1] == "--move" {
 		runMove(os.Args[2:])
 		return

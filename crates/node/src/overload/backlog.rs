@@ -14,7 +14,9 @@ use crate::ConnId;
 const BATCH_BYTES: usize = 8 << 10;
 /// A backlog of this size may have filled its socket, whose default buffer holds little more.
 const FULL_BYTES: usize = 32 << 10;
-/// A connection is interactive once its input has run out this often, if it came in batches or less.
+/// A loader that is fed through a pipe sends pieces of twice this size or more, however slowly.
+const MAX_SINGLE_WRITE_BYTES: usize = 2 << 10;
+/// A connection can count as interactive once its input has run out this often.
 const MIN_INTERACTIVE_DRAINS: u64 = 16;
 
 /// The ages at which a request that has yet to run is judged differently.
@@ -59,11 +61,10 @@ pub struct BacklogSample {
 }
 
 impl BacklogSample {
-    /// Whether the client has been sending requests as they arose, as one that multiplexes an application's
-    /// requests does. A bulk job or a deep benchmark sends much at once from its start.
-    fn is_interactive(&self) -> bool {
-        self.drains >= MIN_INTERACTIVE_DRAINS
-            && self.drained_offset / self.drains < BATCH_BYTES as u64
+    /// Whether the client has been sending requests as they arose, in pieces of under `bytes`, as one that
+    /// multiplexes an application's requests does. A bulk job or a deep benchmark sends much from its start.
+    fn is_interactive(&self, bytes: usize) -> bool {
+        self.drains >= MIN_INTERACTIVE_DRAINS && self.drained_offset / self.drains < bytes as u64
     }
 }
 
@@ -85,7 +86,7 @@ pub struct BacklogSigns {
     pub needs_refusals: bool,
     /// It is late, and its client asks for more than it gets.
     pub is_pressing: bool,
-    /// An interactive client has kept its socket full, and so has a queue of its own.
+    /// An interactive client's backlog is late and growing, or has filled its socket and grows unseen.
     pub is_flooded: bool,
 }
 
@@ -111,13 +112,14 @@ pub struct Backlog {
     /// Whether an overloaded node refuses all its input. The requests that have queued in the client look
     /// new when they arrive, however old they are.
     is_flushed: bool,
-    is_large: bool,
+    /// Whether it has been large, and its client has not been sending one request at a time.
+    looks_bulky: bool,
     has_read: bool,
 }
 
 impl Backlog {
     pub fn is_bulk_load(&self) -> bool {
-        self.is_large && !self.has_read
+        self.looks_bulky && !self.has_read
     }
 
     pub fn late_since(&self) -> Option<Duration> {
@@ -175,7 +177,8 @@ impl Backlog {
         self.full_since = since(self.full_since, sample.bytes >= full_bytes);
         self.late_since = since(self.late_since, late.is_some());
         self.is_flushed = self.full_since.is_some_and(|since| clock - since >= limits.late);
-        self.is_large |= sample.bytes >= BATCH_BYTES;
+        self.looks_bulky |=
+            sample.bytes >= BATCH_BYTES && !sample.is_interactive(MAX_SINGLE_WRITE_BYTES);
 
         let is_delayed = if has_hot_slot { hot.is_some() } else { surplus.is_some() };
         // A pooled connection has one request at a time, so its backlog never grows. Its queue is in the
@@ -186,7 +189,8 @@ impl Backlog {
             is_long: is_delayed || self.full_since.is_some(),
             needs_refusals: is_refusable && (is_delayed || self.is_flushed),
             is_pressing: self.late_since.is_some() && (may_be_pooled || has_grown),
-            is_flooded: self.is_flushed && sample.is_interactive(),
+            is_flooded: sample.is_interactive(BATCH_BYTES)
+                && (self.is_flushed || (is_refusable && has_grown)),
         }
     }
 }

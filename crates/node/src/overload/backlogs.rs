@@ -9,7 +9,7 @@
 //!
 //! - For a second, a crowd of late connections has been *pressing*: sending faster than it is served, or
 //!   waiting for the links with a few requests. The queue as a whole is not draining.
-//! - For a second, a few interactive clients have been *flooded*: their sockets have stayed full.
+//! - For a second, a few interactive clients have been *flooded*: their backlogs grow, or their sockets stay full.
 //! - Several clients have given up on connections that had long been late.
 
 use std::collections::VecDeque;

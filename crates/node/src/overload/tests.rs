@@ -23,6 +23,7 @@ struct Queues {
     do_read: bool,
     /// How often their input ran out before the test.
     drains: u64,
+    drained_offset: u64,
     /// What their sockets hold. The rest of `bytes` waits in the clients.
     socket_bytes: usize,
     offset: u64,
@@ -40,6 +41,7 @@ impl Queues {
             cause: BacklogCause::Cpu,
             do_read: true,
             drains: 0,
+            drained_offset: 0,
             socket_bytes: usize::MAX,
             offset: 0,
             bytes: 0,
@@ -60,7 +62,7 @@ impl Queues {
             let served_bytes = self.bytes.min(Self::SERVED_BYTES);
             self.bytes -= served_bytes;
             self.offset += served_bytes as u64;
-            let Self { offset, cause, drains, .. } = *self;
+            let Self { offset, cause, drains, drained_offset, .. } = *self;
             let bytes = self.bytes.min(self.socket_bytes);
             let samples = self.conns.iter().map(|&conn| BacklogSample {
                 conn,
@@ -68,7 +70,7 @@ impl Queues {
                 bytes,
                 cause,
                 drains,
-                drained_offset: 0,
+                drained_offset,
             });
             self.admission.handle_survey(samples.filter(|it| it.bytes > 0), self.now);
             for &conn in self.conns.iter().filter(|_| self.do_read) {
@@ -146,6 +148,7 @@ fn a_few_interactive_clients_that_keep_their_sockets_full_are_refused_before_the
     queues.admission.handle_drained(queues.conns[0]);
     assert!(!queues.is_refused(u64::MAX), "the client's own queue is gone");
 
+    assert!(flood(3, 1000).refuses_in(2000, 150), "small requests take long to fill a socket");
     assert!(!flood(2, 1000).refuses_in(10_000, 2000), "a job may borrow a connection or two");
     assert!(!flood(100, 3).refuses_in(10_000, 2000), "these jobs have connections of their own");
 }
@@ -162,6 +165,19 @@ fn in_an_overload_a_small_backlog_may_wait_longer_than_a_large_one() {
         })
     };
     assert_eq!([500, 20_000].map(first_refusal_ms), [Some(500), Some(100)]);
+}
+
+#[test]
+fn clients_that_only_write_are_no_bulk_loaders_if_they_have_sent_their_writes_singly() {
+    let writers = |piece_bytes: u64| Queues {
+        do_read: false,
+        drains: 100,
+        offset: 100 * piece_bytes,
+        drained_offset: 100 * piece_bytes,
+        ..Queues::new(4)
+    };
+    assert!(writers(1100).refuses_in(2000, 300));
+    assert!(!writers(4096).refuses_in(10_000, 300));
 }
 
 #[test]

@@ -48,6 +48,7 @@ mod state_dir_faults;
 mod state_dirs;
 mod stock_clients;
 mod stock_tools;
+mod surges;
 mod tls;
 mod torture_runs;
 mod unauthenticated;

@@ -304,8 +304,16 @@ impl StockClient {
         Ok(Self { child, replies, errors: 0 })
     }
 
+    pub fn send(&mut self, line: &str) -> Result<()> {
+        Ok(writeln!(self.child.stdin.as_ref().expect("it is piped"), "{line}")?)
+    }
+
+    pub fn arrived_replies(&self) -> impl Iterator<Item = String> {
+        self.replies.try_iter()
+    }
+
     pub fn ask(&mut self, line: &str) -> Result<String> {
-        writeln!(self.child.stdin.as_ref().expect("it is piped"), "{line}")?;
+        self.send(line)?;
         self.replies.recv_timeout(TEST_TIMEOUT).with_context(|| format!("no reply to `{line}`"))
     }
 
