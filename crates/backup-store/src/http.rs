@@ -15,6 +15,8 @@ use rustls::ClientConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::throttle::ThrottledClient;
+
 /// Makes clients that trust the system's authorities, and are shown only plain chains.
 #[derive(Debug)]
 pub struct PlainChainConnector;
@@ -22,11 +24,15 @@ pub struct PlainChainConnector;
 impl HttpConnector for PlainChainConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         if is_on(options, AllowInvalidCertificates) {
-            return ReqwestConnector::default().connect(options);
+            return ReqwestConnector::default().connect(options).map(throttled);
         }
         let failed = |source| object_store::Error::Generic { store: "HTTP client", source };
-        client(options).map(HttpClient::new).map_err(failed)
+        client(options).map(HttpClient::new).map(throttled).map_err(failed)
     }
+}
+
+fn throttled(client: HttpClient) -> HttpClient {
+    HttpClient::new(ThrottledClient::new(client))
 }
 
 /// These are the library's spellings.

@@ -1,4 +1,4 @@
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -139,4 +139,81 @@ fn the_file_of_a_put_that_was_cut_short_is_removed_and_no_object_with_it() {
     fs::write(&unfinished, "keys").unwrap();
     store.delete_unfinished("cluster/log").unwrap();
     assert!(!unfinished.exists() && store.contains("cluster/log/000000").unwrap());
+}
+
+/// A bucket that answers each request as `answer` says, given its first line. Returns a store on it.
+fn mock_bucket(answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'static) -> BackupStore {
+    let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let answer = Arc::clone(&answer);
+            thread::spawn(move || {
+                let mut lines = io::BufReader::new(&socket).lines().map_while(Result::ok);
+                while let Some(first) = lines.next() {
+                    lines.find(String::is_empty);
+                    let (status, body) = answer(&first);
+                    let date = "Last-Modified: Mon, 01 Jan 2024 00:00:00 GMT";
+                    let reply = format!(
+                        "HTTP/1.1 {status} X\r\nContent-Length: {}\r\nETag: \"0\"\r\n{date}\r\n\r\n{body}",
+                        body.len()
+                    );
+                    _ = (&socket).write_all(reply.as_bytes());
+                }
+            });
+        }
+    });
+    let settings = AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_region("us-east-1")
+        .with_skip_signature(true);
+    BackupStore::open_with(&"s3://bucket".parse().unwrap(), settings).unwrap()
+}
+
+#[test]
+fn reads_outlast_a_bucket_that_throttles_and_do_not_hammer_it() {
+    const READS: usize = 200;
+    let (start, requests) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
+    let counted = Arc::clone(&requests);
+    let store = mock_bucket(move |_| {
+        counted.fetch_add(1, Ordering::SeqCst);
+        // This is longer than the library goes on trying by itself.
+        if start.elapsed() < RETRY_TIMEOUT * 2 {
+            (503, String::new())
+        } else {
+            (200, "bytes".to_owned())
+        }
+    });
+    let read =
+        |number| ObjectRead { name: format!("folder/{number}"), range: None, max_bytes: 100 };
+    let found = store.get(&Vec::from_iter((0..READS).map(read))).unwrap();
+    assert!(found.iter().all(|it| it.as_deref() == Some(b"bytes")));
+    // With no window, each read would be refused about ten times.
+    let requests = requests.load(Ordering::SeqCst);
+    assert!(requests < 5 * READS, "{requests} requests");
+}
+
+#[test]
+fn a_listing_of_some_names_asks_for_no_page_beyond_them() {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counted = Arc::clone(&requests);
+    let store = mock_bucket(move |line| {
+        assert!(line.contains("start-after=folder%2F2"), "{line}");
+        counted.fetch_add(1, Ordering::SeqCst);
+        let row = |name| {
+            format!(
+                "<Contents><Key>folder/{name}</Key><LastModified>2024-01-01T00:00:00.000Z</LastModified><Size>0</Size></Contents>"
+            )
+        };
+        let rows = ["2-a", "3-a", "4-a"].map(row).concat();
+        (
+            200,
+            format!(
+                "<ListBucketResult>{rows}<NextContinuationToken>more</NextContinuationToken></ListBucketResult>"
+            ),
+        )
+    });
+    let listed = store.list_between("folder", "folder/2".."folder/4").unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &*it.name)), ["folder/2-a", "folder/3-a"]);
+    assert_eq!(requests.load(Ordering::SeqCst), 1);
 }

@@ -7,7 +7,12 @@ use cluster::{ClusterId, HashSlot, NodeId};
 use probes::{Rule, follows_rule};
 
 use crate::names::{self, LogName};
-use crate::{BackupError, CheckpointName, KeptMoments, ObjectStore, SlotSpan, StoreError, format};
+use crate::{
+    BackupError, CheckpointName, KeptMoments, ObjectInfo, ObjectStore, SlotSpan, StoreError, format,
+};
+
+/// A bucket lists this many objects in one request.
+pub const OBJECTS_PER_LISTING: usize = 1000;
 
 /// The manifests of one cluster's backup, as a listing showed them.
 pub struct Catalog {
@@ -34,16 +39,32 @@ pub struct CatalogSummary {
     latest: Vec<ChosenCheckpoint>,
     /// The nodes that have written any of the checkpoints.
     pub writers: BTreeSet<NodeId>,
-    /// How many checkpoints there are.
-    pub checkpoints: usize,
+    /// How many requests a bucket takes for this listing.
+    pub requests: usize,
 }
 
 impl CatalogSummary {
-    /// Lists a cluster's manifests.
-    pub(crate) fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, StoreError> {
-        let all = list_checkpoints(store, cluster)?;
+    /// Lists a cluster's manifests, or `only` those of some lanes. A cluster's lanes never change their slots,
+    /// so no other manifest has any of theirs.
+    pub(crate) fn read(
+        store: &dyn ObjectStore,
+        cluster: ClusterId,
+        only: Option<&[SlotSpan]>,
+    ) -> Result<Self, StoreError> {
+        let folder = names::manifests_folder(cluster);
+        let list = |slots: &SlotSpan| {
+            let [first, end] =
+                [slots.first, slots.last + 1].map(|slot| format!("{folder}/{slot:05}"));
+            store.list_between(&folder, &first..&end)
+        };
+        let listings = match only {
+            Some(spans) => spans.iter().map(list).collect::<Result<_, _>>()?,
+            None => vec![store.list_all(folder.clone())?],
+        };
+        let requests = listings.iter().map(|it| it.len() / OBJECTS_PER_LISTING + 1).sum();
+        let all = rank_checkpoints(&listings.concat());
         let writers = all.iter().map(|(name, _)| name.log.node).collect();
-        Ok(Self { latest: last_for_each_slot(all.iter()), writers, checkpoints: all.len() })
+        Ok(Self { latest: last_for_each_slot(all.iter()), writers, requests })
     }
 
     /// The checkpoints that a restore of `slots` to the latest moment would take.
@@ -53,17 +74,13 @@ impl CatalogSummary {
 }
 
 /// Each checkpoint with its time, lowest rank first.
-fn list_checkpoints(
-    store: &dyn ObjectStore,
-    cluster: ClusterId,
-) -> Result<Vec<(CheckpointName, u64)>, StoreError> {
-    let objects = store.list_all(names::manifests_folder(cluster))?;
+fn rank_checkpoints(objects: &[ObjectInfo]) -> Vec<(CheckpointName, u64)> {
     let mut checkpoints: Vec<_> =
         objects.iter().filter_map(|it| CheckpointName::parse_manifest(&it.name)).collect();
     checkpoints.sort_unstable_by_key(|&(name, taken_at_us)| {
         (if follows_rule(Rule::BackupRanksByMap) { 0 } else { taken_at_us }, name.rank, name)
     });
-    Ok(checkpoints)
+    checkpoints
 }
 
 /// The clusters that have a backup in `store`.
@@ -89,7 +106,7 @@ impl Catalog {
     /// removed, so none is missing for a moment that they keep.
     pub fn read(store: &dyn ObjectStore, cluster: ClusterId) -> Result<Self, BackupError> {
         format::check(store, cluster)?;
-        let checkpoints = list_checkpoints(store, cluster)?;
+        let checkpoints = rank_checkpoints(&store.list_all(names::manifests_folder(cluster))?);
         Ok(Self { cluster, checkpoints, kept: KeptMoments::read(store, cluster)?.0 })
     }
 

@@ -4,11 +4,14 @@ use std::fmt;
 
 use crate::{SlotSpan, StoreError};
 
+/// How the text of a [`BackupError::Store`] begins. Nodes report errors as text.
+pub const STORE_FAILED: &str = "the store failed";
+
 /// Why some of a backup cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackupError {
     /// The store did not answer, which says nothing of the backup.
-    #[error("the store failed: {0}")]
+    #[error("{STORE_FAILED}: {0}")]
     Store(#[from] StoreError),
     /// An object, with this name, is not as it was written.
     #[error("{0} {1}")]

@@ -139,6 +139,7 @@ mod tests {
 
     fn first_survey() -> StoreTask {
         StoreTask::Survey(StoreSurvey {
+            only_slots: None,
             cluster: CLUSTER,
             mark: Mark { log: LOG, number: 0, round: 0 },
             is_mark_new: true,

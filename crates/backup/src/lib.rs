@@ -40,9 +40,9 @@ mod store;
 mod task;
 mod verify;
 
-pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, clusters};
+pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, OBJECTS_PER_LISTING, clusters};
 pub use doubts::{DateDoubt, DoubtChange};
-pub use error::{BackupError, ObjectFlaw, SlotsError};
+pub use error::{BackupError, ObjectFlaw, STORE_FAILED, SlotsError};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};
 pub use marks::Mark;

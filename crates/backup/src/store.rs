@@ -49,6 +49,17 @@ pub trait ObjectStore {
     /// out.
     fn list(&self, folders: &[(String, String)]) -> Result<Vec<Vec<ObjectInfo>>, StoreError>;
 
+    /// The objects of a folder whose names lie in a range, in any order. No object may be named as its start.
+    fn list_between(
+        &self,
+        folder: &str,
+        names: Range<&str>,
+    ) -> Result<Vec<ObjectInfo>, StoreError> {
+        let mut objects = self.list(&[(folder.to_owned(), names.start.to_owned())])?.concat();
+        objects.retain(|it| *it.name < *names.end);
+        Ok(objects)
+    }
+
     /// The last parts of the names of the folders that lie directly in `folder`.
     fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

@@ -241,6 +241,8 @@ pub struct RestoreStats {
     pub skipped_slots: Vec<SlotRange>,
     /// How much the node has written into lanes.
     pub loaded_bytes: u64,
+    /// How many reads the node's stores have answered. It rises while a slow store is being read.
+    pub store_reads: u64,
     /// The keys of the lanes that the node has finished.
     pub loaded_keys: u64,
     /// Why some lanes cannot be loaded. The node goes on trying.

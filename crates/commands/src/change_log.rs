@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use cluster::HashSlot;
+use probes::{Rule, follows_rule};
 
 use crate::slot::slot_of;
 
@@ -93,9 +94,11 @@ impl ChangeLogs {
         self.logs.insert(part, log);
     }
 
-    /// The part's log, if it has seen every write since it began.
+    /// The part's log, if it has seen every write since it began. [change-log-keeps-generation]
     pub fn get(&mut self, part: PartId, generation: u64) -> Option<&mut ChangeLog> {
-        if self.logs.get(&part)?.generation != generation {
+        if self.logs.get(&part)?.generation != generation
+            && follows_rule(Rule::ChangeLogKeepsGeneration)
+        {
             self.remove(part);
         }
         self.logs.get_mut(&part)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use probes::{Rule, follows_rule};
 use rdb::Dialect;
 
 use crate::mark::{Mark, Stage};
@@ -22,9 +23,11 @@ pub struct Lineage {
 
 impl Lineage {
     /// The offset up to which a part with this mark has the master's writes, if it has no others.
+    /// [import-checks-lineage]
     pub fn offset_of(&self, mark: &Mark) -> Option<u64> {
-        let is_inherited =
-            |(id, last): &(String, u64)| mark.history == *id && mark.position <= *last;
+        let was_received =
+            |last: u64| mark.position <= last || !follows_rule(Rule::ImportChecksLineage);
+        let is_inherited = |(id, last): &(String, u64)| mark.history == *id && was_received(*last);
         let is_prefix = mark.history == self.id || self.former.as_ref().is_some_and(is_inherited);
         (mark.stage == Stage::Streaming && is_prefix).then_some(mark.position)
     }

@@ -16,7 +16,7 @@ use crate::connection::Connection;
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, Round};
 use crate::random_name;
 use crate::source::{self, BUSY_SERVER_TIMEOUT, Source};
-use crate::worker::{Attempt, Worker};
+use crate::worker::{Attempt, Periodic, Worker};
 
 /// The pause before the next attempt.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
@@ -32,26 +32,32 @@ const IDLE_WAIT: Duration = Duration::from_millis(20);
 /// How often the master is told what is saved, and asked how far it has got.
 const ACK_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// How often the other servers are asked who the master is. One that is cut off does not know that it is none.
-const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Lanes that refuse writes for less than this are only failing over.
 const OBSTACLE_TIME: Duration = Duration::from_secs(2);
 /// A master that sends its snapshot with no length ends it with so many bytes that it has announced.
 const END_MARK_BYTES: usize = 40;
+/// How far behind a new worker takes the lanes to be, until they have caught up once.
+const UNKNOWN_LAG: Duration = Duration::from_secs(1);
 const MAX_LAG_SAMPLES: usize = 1024;
 
 /// What outlasts an attempt.
-struct CopyPolicy {
+struct Attempts {
     /// Whether the marks must not be resumed from.
-    is_due: bool,
-    delay: Duration,
+    must_copy: bool,
+    copy_delay: Duration,
+    /// When the lanes last had every write, as far as this worker knows.
+    caught_up_at: Instant,
 }
 
 /// Follows the shard until the node stops the worker, or the shard has something that cannot be applied.
 pub fn run(mut worker: Worker, must_copy: bool) {
-    let mut policy = CopyPolicy { is_due: must_copy, delay: Duration::ZERO };
+    let mut attempts = Attempts {
+        must_copy,
+        copy_delay: Duration::ZERO,
+        caught_up_at: Instant::now().checked_sub(UNKNOWN_LAG).unwrap_or_else(Instant::now),
+    };
     loop {
-        let outcome = attempt(&mut worker, &mut policy);
+        let outcome = attempt(&mut worker, &mut attempts);
         worker.set_held_bytes(0);
         if worker.state.stop.check().is_err() {
             return;
@@ -66,15 +72,15 @@ pub fn run(mut worker: Worker, must_copy: bool) {
     }
 }
 
-fn attempt(worker: &mut Worker, policy: &mut CopyPolicy) -> anyhow::Result<()> {
+fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
     let Attempt { table, mut lanes, source, mut master, info } = worker.connect()?;
     let marks = lanes.inspect(table.parts(), FAILOVER_PATIENCE)?.into_iter().map(|it| it.mark);
     let mut feed = ShardFeed::new(table, marks);
     let lineage = info.lineage();
-    let offset = feed.resume(&lineage).filter(|_| !policy.is_due);
+    let offset = feed.resume(&lineage).filter(|_| !attempts.must_copy);
     let mut follower = Follower { worker, lanes, feed, blocked_since: None };
     if offset.is_none() {
-        follower.await_turn_to_copy(policy)?;
+        follower.await_turn_to_copy(attempts)?;
     }
 
     master.run(&["REPLCONF", "capa", "eof", "capa", "psync2"])?;
@@ -91,17 +97,17 @@ fn attempt(worker: &mut Worker, policy: &mut CopyPolicy) -> anyhow::Result<()> {
         // The marks were checked against this history, so no other will do.
         ["+CONTINUE", id] if offset.is_some() && id == lineage.id => id,
         ["+FULLRESYNC", id, offset] if let Ok(offset) = offset.parse() => {
-            policy.is_due = true;
-            policy.delay = (2 * policy.delay).clamp(RECONNECT_DELAY, MAX_COPY_DELAY);
+            attempts.must_copy = true;
+            attempts.copy_delay = (2 * attempts.copy_delay).clamp(RECONNECT_DELAY, MAX_COPY_DELAY);
             follower.copy(&mut master, info.keys())?;
             follower.feed.begin_streaming(id, offset);
             follower.settle()?;
-            policy.is_due = false;
+            attempts.must_copy = false;
             id
         }
         _ => bail!("it answered PSYNC with {answer:.200?}"),
     };
-    follower.stream(&mut master, &source, id, policy)
+    follower.stream(&mut master, &source, id, attempts)
 }
 
 struct Follower<'w> {
@@ -113,8 +119,8 @@ struct Follower<'w> {
 }
 
 impl Follower<'_> {
-    fn await_turn_to_copy(&self, policy: &CopyPolicy) -> anyhow::Result<()> {
-        self.worker.state.stop.sleep(policy.delay)?;
+    fn await_turn_to_copy(&self, attempts: &Attempts) -> anyhow::Result<()> {
+        self.worker.state.stop.sleep(attempts.copy_delay)?;
         self.check_may_copy()
     }
 
@@ -185,24 +191,23 @@ impl Follower<'_> {
         master: &mut Connection,
         source: &Source,
         id: &str,
-        policy: &mut CopyPolicy,
+        attempts: &mut Attempts,
     ) -> anyhow::Result<()> {
         let (mut observer, info) = source.connect_to_master(&master.address)?;
         observer.timeout = FAILOVER_PATIENCE;
         let start = Instant::now();
         let mut lag = LagMeter::default();
-        lag.record(info.offset());
+        // The writes that the master has by now may be as old as the last moment at which nothing was missing.
+        lag.record(info.offset(), attempts.caught_up_at);
         self.worker.state.update(|progress| {
             progress.state = ShardState::Streaming;
             progress.total_keys = progress.total_keys.max(info.keys());
             progress.copied_keys = progress.total_keys;
-            // How far behind the lanes are is not known until they have caught up once.
-            progress.lag_ms = 0;
+            (progress.lag_ms, progress.lag_bytes) = lag.behind(self.feed.saved_position());
         });
         let mut stream = StreamReader::default();
-        let [mut idle_marks, mut acks, mut samples, mut master_checks] =
-            [IDLE_MARK_INTERVAL, ACK_INTERVAL, SAMPLE_INTERVAL, MASTER_CHECK_INTERVAL]
-                .map(Periodic::new);
+        let [mut idle_marks, mut acks, mut samples] =
+            [IDLE_MARK_INTERVAL, ACK_INTERVAL, SAMPLE_INTERVAL].map(Periodic::new);
         loop {
             // A cut-over waits for every mark, with the source's clients paused.
             let is_awaited = self.worker.phase() == Some(ImportPhase::CuttingOver);
@@ -218,7 +223,7 @@ impl Follower<'_> {
                     break;
                 }
                 if stream.handle_bytes(master.unread(), &mut self.feed)? == StreamStep::CopyAgain {
-                    policy.is_due = true;
+                    attempts.must_copy = true;
                     return Ok(());
                 }
                 master.consume(master.unread().len());
@@ -235,18 +240,15 @@ impl Follower<'_> {
                     info.is_master() && info.lineage().id == id,
                     "it has been replaced as the master"
                 );
-                lag.record(info.offset());
+                lag.record(info.offset(), Instant::now());
+                attempts.caught_up_at = Instant::now() - Duration::from_millis(lag.behind(saved).0);
                 self.worker
                     .state
                     .update(|progress| (progress.lag_ms, progress.lag_bytes) = lag.behind(saved));
             }
-            if master_checks.is_due()
-                && self.worker.find_master(source).is_ok_and(|it| it != master.address)
-            {
-                bail!("it has been replaced as the master");
-            }
+            self.worker.check_master(source, &master.address)?;
             if start.elapsed() > STEADY_TIME {
-                policy.delay = Duration::ZERO;
+                attempts.copy_delay = Duration::ZERO;
             }
         }
     }
@@ -311,35 +313,16 @@ fn read_line(master: &mut Connection) -> anyhow::Result<String> {
     }
 }
 
-pub struct Periodic {
-    interval: Duration,
-    last: Instant,
-}
-
-impl Periodic {
-    pub fn new(interval: Duration) -> Self {
-        Self { interval, last: Instant::now() }
-    }
-
-    pub fn is_due(&mut self) -> bool {
-        let is_due = self.last.elapsed() >= self.interval;
-        if is_due {
-            self.last = Instant::now();
-        }
-        is_due
-    }
-}
-
 /// When the master had reached each offset that is not yet saved here.
 #[derive(Default)]
 struct LagMeter(VecDeque<(Instant, u64)>);
 
 impl LagMeter {
-    fn record(&mut self, offset: u64) {
+    fn record(&mut self, offset: u64, at: Instant) {
         if self.0.len() == MAX_LAG_SAMPLES {
             self.0.pop_back();
         }
-        self.0.push_back((Instant::now(), offset));
+        self.0.push_back((at, offset));
     }
 
     /// The age of the oldest write that is known to be unsaved, in milliseconds, and the bytes of all.

@@ -18,12 +18,11 @@ use rdb::Dialect;
 use resp::{RespReply, encode_request};
 
 use crate::connection::{Connection, strings};
-use crate::follower::Periodic;
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
 use crate::random_name;
-use crate::source::{self, BUSY_SERVER_TIMEOUT};
+use crate::source;
 use crate::values::{KeyWalk, StoredValue, read_values};
-use crate::worker::{Attempt, Worker};
+use crate::worker::{Attempt, Periodic, Worker};
 
 /// The role in which a sender logs in to the master.
 pub const SENDER_ROLE: &str = "sender";
@@ -33,7 +32,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const PAUSE_PER_PART: Duration = Duration::from_micros(100);
 /// How long whole parts are sent for, before the logs are emptied again.
 const RESEND_SLICE: Duration = Duration::from_millis(50);
-const MASTER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const ROLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Commands for the master are sent once they take this much.
 const FLUSH_BYTES: usize = 256 << 10;
 const KEYS_PER_SCAN: usize = 1024;
@@ -52,16 +51,15 @@ pub fn run(mut worker: Worker) {
 }
 
 fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
-    let Attempt { table, lanes, mut master, info, .. } = worker.connect()?;
+    let Attempt { table, lanes, mut master, info, source } = worker.connect()?;
     source::take_over(&mut master, SENDER_ROLE)?;
-    master.timeout = BUSY_SERVER_TIMEOUT;
+    master.timeout = FAILOVER_PATIENCE;
     let id = info.lineage().id;
     let logs = vec![PartLog { basis: id.clone(), confirmed: 0 }; table.parts().len()];
     let master =
         MasterWriter { server: master, dialect: info.dialect(), requests: Vec::new(), count: 0 };
     let mut sender = Sender { table, lanes, master, id, logs, resend: None };
-    let (mut master_checks, mut complete_at) =
-        (Periodic::new(MASTER_CHECK_INTERVAL), Instant::now());
+    let (mut role_checks, mut complete_at) = (Periodic::new(ROLE_CHECK_INTERVAL), Instant::now());
     let mut is_fenced = false;
     loop {
         let began = Instant::now();
@@ -89,13 +87,14 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         );
         worker.set_held_bytes(2 * FLUSH_BYTES + sender.lanes.held_bytes());
 
-        if master_checks.is_due() {
+        if role_checks.is_due() {
             let info = source::replication_info(&mut sender.master.server)?;
             ensure!(
                 info.is_master() && info.lineage().id == sender.id,
                 "its role or its replication id has changed"
             );
         }
+        worker.check_master(&source, &sender.master.server.address)?;
         if !is_whole {
             sender.resend_for(RESEND_SLICE)?;
         } else if worker.phase() == Some(ImportPhase::GoingBack) {

@@ -204,6 +204,13 @@ impl Switch {
         self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
     }
 
+    /// Has every key sent to the source again, by giving each log a basis that no sender knows.
+    pub fn void_logs(&mut self) -> anyhow::Result<()> {
+        let parts = self.tables.iter().flat_map(PartTable::parts);
+        let requests = Vec::from_iter(parts.map(|&part| (part, part.request("TRACK", &["void"]))));
+        self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
+    }
+
     /// Holds the source's writes for up to `time`. Its keys do not expire meanwhile.
     pub fn pause(&mut self, time: Duration) -> anyhow::Result<()> {
         let words = ["CLIENT", "PAUSE", &time.as_millis().to_string(), "WRITE"];

@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use cluster::{ImportJob, ImportPhase, ShardProgress};
 use import::{PartTable, ServerInfo};
 
@@ -11,6 +12,9 @@ use crate::connection::{Connection, StopFlag};
 use crate::lanes::{LaneClient, SharedView};
 use crate::login::SourceLogin;
 use crate::source::{Source, shard_in};
+
+/// How often the other servers are asked who the master is.
+const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a thread shares with its node.
 #[derive(Default)]
@@ -37,6 +41,7 @@ pub struct Worker {
     /// It is kept, since the secret that sealed it may be retired.
     login: Option<SourceLogin>,
     informants: Vec<String>,
+    master_checks: Periodic,
 }
 
 /// The connections of one attempt at the work.
@@ -51,7 +56,15 @@ pub struct Attempt {
 impl Worker {
     pub fn new(job: &ImportJob, shard: usize, view: &SharedView, state: Arc<WorkerState>) -> Self {
         let informants = Source::informants(&job.source, shard);
-        Self { shard, state, view: view.clone(), job: job.clone(), login: None, informants }
+        Self {
+            shard,
+            state,
+            view: view.clone(),
+            job: job.clone(),
+            login: None,
+            informants,
+            master_checks: Periodic::new(MASTER_CHECK_INTERVAL),
+        }
     }
 
     /// Connects to the shard's present master.
@@ -82,8 +95,16 @@ impl Worker {
         })
     }
 
+    /// Fails if the other servers have replaced `master`. One that is cut off from them does not know that itself.
+    pub fn check_master(&mut self, source: &Source, master: &str) -> anyhow::Result<()> {
+        let is_replaced =
+            self.master_checks.is_due() && self.find_master(source).is_ok_and(|it| it != master);
+        ensure!(!is_replaced, "it has been replaced as the master");
+        Ok(())
+    }
+
     /// The address of the shard's master. It also learns of the shard's new servers.
-    pub fn find_master(&mut self, source: &Source) -> anyhow::Result<String> {
+    fn find_master(&mut self, source: &Source) -> anyhow::Result<String> {
         let topology = source.topology(&mut self.informants)?;
         let shard = shard_in(&topology, &self.job.source, self.shard)?;
         for server in shard.to_source_shard().servers {
@@ -114,5 +135,25 @@ impl Worker {
             }
             progress.problem = problem;
         });
+    }
+}
+
+/// Something that is done once in each interval.
+pub struct Periodic {
+    interval: Duration,
+    last: Instant,
+}
+
+impl Periodic {
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, last: Instant::now() }
+    }
+
+    pub fn is_due(&mut self) -> bool {
+        let is_due = self.last.elapsed() >= self.interval;
+        if is_due {
+            self.last = Instant::now();
+        }
+        is_due
     }
 }

@@ -261,6 +261,14 @@ impl ObjectStore for TimedStore<'_> {
         self.call(|| self.store.list(folders))
     }
 
+    fn list_between(
+        &self,
+        folder: &str,
+        names: std::ops::Range<&str>,
+    ) -> Result<Vec<ObjectInfo>, StoreError> {
+        self.call(|| self.store.list_between(folder, names))
+    }
+
     fn list_folders(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         self.call(|| self.store.list_folders(folder))
     }

@@ -67,7 +67,7 @@ pub async fn follow(
     mut measure_progress: impl FnMut(&ClusterStatus) -> anyhow::Result<WorkProgress>,
 ) -> anyhow::Result<ClusterStatus> {
     let bar = bar(work, units)?;
-    let (mut last_left, mut moved_at) = (None, Instant::now());
+    let (mut last_seen, mut moved_at) = (None, Instant::now());
     loop {
         let obstacle = match client.status().await {
             Ok(status) => {
@@ -75,7 +75,15 @@ pub async fn follow(
                     return Ok(status);
                 };
                 // The work may be waiting its turn behind a rebuild.
-                if last_left.replace(left) != Some(left) || status.repair.bytes_per_s > 0 {
+                // One lane of a restore may take minutes to read from a store that throttles.
+                let reads = status
+                    .restore
+                    .as_ref()
+                    .filter(|it| it.errors.is_empty())
+                    .map(|it| it.store_reads);
+                if last_seen.replace((left, reads)) != Some((left, reads))
+                    || status.repair.bytes_per_s > 0
+                {
                     moved_at = Instant::now();
                 }
                 let total = bar.length().unwrap_or(0).max(left);

@@ -49,6 +49,9 @@ pub struct CutOverArgs {
 pub struct GoBackArgs {
     #[command(flatten)]
     compare: CompareArgs,
+    /// First send every key to the source again, in place of whatever it holds
+    #[arg(long, conflicts_with = "lose_unsent_writes")]
+    resend: bool,
     /// Go back at once, and lose the writes that the source has not been sent
     #[arg(long, conflicts_with = "compare")]
     lose_unsent_writes: bool,
@@ -157,6 +160,9 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
         }
         WayBack | GoingBack if !args.lose_unsent_writes => {
             let mut switch = handle.take_over(client, WayBack).await?;
+            if args.resend {
+                switch.void_logs()?;
+            }
             let compared = (switch
                 .await_way_back(SHORT_LOG_KEYS, Instant::now() + PREPARATION_TIME))
             .and_then(|()| compare(&mut switch, args.compare, true))

@@ -85,6 +85,8 @@ pub struct RestoreStatus {
     pub skipped_slots: Vec<SlotRange>,
     /// How much the living nodes have written into lanes.
     pub loaded_bytes: u64,
+    /// How many reads the living nodes' stores have answered.
+    pub store_reads: u64,
     /// The keys of the lanes that the living nodes have finished.
     pub loaded_keys: u64,
     /// Why some lanes cannot be loaded, one line for each.
@@ -228,6 +230,7 @@ impl RestoreStatus {
             given_up_slots: slots_of(&job.given_up),
             skipped_slots: job.skipped.clone(),
             loaded_bytes: sum(|it| it.loaded_bytes),
+            store_reads: sum(|it| it.store_reads),
             loaded_keys: sum(|it| it.loaded_keys),
             errors: in_order_of_slots(reports().flat_map(|it| &it.errors).chain(&suspensions)),
             skipped: in_order_of_slots(reports().flat_map(|it| &it.skipped)),

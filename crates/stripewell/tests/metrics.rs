@@ -27,6 +27,14 @@ fn troubled_cluster() -> String {
             checked_ms_ago: Some(7000),
             ..BackupStatus::default()
         }),
+        import: Some(status::ImportStatus {
+            source: "redis1:6379".into(),
+            phase: cluster::ImportPhase::Following,
+            shards: vec![cluster::ShardProgress {
+                state: cluster::ShardState::Streaming,
+                ..Default::default()
+            }],
+        }),
         ..ClusterStatus::of_map(&map)
     };
     of_controller(&status, &StoreStats::default(), MonoTime(0))

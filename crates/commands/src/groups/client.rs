@@ -6,7 +6,7 @@ use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
 use super::kill::ClientType;
-use super::{kill, tracking};
+use super::{kill, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
 use crate::pubsub::TopicKind;
@@ -32,6 +32,10 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|kill", -3, &[NoMulti], kill::kill, "Closes this node's connections that match.")
         .admin()
         .with_difference("Has no `LADDR`. `MAXAGE` is from Redis 7.4."),
+    node("client|pause", -3, &[NoMulti], pause::pause, "Holds this node's requests, or only its writes, for a time.")
+        .admin()
+        .with_difference("It covers one node, so a lane that moves leaves the pause behind, and a stop of the node ends it. Keys go on expiring. `AUTH` and `HELLO` are not held. `CLIENT UNPAUSE` takes effect within 0.1 s."),
+    node("client|unpause", 2, &[NoMulti], pause::unpause, "Ends a pause.").admin(),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),

@@ -14,6 +14,7 @@
 use std::ops::RangeInclusive;
 
 use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
+use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
 use resp::{ParseProgress, RequestArgs, RequestParser};
 
@@ -174,8 +175,8 @@ fn clear(txn: &mut CommandTxn, part: &Part, expected: &[u8], header: &[u8]) -> C
 /// expected one. It replies with the mark that the part then has.
 fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult {
     let mark = part.mark(txn)?;
-    // The batch may have been applied already, by a request whose reply was lost.
-    if mark != words[0] {
+    // The batch may have been applied already, by a request whose reply was lost. [import-checks-mark]
+    if mark != words[0] && follows_rule(Rule::ImportChecksMark) {
         txn.reply.bulk(mark);
         return Ok(());
     }

@@ -18,6 +18,7 @@ mod keys;
 mod kill;
 mod lcs;
 mod object;
+mod pause;
 mod pubsub;
 mod scan;
 mod scripting;
@@ -33,6 +34,7 @@ use std::sync::LazyLock;
 
 pub use dump::{is_large_restore, restore_in_steps};
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
+pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
 pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};

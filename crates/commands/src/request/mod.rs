@@ -12,7 +12,7 @@ mod session;
 mod spec;
 mod table;
 
-pub use context::{CommandTxn, RequestContext, SharedState};
+pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
 pub use rights::{authorize, missing_right};
 pub use session::{ClientSession, MultiQueue};
 pub use spec::{

@@ -44,6 +44,7 @@ pub struct Jobs {
     restore: Option<RestoreScheduler>,
     /// The driver does a live import's work, as a client of the lanes, and reports this.
     import: Option<cluster::ImportStats>,
+    store_reads: u64,
 }
 
 impl Jobs {
@@ -62,6 +63,7 @@ impl Jobs {
             backup: None,
             restore: None,
             import: None,
+            store_reads: 0,
         }
     }
 
@@ -162,12 +164,16 @@ impl Jobs {
         NodeStats {
             scrub_pending_bytes: self.repairs.scrub.pending().filter_map(unscrubbed).sum(),
             backup: self.backup.as_ref().map(|it| it.stats(table, table.clocks.instant)),
-            restore: self.restore.as_ref().map(|it| it.stats(table)),
+            restore: self.restore.as_ref().map(|it| it.stats(table, self.store_reads)),
             import: self.import.clone(),
             page_check_passes: self.page_check.passes,
             page_check_bytes: self.page_check.checked_bytes,
             ..stats
         }
+    }
+
+    pub fn set_store_reads(&mut self, reads: u64) {
+        self.store_reads = reads;
     }
 
     pub fn set_import_stats(&mut self, stats: Option<cluster::ImportStats>) {

@@ -339,7 +339,7 @@ impl RestoreScheduler {
         RestoreStep::Queued { ready_at, error: Some(error) }
     }
 
-    pub fn stats(&self, table: &LaneTable) -> RestoreStats {
+    pub fn stats(&self, table: &LaneTable, store_reads: u64) -> RestoreStats {
         let (mut lanes, mut skipped_slots, mut errors) = (Vec::new(), Vec::new(), Vec::new());
         for (id, lane) in table.iter() {
             match lane.data().and_then(|data| data.progress().restore.as_ref()) {
@@ -360,6 +360,7 @@ impl RestoreScheduler {
             lanes,
             skipped_slots,
             loaded_bytes,
+            store_reads,
             loaded_keys,
             errors,
             skipped: self.skipped.clone(),

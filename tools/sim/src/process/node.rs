@@ -60,10 +60,10 @@ impl NodeProcess {
         Self {
             busy_since: settings.seed.is_multiple_of(3).then(|| clock.read(network.now).instant),
             stopwatch: Some(Stopwatch::new(settings.seed)),
-            node: match state {
+            node: with_import_user(match state {
                 Some(state) => Node::recovered(settings, state, clock.read(network.now)),
                 None => Node::new(settings, clock.read(network.now)),
-            },
+            }),
             kill: None,
             is_told_to_stop: false,
             training: None,
@@ -252,4 +252,12 @@ impl NodeProcess {
             network.close(socket);
         }
     }
+}
+
+/// What the workers of an import log in with.
+pub const IMPORT_PASSWORD: &str = "import";
+
+fn with_import_user(mut node: Node) -> Node {
+    node.set_users(commands::UserTable::open().with_import_user(&[IMPORT_PASSWORD.to_owned()]));
+    node
 }

@@ -5,6 +5,7 @@
 
 mod blackouts;
 mod checkpoints;
+mod client_pause;
 mod contested_key;
 mod covered_failures;
 mod crossings;
@@ -14,6 +15,7 @@ mod fewest_holders;
 mod forgetful_store;
 mod halts;
 mod handovers;
+mod import;
 mod late_changes;
 mod overload;
 mod quick_failovers;

@@ -289,7 +289,8 @@ impl BackupWriter {
                 }
             }
             RequestPurpose::Doubt => self.record_doubts(table),
-            RequestPurpose::Part(_) | RequestPurpose::Prune => {}
+            RequestPurpose::Probe if is_missing => surveyor.handle_missing_object(),
+            RequestPurpose::Probe | RequestPurpose::Part(_) | RequestPurpose::Prune => {}
         }
     }
 

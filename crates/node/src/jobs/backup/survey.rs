@@ -7,12 +7,18 @@
 //! - **It is the store that most owners write to**, and not the empty place where that should be mounted.
 //!   Two stores cannot both have a majority. A copy has all the old objects, so `marks` looks for new ones.
 //!
-//! The listing is repeated every few seconds, and before each of the operator's rounds, until it shows
+//! A bucket charges for a listing as for a write. So there a node lists only its own lanes' checkpoints, and far
+//! less often than it writes. In between it looks for one object, which shows a bucket that has been emptied.
+//!
+//! The listing is repeated every few seconds, or in a bucket every minute or two, and before each of the operator's rounds, until it shows
 //! that every owner has written there since the round began.
 
 use std::collections::BTreeSet;
 
-use backup::{CatalogSummary, CheckpointName, StoreSurvey, StoreTask, SurveyFindings};
+use backup::{
+    CatalogSummary, CheckpointName, OBJECTS_PER_LISTING, SlotSpan, StoreSurvey, StoreTask,
+    SurveyFindings,
+};
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use probes::{RarePath, reach};
 
@@ -29,8 +35,9 @@ use crate::lanes::table::LaneTable;
 const INTERVALS_PER_SURVEY: u32 = 5;
 /// Or this many times in an interval, while a lane's backup waits for it.
 const URGENT_SURVEYS_PER_INTERVAL: u32 = 10;
-/// A bucket lists this many objects in one request. A longer listing is made less often.
-const OBJECTS_PER_REQUEST: usize = 1000;
+/// In a bucket, this many intervals pass for each request that a survey makes. An interval has one write, and
+/// pruning makes about as many listings again, so listings stay under a tenth of the writes.
+const INTERVALS_PER_PAID_LISTING: u32 = 20;
 /// Surveys are urgent for at most this many intervals, since what they wait for may never come.
 const URGENT_INTERVALS: u32 = 2 * INTERVALS_PER_SURVEY;
 /// A rival is reported for this many intervals after it was last seen.
@@ -56,8 +63,13 @@ pub struct StoreSurveyor {
     missing_segment: Option<u64>,
     surveys: usize,
     surveyed_at: MonoTime,
-    /// How many requests the last listing took.
+    /// How many requests the longer of the last survey's listings took. A long one is made less often.
     requests: u32,
+    /// How many all its listings took.
+    all_requests: u32,
+    /// When an object was last looked for between surveys, and whether it was missing.
+    probed_at: MonoTime,
+    has_missed_object: bool,
     /// The lanes that have been outranked, with their incarnations. A successor has done it, unless the
     /// lease holds again.
     displaced: Vec<(LaneId, MapVersion)>,
@@ -87,6 +99,9 @@ impl StoreSurveyor {
             surveys: 0,
             surveyed_at: now,
             requests: 0,
+            all_requests: 0,
+            probed_at: now,
+            has_missed_object: false,
             displaced: Vec::new(),
             rival_seen_at: None,
         }
@@ -144,17 +159,32 @@ impl StoreSurveyor {
         let is_urgent = is_awaited && !self.is_long_unshared(table, now)
             || round > self.round && now - self.latest_round.1 < interval * URGENT_INTERVALS
             || lanes().any(|it| it.leased.is_some() && it.standing == RankStanding::Unknown);
-        let period = interval * self.requests.max(INTERVALS_PER_SURVEY);
+        // Until the store is known to be shared, the others' checkpoints must be seen too.
+        let is_thrifty =
+            context.target.settings.url.starts_with("s3://") && self.sharing == Sharing::Shared;
+        let intervals =
+            if is_thrifty { self.all_requests * INTERVALS_PER_PAID_LISTING } else { self.requests };
+        let period = interval * intervals.max(INTERVALS_PER_SURVEY);
         let is_due = self.marks.is_due(round, period, now)
+            || self.has_missed_object
             || is_urgent
                 && now - self.surveyed_at >= interval * self.requests / URGENT_SURVEYS_PER_INTERVAL;
-        if !is_due || context.requests.count(|it| matches!(it, RequestPurpose::Survey(..))) > 0 {
+        if context.requests.count(|it| matches!(it, RequestPurpose::Survey(..))) > 0 {
+            return;
+        }
+        if !is_due {
+            if is_thrifty && now - self.probed_at >= interval * INTERVALS_PER_SURVEY {
+                self.probe(context);
+            }
             return;
         }
         if lanes().all(|it| it.leased.is_none()) {
             return;
         }
-        (self.surveyed_at, self.surveys) = (now, self.surveys + 1);
+        self.surveyed_at = now;
+        self.surveys += 1;
+        self.has_missed_object = false;
+        let only_slots = is_thrifty.then(|| runs_of_slots(table));
         for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup().leased.is_some()) {
             if data.backup().standing == RankStanding::Unknown {
                 data.backup_mut().0.standing = RankStanding::Listing;
@@ -173,8 +203,28 @@ impl StoreSurveyor {
         // The last that was found is sought again, since a store that is set back loses its latest first.
         let first = std::mem::replace(&mut self.sought_segments, stored_segments).saturating_sub(1);
         let (objects, segments) = (objects.unwrap_or_default(), first..stored_segments);
-        let survey = StoreSurvey { cluster, mark, is_mark_new, objects, segments };
+        let survey = StoreSurvey { cluster, mark, is_mark_new, objects, segments, only_slots };
         context.send(purpose, StoreTask::Survey(survey));
+    }
+
+    /// Looks for the latest checkpoint's manifest, which a store that is emptied or set back loses first.
+    fn probe(&mut self, context: &mut BackupContext<'_, '_>) {
+        self.probed_at = context.now.instant;
+        let serving = context.table.data_lanes().filter(|(_, data)| data.owner().is_serving());
+        let latest = serving
+            .filter_map(|(_, data)| data.backup().checkpoint())
+            .max_by_key(|it| it.stored_at);
+        let name = latest.map(|it| it.name.manifest(context.target.cluster, it.taken_at_us));
+        if let Some(name) =
+            name.filter(|_| context.requests.count(|it| it == RequestPurpose::Probe) == 0)
+        {
+            context.send(RequestPurpose::Probe, StoreTask::Check(vec![name]));
+        }
+    }
+
+    /// The object may only have been pruned, so a survey must decide.
+    pub fn handle_missing_object(&mut self) {
+        self.has_missed_object = true;
     }
 
     /// Acts on a survey that began in `round`, and looked for the `sought` checkpoint. Returns whether
@@ -187,7 +237,10 @@ impl StoreSurveyor {
         checkpoints: &CheckpointWriter,
         context: &mut BackupContext<'_, '_>,
     ) -> bool {
-        self.requests = (catalog.checkpoints.max(marks.len()) / OBJECTS_PER_REQUEST) as u32 + 1;
+        let mark_requests = marks.len() / OBJECTS_PER_LISTING + 1;
+        self.requests = catalog.requests.max(mark_requests) as u32;
+        // One more lists the node's segments.
+        self.all_requests = (catalog.requests + mark_requests + 1) as u32;
         self.marks.record(marks, self.surveyed_at);
         self.missing_segment = self.missing_segment.max(*missing_segment);
         if 2 * self.owners.intersection(&catalog.writers).count() > self.owners.len() {
@@ -271,4 +324,15 @@ impl StoreSurveyor {
             data.backup_mut().0.is_void = true;
         }
     }
+}
+
+/// The slots of the node's data lanes, in as few listings as will do. One takes in a short gap for nothing.
+fn runs_of_slots(table: &LaneTable) -> Vec<SlotSpan> {
+    const FREE_GAP_SLOTS: u16 = 100;
+    let mut lanes = Vec::from_iter(
+        table.data_lanes().map(|(_, data)| SlotSpan::from(data.superblock().slots())),
+    );
+    lanes.sort_unstable_by_key(|slots| slots.first);
+    let runs = lanes.chunk_by(|one, next| next.first <= one.last + FREE_GAP_SLOTS);
+    runs.map(|run| SlotSpan { first: run[0].first, last: run[run.len() - 1].last }).collect()
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::*;
+use crate::memory_bound::{check_peak, promised_bytes};
 
 /// Raises counters, which no write may be applied to twice, for as long as `scene` runs.
 fn while_counting(source: &SourceServers, scene: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -119,5 +120,34 @@ fn a_whole_cluster_that_is_killed_resumes_from_its_state_directories() -> Result
     })?;
     cut_over_and_compare(&cluster, &source, 0)?;
     ensure!(source.figure(0, "sync_full")? == 1);
+    Ok(())
+}
+
+/// The source is far faster than the lanes, and goes on taking writes while they are frozen.
+#[test]
+fn an_import_stays_within_the_bound_on_memory() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let write_all = "for i = 1, 20000 do redis.call('SET', i, string.rep(i, 400)) end";
+    let mut server = RawClient::connect(source.address(0))?;
+    server.call(&["EVAL", write_all, "0"])?;
+    // The lanes then take what the values do, so that the bound does not depend on when a dictionary comes.
+    let mut cluster = TestCluster::start(ClusterPlan { nodes: 3, ..small_plan() })?;
+    cluster.run(&["set", "compress", "none"])?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    let frozen = ProcessId::Node((worker_of(&cluster, 0)? + 1) % 3);
+    cluster.pause(frozen);
+    (0..3).try_for_each(|_| server.call(&["EVAL", write_all, "0"]).map(drop))?;
+    thread::sleep(Duration::from_millis(300));
+    cluster.resume(frozen);
+    cluster.wait_until("protected")?;
+    switch(&cluster, "cut-over")?;
+    wait_for("go-back", TEST_TIMEOUT, || cluster.run(&["go-back", "--resend"]))?;
+    let status = await_status(&cluster, "the statistics", |status| status.memory.raw > 30 << 20)?;
+    for node in status.nodes.iter().filter(|node| node.living) {
+        let memory = node.stats.as_ref().context("a node has sent no statistics")?.memory;
+        let lane_bytes = memory.records + memory.index + memory.holes + memory.parity;
+        let index = cluster.node_at(&node.address).context("no such node")?;
+        check_peak(&cluster, index, promised_bytes(lane_bytes, 4))?;
+    }
     Ok(())
 }

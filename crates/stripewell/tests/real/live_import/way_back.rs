@@ -108,3 +108,32 @@ fn a_command_that_is_killed_at_any_moment_never_leaves_both_sides_open() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_source_that_something_else_has_written_to_is_found_out_and_can_be_overwritten() -> Result<()> {
+    let source = filled_valkey("")?;
+    let cluster = moved_in(&source)?;
+    source.call(0, "FLUSHALL")?;
+    wait_for("a difference", TEST_TIMEOUT, || {
+        ensure!(cluster.run(&["go-back"]).is_err_and(|it| it.to_string().contains("differ")));
+        Ok(())
+    })?;
+    let expected = contents_of_cluster(&cluster.target())?;
+    wait_for("go-back", TEST_TIMEOUT, || cluster.run(&["go-back", "--resend"]))?;
+    check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?)
+}
+
+#[test]
+fn a_tracking_client_drops_its_cache_when_the_clients_go_back() -> Result<()> {
+    let source = filled_valkey("")?;
+    let cluster = moved_in(&source)?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    for words in [&["HELLO", "3"][..], &["CLIENT", "TRACKING", "ON"], &["GET", &key]] {
+        client.call(words)?;
+    }
+    switch(&cluster, "go-back")?;
+    let push = client.call(&["PING"])?;
+    ensure!(push.starts_with("Push"), "{push}");
+    Ok(())
+}
