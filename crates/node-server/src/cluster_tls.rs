@@ -4,6 +4,7 @@
 use std::io::{self, BufRead, ErrorKind, Write};
 use std::sync::{Arc, Weak};
 
+use auth::InputState;
 use mio::net::TcpStream;
 use rustls::Connection;
 
@@ -21,13 +22,6 @@ const SHORT_WRITE_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct LongWrites(Arc<()>);
 
-/// Whether the other end may send more.
-#[derive(PartialEq, Eq)]
-pub enum InputState {
-    Open,
-    Closed,
-}
-
 pub struct ClusterSession {
     tls: Connection,
     /// The count that this session's long writes are part of, and its place there while one is unsent.
@@ -44,10 +38,6 @@ impl ClusterSession {
     pub fn allow_long_writes(&mut self, long_writes: &LongWrites) {
         self.tls.set_buffer_limit(Some(PEER_WRITE_BYTES));
         self.long_writes = Arc::downgrade(&long_writes.0);
-    }
-
-    pub fn close(&mut self) {
-        self.tls.send_close_notify();
     }
 
     pub fn is_handshaking(&self) -> bool {

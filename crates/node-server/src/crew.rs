@@ -66,6 +66,7 @@ pub struct Job {
 #[derive(Clone, Copy)]
 pub enum Work {
     Read { limit: usize, start: usize, length: usize },
+    Write { start: usize, length: usize, taken: usize },
 }
 
 /// Jobs that travel together, and their bytes.
@@ -120,6 +121,11 @@ impl Crew {
         self.out
     }
 
+    /// How many batches no thread has begun.
+    pub fn batches_waiting(&self) -> usize {
+        self.todo.1.len()
+    }
+
     /// Adds a read of up to `limit` bytes, which is likely to bring `expected_bytes`.
     #[inline]
     pub fn read(
@@ -132,6 +138,16 @@ impl Crew {
         self.make_room(expected_bytes);
         self.open.expected_bytes += expected_bytes;
         self.add(token, channel, Work::Read { limit, start: 0, length: 0 });
+    }
+
+    /// Adds a write of as much of `output` as fits in a batch.
+    #[inline]
+    pub fn write(&mut self, token: Token, channel: SocketChannel, output: &[u8]) {
+        let length = output.len().min(BATCH_BYTES);
+        self.make_room(length);
+        let start = self.open.bytes.len();
+        self.open.append(&output[..length]);
+        self.add(token, channel, Work::Write { start, length, taken: 0 });
     }
 
     /// Sends off the jobs that have been added.
@@ -147,6 +163,14 @@ impl Crew {
             return send(&self.done.0, batch);
         }
         send(&self.todo.0, batch);
+    }
+
+    /// Runs a batch that no thread has begun, on this one.
+    pub fn help(&mut self, scratch: &mut ScratchBuffers) {
+        if let Ok(mut batch) = self.todo.1.try_recv() {
+            batch.run(scratch);
+            send(&self.done.0, batch);
+        }
     }
 
     #[inline]
@@ -167,6 +191,11 @@ impl Crew {
         batch.bytes.clear();
         batch.expected_bytes = 0;
         self.spare.push(batch);
+    }
+
+    /// How long the threads have worked since the last call, all together.
+    pub fn take_busy_time(&mut self) -> Duration {
+        std::mem::take(&mut self.busy)
     }
 
     /// Frees the batches that are not in use.
@@ -264,6 +293,14 @@ impl Batch {
                     *start = self.bytes.len();
                     *length = input.len();
                     self.append(input);
+                }
+            }
+            Work::Write { start, length, taken } => {
+                while taken < length {
+                    match channel.send(&self.bytes[*start..][*taken..*length], scratch)? {
+                        0 => break,
+                        more => *taken += more,
+                    }
                 }
             }
         }

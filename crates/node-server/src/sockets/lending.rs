@@ -92,6 +92,7 @@ impl SocketTable {
                 (None, Work::Read { start, length, .. }) => {
                     self.handle_unopened_input(token, &batch.bytes[start..][..length], node)
                 }
+                (None, Work::Write { .. }) => Ok(()),
             };
             match outcome {
                 Ok(()) => self.schedule(token, may_write),
