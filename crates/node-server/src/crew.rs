@@ -1,7 +1,7 @@
 //! Threads that read and write clients' sockets for the event loop, in batches.
 //!
 //! A *job* is one read or one write, with its encryption. It takes the connection's channel along, so no
-//! state is shared. The threads start with the first job, and sleep while there is none.
+//! state is shared. The threads start with the first job at the latest, and sleep while there is none.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -140,14 +140,15 @@ impl Crew {
         self.add(token, channel, Work::Read { limit, start: 0, length: 0 });
     }
 
-    /// Adds a write of as much of `output` as fits in a batch.
+    /// Adds a write of as much of `output` as fits in a batch, and returns how much that is.
     #[inline]
-    pub fn write(&mut self, token: Token, channel: SocketChannel, output: &[u8]) {
+    pub fn write(&mut self, token: Token, channel: SocketChannel, output: &[u8]) -> usize {
         let length = output.len().min(BATCH_BYTES);
         self.make_room(length);
         let start = self.open.bytes.len();
         self.open.append(&output[..length]);
         self.add(token, channel, Work::Write { start, length, taken: 0 });
+        length
     }
 
     /// Sends off the jobs that have been added.
@@ -226,7 +227,7 @@ impl Crew {
 
     /// If the system allows fewer threads than the plan has, the crew makes do with those.
     #[inline]
-    fn start_threads(&mut self) {
+    pub fn start_threads(&mut self) {
         while self.started_threads < self.plan.threads {
             // These threads share the sockets, and would keep a killed node's open while one of them frees
             // its memory.

@@ -21,9 +21,11 @@ use tokio::task::JoinSet;
 
 use crate::up::{kept_node_count, node_state_dir};
 
-/// The other cores are for the kernel's networking and the nodes' helper threads. It also keeps 250
+/// The other cores are for the node's I/O threads and the kernel's networking. It also keeps 250
 /// servers of 16 cores within the 1,000 nodes that have been tested (`journal/090`).
 const CORES_PER_NODE: usize = 4;
+/// A node's own thread cannot keep more than these busy.
+const MAX_DEFAULT_IO_THREADS: usize = 7;
 /// The sooner a node is back, the less it has to catch up, and the less is rebuilt in vain.
 const RESTART_DELAY: Duration = Duration::from_millis(10);
 /// The delay instead, if the node ended with an error or has only just been started.
@@ -38,6 +40,9 @@ pub struct ServerArgs {
     /// The memory of all the nodes together [default: seven eighths of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = values::memory)]
     total_memory: Option<u64>,
+    /// Each node's threads for its clients' sockets, which work only while it is saturated [default: one for each of its other cores]
+    #[arg(long, value_name = "N")]
+    io_threads: Option<usize>,
     /// Where the first node listens for clients; the others take the ports that follow
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
     #[arg(value_parser = values::listen)]
@@ -105,17 +110,23 @@ impl ServerArgs {
             let mut own = CpuSet::new();
             let share = &cores[index * cores.len() / count..(index + 1) * cores.len() / count];
             share.iter().for_each(|&core| own.set(core));
+            let other_cores = share.len().saturating_sub(1).min(MAX_DEFAULT_IO_THREADS);
             Ok(SupervisedNode {
                 name: format!("node{index}"),
                 program: std::env::current_exe()?,
-                words: self.node_words(index, memory_bytes)?,
+                words: self.node_words(index, memory_bytes, other_cores)?,
                 cores: if count <= cores.len() { own } else { *allowed },
             })
         };
         (0..count).map(node).collect()
     }
 
-    fn node_words(&self, index: usize, memory_bytes: u64) -> anyhow::Result<Vec<OsString>> {
+    fn node_words(
+        &self,
+        index: usize,
+        memory_bytes: u64,
+        other_cores: usize,
+    ) -> anyhow::Result<Vec<OsString>> {
         let nth = |first: SocketAddr| match u16::try_from(usize::from(first.port()) + index) {
             _ if first.port() == 0 => bail!("{first} is no first port for the nodes: choose one"),
             Ok(port) => Ok(SocketAddr::new(first.ip(), port)),
@@ -125,6 +136,10 @@ impl ServerArgs {
         let listen = nth(self.listen)?;
         let machine_name = || listen.ip().is_unspecified().then(process::host_name);
         let host = self.advertise_host.clone().or_else(machine_name);
+        // A node refuses a flag that is given twice.
+        let is_io_threads = |word: &OsString| word.as_encoded_bytes().starts_with(b"--io-threads");
+        let io_threads = (!self.node_flags.iter().any(is_io_threads))
+            .then(|| self.io_threads.unwrap_or(other_cores));
         let flags = [
             ("--config", self.config.clone().map(OsString::from)),
             ("--listen", Some(text(listen))),
@@ -132,6 +147,7 @@ impl ServerArgs {
             ("--peer-listen", self.peer_listen.map(nth).transpose()?.map(text)),
             ("--http", self.http.map(nth).transpose()?.map(text)),
             ("--memory", Some(memory_bytes.to_string().into())),
+            ("--io-threads", io_threads.map(|count| count.to_string().into())),
             ("--state-dir", self.state_dir.as_deref().map(|it| node_state_dir(it, index).into())),
         ];
         let given = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
@@ -237,11 +253,25 @@ mod tests {
         assert_eq!(nodes.len(), 4);
         let last = format!(
             "node --listen 0.0.0.0:7003 --advertise cache1:7003 --peer-listen 0.0.0.0:7103 \
-             --memory {} --state-dir /nowhere/node3 --rack r1",
+             --memory {} --io-threads 3 --state-dir /nowhere/node3 --rack r1",
             14u64 << 30
         );
         assert_eq!(nodes[3].words.join(" ".as_ref()), *last);
         assert!((0..16).all(|core| nodes[3].cores.is_set(core) == (core >= 12)));
+    }
+
+    #[test]
+    fn a_node_gets_one_count_of_io_threads_however_it_is_given() {
+        let count = |flags, cores| {
+            let words = plan(flags, cores).unwrap().remove(0).words;
+            let given = words.windows(2).filter(|pair| pair[0] == "--io-threads");
+            Vec::from_iter(given.map(|pair| pair[1].clone()))
+        };
+        assert_eq!(count("", 1), ["0"]);
+        assert_eq!(count("--nodes 8", 2), ["0"]);
+        assert_eq!(count("--nodes 1", 32), ["7"]);
+        assert_eq!(count("--io-threads 0", 16), ["0"]);
+        assert_eq!(count("-- --io-threads 1", 16), ["1"]);
     }
 
     #[test]

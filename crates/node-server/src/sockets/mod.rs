@@ -22,6 +22,7 @@ use runtime::clock;
 use rustc_hash::FxHashMap;
 
 use self::lending::Crews;
+pub use self::lending::IoThreads;
 use crate::channel::{ConnError, ScratchBuffers, SocketEvents};
 use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
@@ -85,6 +86,7 @@ impl SocketTable {
         waker: Arc<Waker>,
         credentials: Credentials,
         profile: &NodeProfile,
+        io_threads: IoThreads,
         errors: ConnErrorLog,
     ) -> Self {
         Self {
@@ -102,7 +104,7 @@ impl SocketTable {
             unauthenticated: UnauthenticatedConns::new(profile.memory_bytes),
             standby: StandbyConns::new(PortLimits::standby_peers()),
             resolver: DnsResolver::new(waker.clone()),
-            crews: Crews::new(waker),
+            crews: Crews::new(io_threads, waker),
             errors,
             owes_turn: false,
             gone: Vec::new(),
@@ -176,6 +178,8 @@ impl SocketTable {
         }
         self.read_queue(ReadQueue::Clients, &mut scratch, node);
         self.scratch = scratch;
+        self.crews.io.post();
+        self.collect_io(node);
         while let Some((dial, target)) = self.resolver.poll() {
             if !self.has_left_cluster {
                 self.connect(dial, target, node);
@@ -216,6 +220,7 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
+        self.post_and_help();
         if !self.unwritten.is_empty() {
             node.handle_unwritten_replies();
         }
@@ -313,6 +318,7 @@ impl SocketTable {
 
     #[inline]
     fn read(&mut self, token: Token, scratch: &mut ScratchBuffers, node: &mut Node) {
+        let may_lend = self.crews.may_lend(self.connections.len());
         let Some(connection) = self.connections.get_mut(token) else { return };
         connection.queued = false;
         let open = connection.open();
@@ -326,6 +332,13 @@ impl SocketTable {
         }
         let is_client = connection.kind == ConnKind::Client;
         let limit = if is_client { node.client_read_bytes(id) } else { PEER_READ_BYTES };
+        if is_client {
+            self.crews.count_read();
+            if may_lend {
+                let expected_bytes = limit.min(connection.last_read_bytes as usize);
+                return self.crews.io.read(token, connection.channel.lend(), limit, expected_bytes);
+            }
+        }
         match channel.receive(scratch, limit) {
             // Read the clock after the socket: a lease must be seen to hold after the request arrived.
             Ok(input) => pass_on(connection, input, node, clock::now()),
@@ -338,6 +351,7 @@ impl SocketTable {
 
     #[inline]
     fn write(&mut self, token: Token, until: MonoTime, node: &mut Node) {
+        let may_lend = self.crews.may_lend(self.connections.len());
         let Some(connection) = self.connections.get_mut(token) else { return };
         let Some(id) = connection.open() else { return };
         let is_client = connection.kind == ConnKind::Client;
@@ -346,8 +360,17 @@ impl SocketTable {
         };
         loop {
             let output = node.output(id);
-            if is_client && !output.is_empty() && clock::instant() >= until {
-                return self.unwritten.push_back(token);
+            if is_client && !output.is_empty() {
+                if may_lend && channel.is_writable() {
+                    let length = self.crews.io.write(token, connection.channel.lend(), output);
+                    if length < output.len() {
+                        connection.channel.note_more_output();
+                    }
+                    return;
+                }
+                if clock::instant() >= until {
+                    return self.unwritten.push_back(token);
+                }
             }
             match channel.send(output, &mut self.scratch) {
                 Ok(0) => return,
