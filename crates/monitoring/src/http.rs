@@ -1,23 +1,33 @@
-//! A minimal HTTP server: one GET per connection, on a thread apart from the event loop.
+//! The HTTP server, on `hyper`: one GET per connection, on a thread apart from the event loop.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener};
-use std::rc::Rc;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use auth::{self, PortLimits};
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
 use runtime::process;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::net::tcp::WriteHalf;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+const MAX_HEADERS: usize = 64;
 /// Requests within this time share one rendered response. So a flood of requests for the largest
 /// page costs no more rendering than a few do, and clients that never read it do not each hold a
 /// copy.
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
-const OK: &str = "200 OK";
 /// The page shows labels that come from nodes. If one were ever taken for markup, this policy would
 /// still keep it from running scripts or fetching anything.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
@@ -26,43 +36,43 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 /// A whole response to a GET.
 #[derive(Clone)]
 pub struct HttpResponse {
-    status: &'static str,
+    status: StatusCode,
     content_type: &'static str,
-    body: Rc<str>,
+    body: Bytes,
 }
 
 impl HttpResponse {
     /// 200 OK.
-    pub fn ok(content_type: &'static str, body: impl Into<Rc<str>>) -> Self {
-        Self { status: OK, content_type, body: body.into() }
+    pub fn ok(content_type: &'static str, body: impl Into<String>) -> Self {
+        Self { status: StatusCode::OK, content_type, body: body.into().into() }
     }
 
     /// 404 Not Found.
     pub fn not_found() -> Self {
-        Self::plain("404 Not Found", "not found")
+        Self::plain(StatusCode::NOT_FOUND, "not found")
     }
 
     /// The answer to a health check, with the reason if it fails.
     pub fn health_check(outcome: Result<(), &str>) -> Self {
         match outcome {
-            Ok(()) => Self::plain(OK, "ok"),
-            Err(reason) => Self::plain("503 Service Unavailable", reason),
+            Ok(()) => Self::plain(StatusCode::OK, "ok"),
+            Err(reason) => Self::plain(StatusCode::SERVICE_UNAVAILABLE, reason),
         }
     }
 
-    fn plain(status: &'static str, line: &str) -> Self {
+    fn plain(status: StatusCode, line: &str) -> Self {
         Self { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n").into() }
     }
 
-    fn head(&self) -> String {
-        format!(
-            "HTTP/1.1 {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n\
-             Content-Security-Policy: {CONTENT_SECURITY_POLICY}\r\nX-Content-Type-Options: nosniff\r\n\
-             Cache-Control: no-store\r\nConnection: close\r\n\r\n",
-            self.status,
-            self.content_type,
-            self.body.len()
-        )
+    fn into_hyper(self) -> Response<Full<Bytes>> {
+        Response::builder()
+            .status(self.status)
+            .header(header::CONTENT_TYPE, self.content_type)
+            .header(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+            .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+            .header(header::CACHE_CONTROL, "no-store")
+            .body(Full::new(self.body))
+            .expect("the headers are constants")
     }
 }
 
@@ -121,27 +131,43 @@ struct HttpServer<Site> {
     cache: RefCell<HashMap<String, (Instant, HttpResponse)>>,
 }
 
-struct HttpRequest {
-    method: String,
-    path: String,
-    /// The `Host` header. A browser always sends one, but some health checkers do not.
-    host: Option<String>,
-}
-
 impl<Site: Fn(&str) -> HttpResponse> HttpServer<Site> {
-    async fn handle_connection(&self, mut stream: TcpStream) -> io::Result<()> {
-        let HttpRequest { method, path, host } = read_request(&mut stream).await?;
-        let response = match &*method {
-            _ if host.is_some_and(|host| !self.hosts.allows(&host)) => HttpResponse::plain(
-                "421 Misdirected Request",
+    async fn handle_connection(&self, mut stream: TcpStream) -> hyper::Result<()> {
+        let has_request = Cell::new(false);
+        let (input, output) = stream.split();
+        let output = ReplyOnly { output, has_request: &has_request };
+        let stream = tokio::io::join(input.take(MAX_REQUEST_BYTES as u64), output);
+        let service = service_fn(|request| {
+            has_request.set(true);
+            std::future::ready(Ok::<_, Infallible>(self.respond(&request).into_hyper()))
+        });
+        // A connection keeps its place among the port's pending ones, so it gets one request. Vectored writes
+        // leave a cached body shared, where hyper would otherwise copy it for each client.
+        http1::Builder::new()
+            .keep_alive(false)
+            .half_close(true)
+            .max_headers(MAX_HEADERS)
+            .title_case_headers(true)
+            .writev(true)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
+    }
+
+    fn respond(&self, request: &Request<Incoming>) -> HttpResponse {
+        // A browser always sends a `Host`, but some health checkers do not.
+        let host = request.headers().get(header::HOST);
+        if host.is_some_and(|host| !host.to_str().is_ok_and(|host| self.hosts.allows(host))) {
+            return HttpResponse::plain(
+                StatusCode::MISDIRECTED_REQUEST,
                 "this is not one of the server's names: use its IP address, or give --http-host",
-            ),
-            "GET" | "HEAD" => self.render(path),
-            _ => HttpResponse::plain("405 Method Not Allowed", "everything here is read-only"),
-        };
-        let body = if method == "HEAD" { "" } else { &response.body };
-        stream.write_all(response.head().as_bytes()).await?;
-        stream.write_all(body.as_bytes()).await
+            );
+        }
+        match *request.method() {
+            Method::GET | Method::HEAD => self.render(request.uri().path().to_owned()),
+            _ => {
+                HttpResponse::plain(StatusCode::METHOD_NOT_ALLOWED, "everything here is read-only")
+            }
+        }
     }
 
     fn render(&self, path: String) -> HttpResponse {
@@ -151,31 +177,38 @@ impl<Site: Fn(&str) -> HttpResponse> HttpServer<Site> {
             return response.clone();
         }
         let response = (self.site)(&path);
-        if response.status == OK {
+        if response.status == StatusCode::OK {
             cache.insert(path, (Instant::now(), response.clone()));
         }
         response
     }
 }
 
-async fn read_request(stream: &mut TcpStream) -> io::Result<HttpRequest> {
-    let (mut stream, mut input) = (stream.take(MAX_REQUEST_BYTES as u64), Vec::new());
-    loop {
-        if stream.read_buf(&mut input).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+/// A socket's sending side, which fails until a request has been understood. Like every other port, this one
+/// closes on garbage without a word, where hyper would send a page of its own.
+struct ReplyOnly<'a> {
+    output: WriteHalf<'a>,
+    has_request: &'a Cell<bool>,
+}
+
+impl AsyncWrite for ReplyOnly<'_> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if !self.has_request.get() {
+            return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
         }
-        let mut headers = [httparse::EMPTY_HEADER; 64];
-        let mut request = httparse::Request::new(&mut headers);
-        if request.parse(&input).map_err(io::Error::other)?.is_complete()
-            && let (Some(method), Some(target)) = (request.method, request.path)
-        {
-            let host = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case("host"));
-            return Ok(HttpRequest {
-                method: method.to_owned(),
-                path: target.split_once('?').map_or(target, |(path, _)| path).to_owned(),
-                host: host.map(|host| String::from_utf8_lossy(host.value).into_owned()),
-            });
-        }
+        Pin::new(&mut self.output).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.output).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.output).poll_shutdown(context)
     }
 }
 
