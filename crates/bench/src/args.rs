@@ -153,6 +153,9 @@ pub(crate) struct ClientArgs {
     /// Connections to each node, shared out among the threads [default: 64, fewer above 32 nodes]
     #[arg(long)]
     pub connections: Option<NonZeroUsize>,
+    /// In closed loop, keep only this many of each node's connections busy, and use them all in turn [default: all]
+    #[arg(long, value_name = "CONNECTIONS", conflicts_with = "rate")]
+    pub busy: Option<NonZeroUsize>,
     /// In open loop, send reads and writes on the same connections, as applications do
     #[arg(long)]
     pub share_connections: bool,

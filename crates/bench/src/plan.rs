@@ -32,6 +32,8 @@ pub(crate) struct PhasePlan {
     pub spins: bool,
     /// How many connections each pool of each thread has.
     pub connections: usize,
+    /// How many of those a closed loop keeps busy, if not all.
+    pub busy_connections: Option<usize>,
     pub pipeline: usize,
     shares_connections: bool,
     /// A sweep visits keys this far apart. With the same stride each time, rewrites would free
@@ -71,6 +73,7 @@ impl PhasePlan {
             threads,
             spins: client.spin,
             connections,
+            busy_connections: client.busy.map(|busy| busy.get().div_ceil(threads).min(connections)),
             pipeline,
             shares_connections: client.share_connections,
             stride: coprime_to(args.data.keys.get().into()),
@@ -96,7 +99,9 @@ impl PhasePlan {
         let full = pools * self.connections * self.pipeline;
         match self.mode {
             LoadMode::Sweep => full.min(SWEEP_WINDOW),
-            LoadMode::ClosedLoop => full,
+            LoadMode::ClosedLoop => {
+                pools * self.busy_connections.unwrap_or(self.connections) * self.pipeline
+            }
             LoadMode::OpenLoop { .. } => OPEN_WINDOW,
         }
     }

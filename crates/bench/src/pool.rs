@@ -22,7 +22,7 @@ pub(crate) struct ConnPool<'a> {
     /// The poll token of the pool's first connection. The others' tokens follow it.
     first_token: usize,
     connections: Vec<Option<BenchConn>>,
-    idle: Vec<usize>,
+    idle: VecDeque<usize>,
     pub queue: VecDeque<BenchRequest>,
     /// Whether the map gives the pool's node any slot.
     pub in_map: bool,
@@ -40,7 +40,7 @@ impl<'a> ConnPool<'a> {
             address,
             first_token,
             connections: (0..plan.connections).map(|_| None).collect(),
-            idle: Vec::new(),
+            idle: VecDeque::new(),
             queue: VecDeque::new(),
             in_map: true,
             stalled: false,
@@ -66,7 +66,7 @@ impl<'a> ConnPool<'a> {
     /// Gives a batch to each connection with room, while there are batches of `min_batch` requests.
     pub fn send(&mut self, min_batch: usize, verifier: &mut ReplyVerifier, now: Instant) {
         while self.queue.len() >= min_batch
-            && let Some(index) = self.idle.pop().or_else(|| self.least_busy_with_room())
+            && let Some(index) = self.next_idle().or_else(|| self.least_busy_with_room())
         {
             let connection = self.connections[index].as_mut().expect("it is open");
             let room = self.plan.pipeline - connection.load();
@@ -74,6 +74,15 @@ impl<'a> ConnPool<'a> {
             if connection.send(batch, self.plan.wait.as_ref(), verifier, now).is_err() {
                 self.close(index, "connection lost", verifier);
             }
+        }
+    }
+
+    /// A pool reuses its warmest connection. A crowd of clients, which `--busy` stands for, has none.
+    fn next_idle(&mut self) -> Option<usize> {
+        if self.plan.busy_connections.is_some() {
+            self.idle.pop_front()
+        } else {
+            self.idle.pop_back()
         }
     }
 
@@ -100,7 +109,7 @@ impl<'a> ConnPool<'a> {
             self.heard = connection.silent_since;
         }
         if !was_idle && connection.is_idle() {
-            self.idle.push(index);
+            self.idle.push_back(index);
         }
     }
 

@@ -140,15 +140,15 @@ impl Crew {
         self.add(token, channel, Work::Read { limit, start: 0, length: 0 });
     }
 
-    /// Adds a write of as much of `output` as fits in a batch, and returns how much that is.
+    /// Adds a write of `output`, which must fit in a batch.
     #[inline]
-    pub fn write(&mut self, token: Token, channel: SocketChannel, output: &[u8]) -> usize {
-        let length = output.len().min(BATCH_BYTES);
+    pub fn write(&mut self, token: Token, channel: SocketChannel, output: &[u8]) {
+        let length = output.len();
+        assert!(length <= BATCH_BYTES);
         self.make_room(length);
         let start = self.open.bytes.len();
-        self.open.append(&output[..length]);
+        self.open.append(output);
         self.add(token, channel, Work::Write { start, length, taken: 0 });
-        length
     }
 
     /// Sends off the jobs that have been added.

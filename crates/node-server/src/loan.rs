@@ -31,6 +31,10 @@ impl ChannelSlot {
         }
     }
 
+    pub fn is_lent(&self) -> bool {
+        matches!(self, Self::Lent(_))
+    }
+
     /// The channel of a connection that is known not to be lent.
     #[inline]
     pub fn get(&mut self) -> &mut SocketChannel {

@@ -49,6 +49,17 @@ pub enum IoAction {
     Close(ConnId),
 }
 
+/// What a survey finds at the socket of a client that takes its replies.
+#[derive(Clone, Copy, Debug)]
+pub struct SocketBacklog {
+    /// The client's connection.
+    pub conn: ConnId,
+    /// About how much input waits in the socket.
+    pub unread_bytes: usize,
+    /// Whether another thread of the driver has the socket, so that replies wait for it and not for the client.
+    pub awaits_driver: bool,
+}
+
 /// The actions that have yet to be polled, and the source of connection ids.
 #[derive(Default)]
 pub(crate) struct ActionQueue {

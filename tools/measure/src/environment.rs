@@ -19,6 +19,7 @@ pub struct TestEnvironment {
     stripewell: PathBuf,
     profile_guided: Option<PathBuf>,
     baseline: Option<PathBuf>,
+    valkey: PathBuf,
     server_cores: CoreSet,
     load_cores: CoreSet,
     only: Vec<Contender>,
@@ -32,6 +33,7 @@ pub struct Trial<'a> {
     pub pinning: CorePinning,
     pub stripewell: &'a Path,
     pub bench: &'a Path,
+    pub valkey: &'a Path,
     pub server_cores: &'a CoreSet,
     pub load_cores: &'a CoreSet,
     pub quick: bool,
@@ -53,6 +55,7 @@ impl TestEnvironment {
             stripewell: args.binary.clone().unwrap_or_else(|| bench.clone()),
             profile_guided: profile_guided.transpose()?,
             baseline: args.baseline.as_deref().map(binaries::earlier).transpose()?,
+            valkey: valkey_of(args),
             only: args.only.clone(),
             quick: args.quick,
             node_gib: args.node_gib,
@@ -84,6 +87,7 @@ impl TestEnvironment {
             pinning,
             stripewell: self.stripewell_for(contender).expect("the contender is admitted"),
             bench: &self.bench,
+            valkey: &self.valkey,
             server_cores: if pinned { &self.server_cores } else { &self.cores },
             load_cores: if pinned { &self.load_cores } else { &self.cores },
             quick: self.quick,
@@ -102,6 +106,10 @@ impl Trial<'_> {
     pub fn seconds(&self, seconds: u64) -> Duration {
         Duration::from_secs(seconds) / if self.quick { 3 } else { 1 }
     }
+}
+
+fn valkey_of(args: &Args) -> PathBuf {
+    args.valkey.clone().unwrap_or_else(valkey_program)
 }
 
 fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Result<String> {
@@ -123,7 +131,7 @@ fn setting(args: &Args, cores: &CoreSet, server_cores: &CoreSet) -> anyhow::Resu
         ours.map(|version| format!("Stripewell {version}")),
         args.baseline.as_ref().map(|version| format!("baseline `{version}`")),
         version_of(Path::new("redis-server")).map(|version| format!("Redis {version}")),
-        version_of(&valkey_program()).map(|version| format!("Valkey {version}")),
+        version_of(&valkey_of(args)).map(|version| format!("Valkey {version}")),
         args.quick.then(|| "quick mode, not to be quoted".to_owned()),
     ];
     Ok(parts.into_iter().flatten().collect::<Vec<_>>().join("; "))

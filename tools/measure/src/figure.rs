@@ -21,6 +21,7 @@ pub enum Figure {
     GoodReadsOverCapacity,
     GoodWritesOverCapacity,
     BusyCores,
+    Connections,
     LargeOverSmallCpu,
     ChangeCpuUs,
     ReadP99Us,
@@ -92,6 +93,7 @@ impl Figure {
             Self::GoodReadsOverCapacity => ("Good reads, over those at capacity", "x"),
             Self::GoodWritesOverCapacity => ("Good writes, over those at capacity", "x"),
             Self::BusyCores => ("Cores that the servers kept busy", ""),
+            Self::Connections => ("Connections to each node", ""),
             Self::LargeOverSmallCpu => {
                 ("CPU time of a change among a million members, over ten", "x")
             }

@@ -40,7 +40,7 @@ impl RunningBench {
         let trust = servers.certificate.iter().map(|it| format!(" --tls-ca {}", it.display()));
         Self::start_at(
             servers.trial,
-            &servers.address(),
+            &servers.load_address(),
             &(flags.to_owned() + &String::from_iter(trust)),
         )
     }

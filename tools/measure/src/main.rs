@@ -58,6 +58,9 @@ struct Args {
     /// Also measure an earlier `stripewell`: a commit to build, or a built program [default: bcef162]
     #[arg(long, value_name = "COMMIT|FILE", num_args = 0..=1, default_missing_value = BASELINE_COMMIT)]
     baseline: Option<String>,
+    /// The `valkey-server` to measure. Experiments with TLS need one that has it, such as conda-forge's [default: the pinned one, which has none]
+    #[arg(long, value_name = "FILE")]
+    valkey: Option<PathBuf>,
     /// How many cores the servers get, while the load gets the others [default: half]
     #[arg(long, value_name = "N")]
     server_cores: Option<usize>,

@@ -14,15 +14,18 @@ const DEFAULT_TIMEOUT_MS: u32 = 15_000;
 /// As long as Stripewell waits for a silent node.
 const TUNED_TIMEOUT_MS: u32 = 500;
 
-/// The masters come first; each process has two ports in a row, for clients and for gossip.
+/// The masters come first; each process has two ports in a row, for clients and for gossip. `flags` gives
+/// each one's own flags, by its index.
 pub fn start(
     trial: &Trial,
     masters: usize,
     ports: &[ReservedPort],
     dir: &Path,
+    flags: impl Fn(usize) -> String,
 ) -> anyhow::Result<Vec<ChildProcess>> {
     let (pairs, _) = ports.as_chunks();
-    let processes = pairs.iter().map(|pair| spawn(trial, pair, dir));
+    let processes =
+        pairs.iter().enumerate().map(|(index, pair)| spawn(trial, pair, dir, &flags(index)));
     let processes = processes.collect::<anyhow::Result<Vec<_>>>()?;
     let nodes = pairs.iter().map(|[client, _]| RawClient::connect(client.address()));
     let mut nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
@@ -69,7 +72,25 @@ pub fn wait_for_replicas(master: &ReservedPort, count: usize) -> anyhow::Result<
     })
 }
 
-fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result<ChildProcess> {
+/// The flags for threads besides the main one, and for a port that speaks TLS with a certificate.
+pub fn network_flags(io_threads: usize, tls: Option<(&Path, &ReservedPort)>) -> String {
+    let tls = tls.map(|(certificate, port)| {
+        format!(
+            "--tls-port {} --tls-auth-clients no --tls-cert-file {} --tls-key-file {}",
+            port.number(),
+            certificate.display(),
+            certificate.with_extension("key").display()
+        )
+    });
+    format!("--io-threads {} {}", 1 + io_threads, tls.unwrap_or_default())
+}
+
+fn spawn(
+    trial: &Trial,
+    ports: &[ReservedPort; 2],
+    dir: &Path,
+    own_flags: &str,
+) -> anyhow::Result<ChildProcess> {
     // The short timeout hastens gossip while the cluster forms. Replicas must stay where they are
     // put, or some master would never have the two that WAIT asks for.
     let flags = "--repl-diskless-sync-delay 0 --cluster-node-timeout 1000 \
@@ -78,11 +99,11 @@ fn spawn(trial: &Trial, ports: &[ReservedPort; 2], dir: &Path) -> anyhow::Result
         trial.server_cores.command("redis-server")
     } else {
         // This build lacks jemalloc, which is Valkey's default. Debian's Redis has installed it.
-        let mut valkey = trial.server_cores.command(redis_server::valkey_program());
+        let mut valkey = trial.server_cores.command(trial.valkey);
         valkey.env("LD_PRELOAD", "libjemalloc.so.2");
         valkey
     };
-    redis_server::start(server, ports, dir, flags)
+    redis_server::start(server, ports, dir, &format!("{flags} {own_flags}"))
 }
 
 fn replicate(nodes: &mut [RawClient], masters: usize) -> anyhow::Result<()> {

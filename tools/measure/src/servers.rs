@@ -20,7 +20,7 @@ use crate::{binaries, redis_cluster};
 const PORTS: Range<u16> = 18_000..20_000;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// The shape of a cluster. Redis uses only the number of nodes.
+/// The shape of a cluster. Redis uses only the number of nodes, TLS and the threads.
 #[derive(Clone, Copy)]
 pub struct ClusterShape {
     pub nodes: usize,
@@ -30,11 +30,22 @@ pub struct ClusterShape {
     pub keeps_lanes: bool,
     /// The value of `--compress`, if not the default.
     pub compress: Option<&'static str>,
+    /// Whether clients speak TLS to every contender.
+    pub has_tls: bool,
+    /// The threads that each node or master has besides its own, if the program has any.
+    pub io_threads: usize,
 }
 
 impl ClusterShape {
-    pub const USUAL: Self =
-        Self { nodes: 8, code: "4+2", stripes: None, keeps_lanes: false, compress: None };
+    pub const USUAL: Self = Self {
+        nodes: 8,
+        code: "4+2",
+        stripes: None,
+        keeps_lanes: false,
+        compress: None,
+        has_tls: false,
+        io_threads: 0,
+    };
     /// The same with state directories, as the units in `deploy/` run it.
     pub const DEPLOYED: Self = Self { keeps_lanes: true, ..Self::USUAL };
     /// One pod of Kestrel's.
@@ -53,6 +64,8 @@ pub struct RunningCluster<'a> {
     processes: Vec<ChildProcess>,
     /// The first port always belongs to a living master, since that node is never a victim.
     ports: Vec<ReservedPort>,
+    /// Where Redis or Valkey speaks TLS. It is set up through its plain ports.
+    tls_ports: Vec<ReservedPort>,
     _dir: TempDir,
     _state_dir: Option<TempDir>,
 }
@@ -61,7 +74,7 @@ impl<'a> RunningCluster<'a> {
     /// Returns when the cluster is ready.
     pub fn start(trial: &'a Trial, shape: ClusterShape) -> anyhow::Result<Self> {
         let dir = TempDir::with_prefix("stripewell-measure-")?;
-        let secure = trial.contender == Contender::StripewellTls;
+        let secure = shape.has_tls || trial.contender == Contender::StripewellTls;
         let certificate = secure.then(|| certify(dir.path())).transpose()?;
         let trust =
             certificate.iter().map(|it| ("STRIPEWELL_TLS_CA".into(), it.display().to_string()));
@@ -74,9 +87,19 @@ impl<'a> RunningCluster<'a> {
         let state_dir = keeps_lanes.then(testkit::tmpfs_dir).transpose()?;
         let port_count = shape.nodes * redis_copies.map_or(1, |copies| 2 * copies);
         let ports = ReservedPort::reserve_run_within(PORTS, port_count as u16)?;
+        let tls_port_count = if secure && redis_copies.is_some() { port_count / 2 } else { 0 };
+        let tls_ports = (0..tls_port_count).map(|_| ReservedPort::reserve_run_within(PORTS, 1));
+        let tls_ports =
+            Vec::from_iter(tls_ports.collect::<anyhow::Result<Vec<_>>>()?.into_iter().flatten());
         let start = Instant::now();
         let processes = match redis_copies {
-            Some(_) => redis_cluster::start(trial, shape.nodes, &ports, dir.path())?,
+            Some(_) => {
+                let flags = |index: usize| {
+                    let tls = certificate.as_deref().zip(tls_ports.get(index));
+                    redis_cluster::network_flags(shape.io_threads, tls)
+                };
+                redis_cluster::start(trial, shape.nodes, &ports, dir.path(), flags)?
+            }
             None => {
                 let mut command = up_command(trial, shape, &ports[0], dir.path());
                 if let Some(state_dir) = &state_dir {
@@ -102,6 +125,7 @@ impl<'a> RunningCluster<'a> {
             shape,
             operator,
             ports,
+            tls_ports,
             _dir: dir,
             _state_dir: state_dir,
         })
@@ -119,6 +143,11 @@ impl<'a> RunningCluster<'a> {
 
     pub fn address(&self) -> String {
         self.ports[0].to_string()
+    }
+
+    /// Where the load goes, with TLS if there is a certificate.
+    pub fn load_address(&self) -> String {
+        self.tls_ports.first().map_or_else(|| self.address(), ToString::to_string)
     }
 
     /// How many nodes have slots. Replicas and parity nodes have none.
@@ -182,6 +211,8 @@ fn up_command(trial: &Trial, shape: ClusterShape, first: &ReservedPort, dir: &Pa
     let ClusterShape { nodes, code, stripes, compress, .. } = shape;
     let mut command = up::command(trial.server_cores.command(trial.stripewell), first, dir);
     command.args(["--nodes", &nodes.to_string(), "--code", code]);
+    // `up` passes its environment on to its nodes, and a release with no I/O threads ignores this.
+    command.env("STRIPEWELL_IO_THREADS", shape.io_threads.to_string());
     command.args(compress.iter().flat_map(|codec| ["--compress", codec]));
     command.args(stripes.iter().flat_map(|count| ["--stripes".to_owned(), count.to_string()]));
     command

@@ -17,7 +17,7 @@ use cluster::timeouts::{
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::{Registry, Token, Waker};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, Probe};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node, Probe, SocketBacklog};
 use runtime::clock;
 use rustc_hash::FxHashMap;
 
@@ -27,6 +27,7 @@ use crate::channel::{ConnError, ScratchBuffers, SocketEvents};
 use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
+use crate::crew::BATCH_BYTES;
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
 use crate::slab::TokenSlab;
@@ -228,10 +229,18 @@ impl SocketTable {
 
     /// Tells the node what only the kernel knows of an overload.
     pub fn report_queues(&mut self, node: &mut Node, now: MonoTime) {
-        if node.wants_survey(!self.read_queues[ReadQueue::Clients as usize].is_empty()) {
+        // A channel that is lent may have more input than its job will bring.
+        let has_unread_input = !self.read_queues[ReadQueue::Clients as usize].is_empty()
+            || self.crews.io.batches_out() > 0;
+        if node.wants_survey(has_unread_input) {
             let clients = self.connections.iter().filter(|(_, it)| it.kind == ConnKind::Client);
-            let unread =
-                clients.filter_map(|(_, it)| Some((it.open()?, it.channel.unread_bytes()?)));
+            let unread = clients.filter_map(|(_, it)| {
+                Some(SocketBacklog {
+                    conn: it.open()?,
+                    unread_bytes: it.channel.unread_bytes()?,
+                    awaits_driver: it.channel.is_lent(),
+                })
+            });
             node.handle_survey(unread, clock::instant());
         }
         if now < self.strain_check_at {
@@ -361,12 +370,9 @@ impl SocketTable {
         loop {
             let output = node.output(id);
             if is_client && !output.is_empty() {
-                if may_lend && channel.is_writable() {
-                    let length = self.crews.io.write(token, connection.channel.lend(), output);
-                    if length < output.len() {
-                        connection.channel.note_more_output();
-                    }
-                    return;
+                // Longer output would go out at a batch for each turn, and its client would look slow.
+                if may_lend && channel.is_writable() && output.len() <= BATCH_BYTES {
+                    return self.crews.io.write(token, connection.channel.lend(), output);
                 }
                 if clock::instant() >= until {
                     return self.unwritten.push_back(token);

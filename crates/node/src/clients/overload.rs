@@ -6,12 +6,12 @@ use cluster::{HashSlot, MonoTime};
 use super::ClientConns;
 use super::conn::ClientConn;
 use super::pipeline::ClientState;
-use crate::ConnId;
 use crate::overload::{
     AnsweredRequest, BacklogCause, BacklogSample, Decision, LinkReading, OverloadControl,
     RequestOutcome,
 };
 use crate::transport::Outbox;
+use crate::{ConnId, SocketBacklog};
 
 /// Admission's decision on one attempt at a request.
 pub struct AdmissionCheck {
@@ -65,7 +65,7 @@ impl ClientConn {
     fn backlog_cause(
         &self,
         unread_bytes: usize,
-        are_links_full: bool,
+        may_blame_client: bool,
         now: MonoTime,
     ) -> Option<BacklogCause> {
         // Short waits for leases and parities are part of being busy. A long one is for a node that has failed.
@@ -82,8 +82,8 @@ impl ClientConn {
             ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),
             ClientState::OutputFull => match self.pipeline.replies.held_since() {
                 Some(since) => Some(cause_of_wait(since)),
-                // The client has yet to take its replies, and the links are not to blame for that.
-                None if !are_links_full && !self.pipeline.replies.output().is_empty() => None,
+                // The client has yet to take its replies, and neither the links nor the driver are the cause.
+                None if may_blame_client && !self.pipeline.replies.output().is_empty() => None,
                 None => Some(BacklogCause::Cpu),
             },
         }
@@ -96,16 +96,17 @@ impl ClientConns {
         self.runner.admission.wants_survey(has_unread_input || self.runner.is_contended, now)
     }
 
-    pub fn handle_survey(&mut self, unread: impl Iterator<Item = (ConnId, usize)>, now: MonoTime) {
+    pub fn handle_survey(&mut self, unread: impl Iterator<Item = SocketBacklog>, now: MonoTime) {
         let are_links_full = self.runner.admission.are_links_full();
-        let samples = unread.filter_map(|(conn, unread_bytes)| {
+        let samples = unread.filter_map(|SocketBacklog { conn, unread_bytes, awaits_driver }| {
+            let may_blame_client = !are_links_full && !awaits_driver;
             let client_conn = self.conns.get(&conn)?;
             let (drains, drained_offset) = client_conn.pipeline.drains();
             Some(BacklogSample {
                 conn,
                 offset: client_conn.pipeline.consumed_bytes(),
                 bytes: client_conn.input_bytes() + unread_bytes,
-                cause: client_conn.backlog_cause(unread_bytes, are_links_full, now)?,
+                cause: client_conn.backlog_cause(unread_bytes, may_blame_client, now)?,
                 drains,
                 drained_offset,
             })

@@ -16,6 +16,7 @@ mod formation;
 mod grafana;
 mod handshakes;
 mod hangups;
+mod io_threads;
 mod key_oracle;
 mod leases;
 mod limits;

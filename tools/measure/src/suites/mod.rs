@@ -11,6 +11,7 @@ mod memory;
 mod overload;
 mod peaks;
 mod peaks_run;
+mod plain_cache;
 mod recovery;
 mod returning;
 mod returning_run;
@@ -34,6 +35,7 @@ pub fn all() -> Vec<Suite> {
         collections::suite(),
         kestrel::suite(),
         speed::suite(),
+        plain_cache::suite(),
         server::suite(),
         speed::tls_suite(),
         overload::suite(),

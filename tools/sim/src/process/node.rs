@@ -156,7 +156,13 @@ impl NodeProcess {
     fn report_queues(&mut self, network: &SimNetwork, now: MonoTime) {
         if self.node.wants_survey(!self.backlog.is_empty()) {
             let sockets = self.sockets.iter();
-            let unread = sockets.filter_map(|(&conn, &it)| Some((conn, network.unread_bytes(it)?)));
+            let unread = sockets.filter_map(|(&conn, &it)| {
+                Some(node::SocketBacklog {
+                    conn,
+                    unread_bytes: network.unread_bytes(it)?,
+                    awaits_driver: false,
+                })
+            });
             self.node.handle_survey(unread, now);
         }
         if network.is_strained(self.actor) {
