@@ -19,6 +19,9 @@ pub const BATCH_BYTES: usize = 64 << 10;
 /// A shorter read would cost a system call for a part of an ordinary request.
 const MIN_READ_BYTES: usize = 4 << 10;
 
+/// How far ahead of its output a batch's buffer is prefetched.
+const WRITE_AHEAD_BYTES: usize = 2 << 10;
+
 /// How a crew works.
 #[derive(Clone, Copy)]
 pub struct CrewPlan {
@@ -76,6 +79,8 @@ pub struct Batch {
     pub bytes: Vec<u8>,
     /// About how much its reads will bring.
     expected_bytes: usize,
+    /// How much of `bytes` is for its writes. That comes first.
+    output_bytes: usize,
     /// How long a thread of the crew took over it.
     took: Duration,
 }
@@ -148,6 +153,12 @@ impl Crew {
         self.make_room(length);
         let start = self.open.bytes.len();
         self.open.append(output);
+        self.open.output_bytes += length;
+        let end = self.open.bytes.as_ptr_range().end;
+        prefetch_for_writing(
+            end.wrapping_add(WRITE_AHEAD_BYTES.saturating_sub(length)),
+            length.min(WRITE_AHEAD_BYTES),
+        );
         self.add(token, channel, Work::Write { start, length, taken: 0 });
     }
 
@@ -157,6 +168,11 @@ impl Crew {
             return;
         }
         let mut batch = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
+        prefetch_for_writing(self.open.jobs.as_ptr(), self.open.jobs.capacity() * size_of::<Job>());
+        prefetch_for_writing(
+            self.open.bytes.as_ptr(),
+            self.open.bytes.capacity().min(WRITE_AHEAD_BYTES),
+        );
         self.out += 1;
         self.start_threads();
         if self.started_threads == 0 {
@@ -191,6 +207,7 @@ impl Crew {
         self.busy += std::mem::take(&mut batch.took);
         batch.bytes.clear();
         batch.expected_bytes = 0;
+        batch.output_bytes = 0;
         self.spare.push(batch);
     }
 
@@ -269,7 +286,27 @@ fn work(todo: &Receiver<Batch>, done: &Sender<Batch>, doorbell: &Doorbell, spin:
     }
 }
 
+/// Asks for the cache lines from `start` on, to write them. Another core has read them last, and a store
+/// would wait for each in turn.
+#[inline]
+#[allow(unsafe_code)]
+fn prefetch_for_writing<T>(start: *const T, bytes: usize) {
+    for line in (start.addr()..start.addr() + bytes).step_by(64) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch of any address does nothing wrong, and a processor that lacks this one skips it.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) line, options(nostack, preserves_flags));
+        }
+        let _ = line;
+    }
+}
+
 impl Batch {
+    /// What the batch's reads have brought.
+    pub fn input(&self) -> &[u8] {
+        &self.bytes[self.output_bytes..]
+    }
+
     fn run(&mut self, scratch: &mut ScratchBuffers) {
         let mut jobs = std::mem::take(&mut self.jobs);
         for job in &mut jobs {

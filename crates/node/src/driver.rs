@@ -2,8 +2,9 @@
 //! depends on any of it.
 
 use cluster::MemberState;
+use stripe::PrefetchQueue;
 
-use crate::Node;
+use crate::{ConnId, Node};
 
 impl Node {
     /// The peer addresses of the nodes that a failover could make this one dial: the living ones of its pod, on
@@ -22,6 +23,13 @@ impl Node {
             (may_be_dialled && !self.transport.is_linked_to(peer))
                 .then(|| member.profile.peer_address.clone())
         })
+    }
+
+    /// Queues a prefetch of a client's state. A node hears from each of a crowd so seldom that none of it is
+    /// still in the CPU's cache.
+    #[inline]
+    pub fn prefetch_client(&self, conn: ConnId, prefetches: &mut PrefetchQueue) {
+        self.clients.prefetch_conn(conn, prefetches);
     }
 
     /// Charges the ledger for what the driver holds: its table of sockets, its threads' buffers, and the TLS

@@ -3,6 +3,8 @@
 
 use std::collections::VecDeque;
 
+use crate::slab::slab_key;
+
 /// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -68,14 +70,14 @@ pub(crate) struct ActionQueue {
 }
 
 impl ActionQueue {
-    /// A new id, whose lowest two bits hold the kind.
-    pub fn next_conn_id(&mut self, kind: ConnKind) -> ConnId {
+    /// A new id, whose lowest two bits hold the kind. A client's also holds its `index` in the node's slab.
+    pub fn next_conn_id(&mut self, kind: ConnKind, index: usize) -> ConnId {
         self.conns_made += 1;
-        ConnId(self.conns_made << 2 | kind as u64)
+        ConnId((slab_key(self.conns_made, index) | kind as usize) as u64)
     }
 
     pub fn dial(&mut self, kind: ConnKind, address: &str) -> ConnId {
-        let conn = self.next_conn_id(kind);
+        let conn = self.next_conn_id(kind, 0);
         self.push(IoAction::Dial { conn, kind, address: address.to_owned() });
         conn
     }
@@ -86,6 +88,13 @@ impl ActionQueue {
 
     pub fn pop(&mut self) -> Option<IoAction> {
         self.queue.pop_front()
+    }
+}
+
+impl From<ConnId> for usize {
+    #[inline]
+    fn from(conn: ConnId) -> Self {
+        conn.0 as Self
     }
 }
 

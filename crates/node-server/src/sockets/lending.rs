@@ -52,8 +52,10 @@ pub struct Crews {
     pub(super) io: Crew,
     is_always_lending: bool,
     gauge: SaturationGauge,
+    /// Whether the threads have given the loop anything to do in this turn.
+    has_collected: bool,
     help: usize,
-    sleep_help: usize,
+    fills: bool,
 }
 
 impl Crews {
@@ -81,8 +83,9 @@ impl Crews {
             doorbell,
             is_always_lending: io_threads.are_always_on,
             gauge: SaturationGauge::default(),
-            help: knob("HELP", 3),
-            sleep_help: knob("SLEEP_HELP", 1),
+            help: knob("HELP", 2),
+            fills: knob("FILL", 1) == 1,
+            has_collected: false,
         }
     }
 
@@ -109,6 +112,13 @@ impl Crews {
         (self.gauge.is_saturated() || self.is_always_lending)
             && self.io.threads() > 0
             && self.io.batches_out() < MAX_BATCHES.min(4 + connections / CLIENTS_PER_BATCH)
+    }
+
+    #[inline]
+    pub fn needs_help(&self) -> bool {
+        self.io.batches_out() > 0
+            && !self.is_always_lending
+            && self.io.batches_waiting() >= self.help
     }
 
     fn has_handshakes_enough(&self) -> bool {
@@ -141,16 +151,22 @@ impl SocketTable {
         !self.has_finished_jobs()
     }
 
-    /// Ends a turn's lending. If the threads are behind, the loop takes a share of their work.
+    /// Sends off the jobs that have been added. While the threads have batches waiting, a short one is left to
+    /// fill, and the end of one of those brings the loop back here.
     #[inline]
-    pub(super) fn post_and_help(&mut self) {
-        let Crews { io, is_always_lending, help, sleep_help, .. } = &mut self.crews;
-        io.post();
-        if io.batches_out() > 0 && !*is_always_lending {
-            let waiting = io.batches_waiting();
-            if waiting >= *help || (waiting >= *sleep_help && !io.has_finished()) {
-                io.help(&mut self.scratch);
-            }
+    pub(super) fn post_jobs(&mut self) {
+        let io = &mut self.crews.io;
+        if io.batches_out() == 0 || io.batches_waiting() == 0 || !self.crews.fills {
+            io.post();
+        }
+    }
+
+    /// Ends a turn. If it has had nothing from the threads, they are the limit and the loop has time to spare,
+    /// so it takes a batch of theirs.
+    #[inline]
+    pub(super) fn help_threads(&mut self) {
+        if !std::mem::take(&mut self.crews.has_collected) && self.crews.needs_help() {
+            self.crews.io.help(&mut self.scratch);
         }
     }
 
@@ -160,7 +176,7 @@ impl SocketTable {
     }
 
     pub(super) fn lend_for_handshake(&mut self, token: Token, limit: usize) {
-        let channel = self.connections.get_mut(token).expect("it was just found").channel.lend();
+        let channel = self.connections.get_mut(&token).expect("it was just found").channel.lend();
         self.crews.handshakes.read(token, channel, limit, 0);
         self.unauthenticated.hold_new_clients(self.crews.has_handshakes_enough());
     }
@@ -181,15 +197,20 @@ impl SocketTable {
             let Some(mut batch) = self.crews.io.poll_finished() else { break };
             self.take_back(&mut batch, node);
             self.crews.io.recycle(batch);
+            self.crews.has_collected = true;
         }
     }
 
     fn take_back(&mut self, batch: &mut Batch, node: &mut Node) {
         // Read the clock after the sockets: a lease must be seen to hold after the request arrived.
         let now = clock::now();
+        // Another core has written all of this.
+        self.prefetches.push_value(&batch.jobs[..]);
+        self.prefetches.push(batch.input());
+        self.prefetches.issue();
         for Job { token, channel, work, error } in batch.jobs.drain(..) {
             // The connection may have been removed meanwhile. Dropping its channel then closes the socket.
-            let Some(connection) = self.connections.get_mut(token) else { continue };
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
             let may_write = connection.channel.take_back(channel);
             let outcome = match (error, work, connection.open()) {
                 (Some(error), ..) => Err(error),

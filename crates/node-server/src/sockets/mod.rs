@@ -16,10 +16,11 @@ use cluster::timeouts::{
 };
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
-use mio::{Registry, Token, Waker};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, Probe, SocketBacklog};
+use mio::{Events, Registry, Token, Waker};
+use node::{CloseReason, ConnId, ConnKind, IoAction, Node, Probe, Slab, SocketBacklog};
 use runtime::clock;
 use rustc_hash::FxHashMap;
+use stripe::PrefetchQueue;
 
 use self::lending::Crews;
 pub use self::lending::IoThreads;
@@ -30,13 +31,14 @@ use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
 use crate::crew::BATCH_BYTES;
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
-use crate::slab::TokenSlab;
 use crate::standby::StandbyConns;
 use crate::tcp::{self, StrainMeter};
 use crate::unauthenticated::UnauthenticatedConns;
 
 /// What rustls holds for an idle connection to a peer (journal/871).
 const PEER_SESSION_BYTES: usize = 12 << 10;
+
+const PREFETCHED_CLIENTS: usize = 8;
 
 /// The queues in which authenticated connections wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,7 +53,10 @@ pub struct SocketTable {
     credentials: Credentials,
     /// Where other nodes dial this one.
     own_address: String,
-    connections: TokenSlab<SocketConn>,
+    connections: Slab<Token, SocketConn>,
+    /// The serial number of the last token. With one, a token is above those of the listeners and signals.
+    last_serial: u64,
+    prefetches: PrefetchQueue,
     tokens: FxHashMap<ConnId, Token>,
     read_queues: [VecDeque<Token>; 2],
     /// The connections that have become writable.
@@ -94,7 +99,9 @@ impl SocketTable {
             registry,
             credentials,
             own_address: profile.peer_address.clone(),
-            connections: TokenSlab::new(),
+            connections: Slab::default(),
+            last_serial: 0,
+            prefetches: PrefetchQueue::default(),
             tokens: FxHashMap::default(),
             read_queues: Default::default(),
             writable: Vec::new(),
@@ -121,6 +128,7 @@ impl SocketTable {
         let busy = self.owes_turn
             || !self.unwritten.is_empty()
             || !self.writable.is_empty()
+            || self.crews.needs_help()
             || self.read_queues.iter().any(|queue| !queue.is_empty());
         let waits = [self.pending.deadline(), self.unauthenticated.deadline()];
         if busy { Some(MonoTime::default()) } else { waits.into_iter().flatten().min() }
@@ -130,7 +138,7 @@ impl SocketTable {
     /// or could yet open. Nodes dial each other again at once.
     pub fn set_credentials(&mut self, credentials: Credentials, node: &mut Node) {
         let withdrawn = self.connections.iter().filter(|(_, it)| !it.may_stay_under(&credentials));
-        for token in withdrawn.map(|(token, _)| token).collect::<Vec<_>>() {
+        for token in withdrawn.map(|(&token, _)| token).collect::<Vec<_>>() {
             self.fail(token, HandshakeError::SecretWithdrawn.into(), node);
         }
         self.credentials = credentials;
@@ -147,7 +155,7 @@ impl SocketTable {
     #[inline]
     pub fn handle_event(&mut self, event: &Event) {
         let (token, events) = (event.token(), SocketEvents::of(event));
-        let Some(connection) = self.connections.get_mut(token) else { return };
+        let Some(connection) = self.connections.get_mut(&token) else { return };
         if let Some(id) = connection.open().filter(|_| events.has_hangup()) {
             self.hung_up.push(id);
             if connection.is_probed && event.is_write_closed() {
@@ -164,7 +172,7 @@ impl SocketTable {
             node.handle_hangup(id, clock::instant());
         }
         while let Some(token) = self.gone.pop() {
-            if self.connections.get_mut(token).is_some() {
+            if self.connections.get_mut(&token).is_some() {
                 self.fail(token, io::Error::from(ErrorKind::ConnectionReset).into(), node);
             }
         }
@@ -179,7 +187,7 @@ impl SocketTable {
         }
         self.read_queue(ReadQueue::Clients, &mut scratch, node);
         self.scratch = scratch;
-        self.crews.io.post();
+        self.post_jobs();
         self.collect_io(node);
         while let Some((dial, target)) = self.resolver.poll() {
             if !self.has_left_cluster {
@@ -221,7 +229,8 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
-        self.post_and_help();
+        self.post_jobs();
+        self.help_threads();
         if !self.unwritten.is_empty() {
             node.handle_unwritten_replies();
         }
@@ -248,7 +257,7 @@ impl SocketTable {
         }
         self.strain_check_at = now + HEARTBEAT_INTERVAL;
         self.peers.retain_mut(|(token, meter)| {
-            let Some(peer) = self.connections.get_mut(*token) else { return false };
+            let Some(peer) = self.connections.get_mut(token) else { return false };
             if meter.is_strained(&peer.channel.socket()) {
                 node.handle_tcp_strain();
             }
@@ -260,7 +269,7 @@ impl SocketTable {
     pub fn leave_cluster(&mut self) {
         self.has_left_cluster = true;
         let of_cluster = self.connections.iter().filter(|(_, it)| it.kind != ConnKind::Client);
-        for token in of_cluster.map(|(token, _)| token).collect::<Vec<_>>() {
+        for token in of_cluster.map(|(&token, _)| token).collect::<Vec<_>>() {
             self.remove(token);
         }
     }
@@ -288,7 +297,7 @@ impl SocketTable {
     /// Puts a connection in line for what its readiness allows. A lent one waits until it is back.
     #[inline]
     fn schedule(&mut self, token: Token, may_write: bool) {
-        let Some(connection) = self.connections.get_mut(token) else { return };
+        let Some(connection) = self.connections.get_mut(&token) else { return };
         let Some(channel) = connection.channel.home() else { return };
         let (is_readable, may_flush) = (channel.is_readable(), may_write && channel.has_unsent());
         let is_open = connection.open().is_some();
@@ -313,9 +322,14 @@ impl SocketTable {
             ReadQueue::Clients => CLIENT_READ_SLICE,
         };
         let until = (waiting > 1).then(|| clock::instant() + slice);
-        for _ in 0..waiting {
-            if queue == ReadQueue::Clients && !node.wants_requests() {
-                break;
+        for nth in 0..waiting {
+            if queue == ReadQueue::Clients {
+                if !node.wants_requests() {
+                    break;
+                }
+                if nth % PREFETCHED_CLIENTS == 0 {
+                    self.prefetch_clients(node);
+                }
             }
             let token = self.read_queues[queue as usize].pop_front().expect("they were counted");
             self.read(token, scratch, node);
@@ -325,10 +339,29 @@ impl SocketTable {
         }
     }
 
+    /// Fetches the state of the next few clients to be read all at once, so that their misses overlap.
+    #[inline]
+    fn prefetch_clients(&mut self, node: &Node) {
+        let next = self.read_queues[ReadQueue::Clients as usize].iter().take(PREFETCHED_CLIENTS);
+        for id in next.filter_map(|token| self.connections.get(token)?.id) {
+            node.prefetch_client(id, &mut self.prefetches);
+        }
+        self.prefetches.issue();
+    }
+
+    /// Fetches the table's entries for the sockets that have events, all at once.
+    #[inline]
+    pub fn prefetch(&mut self, events: &Events) {
+        for place in events.iter().filter_map(|event| self.connections.place_of(event.token())) {
+            self.prefetches.push_value(place);
+        }
+        self.prefetches.issue();
+    }
+
     #[inline]
     fn read(&mut self, token: Token, scratch: &mut ScratchBuffers, node: &mut Node) {
         let may_lend = self.crews.may_lend(self.connections.len());
-        let Some(connection) = self.connections.get_mut(token) else { return };
+        let Some(connection) = self.connections.get_mut(&token) else { return };
         connection.queued = false;
         let open = connection.open();
         let Some(channel) = connection.channel.home() else { return };
@@ -361,7 +394,7 @@ impl SocketTable {
     #[inline]
     fn write(&mut self, token: Token, until: MonoTime, node: &mut Node) {
         let may_lend = self.crews.may_lend(self.connections.len());
-        let Some(connection) = self.connections.get_mut(token) else { return };
+        let Some(connection) = self.connections.get_mut(&token) else { return };
         let Some(id) = connection.open() else { return };
         let is_client = connection.kind == ConnKind::Client;
         let Some(channel) = connection.channel.home() else {
@@ -388,7 +421,7 @@ impl SocketTable {
 
     fn probe(&mut self, id: ConnId, probe: Probe, node: &mut Node) {
         let Some(&token) = self.tokens.get(&id) else { return };
-        let connection = self.connections.get_mut(token).expect("a name has its connection");
+        let connection = self.connections.get_mut(&token).expect("a name has its connection");
         connection.is_probed |= probe == Probe::UrgentByte;
         match tcp::send_probe(connection.channel.socket(), probe) {
             Ok(round_trip) => node.handle_probe_sent(id, round_trip, clock::instant()),
@@ -422,7 +455,7 @@ impl SocketTable {
     /// Dropping the connection closes its socket, which also takes it off the poller. A lent socket closes
     /// when it comes back.
     fn remove(&mut self, token: Token) -> SocketConn {
-        let connection = self.connections.remove(token).expect("it is removed once");
+        let connection = self.connections.remove(&token).expect("it is removed once");
         if let Some(key) = connection.pending {
             self.pending.remove(key, token);
         }

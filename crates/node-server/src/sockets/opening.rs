@@ -8,7 +8,7 @@ use cluster::{ClockReading, MonoTime};
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
-use node::{ConnId, ConnKind, Node, OwnershipStamp};
+use node::{ConnId, ConnKind, MAX_SLAB_LEN, Node, OwnershipStamp, slab_key};
 use runtime::clock;
 
 use super::{SocketTable, enqueue, pass_on};
@@ -93,7 +93,7 @@ impl SocketTable {
         scratch: &mut ScratchBuffers,
         node: &mut Node,
     ) -> Result<(), ConnError> {
-        let connection = self.connections.get_mut(token).expect("it was just found");
+        let connection = self.connections.get_mut(&token).expect("it was just found");
         let was_connecting = matches!(connection.stage, ConnStage::Connecting);
         if connection.is_delayed(clock::instant()) || !connection.is_connected()? {
             return Ok(());
@@ -120,7 +120,7 @@ impl SocketTable {
         mut input: &[u8],
         node: &mut Node,
     ) -> Result<(), ConnError> {
-        let connection = self.connections.get_mut(token).expect("it has just been read");
+        let connection = self.connections.get_mut(&token).expect("it has just been read");
         let now = clock::now();
         if !connection.is_closing() {
             let requires_login = node.requires_login();
@@ -171,7 +171,7 @@ impl SocketTable {
         }
         if let Some(input) = first_input {
             self.admit(token, node, now);
-            pass_on(self.connections.get_mut(token).expect("it is open"), &input, node, now);
+            pass_on(self.connections.get_mut(&token).expect("it is open"), &input, node, now);
         } else if connection.has_sent_too_much() {
             return Err(io::Error::from(ErrorKind::QuotaExceeded).into());
         }
@@ -181,7 +181,7 @@ impl SocketTable {
 
     /// Keeps a peer's connection, whose handshakes are over, until a node has a use for it.
     fn stand_by(&mut self, token: Token, now: MonoTime) {
-        let connection = self.connections.get_mut(token).expect("it has just come through");
+        let connection = self.connections.get_mut(&token).expect("it has just come through");
         connection.stage = ConnStage::Standby;
         if let Some(key) = connection.pending.take() {
             self.pending.remove(key, token);
@@ -203,7 +203,7 @@ impl SocketTable {
 
     /// Gives a connection to the node.
     fn admit(&mut self, token: Token, node: &mut Node, now: ClockReading) -> ConnId {
-        let connection = self.connections.get_mut(token).expect("it has just come through");
+        let connection = self.connections.get_mut(&token).expect("it has just come through");
         let accept = || {
             node.handle_queued_accept(connection.kind, &connection.address, connection.stamp, now)
         };
@@ -233,7 +233,7 @@ impl SocketTable {
     pub(super) fn dial(&mut self, dial: DialRequest, node: &mut Node) {
         let is_for_link = dial.kind == ConnKind::Peer && dial.id.is_some();
         if is_for_link && let Some(token) = self.standby.take(&dial.address) {
-            self.connections.get_mut(token).expect("a ready one is in the table").id = dial.id;
+            self.connections.get_mut(&token).expect("a ready one is in the table").id = dial.id;
             self.admit(token, node, clock::now());
         } else if let Ok(target) = dial.address.parse() {
             self.connect(dial, Ok(target), node);
@@ -260,7 +260,7 @@ impl SocketTable {
         match (added, dial.id) {
             (Ok(token), id) => {
                 let key = self.pending.insert(PendingClass::Dials, token, clock::instant());
-                self.connections.get_mut(token).expect("it was just added").pending = Some(key);
+                self.connections.get_mut(&token).expect("it was just added").pending = Some(key);
                 self.tokens.extend(id.map(|id| (id, token)));
             }
             (Err(fault), Some(id)) => {
@@ -273,7 +273,7 @@ impl SocketTable {
 
     pub(super) fn close(&mut self, id: ConnId) {
         let Some(token) = self.tokens.remove(&id) else { return self.resolver.cancel(id) };
-        let connection = self.connections.get_mut(token).expect("a name has its connection");
+        let connection = self.connections.get_mut(&token).expect("a name has its connection");
         if connection.kind != ConnKind::Client {
             if connection.kind == ConnKind::Peer {
                 connection.channel.get().abandon_output();
@@ -291,7 +291,12 @@ impl SocketTable {
     }
 
     fn add(&mut self, connection: SocketConn) -> io::Result<Token> {
-        let token = self.connections.next_token().ok_or(ErrorKind::QuotaExceeded)?;
+        // The node's own slab has no more entries than this one, but for those that it has yet to close.
+        if self.connections.len() >= MAX_SLAB_LEN / 2 {
+            return Err(ErrorKind::QuotaExceeded.into());
+        }
+        self.last_serial += 1;
+        let token = Token(slab_key(self.last_serial, self.connections.vacant_index()));
         let file = connection.channel.socket().as_raw_fd();
         self.registry.register(
             &mut SourceFd(&file),

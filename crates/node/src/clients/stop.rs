@@ -247,7 +247,7 @@ impl ClientConns {
             pipeline.replies.held_count() > 0
                 || (may_await_pipelines && pipeline.progress.may_go_on(now))
         };
-        elapsed >= MIN_FINISHING_TIME && !self.conns.values().any(is_awaited)
+        elapsed >= MIN_FINISHING_TIME && !self.conns.values().any(|conn| is_awaited(conn))
     }
 
     fn enter_phase(&mut self, phase: StopPhase, now: MonoTime) {
@@ -257,7 +257,7 @@ impl ClientConns {
             // Heirs may change any key from now on, and this node will not hear of it.
             self.runner.engine.tracker_mut().invalidate_all();
         }
-        for (&id, conn) in &mut self.conns {
+        for (&id, conn) in self.conns.iter_mut() {
             conn.pipeline.state = match conn.pipeline.state {
                 ClientState::Idle if phase == StopPhase::Closing => ClientState::Closing,
                 ClientState::Idle => continue,

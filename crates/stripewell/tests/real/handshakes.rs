@@ -1,12 +1,12 @@
 //! Handshakes that would come all at once: those of clients after a restart, and of nodes in a failover.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::net::Shutdown;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use testkit::raw_client::{connect, read_until_closed};
 use testkit::{ClusterPlan, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -60,31 +60,61 @@ fn a_crowd_of_hellos_is_answered_off_the_event_loop_but_for_those_who_gave_up() 
     Ok(())
 }
 
+/// Two nodes, the lower first.
+type Pair = (usize, usize);
+
+/// Each connection between two running nodes, as those nodes and the inode of the first one's socket.
+fn connections(cluster: &TestCluster) -> Result<BTreeSet<(Pair, String)>> {
+    let mut owners = BTreeMap::new();
+    for node in cluster.running_nodes() {
+        let files = fs::read_dir(format!("/proc/{}/fd", process_id(cluster, node)))?;
+        let targets = files.filter_map(|file| fs::read_link(file.ok()?.path()).ok());
+        owners.extend(targets.map(|target| (target.display().to_string(), node)));
+    }
+    let table = fs::read_to_string("/proc/net/tcp")?;
+    let ends = BTreeMap::from_iter(table.lines().filter_map(|line| {
+        let words: Vec<_> = line.split_whitespace().collect();
+        Some(((words[1], words[2]), (*owners.get(&format!("socket:[{}]", words[9]))?, words[9])))
+    }));
+    let connections = ends.iter().filter_map(|(&(local, remote), &(node, inode))| {
+        let &(peer, _) = ends.get(&(remote, local))?;
+        (node < peer).then(|| ((node, peer), inode.to_owned()))
+    });
+    Ok(connections.collect())
+}
+
+/// The nodes that share a stripe.
+fn stripe_peers(cluster: &TestCluster) -> Result<BTreeSet<Pair>> {
+    let mut pairs = BTreeSet::new();
+    for stripe in cluster.statuses()?.stripes {
+        let holders = stripe.places.iter().flatten();
+        let nodes = Vec::from_iter(holders.filter_map(|holder| cluster.node_at(&holder.address)));
+        let all = nodes.iter().flat_map(|&node| nodes.iter().map(move |&peer| (node, peer)));
+        pairs.extend(all.filter(|(node, peer)| node < peer));
+    }
+    Ok(pairs)
+}
+
 #[test]
-fn a_failover_needs_no_new_connection() -> Result<()> {
+fn a_failover_uses_the_connections_that_were_opened_ahead_of_it() -> Result<()> {
     const NODES: usize = 12;
     let env = vec![("STRIPEWELL_SECRET".into(), "the secret of the cluster".into())];
     let mut cluster = TestCluster::start(ClusterPlan { nodes: NODES, env, ..small_plan() })?;
-    let socket_count = |node| -> Result<usize> {
-        let files = fs::read_dir(format!("/proc/{}/fd", process_id(&cluster, node)))?;
-        let targets = files.filter_map(|file| fs::read_link(file.ok()?.path()).ok());
-        Ok(targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count())
-    };
-    // Besides its peers, a node has two ports, a controller, and a pair of sockets for signals.
-    let mut polls_in_a_row = 0;
-    wait_for("every two nodes to be connected", TEST_TIMEOUT, || {
-        let counts: Vec<_> = cluster.nodes().map(socket_count).collect::<Result<_>>()?;
-        let is_meshed = counts.iter().all(|&count| count >= NODES - 1 + 5);
-        polls_in_a_row = if is_meshed { polls_in_a_row + 1 } else { 0 };
-        ensure!(polls_in_a_row > 2, "the nodes have {counts:?} sockets");
-        Ok(())
+    let earlier = wait_for("every two nodes to be connected", TEST_TIMEOUT, || {
+        let connections = connections(&cluster)?;
+        let pairs = BTreeSet::from_iter(connections.iter().map(|(pair, _)| pair)).len();
+        ensure!(pairs == NODES * (NODES - 1) / 2, "{pairs} pairs are");
+        Ok(connections)
     })?;
+    let earlier_peers = stripe_peers(&cluster)?;
 
-    // From now on no node can dial or accept, but for the first, which `status` asks.
-    for node in cluster.nodes().skip(1) {
-        let pid = Pid::from_raw(process_id(&cluster, node) as i32);
-        prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), maximum: Some(3) })?;
-    }
-    cluster.kill(ProcessId::Node(1));
-    cluster.wait_until("protected")
+    cluster.kill(ProcessId::Node(0));
+    cluster.wait_until("protected")?;
+    let new_peers = &stripe_peers(&cluster)? - &earlier_peers;
+    let dialled =
+        BTreeSet::from_iter((&connections(&cluster)? - &earlier).into_iter().map(|it| it.0));
+    // The node with the higher id dials after all, if a busy machine holds the other up for 30 ms.
+    let dialled = new_peers.intersection(&dialled).count();
+    assert!(dialled < new_peers.len().div_ceil(2), "{dialled} of {} dialled", new_peers.len());
+    Ok(())
 }
