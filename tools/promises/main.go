@@ -76,6 +76,7 @@ var (
 	outDir     = flag.String("out", "", "where the records and logs of breaches are kept (default: a new temporary folder)")
 	keepAll    = flag.Bool("keep", false, "keep them for episodes that pass too")
 	plant      = flag.String("plant", "", "have a build with debug assertions break this rule of docs/design.md")
+	lend       = flag.Bool("lend", false, "have I/O threads read and write every client's socket in every episode, and not only for one seed in three")
 	list       = flag.Bool("list", false, "list the episodes")
 	selfTest   = flag.Bool("self-test", false, "test the judge on made-up histories, against an exhaustive search")
 	rejudge    = flag.String("judge", "", "judge a kept record.gz again")
@@ -149,6 +150,9 @@ func playOne(binary, name, layout string, seed int64) (v Verdict, dir string) {
 	cmd := exec.CommandContext(ctx, "unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", `"$@"; exit $?`, "sh",
 		self, "-inside", "-episodes", name, "-layout", layout, "-seed", fmt.Sprint(seed), "-out", dir, "-keep="+strconv.FormatBool(*keepAll), binary)
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "GOMAXPROCS=4"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if *lend || seed%3 == 2 {
+		cmd.Env = append(cmd.Env, "STRIPEWELL_IO_THREADS=2", "STRIPEWELL_ALWAYS_USE_IO_THREADS=true")
+	}
 	if *plant != "" {
 		cmd.Env = append(cmd.Env, "STRIPEWELL_PLANT="+*plant)
 	}

@@ -116,7 +116,12 @@ impl TortureArgs {
         if self.nodes <= k + m {
             bail!("at {k}+{m}, repair needs --nodes {} or more", k + m + 1);
         }
-        let flags = [(seed % 5 == 4, "--confirm-reads")];
+        let lends = seed % 3 == 2;
+        let flags = [
+            (seed % 5 == 4, "--confirm-reads"),
+            (lends, "--io-threads=2"),
+            (lends, "--always-use-io-threads"),
+        ];
         Ok(ClusterPlan {
             nodes: self.nodes,
             k,

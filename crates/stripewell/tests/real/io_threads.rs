@@ -11,7 +11,7 @@ use crate::handshakes::thread_time;
 use crate::program::small_plan;
 
 /// The tests of what a node promises a client's connection, which [`every_connection_may_be_lent`] runs again.
-const TESTS_OF_CONNECTIONS: [&str; 14] = [
+const TESTS_OF_CONNECTIONS: [&str; 16] = [
     "hangups::a_write_that_arrives_after_its_client_has_timed_out",
     "hangups::a_client_that_only_shuts_down",
     "planned_stops::a_stopping_node_answers",
@@ -20,6 +20,8 @@ const TESTS_OF_CONNECTIONS: [&str; 14] = [
     "overload::a_crowd_that_outruns_a_node",
     "caching::a_reader_and_a_subscriber",
     "caching::an_owner_that_is_cut_off",
+    "pubsub::subscribers_get_every_message",
+    "pubsub::a_subscriber_that_never_reads",
     "many_clients::a_client_that_has_finished_sending",
     "many_clients::a_client_that_is_still_sending",
     "many_clients::a_client_that_does_not_read",
