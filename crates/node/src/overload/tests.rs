@@ -12,7 +12,7 @@ const SURVEY_MS: u32 = 50;
 
 fn conn_ids(count: usize) -> Vec<ConnId> {
     let mut actions = ActionQueue::default();
-    (0..count).map(|_| actions.next_conn_id(ConnKind::Client)).collect()
+    (0..count).map(|_| actions.next_conn_id(ConnKind::Client, 0)).collect()
 }
 
 /// Connections that all send alike, and are each served [`Self::SERVED_BYTES`] between two surveys.
