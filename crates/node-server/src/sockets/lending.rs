@@ -30,12 +30,10 @@ const JOBS_PER_BATCH: usize = 16;
 const MAX_BATCHES: usize = 48;
 /// A batch's memory comes out of the shares of this many clients.
 const CLIENTS_PER_BATCH: usize = 8;
+/// With this many batches waiting, every thread has its next one for some time.
+const HELP_FROM_BATCHES: usize = 2;
 /// About what a sleep and its wakeup cost.
 const SPIN: Duration = Duration::from_micros(20);
-
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
 
 /// How a node uses I/O threads.
 #[derive(Clone, Copy)]
@@ -54,8 +52,6 @@ pub struct Crews {
     gauge: SaturationGauge,
     /// Whether the threads have given the loop anything to do in this turn.
     has_collected: bool,
-    help: usize,
-    fills: bool,
 }
 
 impl Crews {
@@ -71,8 +67,8 @@ impl Crews {
         let io = CrewPlan {
             name: "io",
             threads: io_threads.count,
-            jobs_per_batch: knob("JOBS", JOBS_PER_BATCH),
-            spin: Duration::from_micros(knob("SPIN", SPIN.as_micros() as usize) as u64),
+            jobs_per_batch: JOBS_PER_BATCH,
+            spin: SPIN,
         };
         // A node that is saturated has no time to start them, and operators may want to pin them.
         let mut io = Crew::new(io, doorbell.clone());
@@ -83,8 +79,6 @@ impl Crews {
             doorbell,
             is_always_lending: io_threads.are_always_on,
             gauge: SaturationGauge::default(),
-            help: knob("HELP", 2),
-            fills: knob("FILL", 1) == 1,
             has_collected: false,
         }
     }
@@ -118,7 +112,7 @@ impl Crews {
     pub fn needs_help(&self) -> bool {
         self.io.batches_out() > 0
             && !self.is_always_lending
-            && self.io.batches_waiting() >= self.help
+            && self.io.batches_waiting() >= HELP_FROM_BATCHES
     }
 
     fn has_handshakes_enough(&self) -> bool {
@@ -156,7 +150,7 @@ impl SocketTable {
     #[inline]
     pub(super) fn post_jobs(&mut self) {
         let io = &mut self.crews.io;
-        if io.batches_out() == 0 || io.batches_waiting() == 0 || !self.crews.fills {
+        if io.batches_out() == 0 || io.batches_waiting() == 0 {
             io.post();
         }
     }
