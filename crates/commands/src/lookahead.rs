@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 
 use cluster::HashSlot;
-use keyspace::{LookupKey, MAX_KEY_BYTES, SeededHash};
+use keyspace::{KeyUse, LookupKey, MAX_KEY_BYTES, SeededHash};
 use resp::{ArgPositions, ParseLimits, ParseProgress, RequestArgs, RequestParser};
 
 use crate::groups::COMMAND_TABLE;
@@ -32,6 +32,10 @@ pub struct PeekedKey {
     pub hash: SeededHash,
     /// Whether the key's command may write.
     pub is_write: bool,
+    /// What the command is likely to do with the key.
+    pub key_use: KeyUse,
+    /// Where in the input the key's request begins.
+    pub request_offset: u32,
 }
 
 /// Kept requests are numbered from 0 for the life of the process. A client's are consecutive, so
@@ -50,8 +54,8 @@ struct KeptRequest {
     command: &'static CommandSpec,
     words: Range<usize>,
     length: usize,
-    /// The key of a command that has exactly one, and that key's index among the words.
-    only_key: Option<(PeekedKey, u8)>,
+    /// The slot and hash of a command's only key, and that key's index among the words.
+    only_key: Option<(HashSlot, SeededHash, u8)>,
 }
 
 /// A request that is ready to run, with whatever was worked out ahead of its turn.
@@ -81,6 +85,7 @@ impl Lookahead {
             let rest = &input[examined_bytes..];
             let parsed = parser.parse(rest, &mut ParseProgress::default(), AUTHENTICATED_LIMITS);
             let Ok(Some(resp::ParsedRequest { args, length })) = parsed else { break };
+            let request_offset = examined_bytes as u32;
             examined_bytes += length;
             let command = (!args.is_empty()).then(|| COMMAND_TABLE.resolve(args));
             let Some(Ok(command)) = command else {
@@ -88,8 +93,13 @@ impl Lookahead {
                 continue;
             };
             let is_write = command.has_flag(CommandFlag::Write);
-            let peek =
-                |key| PeekedKey { slot: slot_of(key), hash: SeededHash::of(key, seed), is_write };
+            let peek = |key| PeekedKey {
+                slot: slot_of(key),
+                hash: SeededHash::of(key, seed),
+                is_write,
+                key_use: command.likely_use(key, args),
+                request_offset,
+            };
             let only_key = match command.keys {
                 KeySpec::At(index) if args[index.into()].len() <= MAX_KEY_BYTES => {
                     Some((peek(&args[index.into()]), index))
@@ -100,6 +110,7 @@ impl Lookahead {
             is_keeping &= rest[0] == b'*' && args.len() <= MAX_KEPT_WORDS;
             if is_keeping {
                 let words = self.words.push(args);
+                let only_key = only_key.map(|(key, index)| (key.slot, key.hash, index));
                 self.requests.push(KeptRequest { command, words, length, only_key });
                 self.unanswered += 1;
             }
@@ -119,8 +130,8 @@ impl Lookahead {
     pub fn first<'a>(&'a self, kept: &Range<u64>, input: &'a [u8]) -> Option<PreparedRequest<'a>> {
         let request = &self.requests[self.index_of_first(kept)?];
         let args = self.words.get(request.words.clone(), input);
-        let only_key = request.only_key.and_then(|(key, index)| {
-            Some((key.slot, LookupKey::with_hash(args.get(index.into())?, key.hash)))
+        let only_key = request.only_key.and_then(|(slot, hash, index)| {
+            Some((slot, LookupKey::with_hash(args.get(index.into())?, hash)))
         });
         let (length, command) = (request.length, Some(request.command));
         Some(PreparedRequest { args, length, command, only_key })

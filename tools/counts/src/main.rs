@@ -26,6 +26,12 @@ struct Args {
     /// Pin the counts as they are now. Say in the commit's message why any has grown
     #[arg(long)]
     pin: bool,
+    /// Time this dataset's requests instead, with their cache misses but no kernel, and print the medians
+    #[arg(long, value_name = "DATASET")]
+    time: Option<Dataset>,
+    /// How many keys or fields --time loads
+    #[arg(long, default_value_t = 250_000)]
+    keys: usize,
     /// Run one dataset's cases in this process, as callgrind is told to
     #[arg(long, hide = true)]
     run: Option<Dataset>,
@@ -35,6 +41,9 @@ fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     if let Some(dataset) = args.run {
         return Ok(serde_json::to_writer(std::io::stdout(), &workload::run(dataset)?)?);
+    }
+    if let Some(dataset) = args.time {
+        return workload::time(dataset, args.keys);
     }
     let counted = count()?;
     println!("{counted}");

@@ -6,13 +6,17 @@ use std::time::Duration;
 use anyhow::ensure;
 use records::RecordShape;
 use serde::{Deserialize, Serialize};
+use stripe::Geometry;
 
-use crate::nodes::{Nodes, Tally};
+use crate::nodes::{Nodes, PARITIES, SHORT_LANES, Tally};
 
 const KEYS: usize = 8_000;
 const FIELDS_PER_HASH: usize = 10;
 /// How many requests are counted in each case.
 pub const REQUESTS: usize = 8_000;
+const TIMED_ROUNDS: usize = 41;
+/// Another thread gives the lanes their huge pages.
+const TIME_TO_COLLAPSE: Duration = Duration::from_secs(2);
 const DEPTHS: [usize; 2] = [1, 16];
 const TIME_PER_REQUEST: Duration = Duration::from_micros(10);
 
@@ -58,20 +62,9 @@ impl Dataset {
 /// Loads `dataset`, and runs each of its cases.
 pub fn run(dataset: Dataset) -> anyhow::Result<Vec<Case>> {
     let folder = tempfile::tempdir()?;
-    let mut client = Client::new(dataset, Nodes::form(folder.path())?);
-    let (write, counted) = dataset.requests();
-    client.send(write, 16, 0..KEYS);
-    // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
-    for _ in 0..4 {
-        client.nodes.idle(Duration::from_secs(1));
-        client.send_at_random(write, 16, KEYS / 2);
-    }
-    let stats = client.nodes.owner().stats();
-    let is_compressed = stats.compression.saved_bytes > stats.memory.raw / 3;
-    ensure!(is_compressed == (dataset == Dataset::Compressed), "{:?}", stats.compression);
-
+    let mut client = Client::load(dataset, Nodes::form(folder.path(), SHORT_LANES)?, KEYS)?;
     let mut cases = Vec::new();
-    for &(name, request) in counted {
+    for &(name, request) in dataset.requests().1 {
         for depth in DEPTHS {
             // The background work that earlier requests have left is not this case's.
             client.nodes.idle(Duration::from_millis(500));
@@ -83,6 +76,29 @@ pub fn run(dataset: Dataset) -> anyhow::Result<Vec<Case>> {
         }
     }
     Ok(cases)
+}
+
+/// Times each of `dataset`'s cases 16 deep, on so many `keys` that they do not fit in the processor's caches.
+pub fn time(dataset: Dataset, keys: usize) -> anyhow::Result<()> {
+    let folder = testkit::tmpfs_dir()?;
+    let mut client = Client::load(dataset, Nodes::form(folder.path(), Geometry::REAL)?, keys)?;
+    client.nodes.idle(Duration::from_secs(10));
+    std::thread::sleep(TIME_TO_COLLAPSE);
+    for &(name, request) in dataset.requests().1 {
+        let mut rounds = Vec::new();
+        for _ in 0..TIMED_ROUNDS {
+            client.nodes.times = Some(Default::default());
+            client.send_at_random(request, 16, REQUESTS);
+            rounds.push(client.nodes.times.take().expect("it was set above"));
+        }
+        let [owner_us, parities_us] = [0, 1].map(|role| {
+            rounds.sort_unstable_by_key(|times| times[role]);
+            rounds[TIMED_ROUNDS / 2][role].as_secs_f64() * 1e6 / REQUESTS as f64
+        });
+        let parity_us = parities_us / PARITIES.len() as f64;
+        println!("{name:20} {owner_us:5.2} µs at the owner, {parity_us:5.2} at each parity");
+    }
+    Ok(())
 }
 
 /// Callgrind writes out its counts after each call of this function.
@@ -100,13 +116,26 @@ struct Client {
 }
 
 impl Client {
-    fn new(dataset: Dataset, nodes: Nodes) -> Self {
-        Self { dataset, nodes, random: fastrand::Rng::with_seed(1), values: vec![Vec::new(); KEYS] }
+    fn load(dataset: Dataset, nodes: Nodes, keys: usize) -> anyhow::Result<Self> {
+        let (random, values) = (fastrand::Rng::with_seed(1), vec![Vec::new(); keys]);
+        let mut client = Self { dataset, nodes, random, values };
+        let (write, _) = dataset.requests();
+        client.send(write, 16, 0..keys);
+        // Dictionaries are trained meanwhile, and the rewrites leave the heap with its usual holes.
+        for _ in 0..4 {
+            client.nodes.idle(Duration::from_secs(1));
+            client.send_at_random(write, 16, keys / 2);
+        }
+        let stats = client.nodes.owner().stats();
+        let is_compressed = stats.compression.saved_bytes > stats.memory.raw / 3;
+        ensure!(is_compressed == (dataset == Dataset::Compressed), "{:?}", stats.compression);
+
+        Ok(client)
     }
 
     fn send_at_random(&mut self, request: Request, depth: usize, count: usize) {
-        let mut random = self.random.fork();
-        self.send(request, depth, (0..count).map(|_| random.u32(..KEYS as u32) as usize));
+        let (mut random, keys) = (self.random.fork(), self.values.len() as u32);
+        self.send(request, depth, (0..count).map(|_| random.u32(..keys) as usize));
     }
 
     fn send(&mut self, request: Request, depth: usize, items: impl Iterator<Item = usize>) {

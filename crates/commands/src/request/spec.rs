@@ -1,7 +1,7 @@
 //! How a command is declared.
 
 use cluster::HashSlot;
-use keyspace::MAX_KEY_BYTES;
+use keyspace::{KeyUse, MAX_KEY_BYTES};
 use resp::{RequestArgs, parse_integer};
 
 use super::{CommandTxn, RequestContext};
@@ -25,6 +25,8 @@ pub struct CommandSpec {
     pub keys: KeySpec,
     /// If the command writes only one of its keys and reads the others, which one, counted from 0.
     pub destination: Option<u8>,
+    /// If the command sets its key to one of its words, the index of that word.
+    stored_word: Option<u8>,
     pub handler: CommandHandler,
     /// The subcommands. If there are any, the request's second word picks one.
     pub subcommands: &'static [CommandSpec],
@@ -176,6 +178,7 @@ const fn declare(
             flags: 0,
             keys: KeySpec::None,
             destination: None,
+            stored_word: None,
             handler,
             subcommands: &[],
             summary,
@@ -198,6 +201,21 @@ impl CommandSpec {
 
     pub const fn destination(self, index: u8) -> Self {
         Self { destination: Some(index), ..self }
+    }
+
+    pub const fn stores(self, word: u8) -> Self {
+        Self { stored_word: Some(word), ..self }
+    }
+
+    /// What a request is likely to do with its `key`. Only prefetching depends on this.
+    #[inline]
+    pub fn likely_use(&self, key: &[u8], args: RequestArgs<'_>) -> KeyUse {
+        match self.stored_word.map(usize::from) {
+            // An expiry is a word before the value, or an option and a time after it.
+            Some(word) => KeyUse::replace(key, &args[word], word > 2 || args.len() > word + 2),
+            None if self.categories.contains(Category::Keyspace) => KeyUse::Trailer,
+            None => KeyUse::Value,
+        }
     }
 
     pub const fn keyless(self) -> Self {

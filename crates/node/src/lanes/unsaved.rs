@@ -24,11 +24,16 @@ impl UnsavedTotal {
     }
 }
 
+/// So few changes are searched one by one, which costs less than keeping a table of them.
+const MAX_UNINDEXED_CHANGES: usize = 16;
+
 #[derive(Default)]
 pub struct UnsavedKeys {
-    /// The latest change of each key, by its hash.
-    latest: FxHashMap<u64, Position>,
     in_order: VecDeque<UnsavedChange>,
+    /// How many of the oldest changes are in `latest`.
+    indexed: usize,
+    /// The latest of those for each key, by its hash.
+    latest: FxHashMap<u64, Position>,
     /// The latest write that changed every key at once: a flush or a retraction.
     latest_clear: Position,
 }
@@ -43,8 +48,12 @@ impl UnsavedKeys {
         for access in accesses {
             match *access {
                 KeyAccess::Changed(key) | KeyAccess::Expired(key) => {
-                    self.latest.insert(key, position);
                     self.in_order.push_back(UnsavedChange { position, key });
+                    if self.in_order.len() - self.indexed > MAX_UNINDEXED_CHANGES {
+                        let oldest = &self.in_order[self.indexed];
+                        self.latest.insert(oldest.key, oldest.position);
+                        self.indexed += 1;
+                    }
                 }
                 KeyAccess::ChangedAll => self.record_all(position),
                 KeyAccess::Read(_) | KeyAccess::ReadAll => {}
@@ -65,7 +74,8 @@ impl UnsavedKeys {
     pub fn seen_by(&self, accesses: &[KeyAccess]) -> Position {
         let latest = |access: &KeyAccess| match *access {
             KeyAccess::Read(key) | KeyAccess::Changed(key) | KeyAccess::Expired(key) => {
-                self.latest.get(&key).copied()
+                let recent = self.in_order.range(self.indexed..).rfind(|it| it.key == key);
+                recent.map(|it| it.position).or_else(|| self.latest.get(&key).copied())
             }
             KeyAccess::ReadAll | KeyAccess::ChangedAll => {
                 self.in_order.back().map(|change| change.position)
@@ -78,8 +88,11 @@ impl UnsavedKeys {
         while let Some(UnsavedChange { position, key, .. }) =
             self.in_order.pop_front_if(|it| it.position <= stable)
         {
-            if self.latest.get(&key) == Some(&position) {
-                self.latest.remove(&key);
+            if self.indexed > 0 {
+                self.indexed -= 1;
+                if self.latest.get(&key) == Some(&position) {
+                    self.latest.remove(&key);
+                }
             }
         }
     }
@@ -87,5 +100,31 @@ impl UnsavedKeys {
     pub fn shrink_buffers(&mut self) {
         self.latest.shrink_to(8);
         self.in_order.shrink_to(8);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_read_sees_the_latest_unsaved_change_of_its_key_however_many_there_are(
+            steps in prop::collection::vec((prop::collection::vec(0..30_u64, 1..4), 0..400_u64), 1..120),
+        ) {
+            let (mut unsaved, mut changes, mut stable) = (UnsavedKeys::default(), Vec::new(), 0);
+            for (position, (keys, lag)) in (1_u64..).zip(steps) {
+                unsaved.record(&Vec::from_iter(keys.iter().map(|&it| KeyAccess::Changed(it))), Position(position));
+                changes.extend(keys.iter().map(|&key| (key, position)));
+                stable = position.saturating_sub(lag).max(stable);
+                unsaved.forget_up_to(Position(stable));
+                for key in 0..30 {
+                    let latest = changes.iter().rfind(|it| it.0 == key && it.1 > stable);
+                    prop_assert_eq!(unsaved.seen_by(&[KeyAccess::Read(key)]), Position(latest.map_or(0, |it| it.1)));
+                }
+            }
+        }
     }
 }

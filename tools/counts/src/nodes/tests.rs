@@ -5,7 +5,7 @@ use super::*;
 /// Nodes with a string `s` and a hash `h`, to which another client's later writes are unsaved.
 fn with_unsaved_writes() -> (Nodes, tempfile::TempDir) {
     let folder = tempfile::tempdir().unwrap();
-    let mut nodes = Nodes::form(folder.path()).unwrap();
+    let mut nodes = Nodes::form(folder.path(), SHORT_LANES).unwrap();
     let saved = encode(&["SET s old", "HSET h f old", "SET quiet old", "SET t old"]);
     nodes.exchange(&saved, b"+OK\r\n:1\r\n+OK\r\n+OK\r\n");
     let now = nodes.now;
