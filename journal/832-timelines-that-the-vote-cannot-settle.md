@@ -24,7 +24,7 @@ A recorded version that is later than the store's is no fault by itself: a node 
 It stops only if a majority has promised and none names a change. Had a majority chosen the successor, one would have. The status then says to start the newer nodes, or to remove the file in order to go back.
 The last resort is not held up, since [unverified stripes](722-lanes-that-nothing-can-vouch-for.md) already cover it. The file is now rewritten for each version, off the event loop, and an old store does not lower its version.
 
-**What is left.** With no members file, which is the default with etcd, or with one that is set back too, nothing that is heard can tell. The promises say so.
+**What is left.** With no members file, or with one that is set back too, nothing that is heard can tell. The promises say so. Since [921](921-a-controller-on-etcd-records-the-version.md) a controller on etcd has one by default.
 
 ## A store that is set to an abandoned version
 

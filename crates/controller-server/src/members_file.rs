@@ -3,14 +3,17 @@
 //! If the store is emptied while the controller is down, the record says which cluster it had. The controller
 //! then takes no other, and forms none (`journal/721`).
 //!
-//! If the store is set back, the record says that there has been a later version (`journal/832`).
+//! If the store is set back, the record says that there has been a later version (`journal/832`). A controller on
+//! etcd that was given no file keeps one in its user's state folder, for this purpose alone (`journal/921`).
 //!
 //! The file has its format, the cluster's id, its k, the map's version, and then the peer address of each member,
 //! one to a line. If members have state directories, the k is followed by `state-dirs`. Release 0.1.0 wrote the
 //! same without the format and the version.
 
+use std::env;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -52,11 +55,33 @@ impl MembersFile {
     /// Returns the file, and what it held. Fails if another build wrote it, since it would be written over.
     pub fn open(path: PathBuf) -> anyhow::Result<(Self, MembersRecord)> {
         let loaded = load(&path);
-        let found_version = loaded.iter().flatten().find_map(|it| Some((it.cluster, it.version?)));
+        let found_version = version_in(&loaded);
         let record = to_record(loaded, &path)?;
+        Ok((Self::keep(path, found_version), record))
+    }
+
+    /// Opens the file of the controller that listens on `address`, in the user's state folder.
+    ///
+    /// Only its version counts. It outlives clusters that an operator has long removed, so it must not keep the
+    /// next one from forming. And a controller that cannot keep it must still repair, so a failure is only logged.
+    pub fn open_unnamed(address: SocketAddr) -> Option<Self> {
+        let open = || {
+            let path = user_state_dir()?.join(format!("controller-{address}.members"));
+            let loaded = load(&path);
+            if let Err(error) = &loaded {
+                ensure!(!error.is::<UnknownFormat>(), "cannot use {}: {error}", path.display());
+                warn!("cannot use {}: {error:#}", path.display());
+            }
+            info!("with no --members-file, the map's version is recorded in {}", path.display());
+            Ok(Self::keep(path, version_in(&loaded)))
+        };
+        open().inspect_err(|error| warn!("{error:#}. Set --members-file")).ok()
+    }
+
+    fn keep(path: PathBuf, found_version: Option<(ClusterId, MapVersion)>) -> Self {
         let (wanted, changes) = watch::channel(None);
         tokio::spawn(keep_saved(path, changes));
-        Ok((Self { wanted, version: None, found_version }, record))
+        Self { wanted, version: None, found_version }
     }
 
     pub fn found_version(&self) -> Option<(ClusterId, MapVersion)> {
@@ -72,6 +97,19 @@ impl MembersFile {
             self.wanted.send_replace(Some(FormerMembers { version, ..FormerMembers::of(map) }));
         }
     }
+}
+
+/// Makes this program's folder in the user's state folder, as the XDG Base Directory Specification places that.
+fn user_state_dir() -> anyhow::Result<PathBuf> {
+    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let usual = || Some(env::home_dir()?.join(".local/state"));
+    let dir = named.or_else(usual).context("this user has no home folder")?.join("stripewell");
+    fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    Ok(dir)
+}
+
+fn version_in(loaded: &anyhow::Result<Option<FormerMembers>>) -> Option<(ClusterId, MapVersion)> {
+    loaded.iter().flatten().find_map(|it| Some((it.cluster, it.version?)))
 }
 
 fn to_record(

@@ -51,7 +51,8 @@ impl Controller {
             format!(
                 "the map has had version {version}, which neither the store nor the nodes that are heard \
                  know of, so their keys may be out of date. Start the nodes that ran last. Only to go back \
-                 to the older keys, stop the controllers and remove each one's {MEMBERS_FILE}"
+                 to the older keys, stop the controllers and remove each one's {MEMBERS_FILE}, or with --etcd is \
+                 in ~/.local/state/stripewell"
             )
         })
     }

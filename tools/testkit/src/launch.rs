@@ -67,6 +67,7 @@ impl TestCluster {
         };
         command.args(&plan.controller_flags);
         command.env("STRIPEWELL_SUSPECTS", self.suspects_path());
+        command.env("XDG_STATE_HOME", self.dir());
         if plan.breakable_links {
             command.env("STRIPEWELL_LOG", crate::moves::LOG_FILTER);
         }

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use status::{ClusterStatus, Health};
-use testkit::{ClusterPlan, LinkMode, ProcessId, StoreKind, TestCluster};
+use testkit::{ClusterPlan, LinkMode, ProcessId, StoreKind, TEST_TIMEOUT, TestCluster, wait_for};
 
 use crate::fixture::{await_repair, await_response, await_status, lose, with_cluster};
 use crate::key_oracle::KeyOracle;
@@ -242,4 +242,40 @@ fn a_directory_that_is_restored_or_emptied_takes_no_node_backwards() {
 #[test]
 fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
     forgetful_store(on_etcd(2));
+}
+
+/// Four of five old state directories are a majority of the old store's map, and know of no later one.
+#[test]
+fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> {
+    const CONTROLLER: ProcessId = ProcessId::Controller(0);
+    let mut cluster =
+        TestCluster::start(ClusterPlan { nodes: 5, keeps_lanes: true, ..on_etcd(1) })?;
+    let lost = Vec::from_iter((0..4).map(ProcessId::Node));
+    let dirs = Vec::from_iter((0..4).filter_map(|node| cluster.state_dir(node)));
+    let start = |cluster: &mut TestCluster| {
+        lost.iter().chain([&CONTROLLER]).try_for_each(|&part| cluster.restart(part))
+    };
+    cluster.kill(CONTROLLER);
+    cluster.kill_at_once(&lost);
+    tamper(&mut cluster, back_up)?;
+    dirs.iter().try_for_each(|dir| fs::rename(dir, dir.with_extension("old")))?;
+    start(&mut cluster)?;
+    wait_for("the loss to be accepted", TEST_TIMEOUT, || {
+        cluster.run(&["accept-loss", "--yes", "--unverified-keys", "drop"])?;
+        // Until the controller has heard the empty nodes, it knows of no loss.
+        cluster.check_health("protected")
+    })?;
+
+    cluster.kill(CONTROLLER);
+    cluster.kill_at_once(&Vec::from_iter(cluster.nodes().map(ProcessId::Node)));
+    tamper(&mut cluster, restore)?;
+    dirs.iter().try_for_each(|dir| restore(dir))?;
+    start(&mut cluster)?;
+    await_status(&cluster, "the old directories to be turned down", |status| {
+        status
+            .suspended_reason
+            .as_ref()
+            .is_some_and(|it| it.contains("neither the store nor the nodes"))
+    })
+    .map(drop)
 }
