@@ -33,11 +33,16 @@ var (
 var episodes = []episode{
 	{"memory", "190 MB a node, rewritten through a pause and two deaths", []string{"6+2/10"}, (*run).memoryBound},
 	{"full", "nodes with --memory are filled until they refuse, and then fail", []string{"4+2/8", "6+2/10", "4+2/9r3"}, random("destroy", "destroy", "restart", "pause", "cut")},
+	{"full-stops", "full nodes are stopped by SIGTERM, while m others die", []string{"4+2/8", "6+2/10"}, (*run).handoverDeaths},
 	{"game-mix", "stock clients across joins, drains, restarts and m deaths", withSpares, withGame((*run).gameMix)},
 	{"game-moves", "stock clients across joins, drains and their cancels", withSpares, withGame((*run).gameMoves)},
 	{"game-restarts", "stock clients across rolling restarts by SIGTERM", anyLayout, withGame((*run).gameRestarts)},
 	{"game-update", "stock clients across a rolling update with empty directories that waits for /readyz, and then m deaths", anyLayout, withGame((*run).rollingUpdate)},
 	{"game-deaths", "stock clients while up to m hosts die and come back empty, with no spare host", noSpares, withGame((*run).gameDeaths)},
+	{"game-stops", "stock clients while two or three hosts are stopped by SIGTERM together", anyLayout, withGame((*run).overlappingStops)},
+	{"stop-deaths", "m hosts die while another hands its lanes over, which may be killed in mid-stop", anyLayout, (*run).handoverDeaths},
+	{"noise", "hosts stop for 40 to 300 ms again and again, one loses packets, and m others die", []string{"6+2/10x2", "4+2/8x2", "4+2/8"}, (*run).noise},
+	{"lost-rack", "with `lost-rack rebuild`, a rack is away for 22 s, and m hosts of the crowded racks die", []string{"4+2/9r3", "4+2/12r3"}, (*run).crowdedRacks},
 	{"voters", "amid votes, up to m voters die or come back empty or on old copies, and any number are away", forVotes, contested((*run).hitVoters)},
 	{"voter-rack", "the rack with the most votes is lost, or m such hosts, and the map must still change", append([]string{"4+2/12r3", "3+2/9r3", "6+2/16r4", "3+2/5", "6+2/12"}, inRacks...), sometimesContested((*run).loseVoterRack)},
 	{"voter-split", "a bare majority votes, and then etcd and up to m of that majority forget it and join the minority", forVotes, contested((*run).splitVoters)},
@@ -99,14 +104,15 @@ const faultTime = 30 * second
 
 func play(rec *Record, e episode, binary, logs string) {
 	rng, l := rand.New(rand.NewSource(rec.Seed)), parseLayout(rec.Layout)
+	isFull := strings.HasPrefix(e.name, "full")
 	o := options{repairRate: oneOf(rng, GiB, GiB, MiB, 256*KiB), compress: oneOf(rng, "fast", "fast", "tight"), secret: rng.Intn(2) == 0,
-		confirmReads: rng.Intn(8) == 0, backup: e.name != "memory" && e.name != "full", noDirs: rng.Intn(4) == 0 && slices.Contains([]string{"pauses", "cuts", "two-deaths", "long-pause"}, e.name)}
+		confirmReads: rng.Intn(8) == 0, backup: e.name != "memory" && !isFull, noDirs: rng.Intn(4) == 0 && slices.Contains([]string{"pauses", "cuts", "two-deaths", "long-pause"}, e.name)}
 	keys, pause, depth := 20_000, 16*time.Millisecond, 24
 	if e.name == "memory" {
 		keys, pause, depth, o.repairRate = 1_750_000, 150*time.Millisecond, 160, GiB
 		rec.tested("P6")
 	}
-	if e.name == "full" {
+	if isFull {
 		keys, o.memoryMiB, o.repairRate = 60_000*l.hosts, 128, GiB
 		rec.NodeLimit = int64(o.memoryMiB) << 20
 		rec.tested("P23")
@@ -133,7 +139,7 @@ func play(rec *Record, e episode, binary, logs string) {
 	rec.Hosts, rec.K, rec.M, rec.Racks, rec.Options = l.hosts, l.k, l.m, l.racks, fmt.Sprintf("%+v", o)
 	r := &run{cluster: newCluster(rec, l, o, binary, logs), options: o, rng: rng, dead: map[*machine]func(){}, silentFrom: map[*machine]int64{}}
 	r.load = newLoad(r.cluster, keys, strings.HasPrefix(e.name, "flush") || e.name == "halt", keys > 20_000)
-	if e.name == "full" {
+	if isFull {
 		left, _ := r.load.fill(shuffled(rng, r.load.keys), 1)
 		must(len(left) > 0, "the nodes did not become full")
 	} else {
@@ -151,7 +157,7 @@ func play(rec *Record, e episode, binary, logs string) {
 		sleep(1)
 		r.load.stop()
 		r.load.readBack(r.load.keys, final, "P1")
-		if isSafe && e.name != "full" {
+		if isSafe && !isFull {
 			r.load.writeEverywhere()
 		}
 		if isSafe && o.backup && rng.Intn(3) == 0 {
