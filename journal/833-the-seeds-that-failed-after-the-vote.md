@@ -1,8 +1,8 @@
 # 833 The seeds that failed after the vote
 
-Subject: testing. State: open.
+Subject: testing. State: current.
 
-Of the seeds that 712 left open, most were faults of the product and are fixed; two show a status that no controller could better, and still fail.
+Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
 
 A seed stops showing its fault at the next change to the code, so each fix has a script, which fails without it.
 
@@ -17,9 +17,9 @@ A seed stops showing its fault at the next change to the code, so each fix has a
 
 [712](712-the-simulator-attacks-the-vote.md) had tried the wait of the second row in the simulator's operator, and rightly dropped it. It belongs in the product. A node that takes longer than that to call, as behind a partition, is still given up on the operator's word.
 
-## Still open
+## The last two
 
-Neither loses a key or gives a wrong value. Each is about one seed in 10,000 to 25,000. No oracle was changed for them.
+[922](922-two-seeds-judged.md) has the verdicts on these. Neither loses a key or gives a wrong value. Each is about one seed in 10,000 to 25,000.
 
 **8100795, and probably 7204269.** The version that marked an heir whole won its vote and was stored. The store was set back before any node had it, and more nodes died.
 By that version k places are at hand, and the oracle judges by it. By the only version that any process has, over m have failed and no quorum is left. The surviving voters have accepted the change, but a minority cannot show that it won.

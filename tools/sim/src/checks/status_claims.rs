@@ -205,10 +205,17 @@ impl World {
         let is_stalled = |from, to| self.network.stall_ends(from, to).is_some();
         let is_silent =
             |node| is_stalled(actor(node), controller) || is_stalled(controller, actor(node));
-        // A port that was closed when the silence began stays so, for all that the controller can tell.
+        // A port that was closed when the silence began stays so, for all that the controller can tell. It may
+        // have that word from a peer that it hears, and which has been cut off from the node since (`journal/922`).
+        let was_closed_to = |peer, node| {
+            !is_silent(peer)
+                && self.network.rejection_ends(actor(peer), actor(node)).is_some()
+                && is_stalled(actor(node), actor(peer))
+        };
         let is_closed = |node| {
             let closed_until = self.network.rejection_ends(controller, actor(node));
             closed_until.is_some_and(|until| until > self.network.now || is_silent(node))
+                || (is_silent(node) && map.members.keys().any(|&peer| was_closed_to(peer, node)))
                 || map.members[&node].state == MemberState::Dead
         };
         let open = map.members.keys().copied().filter(|&node| !is_closed(node));

@@ -241,3 +241,26 @@ fn a_move_and_a_replacement_that_the_store_forgets_give_no_stale_read() {
     world.wait(3000);
     world.judge_split(key);
 }
+
+/// The status has said `protected`, so m more nodes may fail. But the only version that is left gives a vote to the first
+/// dead node, and the two voters that are left cannot show that its successor has won (`journal/922`).
+#[test]
+#[should_panic(expected = "BeyondRepair")]
+fn known_bug_a_store_that_forgets_the_end_of_a_rebuild_leaves_no_quorum_after_m_more_deaths() {
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let first = world.holder(0);
+    world.kill(&[0]);
+    world.wait_until(|it| it.holder(0) != first);
+    let before = world.map().version();
+    world.wait_until(|it| it.map().stripes[0].layers.is_empty());
+    world.cut(&CONTROLLERS[..1], &world.nodes_except(&[]), 50);
+    world.wait(5);
+    let status = world.processes.controllers[&0].controller.status();
+    assert_eq!(status.health, status::Health::Protected);
+    world.end_all(&CONTROLLERS[..1], MachineState::PoweredOff);
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.kill(&[1, 2]);
+    world.start_all(&CONTROLLERS[..1]);
+    world.wait(10_000);
+    world.assert_heals();
+}

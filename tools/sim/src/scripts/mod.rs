@@ -4,6 +4,7 @@
 //! the code. The world's checks judge every turn of a script, as they do a seed's.
 
 mod blackouts;
+mod brief_absences;
 mod checkpoints;
 mod client_pause;
 mod contested_key;
@@ -64,9 +65,14 @@ pub fn unstarted_cluster(code: &str, hosts: usize, adjust: impl FnOnce(&mut Scen
     World::new(scenario, SimRng::new(0))
 }
 
-/// Plays a random history for each seed, and names the seed in the log of a failure.
+/// Plays a random history for each seed, and names the seed in the log of a failure. `SCRIPT_SEEDS=500..600` plays
+/// those instead.
 fn play_seeds(seeds: Range<u64>, play: fn(u64)) {
-    for seed in seeds {
+    let chosen = std::env::var("SCRIPT_SEEDS").ok().map(|text| {
+        let (first, end) = text.split_once("..").expect("SCRIPT_SEEDS is like 500..600");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    for seed in chosen.unwrap_or(seeds) {
         println!("playing seed {seed}");
         play(seed);
     }

@@ -56,7 +56,25 @@ fn assert_no_failure_counts(world: &World) {
     }
 }
 
-fn play(seed: u64) {
+/// Ends a host's nodes at once.
+fn kill_host(world: &mut World, host: usize, power: MachineState) {
+    world.end_all(&nodes_of(world, host), power);
+}
+
+/// Tells a host's nodes to stop, with or without state directories, and lets them hand their lanes over.
+fn stop_host(world: &mut World, host: usize, power: MachineState) {
+    let nodes = nodes_of(world, host);
+    for &node in &nodes {
+        let ActorId::Node(address) = node else { unreachable!("a host has only nodes") };
+        world.processes.nodes.get_mut(&address).expect("it runs").is_told_to_stop = true;
+        world.network.wake(node, world.network.now);
+    }
+    let is_stopped = |world: &World, it| world.network.machine_state(it) == MachineState::Stopped;
+    world.wait_until(|world| nodes.iter().all(|&it| is_stopped(world, it)));
+    world.end_all(&nodes, power);
+}
+
+fn play(seed: u64, end_host: fn(&mut World, usize, MachineState)) {
     let mut rng = SimRng::new(seed);
     let nodes_per_host = rng.between(1, 2);
     let mut world = cluster(rng.pick(&["3+1", "3+2", "4+2"]), HOSTS, |it| {
@@ -72,7 +90,7 @@ fn play(seed: u64) {
         inject_mishap(&mut world, &mut rng);
         world.wait(rng.pick(&[0, 200, 1500]));
         let power = rng.pick(&[MachineState::Stopped, MachineState::PoweredOff]);
-        world.end_all(&nodes_of(&world, host), power);
+        end_host(&mut world, host, power);
         world.wait(rng.pick(&[0, 100, 1000]));
         let successor = if rng.chance(0.3) { host + HOSTS } else { host };
         world.start_all(&nodes_of(&world, successor));
@@ -88,7 +106,12 @@ fn play(seed: u64) {
 
 #[test]
 fn no_server_is_ready_while_a_failure_counts() {
-    play_seeds(0..10, play);
+    play_seeds(0..10, |seed| play(seed, kill_host));
+}
+
+#[test]
+fn no_server_is_ready_while_a_node_that_has_handed_over_counts_as_failed() {
+    play_seeds(0..5, |seed| play(seed, stop_host));
 }
 
 /// Such a node stays a member for as long as it runs.
@@ -100,7 +123,5 @@ fn a_replaced_node_that_only_the_controllers_reach_holds_no_update_up() {
     world.wait(100_000);
     let ActorId::Node(updated) = world.holder(1) else { unreachable!("a holder is a node") };
     world.restart_all(&[ActorId::Node(updated)]);
-    let t = world.network.now;
     await_readiness(&mut world, updated, 1000);
-    println!("TOOK {:?}", world.network.now - t);
 }

@@ -304,3 +304,29 @@ fn nodes_that_are_back_from_a_seeming_death_are_not_called_away() {
         status.summary
     );
 }
+
+/// Most of a stripe is parted from the controller and the other nodes, by a firewall that may first reject.
+fn part_from_most_holders(world: &mut World, rejects_first: bool) {
+    let far = world.holders(0..3);
+    let near = world.nodes_except(&far);
+    world.wait(2000);
+    world.cut(&[ActorId::Controller(0)], &far, 60_000);
+    if rejects_first {
+        world.reject(&near, &far, 200);
+        world.wait(199);
+    }
+    world.cut(&near, &far, 60_000);
+}
+
+/// Processes that end on machines which are then switched off look the same, and their slots must be named.
+#[test]
+fn a_port_that_a_peer_last_found_closed_excuses_a_refusal_and_mere_silence_does_not() {
+    let mut world = cluster("3+2", 5, |it| it.controllers = 1);
+    world.set_load_level(LoadLevel::Trickle);
+    part_from_most_holders(&mut world, true);
+    world.wait(9000);
+    assert!(!world.status_at(0).unwrap().lost_slots.is_empty(), "the history shows nothing");
+
+    let lie = |status: &mut ClusterStatus| status.lost_slots = status.slots_at_stake();
+    assert!(caught(5, |world| part_from_most_holders(world, false), lie).contains("Refused"));
+}
