@@ -120,8 +120,7 @@ pub fn masters(map: &ClusterMap) -> Vec<MasterNode<'_>> {
     }
     let master = |(node, ranges)| {
         let member = &map.members[&node];
-        let (profile, is_leaving) =
-            (&member.profile, member.sheds_lanes() || member.has_handed_over);
+        let (profile, is_leaving) = (&member.profile, member.sheds_lanes() || member.is_due_back);
         let (host, port) = split_address(&profile.client_address);
         MasterNode {
             node,

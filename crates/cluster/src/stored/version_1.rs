@@ -243,7 +243,7 @@ impl Member {
             state,
             draining,
             slowness,
-            has_handed_over: false,
+            is_due_back: false,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Each place gets an heir, and the node's pages stay as its lowest layer. That is the step which a failover
 //! takes, so it spends no protection, and the node's next process takes the places back as after any absence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, LaneId, NodeId, StopStage, Stripe};
 use probes::{RarePath, reach};
@@ -19,7 +19,7 @@ pub(crate) fn hand_over(
     input: &PlanInput,
     timers: &mut ReplacementTimers,
 ) -> Vec<NodeId> {
-    end_stops(builder, input, timers);
+    mark_nodes_due_back(builder, input, timers);
     let mut placement = None;
     let mut declined = Vec::new();
     for nodes in stopping_nodes_by_host(&builder.map, input) {
@@ -38,7 +38,7 @@ pub(crate) fn hand_over(
             if is_quiet(node) {
                 reach(RarePath::PlaceHandedOver);
                 builder.replace(lane, Some(builder.new_holder(heir)));
-                builder.map.members.entry(node).and_modify(|it| it.has_handed_over = true);
+                builder.map.members.entry(node).and_modify(|it| it.is_due_back = true);
             }
         }
     }
@@ -48,13 +48,26 @@ pub(crate) fn hand_over(
     declined
 }
 
-/// Lets the heirs begin their rebuilds, at the moment when a node that had crashed would be replaced.
-fn end_stops(builder: &mut MapBuilder, input: &PlanInput, timers: &mut ReplacementTimers) {
-    for (&node, member) in builder.map.members.iter_mut().filter(|(_, it)| it.has_handed_over) {
-        member.has_handed_over = match input.liveness(node) {
-            Liveness::Dead { since } => !timers.has_missed_restart(since, input.now),
+/// Lets the heirs begin their rebuilds at the moment when a node that had crashed would be replaced. They pause
+/// while the node takes its lanes back, which the rebuilds would only slow down.
+fn mark_nodes_due_back(
+    builder: &mut MapBuilder,
+    input: &PlanInput,
+    timers: &mut ReplacementTimers,
+) {
+    let ClusterMap { members, stripes, .. } = &mut builder.map;
+    let holders = stripes.iter().filter(|it| !it.halted).flat_map(Stripe::placed);
+    let returning =
+        BTreeSet::from_iter(holders.filter(|it| it.1.is_returning()).map(|it| it.1.node));
+    for (&node, member) in members {
+        member.is_due_back = match input.liveness(node) {
+            Liveness::Dead { since } => {
+                member.is_due_back && !timers.has_missed_restart(since, input.now)
+            }
             Liveness::Absent { .. } => false,
-            Liveness::Living | Liveness::Unknown => true,
+            Liveness::Unknown => member.is_due_back,
+            Liveness::Living if input.is_stopping(node) => member.is_due_back,
+            Liveness::Living => returning.contains(&node),
         };
     }
 }

@@ -40,7 +40,7 @@ pub(crate) fn admit(builder: &mut MapBuilder, node: NodeId, profile: NodeProfile
         state: MemberState::Up,
         draining,
         slowness: None,
-        has_handed_over: false,
+        is_due_back: false,
     };
     builder.map.members.insert(node, member);
 }

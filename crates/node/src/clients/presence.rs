@@ -35,6 +35,8 @@ pub enum Probe {
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
+    /// Since when the present input may have been on its way.
+    sent_after: MonoTime,
     /// When the last silence began and ended.
     silent_since: MonoTime,
     resumed_at: MonoTime,
@@ -64,7 +66,7 @@ enum State {
 
 impl Presence {
     pub fn new(now: MonoTime) -> Self {
-        Self { heard_at: now, ..Self::default() }
+        Self { heard_at: now, silent_since: now, resumed_at: now, ..Self::default() }
     }
 
     /// The connection was made this long before it was accepted.
@@ -106,6 +108,9 @@ impl Presence {
     }
 
     fn end_silence(&mut self, since: MonoTime, now: MonoTime) {
+        // A lone burst before the silence may have been late itself, and have been sent together with this input.
+        let was_lone_burst = since - self.resumed_at < MIN_SILENCE;
+        self.sent_after = if was_lone_burst { self.silent_since.min(since) } else { since };
         self.silent_since = since;
         self.resumed_at = now;
         self.has_spared_probe = false;
@@ -146,8 +151,8 @@ impl Presence {
     }
 
     /// Since when a write that is in doubt may have been on its way.
-    pub fn silent_since(&self) -> MonoTime {
-        self.silent_since
+    pub fn sent_after(&self) -> MonoTime {
+        self.sent_after
     }
 
     /// A write that is in doubt has been let through with no probe.
@@ -203,6 +208,20 @@ mod tests {
     }
 
     #[test]
+    fn a_write_may_be_as_old_as_the_late_input_before_it_but_no_older_than_a_steady_exchange() {
+        for (arrivals_ms, sent_after_ms) in
+            [(&[900, 2500][..], 0), (&[900, 1000, 1150, 2500], 1150)]
+        {
+            let mut presence = Presence::new(MonoTime(0));
+            for ms in arrivals_ms {
+                presence.handle_input_drained();
+                presence.handle_input(MonoTime(ms * 1000));
+            }
+            assert_eq!(presence.sent_after(), MonoTime(sent_after_ms * 1000));
+        }
+    }
+
+    #[test]
     fn input_that_is_just_behind_an_unprobed_write_is_as_doubtful() {
         for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_SILENCE, false)] {
             let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(7) + LONG_SILENCE);
@@ -211,7 +230,7 @@ mod tests {
             presence.handle_input_drained();
             presence.handle_input(arrival + gap);
             assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
-            assert_eq!(presence.silent_since() == MonoTime(7), is_doubtful);
+            assert_eq!(presence.sent_after(), MonoTime(7));
         }
     }
 }

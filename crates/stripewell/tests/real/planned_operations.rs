@@ -73,23 +73,35 @@ fn sees_no_error(command: &mut Command) -> Result<()> {
     cluster.check_alive()
 }
 
-macro_rules! through_restarts {
-    ($($name:ident: $command:expr),*) => {$(
-        #[test]
-        fn $name() -> Result<()> {
-            sees_no_restart($command)
-        }
-    )*};
+#[test]
+fn go_redis_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(go_redis()?.arg("--workload"))
 }
 
-through_restarts!(
-    go_redis_sees_no_error_in_restarts: go_redis()?.arg("--workload"),
-    redis_py_sees_no_error_in_restarts: &mut python("clients/python/workload.py")?,
-    ioredis_sees_no_error_in_restarts: node("clients/node/workload.js")?.arg("ioredis"),
-    node_redis_sees_no_error_in_restarts: node("clients/node/workload.js")?.arg("node-redis"),
-    jedis_sees_no_error_in_restarts: java("java", "clients/java/Workload.java")?.arg("jedis"),
-    lettuce_sees_no_error_in_restarts: java("java", "clients/java/Workload.java")?.arg("lettuce")
-);
+#[test]
+fn redis_py_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(&mut python("clients/python/workload.py")?)
+}
+
+#[test]
+fn ioredis_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(node("clients/node/workload.js")?.arg("ioredis"))
+}
+
+#[test]
+fn node_redis_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(node("clients/node/workload.js")?.arg("node-redis"))
+}
+
+#[test]
+fn jedis_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(java("java", "clients/java/Workload.java")?.arg("jedis"))
+}
+
+#[test]
+fn lettuce_sees_no_error_in_restarts() -> Result<()> {
+    sees_no_restart(java("java", "clients/java/Workload.java")?.arg("lettuce"))
+}
 
 /// One node is started again at once, and two after a second. The clients' only seed stays.
 fn sees_no_restart(command: &mut Command) -> Result<()> {
