@@ -29,6 +29,10 @@ static BIT_MATRICES: [u64; 256] = {
 
 #[target_feature(enable = "gfni,avx512f,avx512bw")]
 fn gfni(target: &mut [u8], factor: u8, source: &[u8]) {
+    // A load of 64 bytes would often reach into the next cache line, and wait for that even under a mask.
+    if target.len() < 32 {
+        return avx2(target, factor, source);
+    }
     if factor == 1 {
         return add_by_64(target, source, |bytes| bytes);
     }
@@ -63,29 +67,68 @@ fn add_by_64(target: &mut [u8], source: &[u8], times: impl Fn(__m512i) -> __m512
     }
 }
 
+/// Each length is covered by whole vectors, of which the last overlaps the one before. Both are loaded before
+/// either is stored, so the bytes that they share get the same sum twice.
 #[target_feature(enable = "avx2")]
 fn avx2(target: &mut [u8], factor: u8, source: &[u8]) {
     if factor == 1 {
-        return scalar::mul_add(target, 1, source);
+        return add_by_32(target, source, |bytes| bytes);
     }
-    let [low, high] = scalar::NIBBLE_PRODUCTS[usize::from(factor)].map(|table| {
-        // SAFETY: the table has 16 bytes, and the load needs no alignment.
-        _mm256_broadcastsi128_si256(unsafe { _mm_loadu_si128(table.as_ptr().cast()) })
-    });
+    let [low, high] = scalar::NIBBLE_PRODUCTS[usize::from(factor)]
+        .map(|table| _mm256_broadcastsi128_si256(from_bytes::<16, __m128i>(table)));
     let look_up =
         |table, bytes| _mm256_shuffle_epi8(table, _mm256_and_si256(bytes, _mm256_set1_epi8(0xf)));
+    add_by_32(target, source, |bytes| {
+        _mm256_xor_si256(look_up(low, bytes), look_up(high, _mm256_srli_epi16::<4>(bytes)))
+    });
+}
 
-    let (sums, sum_remainder) = target.as_chunks_mut::<32>();
-    let (terms, term_remainder) = source.as_chunks::<32>();
-    for (sum, term) in sums.iter_mut().zip(terms) {
-        let (sum, term) = (sum.as_mut_ptr().cast(), term.as_ptr().cast());
-        // SAFETY: both point to 32 bytes, and these instructions need no alignment.
-        unsafe {
-            let bytes = _mm256_loadu_si256(term);
-            let product =
-                _mm256_xor_si256(look_up(low, bytes), look_up(high, _mm256_srli_epi16::<4>(bytes)));
-            _mm256_storeu_si256(sum, _mm256_xor_si256(_mm256_loadu_si256(sum), product));
-        }
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_by_32(target: &mut [u8], source: &[u8], times: impl Fn(__m256i) -> __m256i) {
+    let add = |sum: [u8; 32], term: [u8; 32]| -> [u8; 32] {
+        let total = _mm256_xor_si256(from_bytes(sum), times(from_bytes(term)));
+        // SAFETY: both types are 32 bytes of any value.
+        unsafe { std::mem::transmute(total) }
+    };
+    let (Some(&last_sum), Some(&last_term)) = (target.last_chunk(), source.last_chunk()) else {
+        return match target.len() {
+            16.. => add_ends::<16>(target, source, add),
+            8.. => add_ends::<8>(target, source, add),
+            4.. => add_ends::<4>(target, source, add),
+            2.. => add_ends::<2>(target, source, add),
+            1 => add_ends::<1>(target, source, add),
+            0 => {}
+        };
+    };
+    for (sum, &term) in target.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
+        *sum = add(*sum, term);
     }
-    scalar::mul_add(sum_remainder, factor, term_remainder);
+    *target.last_chunk_mut().expect("it had one") = add(last_sum, last_term);
+}
+
+/// Adds the first and the last `N` bytes in one vector. Those must be all.
+#[inline(always)]
+fn add_ends<const N: usize>(
+    target: &mut [u8],
+    source: &[u8],
+    add: impl Fn([u8; 32], [u8; 32]) -> [u8; 32],
+) {
+    let last = target.len() - N;
+    let ends = |bytes: &[u8]| {
+        let mut both = [0; 32];
+        both[..N].copy_from_slice(&bytes[..N]);
+        both[N..2 * N].copy_from_slice(&bytes[last..][..N]);
+        both
+    };
+    let total = add(ends(target), ends(source));
+    target[..N].copy_from_slice(&total[..N]);
+    target[last..][..N].copy_from_slice(&total[N..2 * N]);
+}
+
+#[inline(always)]
+fn from_bytes<const N: usize, Vector: Copy>(bytes: [u8; N]) -> Vector {
+    const { assert!(size_of::<Vector>() == N) };
+    // SAFETY: the sizes are equal, and this module's vectors may have any bits.
+    unsafe { std::mem::transmute_copy(&bytes) }
 }

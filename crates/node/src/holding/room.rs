@@ -83,6 +83,12 @@ impl Holding {
         self.retry_waiting(lanes, Some(id), map, now);
     }
 
+    /// Whether a delta needs only room in its own lane: no message waits, and every lane's files are on record.
+    pub fn delays_no_delta(&self) -> bool {
+        self.awaiting_room.is_empty()
+            && (self.state_dir.is_none() || !self.tenancy.has_unrecorded_lanes())
+    }
+
     /// Whether the controllers should rather leave this node's layers to their heirs.
     pub fn lacks_room_to_return(&self) -> bool {
         self.stalled_return.is_some()

@@ -11,6 +11,9 @@
 
 use cluster::wire::MalformedMessage;
 use cluster::{ClusterId, MapVersion, NodeId, ProtocolVersion};
+use stripe::{RoutineMessage, StreamDelta};
+
+use super::message::Envelope;
 
 pub const PREAMBLE_BYTES: usize = 34;
 pub const HEADER_BYTES: usize = 28;
@@ -62,7 +65,7 @@ impl<'a> LinkFrame<'a> {
         frame[8..16].copy_from_slice(&offset.to_le_bytes());
         frame[16..24].copy_from_slice(&received.to_le_bytes());
         frame[24..28].copy_from_slice(&window_bytes.to_le_bytes());
-        let checksum = checksum(frame);
+        let checksum = checksum(frame, |_| ());
         frame[..4].copy_from_slice(&checksum.to_le_bytes());
     }
 
@@ -75,7 +78,9 @@ impl<'a> LinkFrame<'a> {
             return Err(MalformedMessage);
         }
         let Some(frame) = input.get(..length) else { return Ok(None) };
-        if checksum(frame) != first as u32 {
+        let mut are_deltas_intact = true;
+        let found = checksum(frame, |delta| are_deltas_intact &= delta.is_intact());
+        if found != first as u32 || !are_deltas_intact {
             return Err(MalformedMessage);
         }
         let window_bytes = u32::from_le_bytes(header.as_chunks().0[6]);
@@ -96,12 +101,55 @@ impl<'a> LinkFrame<'a> {
 }
 
 /// Frames have a checksum because TCP's own is weak, and a corrupted delta would corrupt a parity.
-fn checksum(frame: &[u8]) -> u32 {
-    stripe::xxh3(&frame[4..]) as u32
+///
+/// A delta has a hash already. So the extents of those with which the frame begins are left out, and each such
+/// delta is passed to `left_out`. Only a message with a fixed layout can be stepped over, so the first of any other
+/// kind ends that.
+#[inline]
+fn checksum(frame: &[u8], mut left_out: impl FnMut(StreamDelta<'_>)) -> u32 {
+    let (mut sum, mut start) = (0_u64, 4);
+    let mut add = |bytes: &[u8]| sum = sum.rotate_left(1).wrapping_add(stripe::xxh3(bytes));
+    let mut rest = &frame[HEADER_BYTES..];
+    while let Some((_, message, after)) = Envelope::decode_routine(rest) {
+        if let RoutineMessage::Delta(delta) = message {
+            let end = frame.len() - after.len();
+            add(&frame[start..end - delta.size_bytes()]);
+            left_out(delta);
+            start = end;
+        }
+        rest = after;
+    }
+    add(&frame[start..]);
+    sum as u32
 }
 
 #[inline]
 pub fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
     let (words, _) = bytes.as_chunks();
     std::array::from_fn(|i| u64::from_le_bytes(words[i]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An empty envelope, position 9, and three bytes of extents with their hash.
+    fn delta() -> Vec<u8> {
+        let header = [&[0x7E][..], &[0; 28], &9_u64.to_le_bytes(), &[0; 8], &[3, 0, 0, 0]].concat();
+        let hash = stripe::xxh3(b"xyz").wrapping_add(9).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        [&header[..], &(hash as u32).to_le_bytes(), b"xyz"].concat()
+    }
+
+    #[test]
+    fn no_flipped_bit_passes_in_a_frame_of_deltas_and_other_messages() {
+        let (held, ping) = ([&[0x7F][..], &[1; 36]].concat(), vec![4]);
+        let mut frame = [vec![0; HEADER_BYTES], delta(), held, delta(), ping, delta()].concat();
+        LinkFrame::write_header(&mut frame, 1, 2, 3);
+        assert!(matches!(LinkFrame::decode(&frame), Ok(Some(_))));
+        for bit in 0..8 * frame.len() {
+            let mut flipped = frame.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(LinkFrame::decode(&flipped), Ok(Some(_))), "bit {bit}");
+        }
+    }
 }

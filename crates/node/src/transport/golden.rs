@@ -37,9 +37,16 @@ fn golden_preamble_frame_and_envelope() {
 #[test]
 fn golden_delta_and_acknowledgement_are_read_and_written_alike() {
     let envelope = Vec::from_iter(1..=28);
-    let delta = [&9_u64.to_le_bytes()[..], &[2, 0, 0, 0], &[7, 1, 0, 0], &[3, 0, 0, 0], b"xyz"];
+    let delta = [
+        &9_u64.to_le_bytes()[..],
+        &[2, 0, 0, 0],
+        &[7, 1, 0, 0],
+        &[3, 0, 0, 0],
+        &[5, 0, 0, 0],
+        b"xyz",
+    ];
     let cases = [
-        (0x7E, delta.concat(), "position: Position(9), stable: Position(7), length: 263"),
+        (0x7E, delta.concat(), "position: Position(9), stable: Position(7), length: 263, hash: 5"),
         (0x7F, 9_u64.to_le_bytes().to_vec(), "Held { position: Position(9) }"),
     ];
     for (tag, body, meaning) in cases {

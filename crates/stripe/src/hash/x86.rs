@@ -97,7 +97,9 @@ macro_rules! kernels {
                 }
                 sums = scramble(sums, key(SCRAMBLE_KEY));
             }
-            for (index, line) in (0..BLOCK_BYTES / LINE_BYTES).zip(rest.as_chunks().0) {
+            // A loop of a fixed length is unrolled, and has its keys at fixed addresses.
+            for index in 0..BLOCK_BYTES / LINE_BYTES - 1 {
+                let Some(line) = rest.as_chunks().0.get(index) else { break };
                 sums = absorb(sums, load(line), key(8 * index));
             }
             let last = bytes.last_chunk().expect("the input is long");

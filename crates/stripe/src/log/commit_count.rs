@@ -87,7 +87,7 @@ impl CommitCount {
 
     #[inline]
     #[allow(unsafe_code)]
-    pub fn word(&self) -> &AtomicU64 {
+    fn word(&self) -> &AtomicU64 {
         // SAFETY: the slot is aligned, lies within the mapping that `counts` keeps, and has been
         // allocated in the file. It is only ever reached through this atomic.
         unsafe { &*self.counts.0.map.as_ptr().cast::<AtomicU64>().add(self.slot as usize) }

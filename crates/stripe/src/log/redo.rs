@@ -114,7 +114,11 @@ pub fn finish(
     let place = u32::from_le_bytes(file.as_chunks().0[0]) as usize;
     let (at, side, block_bytes) = (place >> 1, place & 1, block_bytes(geometry));
     if at > 0 {
-        let (_, block) = blocks(delta, block_bytes).find(|it| it.0 == at).ok_or(WrongCursor)?;
+        let mut torn = None;
+        for_each_block(delta, block_bytes, |start, block| {
+            torn = torn.or((start == at).then_some(block))
+        });
+        let block = torn.ok_or(WrongCursor)?;
         let old = &file[SIDES_OFFSET + side * block_bytes..][..block.bytes.len()];
         let mut new = old.to_vec();
         code::mul_add(&mut new, factor, block.bytes);
@@ -143,7 +147,10 @@ fn add_from(
     mut cursor: Option<RedoCursor<'_>>,
 ) {
     let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.block_bytes);
-    for (at, block) in blocks(delta, block_bytes).filter(|&(at, _)| at >= first) {
+    for_each_block(delta, block_bytes, |at, block| {
+        if at < first {
+            return;
+        }
         let range: Range<usize> = block.range().indices();
         let target = match block.plane {
             Plane::Bytes => &mut bytes[range.clone()],
@@ -156,21 +163,21 @@ fn add_from(
         if let (Plane::Checksums, Some(stored)) = (block.plane, &mut stored_checksums) {
             delta::copy_short(&mut stored[range], target);
         }
-    }
+    });
 }
 
-/// The extents of a delta, cut into blocks, each with the index in the delta at which its bytes begin.
+/// Cuts the extents of a delta into blocks, and passes each with the index in the delta at which its bytes begin.
 #[inline(always)]
-fn blocks(delta: &[u8], block_bytes: usize) -> impl Iterator<Item = (usize, Extent<'_>)> {
-    let mut extents = delta::extents(delta);
-    let mut rest = Extent { plane: Plane::Bytes, offset: 0, bytes: &[] };
-    std::iter::from_fn(move || {
-        while rest.bytes.is_empty() {
-            rest = extents.next()?;
+fn for_each_block<'d>(
+    delta: &'d [u8],
+    block_bytes: usize,
+    mut visit: impl FnMut(usize, Extent<'d>),
+) {
+    for mut rest in delta::extents(delta) {
+        while !rest.bytes.is_empty() {
+            let (bytes, later) = rest.bytes.split_at(rest.bytes.len().min(block_bytes));
+            visit(bytes.as_ptr().addr() - delta.as_ptr().addr(), Extent { bytes, ..rest });
+            rest = Extent { offset: rest.offset + bytes.len() as u32, bytes: later, ..rest };
         }
-        let (bytes, later) = rest.bytes.split_at(rest.bytes.len().min(block_bytes));
-        let block = Extent { bytes, ..rest };
-        rest = Extent { offset: rest.offset + bytes.len() as u32, bytes: later, ..rest };
-        Some((bytes.as_ptr().addr() - delta.as_ptr().addr(), block))
-    })
+    }
 }

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use crate::PrefetchQueue;
-
 /// Space is allocated in whole cache lines.
 pub const UNIT_BYTES: usize = 64;
 
@@ -58,11 +56,6 @@ impl LogSpace {
     pub fn end(&self) -> usize {
         let unused = self.words.last().map_or(0, |word| word.leading_zeros() as usize);
         (64 * self.words.len() - unused) * UNIT_BYTES
-    }
-
-    #[inline]
-    pub fn prefetch(&self, prefetches: &mut PrefetchQueue) {
-        prefetches.push_value(&self.words[..]);
     }
 
     pub fn shrink_buffers(&mut self) {

@@ -78,6 +78,8 @@ pub enum ToFollower<'a> {
         position: Position,
         stable: Position,
         length: u32,
+        /// Of the extents and the position. The owner computes it once, for all the logs and frames.
+        hash: u32,
         #[serde(with = "serde_bytes")]
         extents: &'a [u8],
     },

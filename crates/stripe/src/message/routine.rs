@@ -4,14 +4,15 @@
 //! tenth of the parity's time for that (`journal/854`).
 //!
 //! ```text
-//! delta  | position: u64 | how far the stable mark is behind it: u32 | length: u32 | size: u32 | extents |
+//! delta  | position: u64 | how far the stable mark is behind it: u32 | length: u32 | size: u32 | hash: u32 | extents |
 //! held   | position: u64 |
 //! ```
 
 use super::{LaneMessage, ToFollower, ToOwner};
 use crate::Position;
+use crate::log::file::hash;
 
-const DELTA_HEADER_BYTES: usize = 20;
+const DELTA_HEADER_BYTES: usize = 24;
 
 /// A delta or its acknowledgement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,16 +23,34 @@ pub enum RoutineMessage<'a> {
     Held(Position),
 }
 
-/// The next change to a lane. Invariant: its stable mark is at most `u32::MAX` behind its position.
+/// The next change to a lane. Its stable mark is never `u32::MAX` behind its position, since no log is so long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamDelta<'a> {
     pub(crate) position: Position,
     pub(crate) stable: Position,
     pub(crate) length: u32,
+    pub(crate) hash: u32,
     pub(crate) extents: &'a [u8],
 }
 
 impl<'a> StreamDelta<'a> {
+    /// The delta at `position`, after which the lane is `length` bytes long.
+    #[inline]
+    pub(crate) fn new(
+        position: Position,
+        stable: Position,
+        length: u32,
+        extents: &'a [u8],
+    ) -> Self {
+        Self { position, stable, length, hash: hash(extents, position.0), extents }
+    }
+
+    /// Whether the change itself is what its owner hashed.
+    #[inline]
+    pub fn is_intact(&self) -> bool {
+        hash(self.extents, self.position.0) == self.hash
+    }
+
     /// The size of the change itself.
     #[inline]
     pub fn size_bytes(&self) -> usize {
@@ -42,7 +61,7 @@ impl<'a> StreamDelta<'a> {
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
         let lag = (self.position.0 - self.stable.0) as u32;
-        let words = [lag, self.length, self.extents.len() as u32].map(u32::to_le_bytes);
+        let words = [lag, self.length, self.extents.len() as u32, self.hash].map(u32::to_le_bytes);
         let mut header = [0; DELTA_HEADER_BYTES];
         header[..8].copy_from_slice(&self.position.0.to_le_bytes());
         header[8..].copy_from_slice(words.as_flattened());
@@ -58,7 +77,10 @@ impl<'a> StreamDelta<'a> {
         let word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
         let stable = Position(position.checked_sub(word(2).into())?);
         let (extents, rest) = rest.split_at_checked(word(4) as usize)?;
-        Some((Self { position: Position(position), stable, length: word(3), extents }, rest))
+        Some((
+            Self { position: Position(position), stable, length: word(3), hash: word(5), extents },
+            rest,
+        ))
     }
 }
 
@@ -67,9 +89,9 @@ impl<'a> LaneMessage<'a> {
     #[inline]
     pub fn as_routine(&self) -> Option<RoutineMessage<'a>> {
         match *self {
-            Self::ToFollower(ToFollower::Delta { position, stable, length, extents }) => {
+            Self::ToFollower(ToFollower::Delta { position, stable, length, hash, extents }) => {
                 u32::try_from(position.0.checked_sub(stable.0)?).ok()?;
-                Some(RoutineMessage::Delta(StreamDelta { position, stable, length, extents }))
+                Some(RoutineMessage::Delta(StreamDelta { position, stable, length, hash, extents }))
             }
             Self::ToOwner(ToOwner::Held { position }) => Some(RoutineMessage::Held(position)),
             _ => None,
@@ -81,8 +103,8 @@ impl<'a> From<RoutineMessage<'a>> for LaneMessage<'a> {
     #[inline]
     fn from(message: RoutineMessage<'a>) -> Self {
         match message {
-            RoutineMessage::Delta(StreamDelta { position, stable, length, extents }) => {
-                Self::ToFollower(ToFollower::Delta { position, stable, length, extents })
+            RoutineMessage::Delta(StreamDelta { position, stable, length, hash, extents }) => {
+                Self::ToFollower(ToFollower::Delta { position, stable, length, hash, extents })
             }
             RoutineMessage::Held(position) => Self::ToOwner(ToOwner::Held { position }),
         }

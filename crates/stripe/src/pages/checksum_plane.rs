@@ -105,7 +105,10 @@ impl ChecksumPlane {
     /// Queues a prefetch of what [`Self::lacks_last_change`] compares.
     #[inline]
     pub fn prefetch_last_change(&self, prefetches: &mut PrefetchQueue) {
-        self.last_change().into_iter().flatten().for_each(|it| prefetches.push(it));
+        if let Some([own, stored]) = self.last_change() {
+            prefetches.push(own);
+            prefetches.push(stored);
+        }
     }
 
     /// The checksum that was changed last, here and in the file.

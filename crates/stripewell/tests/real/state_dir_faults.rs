@@ -295,9 +295,9 @@ fn a_directory_in_a_newer_format_is_refused_and_left_alone() {
     with_cluster(small_plan_with_state_dirs(), |cluster, oracle| {
         kill_at_once(cluster, cluster.nodes());
         let dir = dir_of(cluster, 0);
-        set_format(&dir, 4)?;
+        set_format(&dir, 5)?;
         expect_failure(node_on(cluster, &dir), "start the build that wrote them")?;
-        set_format(&dir, 3)?;
+        set_format(&dir, 4)?;
         restart_all_and_lose(cluster, 1)?;
         oracle.disconnect();
         oracle.churn()

@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use crate::Geometry;
+use crate::{Geometry, delta};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// How many pages have a guess of their own in [`PageCopies::hints`].
@@ -51,6 +51,8 @@ pub struct PageCopies {
     run_count: Cell<usize>,
     /// For each page number, modulo the table's size, the run that is searched first.
     hints: [Cell<u16>; HINT_COUNT],
+    /// A bit for each page number, modulo 64, that may have a copy. Most searches that would fail end here.
+    filter: Cell<u64>,
     /// For each page of the arena, the checksum that it matched before the transaction changed it.
     checksums: Box<[Cell<u32>]>,
     distinct_pages: Cell<usize>,
@@ -78,6 +80,7 @@ impl PageCopies {
             runs: vec![Cell::default(); pages].into(),
             run_count: Cell::new(0),
             hints: [const { Cell::new(0) }; HINT_COUNT],
+            filter: Cell::new(0),
             checksums: vec![Cell::new(0); pages].into(),
             distinct_pages: Cell::new(0),
         }
@@ -103,6 +106,7 @@ impl PageCopies {
         self.used_bytes.set(0);
         self.run_count.set(0);
         self.distinct_pages.set(0);
+        self.filter.set(0);
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -168,7 +172,8 @@ impl PageCopies {
         // The room is taken first, so that it is ours even if `copy` were to add a run too.
         self.used_bytes.set(start + length);
         let mut new_pages = 0;
-        for (page, at) in pages.clone().zip((start..).step_by(page_bytes)) {
+        for page in pages.clone() {
+            let at = start + (page - pages.start) as usize * page_bytes;
             // SAFETY: the page is within the arena, and in no run yet, so nothing else refers to it.
             let target = unsafe { std::slice::from_raw_parts_mut(self.address(at), page_bytes) };
             let checksum = match self.find_page(page) {
@@ -187,7 +192,10 @@ impl PageCopies {
         self.runs[index].set(Run { offset, length: length as u32, start: start as u32 });
         self.run_count.set(index + 1);
         self.distinct_pages.set(self.distinct_pages.get() + new_pages);
-        pages.for_each(|page| self.hint(page << self.page_shift).set(index as u16));
+        for page in pages {
+            self.hints[page as usize % HINT_COUNT].set(index as u16);
+            self.filter.set(self.filter.get() | 1 << (page % 64));
+        }
         // SAFETY: the bytes are the new run.
         Ok(unsafe { self.lend(start, length) })
     }
@@ -200,15 +208,19 @@ impl PageCopies {
             let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
             if from < to {
                 let source = &new[(from - offset) as usize..(to - offset) as usize];
-                let target = self.address((run.start + (from - run.offset)) as usize);
+                let start = self.address((run.start + (from - run.offset)) as usize);
                 // SAFETY: the bytes lie in the run, and the exclusive borrow has ended every loan.
-                unsafe { std::ptr::copy_nonoverlapping(source.as_ptr(), target, source.len()) };
+                let target = unsafe { std::slice::from_raw_parts_mut(start, source.len()) };
+                delta::copy_short(target, source);
             }
         }
     }
 
     #[inline(always)]
     fn locate(&self, offset: u32, length: u32) -> Option<usize> {
+        if self.filter.get() >> ((offset >> self.page_shift) % 64) & 1 == 0 {
+            return None;
+        }
         let mut runs = self.live_runs().iter().enumerate().rev();
         let (index, start) =
             runs.find_map(|(index, run)| Some((index, run.get().locate(offset, length)?)))?;

@@ -42,7 +42,7 @@ impl KeptPages {
         let (index, page_bytes) =
             (self.index_of(offset >> geometry.page_shift)?, geometry.page_bytes());
         let page = &self.bytes[index * page_bytes..][..page_bytes];
-        page[offset as usize % page_bytes..].get(..length as usize)
+        page[offset as usize & (page_bytes - 1)..].get(..length as usize)
     }
 
     /// Keeps a page, unless there is no room for it.

@@ -478,13 +478,19 @@ impl TxnLane<'_> {
         let run = copies.add(pages, |page, target| {
             let checksum = self.owner.copy_verified(page, target)?;
             if self.undone_bytes > 0 {
-                let undone = &self.changes.delta.bytes[..self.undone_bytes];
-                delta::xor_into(target, page << geometry.page_shift, undone);
+                self.undo_in_copy(page, target);
             }
             Some(checksum)
         });
         let run = run.map_err(|page| self.report_corrupt(page))?;
         Ok(Some(&run[skipped..][..length as usize]))
+    }
+
+    /// Takes the unsaved deltas out of a new copy, for a look back.
+    #[inline(never)]
+    fn undo_in_copy(&self, page: u32, copy: &mut [u8]) {
+        let undone = &self.changes.delta.bytes[..self.undone_bytes];
+        delta::xor_into(copy, page << self.owner.pages.geometry().page_shift, undone);
     }
 
     /// Writes to the copies. Returns false, and changes nothing, if the transaction must go on in place.

@@ -190,11 +190,10 @@ fn restart_after_a_commit_on_an_old_log(start: usize) -> (usize, usize) {
         lane.parity.handle_message(OWNER, LaneMessage::ToFollower(message), &mut lane.io);
         while lane.parity.flush(&mut lane.io).is_pending() {}
     };
-    let delta = |step, extents| ToFollower::Delta {
-        position: Position(stable.0 + step),
-        stable,
-        length,
-        extents,
+    let delta = |step, extents| {
+        let position = Position(stable.0 + step);
+        let hash = crate::log::file::hash(extents, position.0);
+        ToFollower::Delta { position, stable, length, hash, extents }
     };
     let (author, deltas) = (OWNER.incarnation, Vec::new());
     let tail = StreamTail { author, is_owner: true, stable, stable_length: length, deltas };

@@ -2,7 +2,6 @@
 //! that the old format is still read, and add new ones. They lack their trailing zeros.
 
 use super::*;
-use crate::log::NextDelta;
 
 type GoldenFiles = [(&'static str, &'static [u8]); 4];
 
@@ -122,7 +121,7 @@ fn a_log_of_format_3_is_raised_before_it_has_anything_that_the_old_format_lacks(
     history.push(history[3].clone());
     let stream = lane.log.stream(0_u8);
     let extents = &stream.get(Position(4)).unwrap().to_vec();
-    let delta = NextDelta { extents, length: history[3].len() as u32, stable: stream.stable };
+    let delta = lane.log.next_delta(0, extents, history[3].len() as u32);
     let mut undo = dir.take_undo_log();
     let append = || lane.log.append(0, delta, &mut lane.pages, &mut undo);
     let kills = at_each_crash_point(path.path(), append);

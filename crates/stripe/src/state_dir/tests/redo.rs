@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::delta::{DeltaBuilder, Plane};
-use crate::log::NextDelta;
 
 /// The files at `before`, with some of the stores to pages and checksums that came before `after`.
 fn partway(before: &Snapshot, after: &Snapshot, is_stored: fn(usize) -> bool) -> Snapshot {
@@ -57,7 +56,7 @@ fn a_parity_finishes_the_delta_of_the_right_stream_with_the_right_factor() {
     delta.push(Plane::Bytes, 10, &Vec::from_iter(1..=250));
     delta.push(Plane::Bytes, 100, b"again");
     delta.push(Plane::Checksums, 4, b"twosums!");
-    let delta = NextDelta { extents: &delta.bytes, length: 300, stable: Position(0) };
+    let delta = lane.log.next_delta(0, &delta.bytes, 300);
     let (mut undo, mut states) = (dir.take_undo_log(), vec![Vec::new()]);
     let state_of = |pages: &LanePages| {
         let slice = pages.slice(PageSpan { first: 0, count: pages.count() });
