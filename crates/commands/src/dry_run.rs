@@ -143,6 +143,7 @@ fn dry_run_command(
             reply: ReplyWriter::new(&mut reply, RespVersion::default())
                 .limited_to(meter.max_bytes()),
             slot: Some(slot),
+            wanted_slot: None,
             now_us,
             random: &mut SplitMix64(0),
             scripts: &shared.scripts,

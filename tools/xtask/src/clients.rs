@@ -16,6 +16,8 @@ const INSTALLERS: &[(&str, Installer)] = &[
     ("node", pinned::npm),
     ("java", pinned::maven),
     ("spring", spring),
+    ("redisson", pinned::maven),
+    ("realtime", pinned::npm),
     ("rust", rust),
     ("valkey-go", go_client),
     ("redis_exporter", go_tool),

@@ -91,6 +91,7 @@ fn javascript(formatting: Formatting) -> anyhow::Result<()> {
     install::programs_named(&["npm"])?;
     let tools = installed("tools/xtask/lint/javascript", pinned::npm)?.join("node_modules/.bin");
     installed("clients/node", pinned::npm)?;
+    installed("clients/realtime", pinned::npm)?;
     let files = sources(&["js", "cjs", "mjs", "ts"])?;
     let biome = |words: &str| {
         let mut biome = Command::new(tools.join("biome"));

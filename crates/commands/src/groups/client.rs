@@ -11,7 +11,9 @@ use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
 use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
-use crate::request::{ClientId, ClientSession, CommandSpec, RequestContext, container, node};
+use crate::request::{
+    ClientId, ClientSession, CommandSpec, ReplyMode, RequestContext, container, node,
+};
 use crate::tracking::TrackingMode;
 
 pub const COMMANDS: &[CommandSpec] = &[container("client", SUBCOMMANDS, "Describes connections.")];
@@ -36,6 +38,8 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .admin()
         .with_difference("It covers one node, so a lane that moves leaves the pause behind, and a stop of the node ends it. Keys go on expiring. `AUTH` and `HELLO` are not held. `CLIENT UNPAUSE` takes effect within 0.1 s."),
     node("client|unpause", 2, &[NoMulti], pause::unpause, "Ends a pause.").admin(),
+    node("client|reply", 3, &[NoMulti], reply, "Turns replies on or off, or skips the next.")
+        .with_difference("A write that gets no reply may have been redirected or refused."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),
@@ -88,6 +92,35 @@ fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     *label = parse_label(&args[3], &attribute)?;
     context.reply.ok();
     Ok(())
+}
+
+fn reply(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let session = context.session();
+    session.reply_mode = match &*args[2].excerpt().to_lowercase() {
+        "on" => ReplyMode::On,
+        "off" => ReplyMode::Off,
+        "skip" if session.reply_mode == ReplyMode::Off => ReplyMode::Off,
+        "skip" => ReplyMode::SkipNext,
+        _ => return fail(SYNTAX),
+    };
+    context.reply.ok();
+    Ok(())
+}
+
+/// Takes back the reply from `start` on, for a client whose replies are not on. As in Redis, such a client still
+/// hears of changes to its subscriptions.
+#[cold]
+pub fn withhold_reply(session: &mut ClientSession, out: &mut Vec<u8>, start: usize) {
+    let is_error = out.get(start) == Some(&b'-');
+    let is_change = session.latest_command.ends_with("subscribe") && session.queue.is_none();
+    if is_error || !is_change {
+        out.truncate(start);
+    }
+    session.reply_mode = match session.reply_mode {
+        ReplyMode::SkipNext => ReplyMode::SkipThis,
+        ReplyMode::SkipThis => ReplyMode::On,
+        unchanged => unchanged,
+    };
 }
 
 fn no_evict(context: &mut RequestContext, args: RequestArgs) -> CommandResult {

@@ -8,7 +8,9 @@ use crate::acl::{DEFAULT_USER, Denial, DenialContext, DenialReason};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail, wrong_arity};
 use crate::request::CommandFlag::{Fast, NoAuth, NoMulti, Unqueued};
-use crate::request::{ClientSession, CommandSpec, CommandTxn, RequestContext, data, node};
+use crate::request::{
+    ClientSession, CommandSpec, CommandTxn, ReplyMode, RequestContext, data, node,
+};
 use crate::settings::REDIS_VERSION;
 
 // AUTH and HELLO carry the password. The `Fast` flag keeps them out of the slow log.
@@ -163,6 +165,7 @@ fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     let session = context.session();
     session.user = user;
     session.protocol = RespVersion::Resp2;
+    session.reply_mode = ReplyMode::On;
     session.name.clear();
     context.reply.simple("RESET");
     Ok(())

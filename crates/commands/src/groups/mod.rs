@@ -32,6 +32,7 @@ mod transactions;
 
 use std::sync::LazyLock;
 
+pub use client::withhold_reply;
 pub use dump::{is_large_restore, restore_in_steps};
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use pause::is_held_by_pause;

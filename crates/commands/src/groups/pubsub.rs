@@ -18,22 +18,22 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("spublish", 3, &[Fast], |txn, args| publish(txn, args, MessageOrigin::Sharded),
         "`PUBLISH`, for a shard channel, at the owner of its slot.")
         .with_difference("A shard channel may take 1 KiB."),
-    node("subscribe", -2, &[NoMulti], |context, args| subscribe(context, args, Channel),
-        "Listens to channels.").with_difference(NOT_QUEUED),
-    node("psubscribe", -2, &[NoMulti], |context, args| subscribe(context, args, Pattern),
-        "Listens to the channels that match patterns.").with_difference(NOT_QUEUED),
+    node("subscribe", -2, &[], |context, args| subscribe(context, args, Channel),
+        "Listens to channels."),
+    node("psubscribe", -2, &[], |context, args| subscribe(context, args, Pattern),
+        "Listens to the channels that match patterns."),
     node("ssubscribe", -2, &[NoMulti], |context, args| subscribe(context, args, ShardChannel),
         "Listens to shard channels of one slot, at its owner.")
         .keys(KeySpec::Every(1))
         .with_difference("The subscription lasts when its slot moves."),
-    node("unsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, Channel),
-        "Stops listening to some channels, or to all.").with_difference(NOT_QUEUED),
-    node("punsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, Pattern),
-        "The same for patterns.").with_difference(NOT_QUEUED),
-    node("sunsubscribe", -1, &[NoMulti], |context, args| unsubscribe(context, args, ShardChannel),
+    node("unsubscribe", -1, &[], |context, args| unsubscribe(context, args, Channel),
+        "Stops listening to some channels, or to all."),
+    node("punsubscribe", -1, &[], |context, args| unsubscribe(context, args, Pattern),
+        "The same for patterns."),
+    node("sunsubscribe", -1, &[], |context, args| unsubscribe(context, args, ShardChannel),
         "The same for shard channels.")
         .keys(KeySpec::Every(1))
-        .with_difference("Is never redirected. Cannot follow `MULTI`."),
+        .with_difference("Is never redirected."),
     container("pubsub", SUBCOMMANDS, "Describes this node's subscriptions."),
 ];
 
@@ -66,15 +66,14 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         "pubsub|shardnumsub",
         -2,
         &[],
-        |txn, args| count(txn, args, ShardChannel),
+        count_in_shards,
         "The same for shard channels.",
     )
-    .keyless(),
+    .keyless().with_difference("Fails for the one channel `0`, by which Redisson asks whether to use shard channels. Redisson 3 loses those when a slot moves."),
     data("pubsub|numpat", 2, &[], count_patterns, "Counts this node's patterns.").keyless(),
     node("pubsub|help", 2, &[], help, "Lists the subcommands."),
 ];
 
-const NOT_QUEUED: &str = "Cannot follow `MULTI`.";
 /// There is room for the channel of the longest key's events. The bound limits the time of matching.
 const MAX_CHANNEL_BYTES: usize = 2 << 10;
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -218,6 +217,15 @@ fn count(txn: &mut CommandTxn, args: RequestArgs, kind: TopicKind) -> CommandRes
         txn.reply.count(table.members(kind, name).len());
     }
     Ok(())
+}
+
+/// Redisson 3 ends a shard subscription when its slot moves, and then fails to make it again, which leaves its
+/// local caches stale for good. If its probe fails it uses plain channels, which cost no more here (journal/902).
+fn count_in_shards(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    if args.len() == 3 && &args[2] == b"0" {
+        return fail("ERR this is Redisson's probe, and Redisson should use plain channels here");
+    }
+    count(txn, args, ShardChannel)
 }
 
 fn count_patterns(txn: &mut CommandTxn, _: RequestArgs) -> CommandResult {

@@ -129,6 +129,22 @@ impl Subscriptions {
         self.subscribers.get(&client).into_iter().flat_map(move |it| &it.topics[kind as usize])
     }
 
+    pub(crate) fn all_topics_of(&self, client: ClientId) -> BTreeSet<(TopicKind, TopicName)> {
+        let of_kind = |kind| self.topics_of(client, kind).map(move |name| (kind, name.clone()));
+        TopicKind::ALL.into_iter().flat_map(of_kind).collect()
+    }
+
+    /// Makes these the client's subscriptions.
+    pub(crate) fn set_topics_of(
+        &mut self,
+        client: ClientId,
+        topics: &BTreeSet<(TopicKind, TopicName)>,
+    ) {
+        let present = self.all_topics_of(client);
+        present.difference(topics).for_each(|(kind, name)| self.unsubscribe(client, *kind, name));
+        topics.difference(&present).for_each(|(kind, name)| self.subscribe(client, *kind, name));
+    }
+
     pub(crate) fn count_of(&self, client: ClientId, kind: TopicKind) -> usize {
         self.subscribers.get(&client).map_or(0, |it| it.topics[kind as usize].len())
     }

@@ -108,7 +108,15 @@ impl CommandTxn<'_, '_> {
                 self.stage_event(flags, NEW, key)?;
             }
             let events = events_of(command, args, key, || self.keys.expiry(key))?;
-            for event in events.into_iter().flatten() {
+            for mut event in events.into_iter().flatten() {
+                // A time in the past is a deletion to Redis, and an expiry to Valkey. A listener to either hears of it.
+                let is_by_time = matches!(
+                    command.name,
+                    "expire" | "pexpire" | "expireat" | "pexpireat" | "getex"
+                );
+                if event == DEL && is_by_time && !flags.contains(KeyEventFlags::GENERIC) {
+                    event = (KeyEventFlags::EXPIRED, "expired");
+                }
                 self.stage_event(flags, event, key)?;
             }
         }

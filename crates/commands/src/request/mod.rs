@@ -14,7 +14,7 @@ mod table;
 
 pub use context::{ClientPause, CommandTxn, RequestContext, SharedState};
 pub use rights::{authorize, missing_right};
-pub use session::{ClientSession, MultiQueue};
+pub use session::{ClientSession, MultiQueue, ReplyMode};
 pub use spec::{
     CommandFlag, CommandHandler, CommandSpec, DataFn, KeySpec, container, data, node, same_slot,
 };

@@ -22,6 +22,7 @@ pub struct ClientSession {
     /// parsed.
     pub preparsed_requests: Range<u64>,
     pub protocol: RespVersion,
+    pub reply_mode: ReplyMode,
     /// Who the client has authenticated as.
     pub user: Option<Arc<AclUser>>,
     pub wrong_passwords: u8,
@@ -49,6 +50,17 @@ pub struct ClientSession {
     pub name: String,
     pub library: String,
     pub library_version: String,
+}
+
+/// What `CLIENT REPLY` has asked for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum ReplyMode {
+    #[default]
+    On,
+    Off,
+    /// The request that has just run was `CLIENT REPLY SKIP`.
+    SkipNext,
+    SkipThis,
 }
 
 /// A chunk of a queue takes no more commands once it is this large.

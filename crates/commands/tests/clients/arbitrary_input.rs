@@ -8,6 +8,8 @@ use stripewell_commands::{CommandEngine, StepResult};
 use crate::clocks;
 use crate::host::{HostFault, TestHost};
 
+const YEAR_US: u64 = 365 * 24 * 3600 * 1_000_000;
+
 /// The first byte says how the rest trickles in, and where pages go absent.
 pub fn check_input(bytes: &[u8]) {
     let Some((&mood, mut input)) = bytes.split_first() else { return };
@@ -18,7 +20,7 @@ pub fn check_input(bytes: &[u8]) {
     let client = clients.open("10.1.1.1:1", host.unix_us);
     let mut arrived = 0;
     loop {
-        let mut reply = Vec::new();
+        let (mut reply, faults_left) = (Vec::new(), host.faults.len());
         let step = clients.step(client, &input[..arrived], &mut host, &mut reply);
         if !reply.is_empty() {
             assert!(matches!(step, StepResult::Answered { .. } | StepResult::Close));
@@ -32,6 +34,8 @@ pub fn check_input(bytes: &[u8]) {
                 arrived = input.len().min(arrived + (1 << (mood % 8)))
             }
             StepResult::Incomplete | StepResult::Close => break,
+            // No fault made it wait, so `CLIENT PAUSE` did, and only the passing of time ends that.
+            StepResult::Waiting if host.faults.len() == faults_left => host.unix_us += YEAR_US,
             StepResult::Waiting | StepResult::Yielded => {}
         }
     }

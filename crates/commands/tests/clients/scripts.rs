@@ -195,7 +195,21 @@ fn a_script_has_every_key_of_its_slot_and_no_other() {
     let mut clients = TestClients::new();
     assert_eq!(eval(&mut clients, "return redis.call('incr', '{k}undeclared')"), "1");
     assert_contains(eval(&mut clients, "return redis.call('incr', 'elsewhere')"), "same slot");
-    assert_contains(clients.ask("eval \"return redis.call('get', 'k')\" 0"), "declared none");
+}
+
+#[test]
+fn a_script_that_declares_no_key_runs_in_the_slot_of_the_first_that_it_uses() {
+    let mut clients = TestClients::new();
+    let script = "eval \"redis.call('publish', 'c', 1) return redis.pcall('incr', ARGV[1]) + redis.call('incr', ARGV[2])\" 0";
+    assert_eq!(clients.ask(&format!("{script} k {{k}}2")), "2");
+    assert_eq!(clients.clients.pubsub_actions().len(), 1, "its first run has no effect");
+    assert_eq!(clients.ask(&format!("multi;{script} k {{k}}2;exec")), "[4]");
+    assert_contains(clients.ask(&format!("{script} k elsewhere")), "same slot");
+
+    let map = clients.host.map.as_mut().unwrap();
+    let lane = map.lane_of(stripewell_commands::slot_of(b"k"));
+    map.stripes[usize::from(lane.stripe.0)].places.swap(lane.place.into(), 2);
+    assert_contains(clients.ask(&format!("{script} k k")), "MOVED 7629 10.0.0.2:7000");
 }
 
 #[test]

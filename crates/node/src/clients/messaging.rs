@@ -64,9 +64,22 @@ impl RequestRunner {
         if self.stop_phase >= StopPhase::Leaving {
             return;
         }
-        if !topics.is_empty() {
-            return replies.hold_for(self.messaging.broker.confirm(conn, topics, now));
+        if !publication.messages.is_empty() {
+            self.publish(publication, conn, replies, now);
         }
+        // If a transaction has both, this ticket does for the two: it opens once the messages have been sent.
+        if !topics.is_empty() {
+            replies.hold_for(self.messaging.broker.confirm(conn, topics, now));
+        }
+    }
+
+    fn publish(
+        &mut self,
+        mut publication: Publication,
+        conn: ConnId,
+        replies: &mut ReplyQueue,
+        now: MonoTime,
+    ) {
         // A write's reply waits for its events only to slow its client down.
         let is_full = self.messaging.broker.unfinished_bytes() > self.budget.client_bytes / 2;
         let has_published = publication.messages.iter().any(|it| !it.is_key_event());

@@ -34,6 +34,7 @@ mod planned_operations;
 mod planned_stops;
 mod program;
 mod pubsub;
+mod pubsub_libraries;
 mod readiness;
 mod real_memory;
 mod released;

@@ -42,11 +42,21 @@ impl Listener {
 
     /// Sends a request and a `PING`, and returns all that has come from us and from Redis up to the answer.
     fn exchange(&mut self, pair: &mut DifferentialPair, words: &Words) -> [Vec<String>; 2] {
+        self.exchange_all(pair, std::slice::from_ref(words))
+    }
+
+    fn exchange_all(
+        &mut self,
+        pair: &mut DifferentialPair,
+        requests: &[Words],
+    ) -> [Vec<String>; 2] {
         self.deliver(pair);
-        let (mut request, mut ping) = (Vec::new(), Vec::new());
-        encode_request(&mut request, words);
-        encode_request(&mut ping, &["ping", "the end"]);
-        for input in [&request, &ping] {
+        let (ping, mut inputs) = (["ping", "the end"].map(Vec::from).into(), Vec::new());
+        for words in requests.iter().chain([&ping]) {
+            inputs.push(Vec::new());
+            encode_request(inputs.last_mut().unwrap(), words);
+        }
+        for input in &inputs {
             let (engine, host) = (&mut pair.ours.clients, &mut pair.ours.host);
             let mut step = || engine.step(self.ours, input, host, &mut self.output);
             while !matches!(step(), StepResult::Answered { .. }) {}
@@ -58,7 +68,7 @@ impl Listener {
             ours.push(show(&rest[..length]));
             rest = &rest[length..];
         }
-        let mut theirs = vec![show(&self.theirs.exchange(&[request, ping].concat()).unwrap())];
+        let mut theirs = vec![show(&self.theirs.exchange(&inputs.concat()).unwrap())];
         while !theirs.last().unwrap().contains("the end") {
             theirs.push(show(&self.theirs.exchange(b"").unwrap()));
         }
@@ -198,4 +208,22 @@ fn a_subscriber_is_closed_when_its_user_loses_the_channel() {
     clients.other_asks("subscribe b");
     clients.clients.set_users(users("&a").unwrap());
     assert_eq!([(); 2].map(|()| clients.clients.poll_killed()), [Some(clients.ids[1]), None]);
+}
+
+#[test]
+fn subscriptions_in_transactions_and_with_replies_off_match_redis() {
+    let mut pair = DifferentialPair::new(3);
+    let mut listener = Listener::new(&mut pair);
+    listener.exchange(&mut pair, &["hello", "3"].map(Vec::from).into());
+    for script in [
+        "multi;subscribe a;psubscribe b*;publish c 1;exec",
+        "watch {a}0;incr {a}0;multi;unsubscribe a;subscribe c;exec;pubsub numsub a c",
+        "multi;unsubscribe a;discard;multi;unsubscribe a;incr {a}0;exec;pubsub numsub a",
+        "client reply off;incr {a}0;nothing;subscribe d;client reply skip;client reply on",
+        "client reply skip;incr {a}0;incr {a}0;client reply now;client reply off;reset;get {a}0",
+    ] {
+        let requests = Vec::from_iter(script.split(';').map(|it| pair.requests.fill(it)));
+        let [ours, theirs] = listener.exchange_all(&mut pair, &requests);
+        assert_eq!(ours, theirs, "{script}");
+    }
 }
