@@ -115,6 +115,12 @@ impl CommandEngine {
         length
     }
 
+    /// A client's session, for its host to prefetch.
+    #[inline]
+    pub fn session_memory(&self, client: ClientId) -> Option<&impl Sized> {
+        self.shared.sessions.get(&client)
+    }
+
     /// Whether [`Self::release_closed`] has anything to do.
     pub fn has_closed(&self) -> bool {
         !self.shared.closed.is_empty()

@@ -29,8 +29,6 @@ pub struct CrewPlan {
     pub name: &'static str,
     pub threads: usize,
     pub jobs_per_batch: usize,
-    /// How long a thread looks for the next batch before it sleeps.
-    pub spin: Duration,
 }
 
 /// Wakes the event loop, with no system call unless it sleeps.
@@ -250,9 +248,9 @@ impl Crew {
             // its memory.
             exit_helpers::leave_memory_to_a_child();
             let (todo, done) = (self.todo.1.clone(), self.done.0.clone());
-            let (doorbell, spin) = (self.doorbell.clone(), self.plan.spin);
+            let doorbell = self.doorbell.clone();
             let name = format!("{}-{}", self.plan.name, self.started_threads);
-            let work = move || work(&todo, &done, &doorbell, spin);
+            let work = move || work(&todo, &done, &doorbell);
             match std::thread::Builder::new().name(name).spawn(work) {
                 Ok(_) => self.started_threads += 1,
                 Err(error) => {
@@ -270,14 +268,9 @@ fn send(queue: &Sender<Batch>, batch: Batch) {
 }
 
 /// One thread's loop, which ends with its crew.
-fn work(todo: &Receiver<Batch>, done: &Sender<Batch>, doorbell: &Doorbell, spin: Duration) {
+fn work(todo: &Receiver<Batch>, done: &Sender<Batch>, doorbell: &Doorbell) {
     let mut scratch = ScratchBuffers::new(BATCH_BYTES);
-    loop {
-        let idle_since = Instant::now();
-        while todo.is_empty() && idle_since.elapsed() < spin {
-            std::hint::spin_loop();
-        }
-        let Ok(mut batch) = todo.recv() else { return };
+    for mut batch in todo {
         let began = Instant::now();
         batch.run(&mut scratch);
         batch.took = began.elapsed();

@@ -25,11 +25,15 @@ impl Node {
         })
     }
 
-    /// Queues a prefetch of a client's state. A node hears from each of a crowd so seldom that none of it is
+    /// Prefetches some clients' state. A node hears from each of a crowd so seldom that none of it is
     /// still in the CPU's cache.
     #[inline]
-    pub fn prefetch_client(&self, conn: ConnId, prefetches: &mut PrefetchQueue) {
-        self.clients.prefetch_conn(conn, prefetches);
+    pub fn prefetch_clients(
+        &self,
+        conns: impl Iterator<Item = ConnId> + Clone,
+        prefetches: &mut PrefetchQueue,
+    ) {
+        self.clients.prefetch_conns(conns, prefetches);
     }
 
     /// Charges the ledger for what the driver holds: its table of sockets, its threads' buffers, and the TLS

@@ -78,7 +78,9 @@ struct SupervisedNode {
 
 /// Runs the nodes until it is told to stop, or until none of them will start.
 pub fn run(args: ServerArgs) -> anyhow::Result<()> {
-    let nodes = args.plan(&sched_getaffinity(None)?, machine_memory_bytes())?;
+    // A container may see many cores, and have the time of only a few.
+    let usable_cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let nodes = args.plan(&sched_getaffinity(None)?, usable_cores, machine_memory_bytes())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -100,17 +102,22 @@ pub fn run(args: ServerArgs) -> anyhow::Result<()> {
 }
 
 impl ServerArgs {
-    fn plan(&self, allowed: &CpuSet, machine_bytes: u64) -> anyhow::Result<Vec<SupervisedNode>> {
+    fn plan(
+        &self,
+        allowed: &CpuSet,
+        usable_cores: usize,
+        machine_bytes: u64,
+    ) -> anyhow::Result<Vec<SupervisedNode>> {
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let count = self.nodes.unwrap_or((cores.len() / CORES_PER_NODE).max(1));
         // Lanes that an earlier run has left may be the last copies.
         let count = count.max(self.state_dir.as_deref().map_or(0, kept_node_count));
         let memory_bytes = self.total_memory.unwrap_or(machine_bytes / 8 * 7) / count as u64;
+        let other_cores = (usable_cores / count).saturating_sub(1).min(MAX_DEFAULT_IO_THREADS);
         let node = |index: usize| {
             let mut own = CpuSet::new();
             let share = &cores[index * cores.len() / count..(index + 1) * cores.len() / count];
             share.iter().for_each(|&core| own.set(core));
-            let other_cores = share.len().saturating_sub(1).min(MAX_DEFAULT_IO_THREADS);
             Ok(SupervisedNode {
                 name: format!("node{index}"),
                 program: std::env::current_exe()?,
@@ -242,7 +249,7 @@ mod tests {
         };
         let mut cores = CpuSet::new();
         (0..core_count).for_each(|core| cores.set(core));
-        args.plan(&cores, 64 << 30)
+        args.plan(&cores, core_count, 64 << 30)
     }
 
     #[test]

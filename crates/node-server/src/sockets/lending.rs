@@ -15,7 +15,7 @@ use mio::{Token, Waker};
 use node::Node;
 use runtime::clock;
 
-use super::{SocketTable, pass_on};
+use super::{SocketTable, pass_on, prefetch_clients};
 use crate::crew::{Batch, Crew, CrewPlan, Doorbell, Job, Work};
 use crate::saturation::SaturationGauge;
 
@@ -32,8 +32,6 @@ const MAX_BATCHES: usize = 48;
 const CLIENTS_PER_BATCH: usize = 8;
 /// With this many batches waiting, every thread has its next one for some time.
 const HELP_FROM_BATCHES: usize = 2;
-/// About what a sleep and its wakeup cost.
-const SPIN: Duration = Duration::from_micros(20);
 
 /// How a node uses I/O threads.
 #[derive(Clone, Copy)]
@@ -62,14 +60,8 @@ impl Crews {
             name: "handshake",
             threads: (cores - 1).clamp(1, MAX_HANDSHAKE_THREADS),
             jobs_per_batch: 1,
-            spin: Duration::ZERO,
         };
-        let io = CrewPlan {
-            name: "io",
-            threads: io_threads.count,
-            jobs_per_batch: JOBS_PER_BATCH,
-            spin: SPIN,
-        };
+        let io = CrewPlan { name: "io", threads: io_threads.count, jobs_per_batch: JOBS_PER_BATCH };
         // A node that is saturated has no time to start them, and operators may want to pin them.
         let mut io = Crew::new(io, doorbell.clone());
         io.start_threads();
@@ -202,6 +194,13 @@ impl SocketTable {
         self.prefetches.push_value(&batch.jobs[..]);
         self.prefetches.push(batch.input());
         self.prefetches.issue();
+        // The loop has served hundreds of others since it lent these.
+        prefetch_clients(
+            batch.jobs.iter().map(|job| job.token),
+            &self.connections,
+            &mut self.prefetches,
+            node,
+        );
         for Job { token, channel, work, error } in batch.jobs.drain(..) {
             // The connection may have been removed meanwhile. Dropping its channel then closes the socket.
             let Some(connection) = self.connections.get_mut(&token) else { continue };

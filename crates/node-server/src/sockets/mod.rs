@@ -36,8 +36,9 @@ use crate::tcp::{self, StrainMeter};
 use crate::unauthenticated::UnauthenticatedConns;
 
 /// What rustls holds for an idle connection to a peer (journal/871).
-const PEER_SESSION_BYTES: usize = 12 << 10;
+const PEER_SESSION_BYTES: usize = 8 << 10;
 
+/// How many clients of the read queue are prefetched together.
 const PREFETCHED_CLIENTS: usize = 8;
 
 /// The queues in which authenticated connections wait to be read.
@@ -328,7 +329,8 @@ impl SocketTable {
                     break;
                 }
                 if nth % PREFETCHED_CLIENTS == 0 {
-                    self.prefetch_clients(node);
+                    let next = self.read_queues[queue as usize].iter().take(PREFETCHED_CLIENTS);
+                    prefetch_clients(next.copied(), &self.connections, &mut self.prefetches, node);
                 }
             }
             let token = self.read_queues[queue as usize].pop_front().expect("they were counted");
@@ -337,16 +339,6 @@ impl SocketTable {
                 break;
             }
         }
-    }
-
-    /// Fetches the state of the next few clients to be read all at once, so that their misses overlap.
-    #[inline]
-    fn prefetch_clients(&mut self, node: &Node) {
-        let next = self.read_queues[ReadQueue::Clients as usize].iter().take(PREFETCHED_CLIENTS);
-        for id in next.filter_map(|token| self.connections.get(token)?.id) {
-            node.prefetch_client(id, &mut self.prefetches);
-        }
-        self.prefetches.issue();
     }
 
     /// Fetches the table's entries for the sockets that have events, all at once.
@@ -467,6 +459,22 @@ impl SocketTable {
         }
         connection
     }
+}
+
+/// Fetches the state of several clients at once, so that their cache misses overlap.
+#[inline]
+fn prefetch_clients(
+    tokens: impl Iterator<Item = Token> + Clone,
+    connections: &Slab<Token, SocketConn>,
+    prefetches: &mut PrefetchQueue,
+    node: &Node,
+) {
+    tokens
+        .clone()
+        .filter_map(|token| connections.place_of(token))
+        .for_each(|it| prefetches.push_value(it));
+    prefetches.issue();
+    node.prefetch_clients(tokens.filter_map(|token| connections.get(&token)?.id), prefetches);
 }
 
 /// Tells the node what a read from an open connection gave.
