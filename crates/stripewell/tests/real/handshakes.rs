@@ -60,6 +60,16 @@ fn a_crowd_of_hellos_is_answered_off_the_event_loop_but_for_those_who_gave_up() 
     Ok(())
 }
 
+#[test]
+fn a_crowd_of_clients_never_waits_for_the_table_of_files_to_grow() -> Result<()> {
+    let node_flags = vec!["--max-clients=400".into()];
+    let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
+    let status = fs::read_to_string(format!("/proc/{}/status", process_id(&cluster, 0)))?;
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).context("no size")?;
+    assert!(size.trim().parse::<usize>()? >= 800, "{size}");
+    Ok(())
+}
+
 /// Two nodes, the lower first.
 type Pair = (usize, usize);
 
