@@ -68,6 +68,48 @@ func (r *run) noise() {
 	}
 }
 
+// hiccups stops one host at a time amid the game, for about as long as it takes to lose its lanes. Nothing dies.
+func (r *run) hiccups() {
+	r.rec.tested("P56")
+	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
+		sleep(2.5)
+		host := r.someHosts(1)[0]
+		r.game.startRush(host, 0.6)
+		sleep(0.1)
+		r.pause(host, oneOf(r.rng, 0.08, 0.2, 0.3, 0.45))
+	}
+}
+
+// starve gives a host a fifth of the time, as a crowded hypervisor would.
+func (r *run) starve(host *machine, length float64) {
+	defer r.begin(away, "starved: stopped for 80 ms of every 100", host)()
+	r.rec.tested("P9")
+	for end := now() + int64(length*float64(second)); now() < end; sleep(0.02) {
+		host.signal(syscall.SIGSTOP)
+		sleep(0.08)
+		host.signal(syscall.SIGCONT)
+	}
+}
+
+// probation starves a host, or has it lose packets, for so long that it loses its lanes while it serves. Meanwhile
+// m others die.
+func (r *run) probation() {
+	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
+		sleep(3)
+		hosts, isStarved, deathsAt := r.someHosts(r.m+1), r.rng.Intn(2) == 0, oneOf(r.rng, 0.5, 1, 3, 5)
+		together(func() {
+			if isStarved {
+				r.starve(hosts[0], 6)
+			} else {
+				r.losePackets(hosts[:1], 5, 7)
+			}
+		}, func() {
+			sleep(deathsAt)
+			r.destroySome(hosts[1:], 0)
+		})
+	}
+}
+
 // crowdedRacks keeps a rack away for so long that the others take its lanes, and destroys m of their hosts meanwhile.
 func (r *run) crowdedRacks() {
 	out, ok := r.operate(8*time.Second, "set", "lost-rack", "rebuild")

@@ -162,7 +162,8 @@ func (r *Record) judgeUses() (breaches []Breach) {
 		}
 		during := r.troubleIn(u.Span)
 		what, proof := cells[u.Cell].follow(u, during)
-		if what == lostWatch && during >= afterCrash && u.Remark != "" {
+		followsKill := slices.ContainsFunc(r.Kills, func(kill Span) bool { return kill.Start <= u.End })
+		if what == lostWatch && during >= afterCrash && followsKill && u.Remark != "" {
 			// The watch died with its node, and ioredis sent the transaction to another, which cannot know of it.
 			r.Notes["watches that ioredis lost with their connection in a crash (X27)"]++
 		} else if what != "" {
