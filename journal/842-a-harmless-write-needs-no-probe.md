@@ -41,6 +41,6 @@ Of that wait, about 0.25 ms is needed. The rest is the event loop's timer, which
 
 - Counters and scripts still wait, and a client that idles, sends one and closes still loses it.
 - A spared write that its client sends again may give another count, as `SADD` gives 0 for 1.
-- A pipeline that is delayed in three pieces, with the replies to the first two lost as well, can undo a write that was made before its first piece arrived.
+- A pipeline that is delayed in three pieces, with the replies to the first two lost as well, could undo a write that was made before its first piece arrived. [923](923-a-write-behind-a-lost-reply.md) closes that.
 
 **Tests.** `hangups.rs`, and those in `recent_writes.rs` and `presence.rs`.

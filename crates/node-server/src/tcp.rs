@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 use auth::KEEPALIVE_TIME;
-use node::Probe;
+use node::{Probe, ProbeOutcome};
 use socket2::{SockRef, TcpKeepalive};
 
 /// The state in which the other end has acknowledged all that was sent, and the end of it.
@@ -50,9 +50,10 @@ pub fn keep_alive(socket: BorrowedFd<'_>) {
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME));
 }
 
-/// Sends a probe, and returns the connection's round trip.
-pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<Duration> {
+/// Sends a probe, and returns what TCP then knows of the connection.
+pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutcome> {
     match probe {
+        Probe::Look => {}
         Probe::Acknowledge => SockRef::from(&socket).set_tcp_quickack(true)?,
         Probe::UrgentByte => match SockRef::from(&socket).send_out_of_band(b"\n") {
             // A full socket has replies on their way, which a closed one answers in the same way.
@@ -60,9 +61,13 @@ pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<Duration> 
             _ => {}
         },
     }
-    // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
     let info = tcp_info(&socket)?;
-    Ok(Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()))
+    Ok(ProbeOutcome {
+        // The average includes the other end's delayed acknowledgements, and the minimum may have no sample.
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        // This counts the timeouts since the last acknowledgement of anything new.
+        is_reply_lost: info.tcpi_retransmits > 0,
+    })
 }
 
 /// Tells whether the network is holding a connection back. Its fields are as of the last call.

@@ -416,7 +416,7 @@ impl SocketTable {
         let connection = self.connections.get_mut(&token).expect("a name has its connection");
         connection.is_probed |= probe == Probe::UrgentByte;
         match tcp::send_probe(connection.channel.socket(), probe) {
-            Ok(round_trip) => node.handle_probe_sent(id, round_trip, clock::instant()),
+            Ok(outcome) => node.handle_probe_sent(id, outcome, clock::instant()),
             Err(error) => self.fail(token, error.into(), node),
         }
     }

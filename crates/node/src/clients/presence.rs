@@ -3,10 +3,14 @@
 //! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
 //! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
 //! a write that follows a silence first waits for a [`Probe`], unless it [could do no harm](commands::LateEffect).
+//!
+//! Both ways rest on the client's kernel getting what the node sends. So no such write runs while an earlier reply
+//! is being sent again: the client may have closed before that reply, and a probe would wait behind it (journal/923).
 
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 
 /// Linux sends a lost packet again no sooner than this.
 const MIN_SILENCE: Duration = Duration::from_millis(200);
@@ -29,6 +33,17 @@ pub enum Probe {
     /// A byte of TCP's urgent data, for a client that has hung up. A closed socket answers it with a reset.
     /// One that has only shut down its sending side skips it.
     UrgentByte,
+    /// Nothing. A write that can do no harm needs only the [`ProbeOutcome`].
+    Look,
+}
+
+/// What TCP says of a connection that has just been probed.
+#[derive(Clone, Copy, Debug)]
+pub struct ProbeOutcome {
+    /// The shortest that the connection has had.
+    pub round_trip: Duration,
+    /// Whether an earlier reply has timed out, and has still not been acknowledged.
+    pub is_reply_lost: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +57,8 @@ pub struct Presence {
     resumed_at: MonoTime,
     /// Whether a write has run since then with no probe.
     has_spared_probe: bool,
+    /// Whether the replies from before the last silence are known not to be lost.
+    have_replies_arrived: bool,
     state: State,
 }
 
@@ -57,6 +74,8 @@ enum State {
     InDoubt(Probe),
     /// The driver has been asked for the probe.
     Requested(Probe),
+    /// The driver has been asked for a [`Probe::Look`]. A write that could do harm would still need this probe.
+    Looking(Probe),
     Probing {
         until: MonoTime,
         wait: Duration,
@@ -84,6 +103,7 @@ impl Presence {
 
     fn handle_doubtful_input(&mut self, heard_at: MonoTime, now: MonoTime) {
         let silence = now - heard_at;
+        self.have_replies_arrived &= silence < MIN_SILENCE;
         if self.state == State::Unprobed {
             let is_just_behind = now - self.resumed_at < MIN_SILENCE;
             self.state =
@@ -95,7 +115,7 @@ impl Presence {
         match &mut self.state {
             State::Present if silence < MIN_SILENCE => {}
             // The hangup has shown ahead of the input.
-            State::InDoubt(_) | State::Requested(_) => {}
+            State::InDoubt(_) | State::Requested(_) | State::Looking(_) => {}
             _ if silence >= LONG_SILENCE => self.state = State::InDoubt(Probe::Acknowledge),
             State::Present => self.state = State::Resumed,
             // A hangup would be behind this input too.
@@ -114,6 +134,7 @@ impl Presence {
         self.silent_since = since;
         self.resumed_at = now;
         self.has_spared_probe = false;
+        self.have_replies_arrived = false;
     }
 
     /// Every request that has arrived has run.
@@ -145,7 +166,7 @@ impl Presence {
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
             State::Present | State::Resumed | State::Unprobed => false,
-            State::InDoubt(_) | State::Requested(_) => true,
+            State::InDoubt(_) | State::Requested(_) | State::Looking(_) => true,
             State::Probing { until, .. } => now < until,
         }
     }
@@ -153,6 +174,11 @@ impl Presence {
     /// Since when a write that is in doubt may have been on its way.
     pub fn sent_after(&self) -> MonoTime {
         self.sent_after
+    }
+
+    /// Whether a write that is in doubt may run now, if it can do no harm.
+    pub fn may_spare_probe(&self) -> bool {
+        self.have_replies_arrived
     }
 
     /// A write that is in doubt has been let through with no probe.
@@ -169,19 +195,28 @@ impl Presence {
     }
 
     /// A write is in doubt. Returns the probe to send for it, once.
-    pub fn request_probe(&mut self) -> Option<Probe> {
+    pub fn request_probe(&mut self, is_harmless: bool) -> Option<Probe> {
         let State::InDoubt(probe) = self.state else { return None };
-        self.state = State::Requested(probe);
-        Some(probe)
+        self.state = if is_harmless { State::Looking(probe) } else { State::Requested(probe) };
+        Some(if is_harmless { Probe::Look } else { probe })
     }
 
-    pub fn handle_probe_sent(&mut self, round_trip: Duration, now: MonoTime) {
-        let slack = match self.state {
-            State::Requested(Probe::Acknowledge) => ACKNOWLEDGE_SLACK,
-            State::Requested(Probe::UrgentByte) => URGENT_BYTE_SLACK,
+    pub fn handle_probe_sent(&mut self, outcome: ProbeOutcome, now: MonoTime) {
+        self.have_replies_arrived = !outcome.is_reply_lost;
+        let wait_with = |slack| MAX_PROBE_TIME.min(2 * outcome.round_trip + slack);
+        let wait = match self.state {
+            // That outlasts the write, which is refused unless the reply gets through and brings a reset first.
+            State::Requested(_) | State::Looking(_) if outcome.is_reply_lost => {
+                2 * REQUEST_HOLD_TIMEOUT
+            }
+            State::Requested(Probe::UrgentByte) => wait_with(URGENT_BYTE_SLACK),
+            State::Requested(_) => wait_with(ACKNOWLEDGE_SLACK),
+            State::Looking(probe) => {
+                self.state = State::InDoubt(probe);
+                return;
+            }
             _ => return,
         };
-        let wait = MAX_PROBE_TIME.min(2 * round_trip + slack);
         self.state =
             State::Probing { until: now + wait, wait, extensions_left: MAX_PROBE_EXTENSIONS };
     }
@@ -192,19 +227,20 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(1);
+    const CLEAR: ProbeOutcome = ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false };
 
     #[test]
     fn a_write_after_a_long_silence_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
         let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(0) + LONG_SILENCE);
         presence.handle_input(arrival);
-        assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
-        presence.handle_probe_sent(ROUND_TRIP, arrival);
+        assert_eq!(presence.request_probe(false), Some(Probe::Acknowledge));
+        presence.handle_probe_sent(CLEAR, arrival);
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
         assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
 
         presence.handle_hangup(arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
-        assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
+        assert_eq!(presence.request_probe(false), Some(Probe::UrgentByte));
     }
 
     #[test]

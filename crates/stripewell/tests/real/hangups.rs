@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::net::sockopt::set_tcp_cork;
+use socket2::{SockFilter, SockRef};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
 use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -115,6 +116,46 @@ fn a_client_may_idle_write_and_close_if_its_write_can_undo_nothing_and_be_repeat
             assert_eq!(count == "1", is_applied, "{request}, after {silence:?}");
         }
     }
+    Ok(())
+}
+
+/// Has a socket lose every packet that carries data, and keep bare acknowledgements.
+fn lose_replies(socket: &TcpStream) -> Result<()> {
+    use libc::{BPF_ABS, BPF_ALU, BPF_B, BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_MISC, BPF_RET};
+    let step = |code: u32, operand| SockFilter::new(code as u16, 0, 0, operand);
+    let program = [
+        // The length of TCP's header is in the upper half of this byte, in words.
+        step(BPF_LD | BPF_B | BPF_ABS, 12),
+        step(BPF_ALU | libc::BPF_RSH, 2),
+        step(BPF_MISC, 0),
+        step(BPF_LD | BPF_LEN, 0),
+        SockFilter::new((BPF_JMP | BPF_JGT | libc::BPF_X) as u16, 0, 1, 0),
+        step(BPF_RET, 0),
+        step(BPF_RET, u32::MAX),
+    ];
+    Ok(SockRef::from(socket).attach_filter(&program)?)
+}
+
+/// The later write comes before the last two silences, and a probe would wait behind the first lost reply.
+#[test]
+fn a_write_that_arrives_behind_lost_replies_undoes_nothing() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    let sockets = [used_connection(&cluster)?, used_connection(&cluster)?];
+    sockets.iter().try_for_each(lose_replies)?;
+    sleep(SILENCES[0]);
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    for _ in 0..2 {
+        sockets.iter().try_for_each(|mut socket| socket.write_all(b"PING\r\n"))?;
+        sleep(SILENCES[1]);
+    }
+    for (socket, option) in sockets.into_iter().zip(["", "XX"]) {
+        SockRef::from(&socket).detach_filter()?;
+        write_with_hangup(&socket, &format!("SET {key} late {option}\r\n"))?;
+    }
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["GET", &key])?, "latest");
     Ok(())
 }
 

@@ -71,9 +71,14 @@ fn fail_if_covered(world: &mut World, doomed: &[ActorId]) {
     }
 }
 
-fn start_stopped_nodes(world: &mut World, is_chosen: impl Fn(NodeAddress) -> bool) {
+fn terminate(world: &mut World, is_chosen: impl Fn(NodeAddress) -> bool) {
+    let nodes = world.scenario.layout.initial_nodes().filter(|&it| is_chosen(it));
+    nodes.for_each(|it| world.inject(Fault::Terminate(it)));
+}
+
+fn start_stopped_nodes(world: &mut World) {
     let is_stopped = |it| world.network.machine_state(ActorId::Node(it)) == MachineState::Stopped;
-    world.start_all(&nodes_where(world, |it| is_stopped(it) && is_chosen(it)));
+    world.start_all(&nodes_where(world, is_stopped));
 }
 
 fn strike(world: &mut World, rng: &mut SimRng) {
@@ -82,9 +87,7 @@ fn strike(world: &mut World, rng: &mut SimRng) {
     let others = world.nodes_except(&host);
     world.inject(Fault::LoadBurst(millis(10)));
     match rng.between(0, 17) {
-        0..=3 => {
-            layout.nodes_of_host(target).for_each(|it| world.inject(Fault::Terminate(it)));
-        }
+        0..=3 => terminate(world, |it| layout.host(it) == layout.host(target)),
         4..=5 => {
             world.wait(8);
             world.inject(Fault::Pause(host, millis(rng.pick(&[40, 140, 300, 900, 3000]))));
@@ -104,14 +107,15 @@ fn strike(world: &mut World, rng: &mut SimRng) {
         },
         14 if layout.racks.is_some() => {
             let rack = nodes_where(world, |it| layout.rack(it) == layout.rack(target));
-            match rng.between(0, 2) {
+            match rng.between(0, 3) {
                 0 => fail_if_covered(world, &rack),
                 1 => world.end_all(&rack, MachineState::Stopped),
+                2 => terminate(world, |it| layout.rack(it) == layout.rack(target)),
                 _ => world.inject(Fault::Pause(rack, millis(12_000))),
             }
             world.wait(10_500);
         }
-        15 => start_stopped_nodes(world, |_| true),
+        15 => start_stopped_nodes(world),
         _ => world.start_all(&rng.some(world.nodes_except(&[]), 0.5)),
     }
 }
@@ -138,7 +142,7 @@ fn play(seed: u64) {
     }
     // Every pause ends, and then every planned stop.
     world.wait(8000);
-    start_stopped_nodes(&mut world, |_| true);
+    start_stopped_nodes(&mut world);
     world.wait(3000);
     world.assert_heals();
 }
