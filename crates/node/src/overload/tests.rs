@@ -15,7 +15,7 @@ fn conn_ids(count: usize) -> Vec<ConnId> {
     (0..count).map(|_| actions.next_conn_id(ConnKind::Client, 0)).collect()
 }
 
-/// Connections that all send alike, and are each served [`Self::SERVED_BYTES`] between two surveys.
+/// Connections that all send alike, and are each served `served_bytes` between two surveys.
 struct Queues {
     admission: OverloadControl,
     conns: Vec<ConnId>,
@@ -26,14 +26,13 @@ struct Queues {
     drained_offset: u64,
     /// What their sockets hold. The rest of `bytes` waits in the clients.
     socket_bytes: usize,
+    served_bytes: usize,
     offset: u64,
     bytes: usize,
     now: MonoTime,
 }
 
 impl Queues {
-    const SERVED_BYTES: usize = 900;
-
     fn new(conns: usize) -> Self {
         Self {
             admission: OverloadControl::default(),
@@ -43,6 +42,7 @@ impl Queues {
             drains: 0,
             drained_offset: 0,
             socket_bytes: usize::MAX,
+            served_bytes: 2000,
             offset: 0,
             bytes: 0,
             now: MonoTime(0),
@@ -58,8 +58,8 @@ impl Queues {
         let mut has_refused = false;
         for _ in 0..ms / SURVEY_MS {
             self.now = self.now + SURVEY_MS * MS;
-            self.bytes += Self::SERVED_BYTES * percent / 100;
-            let served_bytes = self.bytes.min(Self::SERVED_BYTES);
+            self.bytes += self.served_bytes * percent / 100;
+            let served_bytes = self.bytes.min(self.served_bytes);
             self.bytes -= served_bytes;
             self.offset += served_bytes as u64;
             let Self { offset, cause, drains, drained_offset, .. } = *self;
@@ -88,7 +88,8 @@ impl Queues {
 
 #[test]
 fn a_crowd_that_outruns_the_node_loses_only_its_old_requests_until_it_slows_down() {
-    let mut queues = Queues::new(100);
+    // A backlog that may have filled its socket would be refused whole.
+    let mut queues = Queues { served_bytes: 900, ..Queues::new(100) };
     assert!(!queues.refuses_in(1200, 200));
     assert!(queues.admission.needs_room(), "background work yields before any refusal");
     assert!(queues.refuses_in(500, 200));
