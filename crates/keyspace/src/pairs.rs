@@ -46,5 +46,9 @@ pub fn compare_keys(one: &[u8], other: &[u8]) -> Ordering {
 /// first spares most calls of `memcmp`.
 #[inline]
 pub fn is_same_name(one: &[u8], other: &[u8]) -> bool {
-    one.last() == other.last() && one == other
+    let ends_alike = match other.last_chunk::<4>() {
+        Some(end) => one.last_chunk() == Some(end),
+        None => one.last() == other.last(),
+    };
+    ends_alike && one == other
 }

@@ -15,6 +15,7 @@
 //! So renaming a large collection moves four bytes, and deleting one only puts its anchor on a
 //! list, from which maintenance and later writes free it.
 
+mod splice;
 mod update;
 mod view;
 

@@ -5,7 +5,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use super::view::Content;
+use super::splice::RunEdits;
+use super::view::{CollectionView, Content};
 use super::{MAX_MEMBER_BYTES, SEARCH_NS};
 use crate::block::{ByteRange, RecordKind};
 use crate::entry::{MAX_VALUE_BYTES, ValueKind};
@@ -74,6 +75,8 @@ struct PendingChange<'a, 'v> {
 /// What an operation has decided to write. It borrows nothing from the lane.
 enum CollectionWrite {
     Packed(RecordKind, Vec<u8>),
+    /// The edits of a packed collection that is not compressed.
+    Spliced(RunEdits),
     /// The edits of a large collection, or without one, those that fill a new one.
     Large(Option<Box<LargeCollection>>, CollectionEdits),
 }
@@ -118,6 +121,16 @@ impl Keyspace<'_> {
         let soonest_ms = new_members.clone().filter_map(|(_, new)| new?.expires_at_ms).min();
         let only_removes = changes.values().all(|it| it.update == MemberUpdate::Remove);
         let write = match view.content {
+            Content::Packed(stored, run)
+                if soonest_ms.is_none()
+                    && let Some(edits) = edit_one_member(&view, stored, run, &changes) =>
+            {
+                if view.is_compressed {
+                    CollectionWrite::Packed(stored, edits.applied_to(run))
+                } else {
+                    CollectionWrite::Spliced(edits)
+                }
+            }
             Content::Packed(stored @ (RecordKind::Hash | RecordKind::Set), run)
                 if soonest_ms.is_none()
                     && let Some(run) = patched_run(stored, run, &changes) =>
@@ -219,6 +232,13 @@ impl Keyspace<'_> {
             }
             CollectionWrite::Packed(kind, run) => {
                 return Ok(self.put_record(key, kind, &run, expires_at_ms)?);
+            }
+            CollectionWrite::Spliced(edits) => {
+                for (range, bytes) in edits.iter() {
+                    let range = ByteRange { start: range.start as u32, end: range.end as u32 };
+                    self.splice(key, range, bytes)?;
+                }
+                return Ok(());
             }
             CollectionWrite::Large(large, edits) => (large, edits),
         };
@@ -329,6 +349,25 @@ fn check_lengths(name: &[u8], value: &[u8]) -> Result<(), ValueError> {
         () if value.len() > MAX_VALUE_BYTES => Err(ValueError::ValueTooLong),
         () => Ok(()),
     }
+}
+
+/// The edits of a packed run, if only one member changes, and the collection neither begins, ends nor grows large.
+fn edit_one_member<M: WorkMeter>(
+    view: &CollectionView<'_, M>,
+    kind: RecordKind,
+    run: &[u8],
+    changes: &BTreeMap<&[u8], PendingChange<'_, '_>>,
+) -> Option<RunEdits> {
+    // A hash whose last expiring field goes changes its kind, and with that the form of every field.
+    if changes.len() > 1 || run.is_empty() || kind == RecordKind::ExpiringHash {
+        return None;
+    }
+    let (name, PendingChange { found, update, .. }) = changes.first_key_value()?;
+    if found.member.is_none() && view.len() >= max_packed_members(kind.value_kind()) {
+        return None;
+    }
+    let edits = RunEdits::plan(kind, run, found.place.0..found.place.1, update.applied(name, None));
+    (1..=MAX_PACKED_BYTES).contains(&edits.length_after(run)).then_some(edits)
 }
 
 /// A packed run after `changes`, unless it would be too large. The other members are copied without

@@ -25,7 +25,10 @@ const SCANS_BEFORE_SORTING: usize = 32;
 pub struct CollectionView<'a, M> {
     pub(super) content: Content<'a>,
     pub(super) key_expires_at_ms: Option<u64>,
+    pub(super) is_compressed: bool,
     meter: &'a M,
+    /// The number of a packed collection's members, once a search has passed them all.
+    counted: Cell<Option<usize>>,
     /// How many names have been searched for.
     searches: Cell<usize>,
     /// The places of a packed collection's members in the order of their names, once there were many searches.
@@ -62,8 +65,17 @@ impl Keyspace<'_> {
             }
         };
         let key_expires_at_ms = record.and_then(|record| record.meta.expires_at_ms);
-        let (searches, sorted_places) = Default::default();
-        Ok(CollectionView { content, key_expires_at_ms, meter, searches, sorted_places })
+        let is_compressed = record.is_some_and(|record| record.meta.dictionary().is_some());
+        let (counted, searches, sorted_places) = Default::default();
+        Ok(CollectionView {
+            content,
+            key_expires_at_ms,
+            is_compressed,
+            meter,
+            counted,
+            searches,
+            sorted_places,
+        })
     }
 }
 
@@ -82,7 +94,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     /// The number of members.
     pub fn len(&self) -> usize {
         match &self.content {
-            Content::Packed(_, run) => pairs(run).count(),
+            Content::Packed(_, run) => self.counted.get().unwrap_or_else(|| pairs(run).count()),
             Content::Large(large, _) => large.len(),
         }
     }
@@ -247,7 +259,14 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             Content::Packed(kind, run) => {
                 let found = match self.searches.replace(self.searches.get() + 1) {
                     ..SCANS_BEFORE_SORTING => {
-                        placed_pairs(run).find(|(_, pair)| is_same_name(pair.key, name))
+                        let mut count = 0;
+                        let found = placed_pairs(run)
+                            .inspect(|_| count += 1)
+                            .find(|(_, pair)| is_same_name(pair.key, name));
+                        if found.is_none() {
+                            self.counted.set(Some(count));
+                        }
+                        found
                     }
                     _ => self.find_sorted(run, name),
                 };
