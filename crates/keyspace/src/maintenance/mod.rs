@@ -20,6 +20,8 @@ pub const SHRINK_BYTES: u32 = 8 * 1024;
 pub struct MaintenanceState {
     /// Up to this many free bytes are not worth reclaiming, however small the lane is.
     pub tolerated_bytes: u32,
+    /// The lane always leaves at least this many times fewer bytes free than is usual. Zero counts as one.
+    pub least_strictness: u32,
     expiry: expire::ExpiryScan,
     /// How far the sweep of the bulky hash that is due first has got.
     bulky_sweep_rank: usize,
@@ -162,8 +164,8 @@ impl HashTable<'_> {
             MaintenanceTask::ResizeIndex => self.resize_index(budget)?,
             MaintenanceTask::Compact => {
                 let should_reclaim = self.should_reclaim(maintenance);
+                let strictness = self.strictness(maintenance);
                 let state = &mut maintenance.compaction;
-                let strictness = state.strictness(self.heap.header.record_bytes, self.now_ms);
                 while should_reclaim
                     && !budget.is_spent()
                     && self.compact(state, strictness, budget)?
@@ -187,9 +189,14 @@ impl HashTable<'_> {
         Ok(())
     }
 
+    /// By what factor the thresholds on free bytes are lowered now.
+    fn strictness(&self, maintenance: &mut MaintenanceState) -> u32 {
+        let by_calm = maintenance.compaction.strictness(self.heap.header.record_bytes, self.now_ms);
+        by_calm.max(maintenance.least_strictness)
+    }
+
     fn should_reclaim(&self, maintenance: &mut MaintenanceState) -> bool {
-        let strictness =
-            maintenance.compaction.strictness(self.heap.header.record_bytes, self.now_ms);
+        let strictness = self.strictness(maintenance);
         self.heap.header.keys == 0
             || self.heap.free_bytes() > maintenance.tolerated_bytes / strictness
     }

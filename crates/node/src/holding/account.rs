@@ -17,7 +17,7 @@ impl Holding {
             link_bytes: lanes.txn_buffer_bytes(),
             ..MemoryAccount::default()
         };
-        let (mut data_bytes, mut hosted_bytes) = (0, 0);
+        let (mut data_bytes, mut hole_bytes, mut hosted_bytes) = (0, 0, 0);
         for (id, lane) in lanes.iter() {
             match lane.role() {
                 LaneRole::Data(data) => {
@@ -27,6 +27,7 @@ impl Holding {
                     account.link_bytes += owner.buffer_bytes() - owner.backup_log_bytes();
                     if !lane.is_retiring() {
                         account.raw_bytes += data.progress().usage.raw_bytes;
+                        hole_bytes += data.progress().usage.hole_bytes;
                         data_bytes += u64::from(owner.length());
                     }
                 }
@@ -41,9 +42,11 @@ impl Holding {
                 }
             }
         }
-        let caused_bytes =
-            map.map_or(0, |map| data_bytes * u64::from(map.code.m) / u64::from(map.code.k));
-        account.charged_bytes = account.held_bytes.saturating_sub(hosted_bytes) + caused_bytes;
+        let parity_of =
+            |bytes: u64| map.map_or(0, |map| bytes * u64::from(map.code.m) / u64::from(map.code.k));
+        account.charged_bytes =
+            account.held_bytes.saturating_sub(hosted_bytes) + parity_of(data_bytes);
+        account.charged_hole_bytes = hole_bytes + parity_of(hole_bytes);
         account
     }
 

@@ -13,6 +13,7 @@ use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::progress::JobProgress;
 use crate::lanes::{GateState, LaneTable, ReplyGate, TxnOptions};
 use crate::load::NodeLoad;
+use crate::memory::ledger::{FRUGALITY, MAX_FREE_RATIO};
 
 /// The most steps in one turn, however quick they are.
 const MAX_STEPS_PER_TURN: usize = 128;
@@ -26,9 +27,6 @@ const SLICE_PER_UNSAVED_STEP: Duration = Duration::from_micros(25);
 const CATCH_UP_UNSAVED_STEPS: usize = 128;
 /// That holds only for steps of up to this size. One that moves a long value is as long.
 const MAX_CATCH_UP_STEP_BYTES: usize = 16 << 10;
-/// A lane may have one byte in this many free, and its share of what the ledger can afford, before its writes
-/// pay for compaction. Steady rewrites leave less than that, and so never pay (journal/110).
-pub const MAX_FREE_RATIO: u32 = 26;
 /// A step that only searches counts as this much compaction, so that every debt is paid in bounded time.
 const MIN_PAYMENT_BYTES: usize = 4 << 10;
 
@@ -52,13 +50,15 @@ impl Job for MaintenanceScheduler {
         self.pacer.tick(!self.due.is_empty(), std::mem::take(&mut self.has_dead_data));
         let data_lanes = table.data_lanes().count().max(1);
         let tolerated_bytes = (table.limits().tolerated_bytes / data_lanes) as u32;
+        let frugality = if table.budget().is_frugal { FRUGALITY } else { 1 };
         let affordable_bytes = table.budget().hole_bytes / data_lanes as u64;
         for (id, data) in table.data_lanes_mut() {
             data.set_most_free_bytes(u32::MAX);
             if data.owner().is_whole() && !data.is_halted() {
                 data.progress_mut().maintenance.tolerated_bytes = tolerated_bytes;
-                let most_free_bytes = (data.owner().length() / MAX_FREE_RATIO)
-                    .max(tolerated_bytes)
+                data.progress_mut().maintenance.least_strictness = frugality;
+                let usual_bytes = (data.owner().length() / MAX_FREE_RATIO).max(tolerated_bytes);
+                let most_free_bytes = (usual_bytes / frugality)
                     .saturating_add(affordable_bytes.try_into().unwrap_or(u32::MAX));
                 data.set_most_free_bytes(most_free_bytes);
                 if !std::mem::replace(&mut data.progress_mut().maintenance_due, true) {

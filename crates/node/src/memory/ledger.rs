@@ -28,6 +28,11 @@ const LINK_BYTES_PER_BACKLOG_BYTE: usize = 3;
 /// A byte of the backup's log lies in a buffer that has grown by doubling. The parts of checkpoints that
 /// are on their way take as much as the log itself.
 const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 3;
+/// A lane may have one byte in this many free, and its share of what the ledger can afford, before its writes
+/// pay for compaction. Steady rewrites leave less than that, and so never pay (journal/110).
+pub const MAX_FREE_RATIO: u32 = 26;
+/// A frugal node has holes and links that are so many times smaller.
+pub const FRUGALITY: u32 = 2;
 /// Enough for a hundred logs to keep all their spare room.
 const MAX_LENDABLE_BYTES: u64 = 16 << 20;
 
@@ -40,6 +45,8 @@ pub struct MemoryAccount {
     pub held_bytes: u64,
     /// The same, less the parity that it holds for others, and with what they hold for it.
     pub charged_bytes: u64,
+    /// The part of that which is for holes in its data lanes.
+    pub charged_hole_bytes: u64,
     /// How many lanes it has, even those that are dormant.
     pub lanes: u64,
     /// Its open client connections.
@@ -78,6 +85,9 @@ pub struct MemoryBudget {
     pub has_surplus: bool,
     /// The holes, beyond the usual share, that the data lanes may have before writes pay for compaction.
     pub hole_bytes: u64,
+    /// Whether the node keeps under 1.7 times its raw data only by being frugal. It then spends CPU time on
+    /// having fewer holes, and gives its links less room.
+    pub is_frugal: bool,
 }
 
 impl MemoryBudget {
@@ -107,6 +117,8 @@ impl MemoryBudget {
         let (clients, caches) = (allowance / 8, allowance / 8);
         let links = (allowance / 2).min(LINK_BYTES_PER_BACKLOG_BYTE * limits.backlog_bytes);
         let mut backup = allowance - links - clients - caches;
+        let is_frugal = gains_by_frugality(account, needed_bytes, credit_bytes);
+        let links = if is_frugal { links / FRUGALITY as usize } else { links };
         // A parity node has the busiest logs, and no data to earn it a surplus. But it has little to back up
         // (journal/144).
         if account.charged_bytes < account.held_bytes / 4 {
@@ -132,8 +144,22 @@ impl MemoryBudget {
             backup_log_bytes: backup / BACKUP_BYTES_PER_LOGGED_BYTE,
             has_surplus: surplus_bytes > 0,
             hole_bytes: surplus_bytes / 16,
+            is_frugal,
         }
     }
+}
+
+/// Whether a node would pass its `credit_bytes` under heavy rewrites, and would not if it were frugal.
+///
+/// Such a node takes about two thirds of its `needed_bytes`, and a frugal one two fifths (`journal/862`). A smaller
+/// node is over either way, and does not waste the time. The holes that there are now do not count, or being
+/// frugal would end the reason for it.
+fn gains_by_frugality(account: &MemoryAccount, needed_bytes: u64, credit_bytes: u64) -> bool {
+    let dense_bytes = account.charged_bytes.saturating_sub(account.charged_hole_bytes);
+    let hole_bytes = dense_bytes / u64::from(MAX_FREE_RATIO);
+    let usual_bytes = dense_bytes + hole_bytes + needed_bytes * 2 / 3;
+    let frugal_bytes = dense_bytes + hole_bytes / u64::from(FRUGALITY) + needed_bytes * 2 / 5;
+    (frugal_bytes..usual_bytes).contains(&credit_bytes)
 }
 
 #[cfg(test)]
@@ -203,6 +229,22 @@ mod tests {
             let client_bytes = self::budget(&busy).most_client_bytes;
             let queue_bytes = (link_bytes + backup_bytes + client_bytes + budget.tracking_bytes) as u64;
             prop_assert!(lane_bytes + lane_bytes / 100 + 24 * MIB + queue_bytes <= budget.bound_bytes);
+        }
+    }
+
+    #[test]
+    fn only_a_node_that_it_keeps_under_the_promise_is_frugal_whatever_its_holes() {
+        let is_frugal = |raw_mib: u64, coded_ratio: f64, hole_percent: u64| {
+            let dense = account(raw_mib * MIB, coded_ratio, 64);
+            let charged_hole_bytes = dense.charged_bytes * hole_percent / 100;
+            let charged_bytes = dense.charged_bytes + charged_hole_bytes;
+            let account = MemoryAccount { charged_bytes, charged_hole_bytes, ..dense };
+            MemoryBudget::of(&account, &NodeLimits::real(None)).is_frugal
+        };
+        for hole_percent in [0, 2, 4] {
+            let at_four_two = [20, 240, 600, 25_000].map(|it| is_frugal(it, 1.56, hole_percent));
+            assert_eq!(at_four_two, [false, true, false, false]);
+            assert!(![20, 180, 25_000].iter().any(|&it| is_frugal(it, 1.385, hole_percent)));
         }
     }
 }

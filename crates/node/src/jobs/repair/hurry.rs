@@ -10,9 +10,9 @@ use cluster::LaneId;
 use keyspace::{ExpirySample, KeyspaceUsage};
 
 use crate::jobs::JobTable;
-use crate::jobs::maintenance::MAX_FREE_RATIO;
 use crate::lanes::data::DataLane;
 use crate::lanes::txn::TxnOptions;
+use crate::memory::ledger::MAX_FREE_RATIO;
 
 const LANES_AT_ONCE: usize = 2;
 /// What has expired is judged by at least this many keys.
