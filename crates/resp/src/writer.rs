@@ -146,6 +146,16 @@ impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
+        // Nearly every value has a length of up to four digits, and fits. Its head is then one short store.
+        let room_bytes = self.out.capacity().min(self.limit).saturating_sub(self.out.len());
+        if bytes.len() < 10_000 && bytes.len() + 16 <= room_bytes {
+            let (head, head_bytes) = bulk_head(bytes.len() as u32);
+            let start = self.out.len();
+            self.out.extend_from_slice(&head);
+            self.out.truncate(start + head_bytes);
+            self.out.extend_from_slice(bytes);
+            return self.out.extend_from_slice(b"\r\n");
+        }
         self.make_room(bytes.len() + 16);
         self.number(b'$', bytes.len());
         self.raw(bytes);
@@ -272,5 +282,29 @@ impl<'a> ReplyWriter<'a> {
         let text = &text[..self.make_room(text.len())];
         self.out.extend(text.iter().map(|&b| if matches!(b, b'\r' | b'\n') { b' ' } else { b }));
         self.raw(b"\r\n");
+    }
+}
+
+/// The line before a bulk string whose `length` is under 10,000, and how many of the bytes it takes.
+#[inline]
+fn bulk_head(length: u32) -> ([u8; 8], usize) {
+    let digits =
+        [length / 1000, length / 100 % 10, length / 10 % 10, length % 10].map(|it| b'0' + it as u8);
+    let zeros = usize::from(length < 1000) + usize::from(length < 100) + usize::from(length < 10);
+    let line = u64::from_le_bytes([digits[0], digits[1], digits[2], digits[3], b'\r', b'\n', 0, 0]);
+    ((line >> (8 * zeros) << 8 | u64::from(b'$')).to_le_bytes(), 7 - zeros)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bulk_string_of_any_length_has_its_head() {
+        for length in (0..1100).chain(9990..10_010) {
+            let (value, mut out) = ("v".repeat(length), Vec::with_capacity(length + 16));
+            ReplyWriter::new(&mut out, RespVersion::Resp2).bulk(&value);
+            assert_eq!(out, format!("${length}\r\n{value}\r\n").as_bytes());
+        }
     }
 }

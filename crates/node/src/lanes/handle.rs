@@ -134,7 +134,7 @@ impl LaneHandle<'_> {
 
     /// Runs `work` once, and commits it if it has changed anything. A read `AT_FLOOR` is answered even if
     /// its changes are rolled back.
-    #[inline]
+    #[inline(always)]
     pub(super) fn attempt<const AT_FLOOR: bool>(
         &mut self,
         unix_ms: u64,
