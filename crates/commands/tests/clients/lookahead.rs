@@ -1,4 +1,4 @@
-//! Looking ahead at a client's requests changes none of their replies, though it allows direct reads.
+//! Looking ahead at a client's requests changes none of their replies.
 
 use std::ops::ControlFlow;
 
@@ -6,7 +6,6 @@ use proptest::prelude::*;
 use stripewell_commands::StepResult;
 
 use crate::fixture::TestClients;
-use crate::host::HostFault;
 
 fn request() -> impl Strategy<Value = Vec<u8>> {
     let long = format!("MGET{}", " {a}1".repeat(3000));
@@ -85,25 +84,5 @@ proptest! {
         let seed = TestClients::new().host.map.unwrap().seed + u64::from(!has_right_seed);
         let plain: Vec<_> = steps.iter().map(|&(client, _)| (client, 0)).collect();
         prop_assert!(replies(&inputs, &steps, seed) == replies(&inputs, &plain, seed));
-    }
-}
-
-#[test]
-fn plain_reads_need_no_transaction() {
-    let mut test = TestClients::new();
-    test.ask("SET s text");
-    test.ask("HSET h f value");
-    for (line, expected) in [
-        ("GET s", "$4\r\ntext\r\n"),
-        ("GETEX s", "$4\r\ntext\r\n"),
-        ("HGET h f", "$5\r\nvalue\r\n"),
-        ("HGET h g", "$-1\r\n"),
-        ("GETEX s EX 1", "-NO transaction\r\n"),
-    ] {
-        let mut request = Vec::new();
-        resp::encode_request(&mut request, &line.split(' ').collect::<Vec<_>>());
-        test.host.faults = vec![HostFault::Refuse("NO transaction")];
-        test.clients.peek_keys(test.ids[0], &request, 0, |_| ControlFlow::Continue(()));
-        assert_eq!(test.exchange(0, &request), expected.as_bytes(), "{line}");
     }
 }

@@ -19,12 +19,18 @@ pub struct RunEdits(ArrayVec<(Range<usize>, Vec<u8>), 2>);
 
 impl RunEdits {
     /// The edits that put `new` in place of the member at `old`, which is an empty range at the end if there is
-    /// no such member. No member of a run of this `kind` may have an expiry.
-    pub fn plan(kind: RecordKind, run: &[u8], old: Range<usize>, new: Option<Member<'_>>) -> Self {
+    /// no such member. No member of a run of this `kind` may have an expiry. If `may_reorder`, a later member of the
+    /// same length may fill the gap that a removal leaves.
+    pub fn plan(
+        kind: RecordKind,
+        run: &[u8],
+        old: Range<usize>,
+        new: Option<Member<'_>>,
+        may_reorder: bool,
+    ) -> Self {
         let one = |range, bytes| Self(ArrayVec::from_iter([(range, bytes)]));
         let Some(new) = new else {
-            // A set has no order, so a later member of the same length can fill the gap.
-            let is_far = kind == RecordKind::Set && run.len() - old.end > MAX_SHIFTED_BYTES;
+            let is_far = may_reorder && run.len() - old.end > MAX_SHIFTED_BYTES;
             return match is_far.then(|| last_as_long(run, &old)).flatten() {
                 Some(last) => Self([(old, run[last.clone()].to_vec()), (last, Vec::new())].into()),
                 None => one(old, Vec::new()),
@@ -98,7 +104,13 @@ mod tests {
         new: Option<Member<'_>>,
     ) -> (Vec<u8>, usize) {
         let old = placed_pairs(run).find(|(_, it)| it.key == name);
-        let edits = RunEdits::plan(kind, run, old.map_or(run.len()..run.len(), |it| it.0), new);
+        let edits = RunEdits::plan(
+            kind,
+            run,
+            old.map_or(run.len()..run.len(), |it| it.0),
+            new,
+            kind == RecordKind::Set,
+        );
         let length = edits.length_after(run);
         let edited = edits.applied_to(run);
         assert_eq!(edited.len(), length);

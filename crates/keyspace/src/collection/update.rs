@@ -366,7 +366,15 @@ fn edit_one_member<M: WorkMeter>(
     if found.member.is_none() && view.len() >= max_packed_members(kind.value_kind()) {
         return None;
     }
-    let edits = RunEdits::plan(kind, run, found.place.0..found.place.1, update.applied(name, None));
+    // A set has no order. But a removal from a compressed one may be stored as a mark, which keeps the order.
+    let may_reorder = kind == RecordKind::Set && !view.is_compressed;
+    let edits = RunEdits::plan(
+        kind,
+        run,
+        found.place.0..found.place.1,
+        update.applied(name, None),
+        may_reorder,
+    );
     (1..=MAX_PACKED_BYTES).contains(&edits.length_after(run)).then_some(edits)
 }
 
