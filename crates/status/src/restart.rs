@@ -62,6 +62,10 @@ impl ClusterStatus {
         if let Some(address) = self.waiting.first() {
             return Err(format!("{address} is joining"));
         }
+        // Such a node may keep its lanes for seconds, until its clients' watches have ended.
+        if let Some(address) = self.stopping.first() {
+            return Err(format!("{address} is stopping"));
+        }
         let catching_up = self.catching_up_nodes();
         if !catching_up.is_empty() {
             return Err(format!("lanes are being given back to {}", addresses(&catching_up)));

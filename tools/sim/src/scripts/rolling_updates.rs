@@ -5,6 +5,7 @@ use controller::AdminRequest;
 use super::{CONTROLLERS, cluster, play_seeds};
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::rng::SimRng;
@@ -124,4 +125,31 @@ fn a_replaced_node_that_only_the_controllers_reach_holds_no_update_up() {
     let ActorId::Node(updated) = world.holder(1) else { unreachable!("a holder is a node") };
     world.restart_all(&[ActorId::Node(updated)]);
     await_readiness(&mut world, updated, 1000);
+}
+
+/// An update that starts each server before it stops the one before must not get ahead of a slow stop.
+#[test]
+fn no_server_is_ready_while_another_waits_for_a_watch_before_it_stops() {
+    let mut world = cluster("3+2", 7, |it| {
+        it.keeps_lanes = true;
+        it.layout.late_hosts = 1;
+    });
+    world.set_load_level(LoadLevel::Trickle);
+    let (key, newcomer) = (world.key_at(0), NodeAddress(7));
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask(&mut world, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]), "+OK\r\n");
+    assert_eq!(client.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    let ActorId::Node(stopping) = client.owner else { unreachable!("an owner is a node") };
+    world.inject(Fault::Terminate(stopping));
+    world.inject(Fault::Start(ActorId::Node(newcomer)));
+    for _ in 0..40 {
+        let process = world.processes.nodes.get_mut(&newcomer).expect("it has been started");
+        assert!(process.node.poll_readiness().is_err());
+        world.network.wake(ActorId::Node(newcomer), world.network.now);
+        world.wait(100);
+    }
+    let obstacle = world.ask_status().check_may_lose_a_host().unwrap_err();
+    assert!(obstacle.ends_with("is stopping"), "{obstacle}");
+    await_readiness(&mut world, newcomer, 100);
+    assert_no_failure_counts(&world);
 }
