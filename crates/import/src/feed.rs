@@ -14,9 +14,9 @@ use crate::mark::{Mark, Stage, position_under};
 use crate::part::{Part, PartTable};
 use crate::server_info::Lineage;
 
-/// A batch is a transaction, and these keep it to a few milliseconds.
-const MAX_BATCH_BYTES: usize = 64 << 10;
-const MAX_BATCH_WEIGHT: usize = 512;
+/// A batch is a transaction, in which a write costs more the more pages have been written before it.
+const MAX_BATCH_BYTES: usize = 16 << 10;
+const MAX_BATCH_WEIGHT: usize = 64;
 /// What a queued entry takes, besides its commands.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
 /// A command can run out of time through no fault of its own, so it is tried this often.

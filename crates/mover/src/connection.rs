@@ -125,6 +125,19 @@ impl Connection {
         }
     }
 
+    /// Sends many requests in few system calls, with no copy of them all.
+    pub fn send_all(&mut self, requests: &[&[u8]]) -> anyhow::Result<()> {
+        let mut joined = Vec::new();
+        for request in requests {
+            joined.extend(*request);
+            if joined.len() >= READ_BYTES {
+                self.send(&joined)?;
+                joined.clear();
+            }
+        }
+        self.send(&joined)
+    }
+
     pub fn send_command<W: AsRef<[u8]>>(&mut self, words: &[W]) -> anyhow::Result<()> {
         let mut request = Vec::new();
         encode_request(&mut request, words);

@@ -275,7 +275,7 @@ impl Follower<'_> {
         other_bytes: usize,
     ) -> anyhow::Result<()> {
         self.worker
-            .set_held_bytes(3 * self.feed.queued_bytes() + self.lanes.held_bytes() + other_bytes);
+            .set_held_bytes(2 * self.feed.queued_bytes() + self.lanes.held_bytes() + other_bytes);
         self.lanes
             .receive(round, |index, reply| Ok(self.feed.handle_reply(parts[index], reply)?))?;
         let obstacle = self.feed.obstacle().or(self.lanes.failure.as_deref());

@@ -74,18 +74,21 @@ impl LaneClient {
             self.detours = (view.map.version(), BTreeMap::new());
         }
         self.failure = None;
-        let mut by_node = BTreeMap::<&str, (Vec<_>, Vec<u8>)>::new();
+        let mut by_node = BTreeMap::<&str, (Vec<_>, Vec<_>)>::new();
         let detours = self.detours.1.clone();
         for (index, (part, request)) in requests.enumerate() {
             let owner = &view.map.members[&view.map.owner(part.lane).node].profile.client_address;
-            let (sent, bytes) =
+            let (sent, requests) =
                 by_node.entry(detours.get(&part.lane).unwrap_or(owner)).or_default();
             sent.push((index, part.lane));
-            bytes.extend(request);
+            requests.push(request);
         }
         let mut round = BTreeMap::new();
-        for (address, (sent, bytes)) in by_node {
-            match self.connection(address, &view.credentials).and_then(|node| node.send(&bytes)) {
+        for (address, (sent, requests)) in by_node {
+            match self
+                .connection(address, &view.credentials)
+                .and_then(|node| node.send_all(&requests))
+            {
                 Ok(()) => drop(round.insert(address.to_owned(), sent)),
                 Err(error) => self.handle_failure(address, &sent, &error),
             }

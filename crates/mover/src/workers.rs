@@ -11,7 +11,7 @@ use crate::lanes::{ClusterView, SharedView};
 use crate::worker::{Worker, WorkerState};
 use crate::{follower, sender};
 
-/// The most that all of a node's followers queue. While a round is sent, they hold up to twice that again.
+/// The most that all of a node's followers queue. While a round is sent, they hold as much again.
 const QUEUE_BYTES: usize = 2 << 20;
 /// Less would not fill one batch.
 const MIN_QUEUE_BYTES: usize = 128 << 10;

@@ -179,9 +179,15 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
         WayBack | GoingBack | GoneBack => (handle.take_over(client, GoneBack).await?, None),
     };
     // Once every owner has closed its lanes for good, no sender can read a key to overwrite a newer one with.
-    // An owner that cannot be reached has lost its lease by the time that this gives up.
     switch.follow(&handle.job);
-    _ = switch.await_owners();
+    if let Err(error) = switch.await_owners() {
+        let doubt = format!("{error:#}. Its node may not know that the clients are going back");
+        ensure!(
+            args.lose_unsent_writes,
+            "{doubt}, so both sides are still closed. Run this again, or stop that node and add --lose-unsent-writes"
+        );
+        print_line(format!("Warning: {doubt}. Stop it, or it may go on serving them."));
+    }
     switch
         .fence
         .lower()

@@ -71,6 +71,8 @@ pub enum Figure {
     StoredMbPerNodeSecond,
     ObjectsPerNodeSecond,
     RestoreMbPerNodeSecond,
+    CopiedKeysPerSecond,
+    ComparedKeysPerSecond,
     WrongAnswers,
 }
 
@@ -147,6 +149,8 @@ impl Figure {
             Self::StoredMbPerNodeSecond => ("Written to the store a node", " MB/s"),
             Self::ObjectsPerNodeSecond => ("Objects a node", "/s"),
             Self::RestoreMbPerNodeSecond => ("Raw data restored a node", " MB/s"),
+            Self::CopiedKeysPerSecond => ("Keys copied a second", ""),
+            Self::ComparedKeysPerSecond => ("Keys compared a second", ""),
             Self::WrongAnswers => ("Wrong answers and lost keys", ""),
         }
     }

@@ -30,6 +30,16 @@ impl SourceServers {
 
     /// A Valkey cluster. The masters come first, and then one replica of each.
     pub fn cluster(masters: usize) -> Result<Self> {
+        let source = Self::unreplicated_cluster(masters)?;
+        source.replicate()?;
+        for index in 0..2 * masters {
+            source.wait_to_hear(index, "CLUSTER NODES", "slave", masters)?;
+        }
+        Ok(source)
+    }
+
+    /// The same, but the later servers are only members, until [`Self::replicate`].
+    pub fn unreplicated_cluster(masters: usize) -> Result<Self> {
         let program = redis_server::valkey_program();
         let mut source = Self { program, servers: Vec::new(), dir: TempDir::new()? };
         for index in 0..2 * masters {
@@ -46,23 +56,23 @@ impl SourceServers {
                 )?;
             }
         }
-        for master in 0..masters {
-            let order = format!("CLUSTER REPLICATE {}", source.call(master, "CLUSTER MYID")?);
-            wait_for("a replica to meet its master", TEST_TIMEOUT, || {
-                source.call(masters + master, &order)
-            })?;
-            source.wait_to_hear(
-                masters + master,
-                "INFO replication",
-                "master_link_status:up",
-                1,
-            )?;
-        }
         for index in 0..2 * masters {
             source.wait_to_hear(index, "CLUSTER INFO", "cluster_state:ok", 1)?;
-            source.wait_to_hear(index, "CLUSTER NODES", "slave", masters)?;
+            source.wait_to_hear(index, "CLUSTER NODES", "master", 2 * masters)?;
         }
         Ok(source)
+    }
+
+    /// Gives each master of a cluster its replica, and waits until they have all been copied.
+    pub fn replicate(&self) -> Result<()> {
+        let masters = self.servers.len() / 2;
+        for master in 0..masters {
+            let order = format!("CLUSTER REPLICATE {}", self.call(master, "CLUSTER MYID")?);
+            self.call(masters + master, &order)?;
+        }
+        (masters..2 * masters).try_for_each(|replica| {
+            self.wait_to_hear(replica, "INFO replication", "master_link_status:up", 1)
+        })
     }
 
     /// Starts a replica of a server that is no cluster, and returns its index once it has caught up.
@@ -76,8 +86,10 @@ impl SourceServers {
     fn add(&mut self, flags: &str) -> Result<usize> {
         let ports = [ReservedPort::reserve()?, ReservedPort::reserve()?];
         let flags = format!("--repl-diskless-sync-delay 0 --repl-backlog-size 32mb {flags}");
-        let process =
-            redis_server::start(Command::new(&self.program), &ports, self.dir.path(), &flags)?;
+        // The tests' Valkey lacks jemalloc, which is its default. Debian's Redis has installed it.
+        let mut server = Command::new(&self.program);
+        server.env("LD_PRELOAD", "libjemalloc.so.2");
+        let process = redis_server::start(server, &ports, self.dir.path(), &flags)?;
         self.servers.push((process, ports));
         Ok(self.servers.len() - 1)
     }

@@ -104,9 +104,12 @@ impl Part {
         Ok((next, keys))
     }
 
-    fn generation(&self, context: &mut RequestContext) -> CommandResult<u64> {
-        // The transaction redirects or holds the request, unless the lane serves here.
-        context.transact(Some(self.slot), |_| Ok(()))?;
+    /// The generation of the lane. A transaction redirects or holds the request unless the lane serves here, and
+    /// also shows that it still has its lease. It counts as a read, so routine polls do without.
+    fn generation(&self, context: &mut RequestContext, needs_lease: bool) -> CommandResult<u64> {
+        if needs_lease || context.host.lane_generation(self.lane).is_none() {
+            context.transact(Some(self.slot), |_| Ok(()))?;
+        }
         Ok(context.host.lane_generation(self.lane).ok_or("TRYAGAIN the lane has just left")?)
     }
 }
@@ -276,7 +279,7 @@ fn track(
     basis: &[u8],
     former: Option<&[u8]>,
 ) -> CommandResult {
-    let generation = part.generation(context)?;
+    let generation = part.generation(context, true)?;
     let changes = &mut context.shared.observers.changes;
     match (former, changes.get(part.slot, generation)) {
         (Some(former), Some(log)) if log.basis == former => log.basis = basis.to_vec(),
@@ -298,7 +301,9 @@ fn changes(
     basis: &[u8],
     confirmed: &[u8],
 ) -> CommandResult {
-    let (generation, confirmed) = (part.generation(context)?, number(confirmed)?);
+    let confirmed = number(confirmed)?;
+    // A sender takes its first answer for proof that the way back is still on, which a replaced owner cannot give.
+    let generation = part.generation(context, confirmed == 0)?;
     let changes = &mut context.shared.observers.changes;
     if changes.get(part.slot, generation).is_none_or(|log| log.basis != basis) {
         context.reply.null();

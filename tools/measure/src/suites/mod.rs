@@ -6,6 +6,7 @@ mod compression;
 mod failover;
 mod failover_run;
 mod fleet;
+mod import;
 mod kestrel;
 mod memory;
 mod overload;
@@ -46,6 +47,7 @@ pub fn all() -> Vec<Suite> {
         returning::suite(),
         slowness::suite(),
         backup::suite(),
+        import::suite(),
         fleet::suite(),
         fleet::lanes_suite(),
     ]
