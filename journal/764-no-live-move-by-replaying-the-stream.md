@@ -1,6 +1,6 @@
 # 764 No live move by replaying the stream
 
-Subject: operating. State: open.
+Subject: operating. State: replaced by 891.
 
 The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes.
 
@@ -8,4 +8,4 @@ The documents no longer advise a live move with a tool that replays the source's
 
 **Why the tests missed it.** They replay the stream at once, with a clock that stands still.
 
-**What a safe move needs.** Lanes that expire nothing while they import, as under Valkey's `import-mode`, and the source's offset in the same delta as the writes that it covers. The prototype did both from outside: 0 of 10,000 keys differed through two kills, and 141 to 395 without the offsets. That is not built.
+**What a safe move needs.** Lanes that expire nothing while they import, as under Valkey's `import-mode`, and the source's offset in the same delta as the writes that it covers. The prototype did both from outside: 0 of 10,000 keys differed through two kills, and 141 to 395 without the offsets. [The live import](891-a-live-import-as-a-client-of-the-lanes.md) now does both.
