@@ -13,6 +13,8 @@ use crate::verifier::{BenchRequest, ReplyVerifier};
 /// A node that owes answers and gives none for this long may be dead or frozen.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
+/// A thread that began thousands of TLS handshakes at once would end none before its server gave up.
+const MAX_GREETINGS: usize = 128;
 /// A batch that has not filled in this time goes as it is.
 const BATCH_LINGER: Duration = Duration::from_millis(10);
 
@@ -30,6 +32,8 @@ pub(crate) struct ConnPool<'a> {
     pub stalled: bool,
     heard: Instant,
     next_dial: Instant,
+    /// Whether some connections have yet to be dialled, because too many are opening.
+    pub is_filling: bool,
 }
 
 impl<'a> ConnPool<'a> {
@@ -46,6 +50,7 @@ impl<'a> ConnPool<'a> {
             stalled: false,
             heard: now,
             next_dial: now,
+            is_filling: false,
         }
     }
 
@@ -149,11 +154,22 @@ impl<'a> ConnPool<'a> {
 
     fn dial(&mut self, registry: &Registry, verifier: &mut ReplyVerifier, now: Instant) {
         self.next_dial = now + REDIAL_DELAY;
-        for (index, entry) in self.connections.iter_mut().enumerate().filter(|it| it.1.is_none()) {
+        let greeting = self.connections.iter().flatten().filter(|it| !it.is_greeted()).count();
+        let room = MAX_GREETINGS.saturating_sub(greeting);
+        self.is_filling = self.connections.iter().filter(|it| it.is_none()).count() > room;
+        if self.is_filling {
+            self.next_dial = now;
+        }
+        let missing = self.connections.iter_mut().enumerate().filter(|it| it.1.is_none());
+        for (index, entry) in missing.take(room) {
             let token = Token(self.first_token + index);
             match BenchConn::open(&self.address, &self.plan.dialer, registry, token) {
                 Ok(connection) => *entry = Some(connection),
-                Err(_) => return verifier.stats.count_errors("cannot connect", 1),
+                Err(_) => {
+                    self.is_filling = false;
+                    self.next_dial = now + REDIAL_DELAY;
+                    return verifier.stats.count_errors("cannot connect", 1);
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ use mio::{Events, Poll};
 
 use crate::map::SlotMapWatcher;
 use crate::plan::{LoadMode, PhasePlan};
+use crate::pool::ConnPool;
 use crate::report::RequestStats;
 use crate::router::RequestRouter;
 use crate::source::{NextRequest, RequestSource};
@@ -70,8 +71,13 @@ impl<'a> Worker<'a> {
         };
         worker.tick(Instant::now());
         let deadline = Instant::now() + plan.timeout;
-        while worker.router.pools.iter().any(|it| it.is_greeting()) && Instant::now() < deadline {
+        let is_opening = |pool: &ConnPool| pool.is_filling || pool.is_greeting();
+        while worker.router.pools.iter().any(is_opening) && Instant::now() < deadline {
             worker.receive(TICK)?;
+            let is_filling = worker.router.pools.iter().any(|pool| pool.is_filling);
+            if is_filling && Instant::now() >= worker.next_tick {
+                worker.tick(Instant::now());
+            }
         }
         Ok(worker)
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 
 use super::speed::{loaded, run_flags};
@@ -24,8 +24,7 @@ const CROWD: usize = 5000;
 /// The files that the benchmark needs besides its connections.
 const SPARE_FILES: usize = 500;
 
-/// How long the benchmark gets to open each thousand connections to every node.
-const CONNECTING_TIME: Duration = Duration::from_millis(1000);
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What an experiment varies.
 #[derive(Clone, Copy)]
@@ -94,20 +93,25 @@ fn run(trial: &Trial, load: Load) -> anyhow::Result<RunResult> {
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
     let connections = connections.min(files.saturating_sub(SPARE_FILES) / SHAPE.nodes);
 
-    // The handshakes of a crowd cost as much as seconds of its requests, so the count begins after them.
-    let (lead, duration) = (CONNECTING_TIME * connections.div_ceil(1000) as u32, trial.seconds(3));
-    let start_ms = bench::unix_ms() + lead.as_millis() as u64;
-    let flags = format!(
-        "--loaded --spin --connections {connections} --busy {busy} --timeout 10s --start-at {start_ms} {flags}"
-    );
-    let bench = RunningBench::start(&servers, &run_flags(keys, duration, &flags))?;
-    std::thread::sleep(lead);
-    let cpu_before = servers.process_group.cpu_seconds();
-    std::thread::sleep(duration);
-    let cpu_seconds = servers.process_group.cpu_seconds() - cpu_before;
+    let flags =
+        format!("--loaded --spin --connections {connections} --busy {busy} --timeout 30s {flags}");
+    let mut bench = RunningBench::start(&servers, &run_flags(keys, trial.seconds(4), &flags))?;
+    let mut samples = Vec::new();
+    let mut has_ended = false;
+    while !has_ended {
+        has_ended = bench.has_ended();
+        samples.push((bench::unix_ms(), servers.process_group.cpu_seconds()));
+        std::thread::sleep(CPU_SAMPLE_INTERVAL);
+    }
     let report = bench.finish()?;
-    let phase = report.phases.last().expect("it has run a phase");
-    ensure!(phase.started_unix_ms < start_ms + 30, "the connections were not open in time");
+    let phase = report.phases.last().context("the report has no phase")?;
+    // To open a crowd's connections costs as much as seconds of its requests, so only the phase counts.
+    let cpu_at = |unix_ms| {
+        let sample = samples.iter().find(|&&(sampled_ms, _)| sampled_ms >= unix_ms);
+        sample.map(|&(_, seconds)| seconds).context("the CPU was not sampled to the end")
+    };
+    let ended_unix_ms = phase.started_unix_ms + (phase.seconds * 1000.0) as u64;
+    let cpu_seconds = cpu_at(ended_unix_ms)? - cpu_at(phase.started_unix_ms)?;
     Ok(RunResult::default()
         .with(OperationsPerCpuSecond, phase.total.answered() as f64 / cpu_seconds)
         .with(OperationsPerSecond, phase.throughput)
