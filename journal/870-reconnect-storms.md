@@ -27,8 +27,9 @@ Go clients, each with its own address, a timeout of 1 s and a new dial 0.1 s lat
 |9,800, RSA|never|13.9||3.1|
 |9,800, ECDSA|1.8||2.8||
 
-**A client that was connected throughout still waited 35 to 220 ms for a `PING`**, though no handshake ran on its thread. The cause was the kernel's table of descriptors. It doubles as clients arrive, and if threads share it, each doubling waits for a grace period of RCU.
+**A client that was connected throughout still waited 35 to 220 ms for a `PING`**, though no handshake ran on its thread. One cause was the kernel's table of descriptors. It doubles as clients arrive, and if threads share it, each doubling waits for a grace period of RCU.
 A small program that opened 10,000 files beside a second thread stalled eight times, for 22 to 40 ms. A node now grows the table once, before it starts any thread, and that program then never stalled for over 0.1 ms. Such a stall is long enough for peers to suspect the node.
+After the change, on a shared machine, the longest wait was 23 ms with RSA, and still 126 ms with 9,800 ECDSA clients. That one may be the Go process's own, which was then short of CPU.
 
 **The goal of 3 s is met on four cores, and missed on one with RSA.** There the core is busy throughout, and the signature is over half of its time. 5,000 signatures at 0.6 ms are 3 s by themselves.
 The 9,800 with ECDSA take longer than in the study because the machines differ. One after the other on a shared Zen 5, 0.1.0 took 2.4 s and this build 2.2 s.

@@ -23,6 +23,9 @@ rustls also offered P-384 first, which cost the busiest loop 147 ms where X25519
 
 To both nodes this is an ordinary dial that happens to be quick. The transport has not changed, and the simulator's dials, which may be quick, late, reset or refused, already cover it.
 
+**Dials.** With 16 hosts of four nodes and one host silent, the survivors made 114 and 127 dials in the first 3 s, against 1,216 for 0.1.0. That was on a shared machine.
+The CPU of those seconds did not fall with them: the busiest loop took 210 ms over calm, against 79. Much else has changed since 0.1.0, and a profile of the extra is flat, with copying, allocation and the encoding of maps at its top.
+
 **Memory.** In a pod of 96 nodes with a secret, the nodes' open files went from 4,612 to 11,064 within three seconds of the start, and their resident memory rose by 46 MB. That is at most 7 KB for each end, or 0.6 MB a node with a whole pod.
 The ledger is charged 8 KiB for every connection to a peer, which it did not count before.
 
@@ -32,5 +35,6 @@ The ledger is charged 8 KiB for every connection to a peer, which it did not cou
 - The survivors still dial the dead host, to learn that it is dead.
 - A firewall that forgets idle connections sooner than TCP's keepalive of two minutes makes the first dial wait for its timeout.
 
-**A test that failed.** The first test took away every node's right to open a file, and then killed one. On a machine with a load of 160, the cluster ended up unavailable. Our reading is that connections to the controller timed out and could not be dialled again, but that was not confirmed.
+**A test that failed.** The first test took away every node's right to open a file, and then killed one. On a loaded machine the cluster twice ended up unavailable. The test was wrong in two ways. It took 16 sockets for a whole mesh, which has 23, and a node that had lost its controller could never dial it again.
+By hand, with the whole mesh, a kill was repaired though no node but one could open a file. With the controller stopped for 3 s it was not, and it was again once files were allowed.
 The test now finds each connection by its socket, and counts the new stripe peers that had to dial.

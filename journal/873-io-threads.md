@@ -64,3 +64,10 @@ What is left to try: lending the writes to peers, which would put leases behind 
 - The threads first started with the first job. They then took the affinity of a loop that had been pinned to one core, and gained nothing. They now start with the node.
 - The loop first took a batch whenever one waited. That cost a fifth of the peak on a busy machine, since the loop is the limit. It now helps only after a turn in which nothing came back.
 - Copying replies into a batch was a sixth of the loop's time, since another core had read those lines last. With `prefetchw` ahead of the copy, and [warm buffers](872-what-a-connection-keeps.md), it fell to a fourteenth on Zen 5.
+
+## Tests
+
+`every_connection_may_be_lent` runs the tests of hangups, stops, overload, tracking, subscribers and slow readers again with every read and write lent. One seed in three of torture and of the recorded check does the same.
+With `-lend`, the episodes `hung-up`, `late`, `join-drain` and `crashes` passed once each. None of the 120 writes that arrived after their clients had hung up undid a later one.
+
+The simulator has no threads, and sees none of this. It also never reports a write in a later turn than it took the bytes, so the rule that a client's output only grows until then rests on these tests.

@@ -88,7 +88,7 @@ most 24 KiB from a stranger, and answers at most 64 of its requests.
 - **At a bound, the address with the most strangers loses one.** An IPv6 /64 counts as one address.
   A process that runs out of files also takes them from strangers.
 - **Addresses take turns to be read,** in slices of 0.25 to 2 ms between the process's other work. So
-  a flood of TLS hellos delays neither heartbeats nor requests by more than a slice and one signature a port.
+  a flood of TLS hellos delays neither heartbeats nor requests by more than a slice and one signature a port. A node's client port signs on other threads.
 - **A wrong password is answered after 0.5 s,** and its connection is not read meanwhile. No other
   connection is slowed, so nobody can get an address locked out.
 - **Each kind of warning is logged once a second at most,** with the address that caused it. That for
