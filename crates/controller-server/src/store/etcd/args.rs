@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use etcd_client::ConnectOptions;
 use tonic::transport::{ClientTlsConfig, Endpoint, Identity};
+
+use super::messages::AuthenticateRequest;
 
 const PASSWORD_VARIABLE: &str = "STRIPEWELL_ETCD_PASSWORD";
 
@@ -19,7 +20,7 @@ pub struct EtcdArgs {
     /// Where this cluster's keys lie in etcd
     #[arg(long, value_name = "KEY", default_value = "/stripewell")]
     pub etcd_prefix: String,
-    /// Never compact etcd's history, because it has other users or compacts by itself
+    /// Has no effect: etcd must compact its own history
     #[arg(long)]
     pub etcd_keep_history: bool,
     /// The authority that signed etcd's certificates, in PEM
@@ -40,12 +41,9 @@ pub struct EtcdArgs {
 }
 
 impl EtcdArgs {
-    pub(super) fn connect_options(&self) -> anyhow::Result<ConnectOptions> {
-        let options = ConnectOptions::new().with_require_leader(true);
-        Ok(match &self.etcd_user {
-            Some(user) => options.with_user(user, self.password()?),
-            None => options,
-        })
+    pub(super) fn login(&self) -> anyhow::Result<Option<AuthenticateRequest>> {
+        let Some(user) = self.etcd_user.clone() else { return Ok(None) };
+        Ok(Some(AuthenticateRequest { user, password: self.password()? }))
     }
 
     /// Each member's URL, and how to dial it.

@@ -8,19 +8,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use etcd_client::{
-    Channel, Client, ConnectOptions, Error, GetResponse, KvClient, Txn, TxnResponse,
-};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Endpoint;
+
+use super::messages::{AuthenticateRequest, KeyRange, RangeResponse, TxnRequest, TxnResponse};
+use super::session::EtcdSession;
 
 /// How long a read waits for the preferred member before the others are asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Logging in takes a password hash, which is slow by design.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 pub struct EtcdClient {
     members: Vec<Arc<EtcdMember>>,
@@ -30,18 +29,18 @@ pub struct EtcdClient {
 struct EtcdMember {
     url: String,
     endpoint: Endpoint,
-    options: ConnectOptions,
-    link: Mutex<Option<KvClient>>,
+    login: Option<AuthenticateRequest>,
+    link: Mutex<Option<EtcdSession>>,
     /// Held while connecting.
     dialling: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl EtcdClient {
-    pub fn new(endpoints: Vec<(String, Endpoint)>, options: ConnectOptions) -> Self {
+    pub fn new(endpoints: Vec<(String, Endpoint)>, login: Option<AuthenticateRequest>) -> Self {
         let member = |(url, endpoint)| EtcdMember {
             url,
             endpoint,
-            options: options.clone(),
+            login: login.clone(),
             link: Mutex::default(),
             dialling: Arc::default(),
         };
@@ -49,7 +48,7 @@ impl EtcdClient {
     }
 
     /// A linearizable read of one small key.
-    pub async fn get(&mut self, key: String) -> anyhow::Result<GetResponse> {
+    pub async fn get(&mut self, key: String) -> anyhow::Result<RangeResponse> {
         let mut attempts = JoinSet::new();
         for (index, member) in self.members.iter().enumerate() {
             let (member, key, waits) = (member.clone(), key.clone(), index != self.preferred);
@@ -57,7 +56,7 @@ impl EtcdClient {
                 if waits {
                     sleep(HEDGE_DELAY).await;
                 }
-                let get = |mut kv: KvClient| async move { kv.get(key, None).await };
+                let get = |session: EtcdSession| session.range(KeyRange::only(key));
                 member.call(READ_TIMEOUT, get).await.map(|found| (index, found))
             });
         }
@@ -77,33 +76,23 @@ impl EtcdClient {
     /// Sends a transaction once, to the member that last answered.
     pub fn txn(
         &self,
-        txn: Txn,
+        txn: TxnRequest,
         limit: Duration,
     ) -> impl Future<Output = anyhow::Result<TxnResponse>> + use<> {
         let member = self.members[self.preferred].clone();
-        async move { member.call(limit, |mut kv| async move { kv.txn(txn).await }).await }
-    }
-
-    /// Compacts etcd's history before `revision`. If that fails, the next compaction covers it.
-    pub fn compact(&self, revision: i64) {
-        let Some(mut kv) = self.members[self.preferred].link().clone() else { return };
-        tokio::spawn(timeout(CONNECT_TIMEOUT, async move {
-            if let Err(error) = kv.compact(revision, None).await {
-                tracing::debug!("etcd did not compact its history: {error}");
-            }
-        }));
+        async move { member.call(limit, |session| session.txn(txn)).await }
     }
 }
 
 impl EtcdMember {
-    fn link(&self) -> MutexGuard<'_, Option<KvClient>> {
+    fn link(&self) -> MutexGuard<'_, Option<EtcdSession>> {
         self.link.lock().expect("nothing panics under this lock")
     }
 
-    async fn call<T, F: Future<Output = Result<T, Error>>>(
+    async fn call<T, F: Future<Output = anyhow::Result<T>>>(
         self: &Arc<Self>,
         limit: Duration,
-        request: impl FnOnce(KvClient) -> F,
+        request: impl FnOnce(EtcdSession) -> F,
     ) -> anyhow::Result<T> {
         let attempt = async {
             let outcome = request(self.connection().await?).await;
@@ -111,7 +100,7 @@ impl EtcdMember {
                 // The login may have lapsed, or etcd been set back without it.
                 *self.link() = None;
             }
-            outcome.map_err(short_error)
+            outcome
         };
         let outcome = timeout(limit, attempt).await;
         (outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}"))))
@@ -119,29 +108,19 @@ impl EtcdMember {
     }
 
     /// Connecting is a task of its own, which goes on when the request that began it is dropped.
-    async fn connection(self: &Arc<Self>) -> anyhow::Result<KvClient> {
+    async fn connection(self: &Arc<Self>) -> anyhow::Result<EtcdSession> {
         let dialling = self.dialling.clone().lock_owned().await;
-        if let Some(kv) = self.link().clone() {
-            return Ok(kv);
+        if let Some(session) = self.link().clone() {
+            return Ok(session);
         }
         let member = self.clone();
         let dial = tokio::spawn(async move {
             let _dialling = dialling;
-            let channel = Channel::Tonic(member.endpoint.connect_lazy());
-            let connect = Client::from_channel(channel, Some(member.options.clone()));
-            let client = timeout(CONNECT_TIMEOUT, connect).await?.map_err(short_error)?;
-            let kv = client.kv_client().max_decoding_message_size(MAX_RESPONSE_BYTES);
-            *member.link() = Some(kv.clone());
-            Ok(kv)
+            let open = EtcdSession::open(&member.endpoint, member.login.clone());
+            let session = timeout(CONNECT_TIMEOUT, open).await??;
+            *member.link() = Some(session.clone());
+            Ok(session)
         });
         dial.await?
-    }
-}
-
-/// The error without the dump of its headers.
-fn short_error(error: Error) -> anyhow::Error {
-    match error {
-        Error::GRpcStatus(status) => anyhow!("{}", status.message()),
-        other => other.into(),
     }
 }

@@ -12,6 +12,8 @@
 
 mod args;
 mod members;
+mod messages;
+mod session;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +21,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 pub use args::EtcdArgs;
 use cluster::{ClusterId, ClusterMap, MapChange, MapLog, MapUpdate, MapVersion};
-use etcd_client::{
-    Compare, CompareOp, DeleteOptions, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnOpResponse,
-};
 use members::EtcdClient;
+use messages::{Compare, KeyRange, KeyValue, RangeResponse, RequestOp, TxnRequest};
 
 use super::{MapStore, record};
 
@@ -35,7 +35,6 @@ const MAX_BACKLOG: ChangeBacklog = ChangeBacklog { changes: 256, bytes: 512 << 1
 pub struct EtcdStore {
     client: EtcdClient,
     prefix: String,
-    compacts: bool,
     /// The map that etcd held when last seen.
     seen: Option<Arc<ClusterMap>>,
     backlog: ChangeBacklog,
@@ -63,9 +62,8 @@ impl EtcdStore {
     /// Checks the settings. etcd need not be up yet.
     pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
         Ok(Self {
-            client: EtcdClient::new(args.endpoints()?, args.connect_options()?),
+            client: EtcdClient::new(args.endpoints()?, args.login()?),
             prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
-            compacts: !args.etcd_keep_history,
             seen: None,
             backlog: ChangeBacklog::default(),
         })
@@ -80,18 +78,25 @@ impl EtcdStore {
         self.key(&format!("changes/{:020}", from.0))
     }
 
-    fn get_changes(&self, from: MapVersion) -> TxnOp {
-        let range = GetOptions::new().with_range(self.change_key(MapVersion(u64::MAX)));
-        TxnOp::get(self.change_key(from), Some(range))
+    /// The keys of the changes from this version on.
+    fn changes_from(&self, from: MapVersion) -> KeyRange {
+        KeyRange::between(self.change_key(from), self.change_key(MapVersion(u64::MAX)))
     }
 
     /// Makes several reads in one transaction, so that they see the same revision.
-    async fn get<const N: usize>(&mut self, gets: [TxnOp; N]) -> anyhow::Result<[GetResponse; N]> {
-        let response = self.client.txn(Txn::new().and_then(gets), LOAD_TIMEOUT).await?;
-        let found = response.op_responses().into_iter().filter_map(|answer| match answer {
-            TxnOpResponse::Get(found) => Some(found),
-            _ => None,
-        });
+    async fn get<const N: usize>(
+        &mut self,
+        ranges: [KeyRange; N],
+    ) -> anyhow::Result<[RangeResponse; N]> {
+        let txn =
+            TxnRequest { conditions: Vec::new(), operations: ranges.map(RequestOp::get).into() };
+        let found = self
+            .client
+            .txn(txn, LOAD_TIMEOUT)
+            .await?
+            .responses
+            .into_iter()
+            .filter_map(|it| it.range);
         found.collect::<Vec<_>>().try_into().map_err(|_| anyhow!("etcd left a read unanswered"))
     }
 
@@ -99,23 +104,23 @@ impl EtcdStore {
     /// version.
     async fn follow(&mut self) -> anyhow::Result<bool> {
         let Some(seen) = self.seen.clone() else { return Ok(false) };
-        let gets = [TxnOp::get(self.key("version"), None), self.get_changes(seen.version())];
+        let gets = [KeyRange::only(self.key("version")), self.changes_from(seen.version())];
         let [version, changes] = self.get(gets).await?;
         let Some(version) = version_in(&version)? else { return Ok(false) };
-        Ok(self.replay(seen, self.backlog, changes.kvs(), version).is_ok())
+        Ok(self.replay(seen, self.backlog, &changes.entries, version).is_ok())
     }
 
     async fn load(&mut self) -> anyhow::Result<()> {
-        let [version, snapshot] = ["version", "snapshot"].map(|at| TxnOp::get(self.key(at), None));
+        let [version, snapshot] = ["version", "snapshot"].map(|at| KeyRange::only(self.key(at)));
         let [version, snapshot, changes] =
-            self.get([version, snapshot, self.get_changes(MapVersion(0))]).await?;
+            self.get([version, snapshot, self.changes_from(MapVersion(0))]).await?;
         let Some(version) = version_in(&version)? else {
             self.seen = None;
             return Ok(());
         };
-        (snapshot.kvs().first().context("its snapshot is missing"))
-            .and_then(|snapshot| unpack_snapshot(snapshot.value()))
-            .and_then(|(map, backlog)| self.replay(map, backlog, changes.kvs(), version))
+        (snapshot.first_value().context("its snapshot is missing"))
+            .and_then(unpack_snapshot)
+            .and_then(|(map, backlog)| self.replay(map, backlog, &changes.entries, version))
             .map_err(|error| {
                 let key = self.key("version");
                 let advice = format!(
@@ -132,7 +137,7 @@ impl EtcdStore {
         records: &[KeyValue],
         goal: MapVersion,
     ) -> anyhow::Result<()> {
-        let records = records.iter().map(KeyValue::value);
+        let records = records.iter().map(|record| record.value.as_slice());
         let changes = records.clone().map(|it| record::unpack_change(it).map(Arc::new));
         let changes = changes.collect::<Result<_, _>>()?;
         let mut log = MapLog::default();
@@ -146,7 +151,7 @@ impl EtcdStore {
     }
 
     /// The operations that store one change, or `None` if a snapshot must be written instead.
-    fn put_change(&self, change: &MapChange) -> Option<(Vec<TxnOp>, ChangeBacklog)> {
+    fn put_change(&self, change: &MapChange) -> Option<(Vec<RequestOp>, ChangeBacklog)> {
         let seen = self.seen.as_ref().filter(|seen| seen.version() == change.from)?;
         // A change of the cluster version rewrites the snapshot, so that a later release, which may
         // have dropped the old version, finds no record in it.
@@ -156,23 +161,22 @@ impl EtcdStore {
         }
         let record = record::pack(change, version);
         let backlog = Some(self.backlog.with(&record)).filter(|backlog| backlog.is_short())?;
-        Some((vec![TxnOp::put(self.change_key(change.from), record, None)], backlog))
+        Some((vec![RequestOp::put(self.change_key(change.from), record)], backlog))
     }
 
     /// The operations that store a whole map in place of the snapshot and its changes.
     async fn put_snapshot(
         &self,
         map: Arc<ClusterMap>,
-    ) -> anyhow::Result<(Vec<TxnOp>, ChangeBacklog)> {
+    ) -> anyhow::Result<(Vec<RequestOp>, ChangeBacklog)> {
         let cluster = map.cluster.to_string();
         let record =
             tokio::task::spawn_blocking(move || record::pack(&map, map.settings.cluster_version))
                 .await?;
         let operations = vec![
-            TxnOp::get(self.key("snapshot"), Some(GetOptions::new().with_keys_only())),
-            TxnOp::put(self.key("snapshot"), record, None),
-            TxnOp::put(self.key("cluster"), cluster, None),
-            TxnOp::delete(self.key("changes/"), Some(DeleteOptions::new().with_prefix())),
+            RequestOp::put(self.key("snapshot"), record),
+            RequestOp::put(self.key("cluster"), cluster),
+            RequestOp::delete(self.changes_from(MapVersion(0))),
         ];
         Ok((operations, ChangeBacklog::default()))
     }
@@ -180,8 +184,8 @@ impl EtcdStore {
     fn holds(&self, version: Option<MapVersion>) -> Compare {
         let key = self.key("version");
         match version {
-            Some(version) => Compare::value(key, CompareOp::Equal, version.to_string()),
-            None => Compare::create_revision(key, CompareOp::Equal, 0),
+            Some(version) => Compare::has_value(key, version.to_string()),
+            None => Compare::is_absent(key),
         }
     }
 }
@@ -197,7 +201,7 @@ impl MapStore for EtcdStore {
 
     async fn former_cluster(&mut self) -> anyhow::Result<Option<ClusterId>> {
         let found = self.client.get(self.key("cluster")).await?;
-        Ok(found.kvs().first().and_then(|it| it.value_str().ok()?.parse().ok()))
+        Ok(found.first_value().and_then(|it| str::from_utf8(it).ok()?.parse().ok()))
     }
 
     async fn swap(
@@ -210,17 +214,10 @@ impl MapStore for EtcdStore {
             Some(step) => step,
             None => self.put_snapshot(map.clone()).await?,
         };
-        operations.push(TxnOp::put(self.key("version"), map.version().to_string(), None));
-        let txn = Txn::new().when([self.holds(expected)]).and_then(operations);
-        let response = self.client.txn(txn, SWAP_TIMEOUT).await?;
-        if !response.succeeded() {
+        operations.push(RequestOp::put(self.key("version"), map.version().to_string()));
+        let txn = TxnRequest { conditions: vec![self.holds(expected)], operations };
+        if !self.client.txn(txn, SWAP_TIMEOUT).await?.succeeded {
             return Ok(false);
-        }
-        if self.compacts
-            && let Some(TxnOpResponse::Get(replaced)) = response.op_responses().first()
-            && let Some(replaced) = replaced.kvs().first()
-        {
-            self.client.compact(replaced.mod_revision());
         }
         (self.seen, self.backlog) = (Some(map), backlog);
         Ok(true)
@@ -230,8 +227,10 @@ impl MapStore for EtcdStore {
     /// condition. This condition never holds, so no revision is made and the history does not grow.
     fn trial_write(&self) -> impl Future<Output = anyhow::Result<()>> + use<> {
         let key = self.key("trial");
-        let never = Compare::create_revision(key.clone(), CompareOp::Less, 0);
-        let txn = Txn::new().when([never]).and_then([TxnOp::put(key, "", None)]);
+        let txn = TxnRequest {
+            conditions: vec![Compare::never(key.clone())],
+            operations: vec![RequestOp::put(key, "")],
+        };
         let response = self.client.txn(txn, LOAD_TIMEOUT);
         async move { response.await.map(drop) }
     }
@@ -245,8 +244,9 @@ fn unpack_snapshot(record: &[u8]) -> anyhow::Result<(Arc<ClusterMap>, ChangeBack
     Ok((Arc::new(map), if is_converted { MAX_BACKLOG } else { ChangeBacklog::default() }))
 }
 
-fn version_in(found: &GetResponse) -> anyhow::Result<Option<MapVersion>> {
-    let Some(entry) = found.kvs().first() else { return Ok(None) };
-    let version = entry.value_str()?.parse().context("something else uses this --etcd-prefix")?;
+fn version_in(found: &RangeResponse) -> anyhow::Result<Option<MapVersion>> {
+    let Some(entry) = found.first_value() else { return Ok(None) };
+    let version =
+        str::from_utf8(entry)?.parse().context("something else uses this --etcd-prefix")?;
     Ok(Some(MapVersion(version)))
 }

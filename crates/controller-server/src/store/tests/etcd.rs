@@ -95,7 +95,7 @@ async fn an_etcd_that_was_restored_or_emptied_is_seen_for_what_it_is() {
 }
 
 #[tokio::test]
-async fn neither_the_changes_nor_the_history_pile_up() {
+async fn the_changes_do_not_pile_up() {
     let etcd = etcd();
     let mut stores = [open(&etcd), open(&etcd)];
     let mut map = found(&mut stores[0]).await;
@@ -106,8 +106,6 @@ async fn neither_the_changes_nor_the_history_pile_up() {
     let mut raw = raw(&etcd).await;
     let credentials = raw.get("", Some(GetOptions::new().with_all_keys())).await.unwrap().count();
     assert!(credentials <= 2 + 256, "{credentials} keys");
-    let early = raw.get("/stripewell/version", Some(GetOptions::new().with_revision(2))).await;
-    assert!(early.unwrap_err().to_string().contains("compacted"));
 }
 
 #[tokio::test]
