@@ -41,7 +41,7 @@ def trace_routing() -> None:
 
     def traced(batch: Any, command: Any) -> None:
         routing.batches.append(batch)
-        append(batch, command)
+        append(batch, command)  # type: ignore[no-untyped-call]
 
     setattr(NodeCommands, "append", traced)  # noqa: B010
 
@@ -88,9 +88,7 @@ clusters = {work: connect() for work in (command, script, pipeline, transaction,
 with ThreadPoolExecutor(WORKERS * len(clusters)) as pool:
     for _ in sys.stdin:
         runs = [
-            pool.submit(run, cluster, work, worker)
-            for work, cluster in clusters.items()
-            for worker in range(WORKERS)
+            pool.submit(run, cluster, work, worker) for work, cluster in clusters.items() for worker in range(WORKERS)
         ]
         errors = [it.exception() for it in runs if it.exception()]
         print(f"ERROR {errors!r}" if errors else "OK", flush=True)

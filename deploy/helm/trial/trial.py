@@ -105,7 +105,9 @@ def main() -> None:
     run(f"kubectl create secret generic stripewell {secrets}")
 
     run(f"helm install game {CHART} --set image=stripewell:1")
-    wait_for("every pod to start", lambda: sum(it.is_ready is not None for it in kubelet.pods.values()) > SERVERS, kubelet)
+    wait_for(
+        "every pod to start", lambda: sum(it.is_ready is not None for it in kubelet.pods.values()) > SERVERS, kubelet
+    )
     print(kubelet.execute("game-controller-0", f"stripewell init --nodes {SERVERS} --wait 60"))
     wait_for("every server to be ready", is_rolled_out, kubelet)
     nodes = json.loads(kubelet.execute("game-controller-0", "stripewell status --json"))["nodes"]
