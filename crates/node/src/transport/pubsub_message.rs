@@ -69,6 +69,12 @@ pub enum PubSubMessage<'a> {
 }
 
 impl PubSubMessage<'_> {
+    /// Whether this must not overtake a message that waits for a map, even if it needs none itself. A home
+    /// would otherwise take a census for done while some of its interests were still waiting.
+    pub fn must_keep_order(&self) -> bool {
+        matches!(self, Self::Interest { .. } | Self::Resync | Self::CensusDone { .. })
+    }
+
     /// The version that the receiver's map must include before it acts on this.
     pub fn min_map_version(&self) -> Option<MapVersion> {
         match *self {

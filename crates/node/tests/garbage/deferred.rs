@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cluster::{MapUpdate, MapVersion, NodeId, ProtocolVersion, VersionHistory, wire};
+use cluster::{ClusterMap, MapUpdate, MapVersion, NodeId, ProtocolVersion, VersionHistory, wire};
 use stripewell_node::{ConnId, ConnKind, IoAction};
 
 use crate::fuzz_node::{FuzzNode, InputFraming, frame};
@@ -14,21 +14,29 @@ const WANT_MAP: [u8; 2] = [2, 1];
 const MAP_TAG: u8 = 3;
 const PREAMBLE_BYTES: usize = 34;
 
-/// Many frames of messages that are ahead of the map, and then one with the map that they need.
-fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
+/// Version 2 of the map, which has the latest peer as a member.
+fn next_map(target: &FuzzNode) -> ClusterMap {
     let mut map = target.node.map().unwrap().clone();
     map.history = VersionHistory::try_from(vec![(MapVersion(1), MapVersion(2))]).unwrap();
     let peer = NodeId(u64::from_le_bytes(target.preamble()[8..16].try_into().unwrap()));
     map.members.insert(peer, map.members[&NodeId(1)].clone());
+    map
+}
+
+fn map_message(map: ClusterMap) -> Vec<u8> {
     let mut update = Vec::new();
     wire::encode(&MapUpdate::Snapshot(Arc::new(map)), ProtocolVersion::NEWEST, &mut update)
         .unwrap();
+    [&[MAP_TAG], &update[..]].concat()
+}
 
+/// Many frames of messages that are ahead of the map, and then one with the map that they need.
+fn flood(target: &FuzzNode) -> (Vec<u8>, Vec<u8>) {
     let mut notices = Vec::new();
     for _ in 0..10_000 {
         notices.extend(frame(notices.len() as u64, &NOTICE.repeat(15)));
     }
-    let map = frame(notices.len() as u64, &[&[MAP_TAG], &update[..]].concat());
+    let map = frame(notices.len() as u64, &map_message(next_map(target)));
     (notices, map)
 }
 
@@ -100,4 +108,31 @@ fn each_tick_one_more_peer_that_is_ahead_is_asked_for_its_map() {
         };
         assert_eq!(conns.iter().filter(was_asked).count(), ticks);
     }
+}
+
+#[test]
+fn a_census_is_not_done_while_its_interests_wait_for_a_map() {
+    const PUBSUB_TAG: u8 = 13;
+    /// The peer asks who wants channel `c`, as of epoch 2.
+    const LOOKUP: [u8; 9] = [PUBSUB_TAG, 4, 1, 0, 0, 2, 0, 1, b'c'];
+    /// It wants that channel itself, as of epoch 3.
+    const INTEREST: [u8; 8] = [PUBSUB_TAG, 0, 1, 3, 0, 1, b'c', 1];
+    const CENSUS_DONE: [u8; 3] = [PUBSUB_TAG, 3, 1];
+    /// The nodes that have not finished the census: 1, 2, 3 and the peer.
+    const ANSWER: [u8; 10] = [PUBSUB_TAG, 6, 1, 1, 2, 4, 1, 2, 3, 101];
+
+    let mut target = FuzzNode::new();
+    let mut map = next_map(&target);
+    let stripe = &mut map.stripes[0];
+    stripe.epoch = MapVersion(2);
+    let owner = stripe.places[0].as_mut().unwrap();
+    (owner.node, owner.incarnation, owner.whole) = (target.node.id(), MapVersion(2), false);
+    let conn = connect(&mut target);
+    let messages = [&map_message(map)[..], &LOOKUP, &INTEREST, &CENSUS_DONE].concat();
+    send(&mut target, conn, &frame(0, &messages));
+    for _ in 0..7 {
+        send(&mut target, conn, &[]);
+    }
+    let output = target.node.output(conn);
+    assert!(output.windows(ANSWER.len()).any(|it| it == ANSWER), "{output:?}");
 }
