@@ -8,7 +8,7 @@
 //!   them. So a stop never adds a layer to a place that has one. Up to m hosts may stop together.
 //! - **It must have a spare host** for each that stops. A stand-in or a vacancy would refuse writes.
 //! - **A host that keeps stopping is *starved*.** `slowness` puts it on probation, so that it is not given its
-//!   lanes back between two stops, and its owners get no more grace.
+//!   lanes back between two stops.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,14 +58,11 @@ impl Stops {
 
     /// Returns whether the finding has stopped its nodes.
     pub fn handle_finding(&mut self, finding: Finding, map: &ClusterMap, now: MonoTime) -> bool {
-        let is_on_probation = |node| map.members.get(node).is_some_and(|it| it.slowness.is_some());
         let keeps_stopping = self.recent.contains_key(&finding.host);
-        let is_starved = keeps_stopping && finding.nodes.iter().all(is_on_probation);
-        let is_stopped = is_starved || self.join_episode(finding.pod, map, now);
+        let is_stopped = self.join_episode(finding.pod, map, now);
         if is_stopped {
             reach(RarePath::StopFoundByRollCall);
-            let owners_due = if is_starved { now } else { now + OWNER_GRACE };
-            self.stopped.extend(finding.nodes.iter().map(|&node| (node, owners_due)));
+            self.stopped.extend(finding.nodes.iter().map(|&node| (node, now + OWNER_GRACE)));
         }
         if finding.is_whole_host && (is_stopped || keeps_stopping) {
             self.recent.entry(finding.host.clone()).or_default().push((now, finding));

@@ -17,7 +17,7 @@ use crate::history::VersionRun;
 use crate::{
     BackupSettings, ClusterId, CompressionMode, Departure, ErasureCode, GroupId, Holder, LaneId,
     LaneSet, Layer, MapVersion, MemberState, NodeId, PlannedMove, PodId, ProtocolVersion,
-    RestoreSource, Role, SlotRange, Slowness, StripeId, VersionHistory, VersionRange,
+    RestoreSource, Role, SlotRange, StripeId, VersionHistory, VersionRange,
 };
 
 /// The version that release 0.1.0 wrote in each record.
@@ -117,6 +117,19 @@ struct Member {
     state: MemberState,
     draining: bool,
     slowness: Option<Slowness>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slowness {
+    wait_ms: u32,
+    part: SlowPart,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum SlowPart {
+    Host,
+    Network,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -233,6 +246,16 @@ impl RestoreJob {
     }
 }
 
+impl Slowness {
+    fn convert(self) -> crate::Slowness {
+        let part = match self.part {
+            SlowPart::Host => crate::SlowPart::Host,
+            SlowPart::Network => crate::SlowPart::Network,
+        };
+        crate::Slowness { wait_ms: self.wait_ms, part }
+    }
+}
+
 impl Member {
     fn convert(self) -> crate::Member {
         let Self { profile, pod, role, state, draining, slowness } = self;
@@ -242,7 +265,7 @@ impl Member {
             role,
             state,
             draining,
-            slowness,
+            slowness: slowness.map(Slowness::convert),
             is_due_back: false,
         }
     }

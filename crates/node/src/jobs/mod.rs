@@ -237,10 +237,9 @@ struct Repairs {
 }
 
 impl Job for Repairs {
-    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, _: NodeId) {
-        // Every lane is now dirty, so the next flush queues the repairs again by their new slack.
-        self.rebuilds.clear();
-        self.rebuilds.follow_restarts(map);
+    fn handle_map(&mut self, table: &mut JobTable<'_>, map: &ClusterMap, node: NodeId) {
+        self.rebuilds.handle_map(map, node, table.options.now);
+        self.scrub.follow_rebuilds(map, node);
         self.scrub.begin_round(map.settings.scrub_round, table);
     }
 

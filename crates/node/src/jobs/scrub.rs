@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::LaneId;
+use cluster::{ClusterMap, LaneId, NodeId};
 use stripe::SpanAllowance;
 
 use crate::holding::Holding;
@@ -15,6 +15,9 @@ use crate::lanes::held::{HeldLane, LaneRole};
 const TICKS_PER_SPAN: u32 = 2;
 /// The slow scrub pauses for this long after a link has stalled, in case the network is congested.
 const SCRUB_BACKOFF: Duration = Duration::from_secs(5);
+/// While its pod rebuilds, the slow scrub checks only this share of a span at a time. A full one is a burst of
+/// k times its size, on links that are full already.
+const SPAN_DIVISOR_IN_A_REBUILD: u32 = 8;
 
 #[derive(Default)]
 pub struct ScrubScheduler {
@@ -27,6 +30,7 @@ pub struct ScrubScheduler {
     /// whether there are any, so that a restart does not leave them to the slow scrub (`journal/506`).
     suspects: BTreeSet<LaneId>,
     is_marked_due: bool,
+    is_pod_rebuilding: bool,
     ticks: u32,
 }
 
@@ -41,6 +45,12 @@ impl ScrubScheduler {
 
     pub fn pending(&self) -> impl Iterator<Item = LaneId> {
         self.pending.iter().copied()
+    }
+
+    pub fn follow_rebuilds(&mut self, map: &ClusterMap, node: NodeId) {
+        let pod = map.members.get(&node).map(|member| member.pod);
+        let mut stripes = map.stripes.iter().filter(|stripe| Some(stripe.pod) == pod);
+        self.is_pod_rebuilding = stripes.any(|stripe| stripe.is_repairing() && !stripe.halted);
     }
 
     /// Starts to scrub every parity lane at full speed, if `round` is a new request.
@@ -136,7 +146,8 @@ impl ScrubScheduler {
         {
             return;
         }
-        let span_pages = table.limits().geometry.background_span_pages;
+        let divisor = if self.is_pod_rebuilding { SPAN_DIVISOR_IN_A_REBUILD } else { 1 };
+        let span_pages = table.limits().geometry.background_span_pages.div_ceil(divisor);
         let has_pages = |lane: &HeldLane| matches!(lane.role(), LaneRole::Parity(parity) if parity.length() > 0);
         let count = table.values().filter(|lane| has_pages(lane)).count();
         let turn = (self.ticks / TICKS_PER_SPAN) as usize % count.max(1);

@@ -17,6 +17,7 @@ pub fn suite() -> Suite {
         Experiment::new(name, Contender::OURS, move |trial| fail(trial, fault))
             .row(Figure::ReadOutageMs, case, &[Goal::under(limit_ms)])
             .row(Figure::WriteOutageMs, case, &[Goal::under(limit_ms)])
+            .row(Figure::PodTimeLostMs, case, &[])
             .row(Figure::ProtectionSeconds, case, &[])
             .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
     };

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use bench::{BenchReport, PhaseReport, RequestStats, unix_ms, until};
+use bench::{BenchReport, LatencyRecorder, PhaseReport, RequestStats, unix_ms, until};
 use rustix::process::Signal;
 use testkit::{TEST_TIMEOUT, wait_for};
 
@@ -18,6 +18,8 @@ use crate::servers::RunningCluster;
 const LEAD_MS: u64 = 1000;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(180);
 const SECOND_KILL_DELAY: Duration = Duration::from_millis(750);
+/// A slower request is late. *Pod time lost* is the length of a complete outage that would make as many late.
+const LATE_AFTER: Duration = Duration::from_millis(20);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
@@ -68,7 +70,7 @@ impl FailoverRun {
         let mut marks = self.inflict(servers, &victims)?;
         let struck = marks[0].1;
         if promotes_replicas {
-            return Ok(outages(&load.finish_despite_wrong_answers()?));
+            return Ok(outages(&load.finish_despite_wrong_answers()?, struck, rate));
         }
         let repair = watch_repair(servers, &victims[..marks.len()])?;
         marks.push(("protected", repair.ended_unix_ms));
@@ -76,9 +78,12 @@ impl FailoverRun {
         let report = load.finish()?;
         let traffic = &report.phases[0];
         ensure!(traffic.started_unix_ms < struck, "the load started after the fault");
-        let run = RunResult { timeline: Some(timeline(traffic, &marks)), ..outages(&report) }
-            .with(Figure::ProtectionSeconds, (repair.ended_unix_ms - struck) as f64 / 1e3)
-            .with(Figure::NoSlackSeconds, repair.without_slack.as_secs_f64());
+        let run = RunResult {
+            timeline: Some(timeline(traffic, &marks)),
+            ..outages(&report, struck, rate)
+        }
+        .with(Figure::ProtectionSeconds, (repair.ended_unix_ms - struck) as f64 / 1e3)
+        .with(Figure::NoSlackSeconds, repair.without_slack.as_secs_f64());
         Ok(match rebuild_over_calm(traffic, struck, repair.ended_unix_ms) {
             Some(ratio) => run.with(Figure::RebuildP99OverCalm, ratio),
             None => run,
@@ -108,13 +113,17 @@ impl FailoverRun {
     }
 }
 
-/// What the clients of any contender saw.
-fn outages(report: &BenchReport) -> RunResult {
+/// What the clients of any contender saw, of a fault that `struck` under this `rate` of requests.
+fn outages(report: &BenchReport, struck: u64, rate: usize) -> RunResult {
+    let aftermath = report.phases[0].between(struck - 100, unix_ms());
+    let late = |it: &LatencyRecorder| it.count() - it.count_within(LATE_AFTER);
+    let late_count = late(&aftermath.reads) + late(&aftermath.writes);
     let RequestStats { read_outage_ms, write_outage_ms, .. } = report.phases[0].total;
     RunResult::default()
         .with(Figure::ReadOutageMs, read_outage_ms)
         .with(Figure::WriteOutageMs, write_outage_ms)
         .with(Figure::OutageSeconds, read_outage_ms.max(write_outage_ms) / 1e3)
+        .with(Figure::PodTimeLostMs, 1e3 * late_count as f64 / rate as f64)
         .with(Figure::WrongAnswers, report.total().wrong as f64)
 }
 

@@ -24,6 +24,7 @@ pub fn suite() -> Suite {
             fail(trial, fault)
         })
         .row(Figure::OutageSeconds, case, &[])
+        .row(Figure::PodTimeLostMs, case, &[])
         .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
     };
     Suite {

@@ -174,7 +174,9 @@ impl SimClient {
         }
         let watching = conn.waiting.iter().any(|request| request.watch == WatchState::Reading);
         let (op, watch) = match writes {
-            true if transacts && !watching => (Op::Get, WatchState::Reading),
+            true if transacts && !watching && workload.has_watches => {
+                (Op::Get, WatchState::Reading)
+            }
             true => (workload.pick_write(key, network.now), WatchState::None),
             false => (Op::Get, WatchState::None),
         };

@@ -51,6 +51,7 @@ pub struct Workload {
     pub load_level: LoadLevel,
     /// Whether a read now and then scans all of its node's keys too.
     pub has_scans: bool,
+    pub has_watches: bool,
     /// Until this time, clients send as fast as the network allows, so that faults hit work in
     /// flight.
     pub burst_until: TrueTime,
@@ -86,6 +87,7 @@ impl Workload {
         Self {
             keys: (0..scenario.keys).map(new_key).collect(),
             has_scans: true,
+            has_watches: scenario.has_watches,
             load_level: LoadLevel::Idle,
             burst_until: TrueTime::ZERO,
             current: (0..scenario.keys).map(KeyId).collect(),

@@ -7,6 +7,7 @@ use cluster::{LaneKind, MemberState, Stripe};
 use super::{CONTROLLERS, cluster};
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::time::millis;
@@ -19,6 +20,7 @@ fn busy_pod(hosts: usize, nodes_per_host: usize, latency: Duration) -> World {
         it.layout.stripes = 4;
         it.network.latency = latency;
         it.keys = 100;
+        it.has_watches = false;
         // A slow clock makes every heartbeat late, which counts as a hiccup.
         it.drift = false;
     });
@@ -133,6 +135,19 @@ fn a_short_stop_moves_no_data_lane_and_its_parities_come_back() {
     }
     assert_eq!(world.lanes_on(&host, LaneKind::Parity), before[1]);
     world.assert_has_healed();
+}
+
+#[test]
+fn an_owner_whose_clients_use_watch_keeps_its_lanes_for_the_usual_timeout() {
+    let mut world = usual_pod();
+    let (owner, key) = ([world.holder(0)], world.key_at(0));
+    assert_eq!(
+        DirectClient::connect(&mut world, &key).ask(&mut world, &["WATCH", &key]),
+        "+OK\r\n"
+    );
+    world.stop(&world.host_of(owner[0]), 5000);
+    assert!(world.time_to_lose(&owner, LaneKind::Data) > millis(380));
+    world.assert_heals();
 }
 
 #[test]
@@ -279,4 +294,45 @@ fn a_lossy_host_gets_no_other_host_put_on_probation() {
         }
         world.assert_heals();
     }
+}
+
+/// Each of the host's links stalls now and then, as it does when TCP waits 200 ms to send a packet again.
+#[test]
+fn a_host_that_keeps_dropping_out_loses_all_its_lanes_until_that_ends() {
+    let mut world = usual_pod();
+    let host = world.host_of(world.holder(4));
+    let others = world.nodes_except(&host);
+    for round in 0..100 {
+        for other in others.iter().skip(round % 5).step_by(5) {
+            world.cut(&host, &[*other], 130);
+        }
+        world.inject(Fault::LoadBurst(millis(5)));
+        world.wait(100);
+        if round >= 20 {
+            assert_eq!(world.nodes_on_probation(), host);
+            assert_eq!(
+                [LaneKind::Data, LaneKind::Parity].map(|it| world.lanes_on(&host, it)),
+                [0; 2]
+            );
+        }
+    }
+    world.wait(8000);
+    assert_eq!(world.nodes_on_probation(), []);
+    world.assert_heals();
+}
+
+#[test]
+fn a_killed_parity_is_replaced_early_and_not_filled_while_it_may_be_restarted() {
+    let mut world = cluster("4+2", 7, |it| it.keeps_lanes = true);
+    world.set_load_level(LoadLevel::Steady);
+    world.wait(1000);
+    let node = [world.holder(4)];
+    world.end_all(&node, MachineState::Stopped);
+    assert!(world.time_to_lose(&node, LaneKind::Parity) < millis(100));
+    world.wait(150);
+    assert!(!world.map().stripes[0].places[4].unwrap().whole, "the heir has been filled");
+    world.start_all(&node);
+    world.wait(150);
+    assert!(world.map().stripes[0].places[4].unwrap().has_returned());
+    world.assert_has_healed();
 }

@@ -165,6 +165,7 @@ impl FakeNode {
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
                 longest_wait,
+                dropouts: Vec::new(),
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
                 tick_lateness: self.tick_lateness,

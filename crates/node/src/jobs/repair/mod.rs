@@ -16,16 +16,19 @@
 
 mod hurry;
 mod index_first;
+mod pacer;
+mod postponed;
 mod window;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, MonoTime, StripeId};
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
 use self::hurry::RebuildHurrier;
 use self::index_first::decode_indexes;
+use self::postponed::PostponedRepairs;
 use self::window::{BackgroundWindow, LANES_AT_ONCE};
 use super::scrub::ScrubScheduler;
 use crate::jobs::JobTable;
@@ -47,8 +50,7 @@ pub struct RepairScheduler {
     urgent_until: MonoTime,
     window: BackgroundWindow,
     hurrier: RebuildHurrier,
-    /// The stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
-    postponed: BTreeSet<StripeId>,
+    postponed: PostponedRepairs,
 }
 
 impl RepairScheduler {
@@ -58,11 +60,16 @@ impl RepairScheduler {
             urgent_until: MonoTime(0),
             window: BackgroundWindow::new(geometry),
             hurrier: RebuildHurrier::default(),
-            postponed: BTreeSet::new(),
+            postponed: PostponedRepairs::default(),
         }
     }
 
-    pub fn tick(&mut self, table: &LaneTable, scrub: &ScrubScheduler) {
+    pub fn tick(&mut self, table: &mut JobTable<'_>, scrub: &ScrubScheduler) {
+        // A stripe with no slack is repaired whatever that costs clients.
+        let has_slack = self.lanes.first().is_none_or(|&(slack, _)| slack > 0);
+        let is_urgent = !has_slack || table.options.now - self.urgent_until < HEARTBEAT_INTERVAL;
+        let clients_need_room = table.outbox_mut().take_clients_need_room();
+        table.rate_limiter_mut().tick(clients_need_room && !is_urgent);
         self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
         self.hurrier.tick();
     }
@@ -73,22 +80,24 @@ impl RepairScheduler {
         }
     }
 
-    pub fn clear(&mut self) {
+    /// Every lane is now dirty, so the next flush queues the repairs again by their new slack.
+    pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
         self.lanes.clear();
+        self.postponed.handle_map(map, node, now);
     }
 
-    pub fn follow_restarts(&mut self, map: &ClusterMap) {
-        let stripes = map.stripes_with_ids().map(|(id, _)| id);
-        self.postponed = stripes.filter(|&id| map.awaits_restart(id)).collect();
-    }
-
-    /// When a repair that is waiting for tokens or for a more urgent repair can go on.
+    /// When a repair that is resting, or waiting for tokens or for a more urgent repair can go on.
     pub fn deadline(&self, table: &LaneTable, now: MonoTime) -> Option<MonoTime> {
+        let rest_ends = self.window.rest_ends().filter(|&until| now < until);
         if self.lanes.is_empty() {
-            return None;
+            return rest_ends;
         }
         let urgent_until = Some(self.urgent_until).filter(|&until| now < until);
-        table.rate_limiter().throttled_until().into_iter().chain(urgent_until).min()
+        let throttled_until = table.rate_limiter().throttled_until();
+        [throttled_until, urgent_until, rest_ends, self.postponed.deadline(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Does one turn's repair work, in the order that the module's header gives.
@@ -107,6 +116,7 @@ impl RepairScheduler {
 
         self.hurrier.run(table, options);
         let in_flight = self.answer_rebuilds(table, now);
+        self.window.begin_turn(in_flight, now);
         let allowance = self.window.allowance(in_flight);
         let mut requested = self.request_repairs(table, allowance, options);
         requested += scrub.run(table, self.window.allowance(in_flight + requested));
@@ -125,8 +135,8 @@ impl RepairScheduler {
         if requested > 0 {
             outbox.ping_urgent_frames();
         }
-        if self.window.record_turn(allowance, requested) {
-            let delays = outbox.take_delays(self.window.is_at_floor());
+        if self.window.record_turn(allowance, requested, now) {
+            let delays = outbox.take_delays(self.window.is_starved(now));
             self.window.end_round(delays, now < self.urgent_until, now);
         }
     }
@@ -173,19 +183,19 @@ impl RepairScheduler {
             pages > 0
         };
         let mut is_urgent = false;
-        self.for_each_repair(table, |role, slack, io| {
+        self.for_each_repair(table, options.now, |role, slack, io| {
             is_urgent |= slack == 0 && advance(role, RepairScope::NextToBeWhole, window, io);
         });
         if is_urgent {
             self.urgent_until = options.now + URGENT_REPAIR_PRIORITY_WINDOW;
         } else if self.urgent_until <= options.now {
-            let lanes = self.repairs().map(|(_, id)| id);
+            let lanes = self.repairs(options.now).map(|(_, id)| id);
             if let Some(pages) = decode_indexes(table, lanes, allowance.pages, options) {
                 return pages;
             }
             // If there are too few lanes, the first takes what is left.
             for share in [allowance.span_pages.max(window / LANES_AT_ONCE), window] {
-                self.for_each_repair(table, |role, _, io| {
+                self.for_each_repair(table, options.now, |role, _, io| {
                     advance(role, RepairScope::All, share, io);
                 });
             }
@@ -210,13 +220,14 @@ impl RepairScheduler {
     fn for_each_repair(
         &self,
         table: &mut JobTable<'_>,
+        now: MonoTime,
         visit: impl FnMut(&mut LaneRole, u8, &mut NodeLaneIo<'_>),
     ) {
-        visit_lanes(self.repairs(), table, visit);
+        visit_lanes(self.repairs(now), table, visit);
     }
 
-    fn repairs(&self) -> impl Iterator<Item = (u8, LaneId)> {
-        self.lanes.iter().copied().filter(|(_, id)| !self.postponed.contains(&id.stripe))
+    fn repairs(&self, now: MonoTime) -> impl Iterator<Item = (u8, LaneId)> {
+        self.lanes.iter().copied().filter(move |&(_, id)| !self.postponed.contains(id, now))
     }
 }
 

@@ -1,0 +1,48 @@
+//! The rebuilds that wait because a former holder is about to bring their pages back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::timeouts::FILL_DELAY;
+use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId, StripeId};
+
+#[derive(Default)]
+pub struct PostponedRepairs {
+    /// The stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
+    restarting: BTreeSet<StripeId>,
+    /// When each of this node's new parities may begin its fill. A parity is replaced on little evidence,
+    /// and most such alarms are over within moments.
+    fills_begin_at: BTreeMap<LaneId, MonoTime>,
+}
+
+impl PostponedRepairs {
+    pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
+        let stripes = map.stripes_with_ids().map(|(id, _)| id);
+        self.restarting = stripes.filter(|&id| map.awaits_restart(id)).collect();
+
+        let earlier = std::mem::take(&mut self.fills_begin_at);
+        for (id, stripe) in map.stripes_with_ids() {
+            let whole_count = stripe.placed().filter(|(_, holder)| holder.whole).count();
+            let has_slack = whole_count > usize::from(map.code.k);
+            for layer in stripe.layers.iter().filter(|it| it.place >= map.code.k && has_slack) {
+                let (lane, member) =
+                    (LaneId { stripe: id, place: layer.place }, &map.members[&layer.node]);
+                let may_return = !member.sheds_lanes()
+                    && (member.state != MemberState::Dead || member.profile.keeps_lanes);
+                if may_return && map.holder(lane).is_some_and(|holder| holder.node == node) {
+                    let begins_at = earlier.get(&lane).copied().unwrap_or(now + FILL_DELAY);
+                    self.fills_begin_at.insert(lane, begins_at);
+                }
+            }
+        }
+    }
+
+    /// When the next fill may begin.
+    pub fn deadline(&self, now: MonoTime) -> Option<MonoTime> {
+        self.fills_begin_at.values().copied().filter(|&begins_at| now < begins_at).min()
+    }
+
+    pub fn contains(&self, lane: LaneId, now: MonoTime) -> bool {
+        self.restarting.contains(&lane.stripe)
+            || self.fills_begin_at.get(&lane).is_some_and(|&begins_at| now < begins_at)
+    }
+}
