@@ -24,7 +24,7 @@ Every transaction now verifies, so the rule that recovered pages are verified be
 
 **The log.** A look back and a retraction now copy each delta, and hash the copy. If it is not what was logged, they fail, and the node gives up its lanes at its next tick, where it used to exit ([645](645-a-delta-of-an-old-log.md)).
 
-**Still open.** A request of over 256 KiB of pages parses in place. A tail, a backup and a parity that applies a large delta still end the node if the log has changed.
+**Still open.** A request of over 256 KiB of pages or of delta parses in place. So do a look back past 64 KiB, and a write to a lane that has pages in private memory for lack of room. A tail, a backup and a parity that applies a large delta still end the node if the log has changed.
 
 **Tests.** `a_page_that_changes_after_a_small_request_has_verified_it_stops_no_node`, `a_log_that_changes_under_a_look_back_stops_no_node`, `a_small_transaction_leaves_the_files_alone_until_it_commits`, `a_transaction_that_outgrows_its_copies_keeps_its_writes_and_its_view`.
 The simulator's transactions have room for 32 pages, and a quarter of its seeds use no copies at all. Of 300 seeds, 298 went on in place at some point, and none failed.

@@ -20,7 +20,7 @@ It gained 1.16 (1.03–1.18) on `SET`s alone, and 1.00 (0.93–1.06) on the mix 
 - A stalled or idle lane's deltas would pin the link's log, so they would have to move to a lane's log after all. There would be two homes for a delta, and a restart would have to join them.
 - One damaged file would cost every lane of a link.
 
-An acknowledgement by link would save about 600 of a `SET`'s instructions. But the owner must still raise each lane's mark, and the link's offset would then vouch for deltas that a fenced, frozen or full follower has dropped, unless each said otherwise. An acknowledgement should not be the default.
+An acknowledgement by link would save perhaps 600 of a `SET`'s instructions. But the owner must still raise each lane's mark, and the link's offset would then vouch for deltas that a fenced, frozen or full follower has dropped, unless each said otherwise. An acknowledgement should not be the default.
 
 One buffer for both parities' frames would save one copy of bytes that are in the first-level cache. A link keeps its frames until its own peer has them, so each would need a list of shared pieces.
 
