@@ -70,4 +70,4 @@ What is left to try: lending the writes to peers, which would put leases behind 
 `every_connection_may_be_lent` runs the tests of hangups, stops, overload, tracking, subscribers and slow readers again with every read and write lent. One seed in three of torture and of the recorded check does the same.
 With `-lend`, the episodes `hung-up`, `late`, `join-drain` and `crashes` passed once each. None of the 120 writes that arrived after their clients had hung up undid a later one.
 
-The simulator has no threads, and sees none of this. It also never reports a write in a later turn than it took the bytes, so the rule that a client's output only grows until then rests on these tests.
+The simulator has no threads, but all that a node can see of them is that a write is reported in a later turn. One seed in seven does that, and checks that the output has not changed meanwhile.

@@ -99,7 +99,8 @@ impl From<ConnId> for usize {
 }
 
 impl ConnId {
-    pub(crate) fn kind(self) -> ConnKind {
+    /// Who is at the other end.
+    pub fn kind(self) -> ConnKind {
         [ConnKind::Client, ConnKind::Peer, ConnKind::Controller][(self.0 & 3).min(2) as usize]
     }
 }

@@ -39,6 +39,10 @@ pub struct NodeProcess {
     /// A turn takes no time, unless a script makes the node short of CPU by setting this.
     pub time_per_sent_byte: Duration,
     sent_bytes: usize,
+    /// Whether a write to a client is reported in the next turn, as one that an I/O thread makes is.
+    pub lends_writes: bool,
+    /// What each of those writes has sent.
+    lent_writes: Vec<(ConnId, Vec<u8>)>,
     /// What the backup's store has answered, by request, for the next turn.
     pub store_outcomes: Vec<(u64, StoreOutcome)>,
 }
@@ -75,6 +79,8 @@ impl NodeProcess {
             input: Vec::new(),
             time_per_sent_byte: Duration::ZERO,
             sent_bytes: 0,
+            lends_writes: false,
+            lent_writes: Vec::new(),
             store_outcomes: Vec::new(),
         }
     }
@@ -116,6 +122,7 @@ impl NodeProcess {
         let now = self.clock.read(network.now);
         // The last turn emptied the listen queue, and took no time.
         let stamp = self.node.ownership_stamp();
+        let earlier_writes = self.lent_writes.len();
         for socket in std::mem::take(&mut self.backlog) {
             self.serve(socket, network, now);
         }
@@ -132,6 +139,7 @@ impl NodeProcess {
                 Readiness::Ready(socket) => self.serve(socket, network, now),
             }
         }
+        self.report_lent_writes(earlier_writes, network);
         for (id, outcome) in self.store_outcomes.drain(..) {
             self.node.handle_store_outcome(id, outcome, now);
         }
@@ -148,7 +156,7 @@ impl NodeProcess {
         if let Some(since) = &mut self.busy_since {
             self.node.handle_busy(now.instant - std::mem::replace(since, now.instant), now.instant);
         }
-        let idle = self.backlog.is_empty();
+        let idle = self.backlog.is_empty() && self.lent_writes.is_empty();
         let next = if idle { self.clock.reaches(self.node.deadline()) } else { network.now };
         network.wake(self.actor, next);
     }
@@ -160,7 +168,7 @@ impl NodeProcess {
                 Some(node::SocketBacklog {
                     conn,
                     unread_bytes: network.unread_bytes(it)?,
-                    awaits_driver: false,
+                    awaits_driver: self.lent_writes.iter().any(|&(lent, _)| lent == conn),
                 })
             });
             self.node.handle_survey(unread, now);
@@ -241,13 +249,34 @@ impl NodeProcess {
     }
 
     fn flush(&mut self, conn: ConnId, socket: SocketId, network: &mut SimNetwork) {
-        while !self.is_killed() {
+        while !self.is_killed() && !self.is_lent(conn) {
             match network.write(socket, self.node.output(conn)) {
                 0 => return,
+                sent if self.lends_writes && conn.kind() == ConnKind::Client => {
+                    self.sent_bytes += sent;
+                    self.lent_writes.push((conn, self.node.output(conn)[..sent].to_vec()));
+                }
                 sent => {
                     self.sent_bytes += sent;
                     self.node.handle_written(conn, sent);
                 }
+            }
+        }
+    }
+
+    fn is_lent(&self, conn: ConnId) -> bool {
+        self.lent_writes.iter().any(|&(lent, _)| lent == conn)
+    }
+
+    /// Reports the first `count` of the lent writes, and goes on with their connections' output.
+    fn report_lent_writes(&mut self, count: usize, network: &mut SimNetwork) {
+        for (conn, sent) in Vec::from_iter(self.lent_writes.drain(..count)) {
+            // A connection that the node has closed has no output.
+            let output = self.node.output(conn);
+            assert!(output.is_empty() || output.starts_with(&sent), "output changed once sent");
+            self.node.handle_written(conn, sent.len());
+            if let Some(&socket) = self.sockets.get(&conn) {
+                self.flush(conn, socket, network);
             }
         }
     }
