@@ -30,4 +30,4 @@ The lists are in the owners' memory, and bounded. One that is lost or in doubt c
 
 On a shared machine, with go-redis writing, the cut-over paused writes for 0.13 s and `go-back` for 0.21 s. The longest requests took 170 ms and 328 ms. An idle source was paused for 10 to 20 ms.
 
-**Left.** The comparison is one process, at 200,000 to 450,000 keys a second. The simulator checks the owners' lists, but only real tests run the sender and the fence.
+**Left.** The comparison is one process, at [200,000 to 750,000 keys a second](894-the-rate-of-a-live-import.md). The simulator checks the owners' lists, but only real tests run the sender and the fence.

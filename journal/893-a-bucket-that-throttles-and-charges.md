@@ -6,7 +6,7 @@ Let a restore's reads share a window that shrinks when the bucket refuses them, 
 
 Both were found with a mock of S3 on one shared machine. Neither has met a real bucket.
 
-**Throttling.** A lane takes thousands of reads, and started over when one of them had failed a few times. So a restore from a bucket that answers 503 beyond some rate never ended.
+**Throttling.** A lane takes thousands of reads, and started over when one of them had failed a few times. So a restore from a bucket that answers 503 beyond some rate had restored no slot after 173 s.
 The mock allows 60 reads a second, and the restore needs 3,652, so 61 s is the least.
 
 | option | time | refusals |
@@ -20,7 +20,7 @@ A bucket that refuses every read for 20 s counts as failing. Reads now count as 
 
 | | requests, a month | of which listings |
 |---|---|---|
-| Before | $19,600 | about half |
+| Before | $19,600 | $9,900 |
 | Over the 99 s after the manifests were added | $12,315 | $1,320 |
 | Over 600 s | $10,431 | $544 |
 
