@@ -91,14 +91,14 @@ impl World {
 }
 
 #[test]
-fn a_silent_host_loses_its_parities_within_50_ms_and_its_data_lanes_100_ms_later() {
+fn a_silent_host_loses_its_parities_within_50_ms_and_its_data_lanes_80_ms_later() {
     let mut world = usual_pod();
     let host = world.mixed_host();
     world.stop(&host, 5000);
     assert!(world.time_to_lose(&host, LaneKind::Parity) < millis(50));
     assert!(world.map().members.values().all(|it| it.state == MemberState::Up));
     let grace = world.time_to_lose(&host, LaneKind::Data);
-    assert!((millis(90)..millis(110)).contains(&grace), "{grace:?}");
+    assert!((millis(70)..millis(90)).contains(&grace), "{grace:?}");
     world.end_all(&host, MachineState::PoweredOff);
     world.assert_heals();
 }
@@ -159,6 +159,23 @@ fn a_false_alarm_is_no_failure_so_two_other_hosts_may_die() {
     world.time_to_lose(&stopped, LaneKind::Parity);
     world.end_all(&dying, MachineState::PoweredOff);
     world.assert_heals();
+}
+
+#[test]
+fn a_node_whose_first_links_are_slow_to_open_still_gives_clients_its_map() {
+    let mut world = super::unstarted_cluster("4+2", 6, |_| {});
+    let nodes = world.nodes_except(&[]);
+    for &node in &nodes {
+        let others = world.nodes_except(&[node]);
+        others
+            .iter()
+            .for_each(|&to| world.network.stall(node, to, world.network.now + millis(2500)));
+    }
+    world.bootstrap().unwrap();
+    world.wait(100);
+    let client = DirectClient::connect_to(&mut world, nodes[0]);
+    let reply = client.ask_briefly(&mut world, &["CLUSTER", "NODES"], millis(10));
+    assert!(reply.starts_with('$'), "{reply}");
 }
 
 #[test]

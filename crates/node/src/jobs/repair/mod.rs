@@ -134,6 +134,9 @@ impl RepairScheduler {
         }
         if requested > 0 {
             outbox.ping_urgent_frames();
+        } else if !self.lanes.is_empty() {
+            // Clients' decodes pass over a source that is late, so it must be timed while the rebuild rests.
+            outbox.ping_untimed_urgent_frames();
         }
         if self.window.record_turn(allowance, requested, now) {
             let delays = outbox.take_delays(self.window.is_starved(now));

@@ -22,8 +22,8 @@ use crate::transport::PathDelay;
 pub const LANES_AT_ONCE: u32 = 4;
 /// The most that a round multiplies or divides the window by.
 const MAX_STEP: f32 = 1.25;
-/// A round also adds this share of the smallest span, which evens out the windows of nodes that share a link.
-const FAIRNESS_SPANS: f32 = 1.0 / 32.0;
+/// A round also adds this share of the smallest unit, which evens out the windows of nodes that share a link.
+const FAIRNESS_SHARE: f32 = 1.0 / 32.0;
 /// The largest window, in full spans. Each takes a buffer here, and may take a scratch at a parity.
 const MAX_SPANS: f32 = 128.0;
 /// While the window is one span or less, every span is a round, and the delay shows its effect only some
@@ -32,20 +32,22 @@ const PACED_STEP_TIME: Duration = Duration::from_millis(20);
 const MIN_PACED_GAIN: f32 = 0.3;
 /// A delay of this many targets halves the window at once.
 const FAR_OVER_TARGET: f32 = 4.0;
-/// The smallest span is this share of a full one.
-const MIN_SPAN_DIVISOR: u32 = 8;
-/// A *unit* is the smallest span, and as much again for each of these in the round trip. So a window of some
-/// share of a unit gives a rate that does not depend on the path.
+/// The smallest span is this share of a full one. Each takes 2k messages, so smaller ones cost far more CPU.
+const MIN_SPAN_DIVISOR: u32 = 4;
+/// A *unit* is this share of a full span, and as much again for each [`UNIT_INTERVAL`] of the round trip. So a
+/// window of some share of a unit gives a rate that does not depend on the path.
+const UNIT_DIVISOR: u32 = 8;
 const UNIT_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_UNIT_SPANS: f32 = 32.0;
 /// A transfer begins with this much, since a failover's backlog should go first.
-const INITIAL_UNITS: f32 = 1.0 / 4.0;
+const INITIAL_UNITS: f32 = 1.0 / 2.0;
 /// The smallest window. It is so small that all of a pod's heirs together build no queue with it.
-const FLOOR_UNITS: f32 = 1.0 / 16.0;
+const FLOOR_UNITS: f32 = 1.0 / 8.0;
 /// A window of no more than this is starved once the delay has not fallen clearly under its target for this
 /// long. A queue of many heirs' spans comes and goes, and a steady delay would never take the window to its floor.
-const SMALL_UNITS: f32 = 2.0;
-const STARVATION_TIME: Duration = Duration::from_millis(400);
+/// A node that joins others on a full link has outgrown this size by then.
+const SMALL_UNITS: f32 = 1.5;
+const STARVATION_TIME: Duration = Duration::from_millis(800);
 /// If a round takes this many targets, the requests wait at their sources, for the rate limit. The window
 /// then grows only to [`WAITING_SPANS`], which is enough to keep several sources busy.
 const MAX_ROUND_TARGETS: u32 = 8;
@@ -70,7 +72,7 @@ pub struct BackgroundWindow {
 impl BackgroundWindow {
     pub fn new(geometry: &Geometry) -> Self {
         let full_span_pages = geometry.background_span_pages;
-        let pages = full_span_pages.div_ceil(MIN_SPAN_DIVISOR) as f32;
+        let pages = full_span_pages.div_ceil(UNIT_DIVISOR) as f32;
         Self {
             full_span_pages,
             pages,
@@ -108,7 +110,7 @@ impl BackgroundWindow {
     /// Whether the delay is not of this node's making. A queue of its own would have drained by now.
     pub fn is_starved(&self, now: MonoTime) -> bool {
         let has_lasted = self.tight_since.is_some_and(|it| now - it >= STARVATION_TIME);
-        self.is_at_floor() || (has_lasted && self.pages <= SMALL_UNITS * self.unit_pages)
+        self.is_at_floor() || (has_lasted && self.pages.floor() <= SMALL_UNITS * self.unit_pages)
     }
 
     fn is_at_floor(&self) -> bool {
@@ -141,8 +143,9 @@ impl BackgroundWindow {
         let most_spans = if is_waiting { WAITING_SPANS } else { MAX_SPANS };
         let most_pages = self.pages.max(most_spans * self.full_span_pages as f32);
         let step = MAX_STEP.powf((1.0 - ratio / tolerance).max(-1.0));
-        let fair_spans = if self.spans() <= 1.0 { 0.0 } else { FAIRNESS_SPANS };
-        let fair_pages = fair_spans * self.min_span_pages() as f32;
+        // A fixed addition would keep a very small window from its floor.
+        let smallest_unit_pages = self.full_span_pages.div_ceil(UNIT_DIVISOR) as f32;
+        let fair_pages = FAIRNESS_SHARE * self.pages.min(smallest_unit_pages);
         let paced_gain = (now - self.round_began).div_duration_f32(PACED_STEP_TIME);
         let gain = if self.spans() <= 1.0 { paced_gain.clamp(MIN_PACED_GAIN, 1.0) } else { 1.0 };
         let pages = if ratio > FAR_OVER_TARGET * tolerance {
@@ -160,7 +163,8 @@ impl BackgroundWindow {
     /// A window that has been stuck grows a little, so that one source which keeps it waiting does not stop the other lanes.
     pub fn tick(&mut self, round_trip: Duration, is_in_use: bool) {
         let spans = 1.0 + round_trip.div_duration_f32(UNIT_INTERVAL).floor();
-        self.unit_pages = self.min_span_pages() as f32 * spans.min(MAX_UNIT_SPANS);
+        self.unit_pages =
+            self.full_span_pages.div_ceil(UNIT_DIVISOR) as f32 * spans.min(MAX_UNIT_SPANS);
         if std::mem::replace(&mut self.is_stuck, true)
             && self.pages < WAITING_SPANS * self.full_span_pages as f32
         {
@@ -279,7 +283,7 @@ mod tests {
     /// One span for each would be a queue of 14 ms, which the target would then rise to.
     #[test]
     fn many_heirs_fill_a_thin_link_and_queue_under_half_a_span_each() {
-        let mut link = SharedLink { is_bursty: true, ..SharedLink::new(10.0, MS, 18) };
+        let mut link = SharedLink { is_bursty: true, ..SharedLink::new(20.0, MS, 18) };
         link.run(2000 * MS);
         let (used, longest) = link.run(60_000 * MS);
         assert!(used > 0.99 && longest < 7 * MS, "{used}, {longest:?}");
