@@ -33,4 +33,4 @@ Nine real nodes carried numbered messages on 64 channels through pauses, kills a
 
 A message that needs a later map waits for it, but one that needs none may overtake. An `Interest` names its stripe's epoch, and `CensusDone` names nothing. So a new home whose map was behind the subscriber's could take the census for done, and answer a lookup without that node. That takes two maps in quick succession, and the simulator had not hit it in a few hundred seeds. All that a subscriber's node says to a home now keeps its order.
 
-The run kept no trace, so this cause was found by reading. A test reproduces it, and fails without the fix.
+The run kept no trace, so this cause was found by reading. A test reproduces it, and fails without the fix. With the fix, the same run and another of 25 double kills lost nothing. That proves little, since the second had lost nothing before the fix either.
