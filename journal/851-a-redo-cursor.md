@@ -4,7 +4,7 @@ Subject: files. State: current.
 
 Owners and parities commit a delta first and then add it behind a cursor, so a write no longer copies and hashes its old bytes into the undo file.
 
-**Problem.** An XOR that was half done can be neither finished nor reversed. So each holder saved the old bytes of every delta in the undo file, hashed them, flagged the change, made it, and committed ([060](060-a-delta-that-is-written-once.md)).
+**Problem.** An XOR that was half done can be neither finished nor reversed. So each holder saved the old bytes of every delta in the undo file, hashed them, flagged the change, made it, and committed ([060](060-a-delta-written-once.md)).
 An owner did that for each piece of a transaction as it ran, and a parity in another way. A parity also needed as much room in the undo file as its largest delta.
 
 **Design.** `LaneLog::append` is now the one way. It logs the delta, raises the stable mark that came with it, and commits both with a flag that says *redoing*. For each block it then saves the old bytes, moves the cursor with one store, and adds the block.

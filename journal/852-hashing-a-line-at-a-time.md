@@ -7,7 +7,7 @@ XXH3 has kernels of our own for long inputs, which copy a page as they hash it, 
 **Problem.** A `SET` of 1.1 KB hashed about 31 KB on its three nodes, and the library's hash was 11% of the samples. It stops at AVX2, and cannot copy as it goes.
 
 **Kernels.** One macro writes two kernels for AVX-512 and two for AVX2, and a test compares every length up to 5,000 with the library. The copying kernel loads each line once. An empty piece of assembly keeps the compiler from loading it again, or the copy might not be what was hashed.
-Other processors copy and then use the library. Another hash function was ruled out by the lane format, and would gain nothing ([060](060-a-delta-that-is-written-once.md#a-wrong-guess)).
+Other processors copy and then use the library. Another hash function was ruled out by the lane format, and would gain nothing ([060](060-a-delta-written-once.md#a-wrong-guess)).
 
 **One hash for a delta.** The owner hashed a delta for its log and for each frame, and a parity for the frame, for its log, for the old bytes, and after its use. Now the owner hashes it once, and sends the hash with it. A parity checks that as it takes the frame, and keeps the hash for its log.
 A frame's checksum leaves out the extents of the deltas with which it begins. Behind the first message of another kind it covers everything, since only a fixed layout can be stepped over.
