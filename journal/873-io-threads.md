@@ -67,7 +67,7 @@ What is left to try: lending the writes to peers, which would put leases behind 
 
 ## Tests
 
-`every_connection_may_be_lent` runs the tests of hangups, stops, overload, tracking, subscribers and slow readers again with every read and write lent. One seed in three of torture and of the recorded check does the same.
+`every_connection_may_be_lent` runs the tests of hangups, stops, overload, tracking, subscribers and slow readers again with every read and write lent. One seed in five of torture, and one in three of the recorded check, does the same.
 With `-lend`, the episodes `hung-up`, `late`, `join-drain` and `crashes` passed once each. None of the 120 writes that arrived after their clients had hung up undid a later one.
 
 The simulator has no threads, but all that a node can see of them is that a write is reported in a later turn. One seed in seven does that, and checks that the output has not changed meanwhile.

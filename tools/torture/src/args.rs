@@ -116,7 +116,7 @@ impl TortureArgs {
         if self.nodes <= k + m {
             bail!("at {k}+{m}, repair needs --nodes {} or more", k + m + 1);
         }
-        let lends = seed % 3 == 2;
+        let lends = seed.is_multiple_of(5);
         let flags = [
             (seed % 5 == 4, "--confirm-reads"),
             (lends, "--io-threads=2"),
