@@ -34,6 +34,18 @@ Three more variants only bound what is left:
 
 The second led to [one hash for a delta](852-hashing-a-line-at-a-time.md).
 
+## Where it stands
+
+These are from the script's usual run, of 3.6 million keys, on quiet Zen 3 machines. They are two runs on two machines, so only the ratios to Valkey can be compared. The second build also has the finished executor, and all else that was added in between.
+
+|µs a request, and requests a CPU second over Valkey's|`GET`|`SET`|77% reads|
+|---|---|---|---|
+|with every step of the first table|3.67, 0.89|18.3, 0.27||
+|with one hash for a delta, and the short way|3.27, 0.94|14.8, 0.29|6.75, 0.47|
+|the goal|||0.8 at least|
+
+**The goal is missed.** In the first run a `SET` took 13.7 µs of user time on its three nodes, against a budget of 5.8. The split between owner and parities was measured only on the shared Zen 5 machine, before the last steps: about 6.0 µs at the owner and 1.2 at each parity, against 3.7 and 1.05.
+
 ## What else was tried
 
 On four cores of a shared Zen 5 machine, in seven rounds, two equal builds differed by 6% in the median. None of these differed by more for the better, so none was kept:
