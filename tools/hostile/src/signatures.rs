@@ -84,6 +84,7 @@ pub fn learn(cluster: &mut InProcessCluster) -> anyhow::Result<Vec<Signature>> {
     declare(&table, &mut signatures).context("the reply to COMMAND has another form")?;
     // `DEBUG` damages a lane on purpose, and release builds lack it.
     signatures.retain(|signature| signature.name[0] != "debug");
+    signatures.retain(Signature::gets_one_reply);
     signatures.iter_mut().try_for_each(|signature| signature.refine(cluster))?;
     Ok(signatures)
 }
@@ -112,6 +113,13 @@ fn declare(commands: &RespReply<'_>, signatures: &mut Vec<Signature>) -> Option<
 }
 
 impl Signature {
+    /// Whether each request is answered once and promptly, as the fuzzer's clients demand. A change of
+    /// subscriptions gets a reply for each channel, `CLIENT REPLY` stops replies, and `CLIENT PAUSE` holds them.
+    fn gets_one_reply(&self) -> bool {
+        let name = self.name.join(" ");
+        !name.ends_with("subscribe") && !matches!(&*name, "client reply" | "client pause")
+    }
+
     /// Takes the command's arguments from [`COLLECTION_GRAMMARS`], and returns whether it is there.
     fn follow_grammar(&mut self) -> bool {
         let has_name = |(names, _): &&(&str, &str)| names.split(' ').any(|it| it == self.name[0]);
