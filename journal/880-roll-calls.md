@@ -53,6 +53,22 @@ The later build had an owner's grace of 100 ms and spans of 8 pages, a little be
 
 Parities were replaced 41 to 70 ms after the stop, and not the 30 ms of the simulator, since four shared cores have that much jitter. For hosts of one node it was 184 to 229 ms, because loading the keys had left hiccups.
 
+The last build, b6a89a72, ran on four cores of a shared machine under heavy load, once each unless two figures are given:
+
+|fault|longest wait|pod time lost|read p99 in the rebuild|protected after, over the links' floor|goals|
+|---|---|---|---|---|---|
+|a silent host|0.16 and 0.23 s|57 and 61 ms|11.9 and 10.1 ms|9.5 s, 2.1x|0.2 s, 50 ms, 8 ms, 2.5x|
+|two|0.25 s|533 ms|15.6 ms|22.2 s, 2.1x|0.25 s, 150 ms, 15 ms, 2.2x|
+|a silent host, with no limit on the links|0.22 s|89 ms|15.4 ms|6.4 s||
+|a pause of 5 s|0.20 s|119 ms|||0.2 s, 30 ms|
+|`kill -9` and a restart|0.23 s|55 ms|||0.2 s, 20 ms|
+|starved|0.26 s|199 ms|||500 ms|
+|lossy|0.85 s|748 ms|||1 s, 300 ms|
+|noisy|0.62 s|1,845 ms|||1,000 ms|
+
+So only the starved host met all its goals. Over half of the pause's loss came after it, at the node that had woken, probably while the lanes that had been rebuilt meanwhile were moved home.
+That lossy run was far worse than the earlier four, and its logs were not kept. A rolling restart lost 379 to 665 ms in the earlier runs, against a goal of 130.
+
 ## What failed
 
 - **An open `WATCH` of ioredis was lost.** The recorded check found that in four episodes of four, with pauses of 200 to 450 ms and no death. ioredis refreshed its map, closed the connection that had the watch, and sent the transaction to the heir.
