@@ -11,7 +11,7 @@ use keyspace::{KeyUse, LookupKey, MAX_KEY_BYTES, SeededHash};
 use resp::{ArgPositions, ParseLimits, ParseProgress, RequestArgs, RequestParser};
 
 use crate::groups::COMMAND_TABLE;
-use crate::request::{CommandFlag, CommandSpec, KeySpec};
+use crate::request::{CommandSpec, KeySpec};
 use crate::settings::MAX_REQUEST_BYTES;
 use crate::slot::slot_of;
 
@@ -92,7 +92,7 @@ impl Lookahead {
                 is_keeping = false;
                 continue;
             };
-            let is_write = command.has_flag(CommandFlag::Write);
+            let is_write = command.is_write_with(args.len());
             let peek = |key| PeekedKey {
                 slot: slot_of(key),
                 hash: SeededHash::of(key, seed),

@@ -7,7 +7,7 @@ use super::expiry::TimeFormat;
 use super::strings::get;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
-use crate::request::CommandFlag::{Fast, Grows, Write};
+use crate::request::CommandFlag::{Fast, Grows, Write, WritesByOption};
 use crate::request::{CommandSpec, CommandTxn, data};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -27,7 +27,13 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("psetex", 4, &[Write, Grows, Fast], psetex, "Sets a string that lasts some milliseconds.")
         .stores(3),
     data("getset", 3, &[Write, Grows, Fast], getset, "Sets a string and returns the old one."),
-    data("getex", -2, &[Write, Fast], getex, "Returns a string and changes its expiry."),
+    data(
+        "getex",
+        -2,
+        &[Write, WritesByOption, Fast],
+        getex,
+        "Returns a string and changes its expiry.",
+    ),
 ];
 
 #[derive(Clone, Copy, PartialEq)]

@@ -94,6 +94,8 @@ pub enum CommandFlag {
     Unqueued,
     /// Clients route the command by its first argument as if that were a key, though it names none.
     RoutedByCursor,
+    /// The command writes only if it is given options, and so may otherwise look back as a read does.
+    WritesByOption,
 }
 
 /// Which words are keys.
@@ -205,6 +207,14 @@ impl CommandSpec {
 
     pub const fn stores(self, word: u8) -> Self {
         Self { stored_word: Some(word), ..self }
+    }
+
+    /// Whether a request of so many `words` may write.
+    #[inline]
+    pub fn is_write_with(&self, words: usize) -> bool {
+        let only_reads = self.has_flag(CommandFlag::WritesByOption)
+            && words == usize::from(self.arity.unsigned_abs());
+        self.has_flag(CommandFlag::Write) && !only_reads
     }
 
     /// What a request is likely to do with its `key`. Only prefetching depends on this.
