@@ -3,9 +3,10 @@
 use cluster::{LaneId, StripeId};
 use controller::AdminRequest;
 
-use super::cluster;
+use super::{CONTROLLERS, cluster};
 use crate::actor::{ActorId, NodeAddress};
 use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
 use crate::scenario::Scenario;
@@ -129,4 +130,18 @@ fn late_heartbeats_of_an_ended_process_do_not_make_its_successor_a_duplicate() {
         world.wait(7000);
         world.assert_has_healed();
     }
+}
+
+/// The node reads only a part of the pipeline while its first request waits.
+#[test]
+fn a_long_pipeline_waits_only_once_for_the_map_of_a_restarted_node() {
+    let mut world = cluster("3+2", 5, |it| it.network.buffer_bytes = 2 << 20);
+    world.stop_clients().unwrap();
+    let (key, node) = (world.key_at(0), world.holder(0));
+    world.end_all(&CONTROLLERS, MachineState::Stopped);
+    world.restart_all(&[node]);
+    let client = DirectClient::connect_to(&mut world, node);
+    let set = vec!["SET".to_owned(), key, "v".repeat(1000)];
+    let took = client.exchange(&mut world, std::iter::repeat_n(set, 1000), "-CLUSTERDOWN", 1000);
+    assert!(took < millis(2000), "{took:?}");
 }
