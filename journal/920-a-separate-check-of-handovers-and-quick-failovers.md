@@ -1,0 +1,72 @@
+# 920 A separate check of handovers and quick failovers
+
+Subject: testing. State: current.
+
+A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed.
+
+## The record
+
+All runs were on one shared machine. *Quiet* ones had cores of their own, and *starved* ones shared 20 cores at a load of 100 to 400.
+
+|build|cores|episodes|requests|breaches|
+|---|---|---|---|---|
+|b374023b|quiet|30|7.7 M|none|
+|b374023b|starved|51|7.6 M|P3 in 7, P60 in 1|
+|491bb697, every socket lent|quiet|8|1.6 M|P56 in all 4 of `game-hiccups`|
+|13951b7b|quiet|24|5.5 M|none|
+|13951b7b|starved|18|3.2 M|P3 in 3|
+
+Every episode but `memory` was played at least once. Seven are new: `game-stops`, `game-hiccups`, `stop-deaths`, `full-stops`, `noise`, `probation` and `lost-rack`.
+
+**P3.** Keys were out for 5 to 20 s, and none was lost. In the logs that were read, the starved pod was called congested, and so waited up to 10 s for a silent host, as promise 3 says. `pods`, with 36 hosts, was not traced.
+One case was different: the owner's own link carried 1 Mbit/s for 13 s, and a cut then held up the return of its lanes. Its seed gives 12.8 s on quiet cores too, which is within the 15 s for thin links.
+
+Eight of the eleven starved seeds were played once more on quiet cores and the last build, to test that explanation, and all passed. A seed does not fix the timing, so that is evidence and no proof.
+
+**P60.** The map did change, six times in those 5 s. But three controllers were all asked for changes without a break, each vote took 0.4 s, and one request lost every time. It failed truthfully. Nothing makes rival controllers take turns.
+
+## What it found
+
+|found by|fault|fix|
+|---|---|---|
+|`game-hiccups`|A host stops for 0.2 to 0.45 s and loses its data lanes. ioredis refreshes its map, closes the connection that has its watch, and runs the transaction on the heir. That overwrote an acknowledged write once or twice in 30 s. Release 0.1.0 moved nothing so soon.|An owner whose clients use `WATCH` gets the usual half second (13951b7b). Four of four episodes then passed.|
+|a filter on a client's socket|A late write behind a lost reply undoes a later one.|[923](923-a-write-behind-a-lost-reply.md)|
+|reading, and then real processes|A node may keep its lanes for 5 s after `SIGTERM`, for a watch. Meanwhile `safe-to-stop` and `/readyz` said yes, so an update that starts servers ahead of their stops could end three with empty volumes.|Both say no while any node is stopping: `no_server_is_ready_while_another_waits_for_a_watch_before_it_stops`.|
+|reading promise 2|With etcd, the guard against a fork after an accepted loss was off by default.|[921](921-a-controller-on-etcd-records-the-version.md)|
+|seed 5172|A node with no map held each part of a long pipeline for 1.5 s anew.|`a_long_pipeline_waits_only_once_for_the_map_of_a_restarted_node`. Other holds may still repeat for a pipeline of over 256 KiB.|
+|two older seeds|One fault of the product, and one of an oracle.|[922](922-two-seeds-judged.md)|
+
+The judge would have missed the first. It excused a lost watch after any fault, though its list says after a death.
+
+## What held
+
+- **Chains in the simulator** (`brief_absences.rs`): stops of hosts and racks, false alarms, heirs that only some holders hear, restarts, frozen stores, full nodes and crowded racks, each timed by a change of the map, beside every death that is covered. About 1,850 seeds found no fault of the product.
+- **Rolling updates by `SIGTERM`** that wait only for readiness, with empty volumes and slow rebuilds: 150 seeds. So did 150 new seeds of the chains of covered failures.
+- **The upgrade from 0.1.0**, four times, with values of 100 B to 300 KB: `kill -9` amid writes, twice with a node replaced, and then 40 rounds of `kill -9` between 3 ms and 1 s apart. Every value was right, the scrub was clean, and two wiped nodes were then rebuilt.
+- **By reading only.** A stuck return pauses just the rebuilds whose layers are on that living node, so it costs no protection. An owner gives up its lease only once it has the map that ends its ownership.
+  Wrong clocks cannot get an old store past a recorded version, since no version is proposed until then.
+
+The chains did show that the oracles knew nothing of crowded racks, or of an heir that a return leaves out. A rack may now be crowded only under that setting, and must not stay so beside a spare in another rack.
+A place that leaves an heir out in a halt counts as sound without it, so a wrong omission shows as a wrong answer or a torn stripe.
+
+## The changed tests
+
+Every test whose body changed or went since 41da4afd was listed by a script. Most follow a new name or layout, or are known bugs that became ordinary tests.
+
+|test|verdict|
+|---|---|
+|`note_snapshot`|Sound. The script itself sets the node back, and the node must still move forward from there.|
+|`checks/late_writes.rs`|Sound, by reading. Before its first answer on a connection, a node may never have had the lane, so another's write proves no return. A write with no proof was always dated so.|
+|`overload/tests.rs`|All the tests had been given under half their load, though only one needed that. The others have it back. That one no longer holds for a backlog of over 32 KiB, which is now refused whole by design.|
+|`a_burst_a_pause_and_a_failover_are_not_refused`|It now pauses the controllers with the node, whose lane would otherwise move. It is as strict about refusals, but no longer plays that pause with controllers awake.|
+|redis-py's workload|It sorts only a pipeline that the library itself has split, and checks all others, which is more than before.|
+|the heir that skips the lease wait|Its 35 ms are under what is left of any lease that is being renewed, which is 40 ms. Four stripes only spare it a dial.|
+|`a_failover_needs_no_new_connection`|**Loosened**, from no dial to fewer than half, under a new name. It guards no promise.|
+|the write window's two tests|They went with their mechanism, and the link's window has its own.|
+
+Of the promises, only the one about a write whose client has hung up is narrower than at 41da4afd: a write that undoes nothing and can be repeated is now applied. Release 0.1.0 did not make that promise.
+`lost-rack rebuild` adds an exception that an operator must choose.
+
+## Not checked
+
+The record does not judge live imports or subscriptions, and `memory` was not run. Nothing was run on separate machines.
