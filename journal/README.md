@@ -55,10 +55,12 @@ What was decided.
 - [505 A page that changed during a read](505-a-page-that-changed-during-a-read.md). A read verifies its pages again before it is answered.
 - [506 A restart ended a hurried scrub](506-a-restart-ended-a-hurried-scrub.md). The state directory says that one is due.
 - [530 A restart just after a parity was mended](530-a-restart-just-after-a-parity-was-mended.md). The directory is marked before the checksums are mended.
-- [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong. *Open.*
+- [531 A flip in a read can stop its node](531-a-flip-in-a-read-can-stop-its-node.md). Open. No answer is wrong. *Replaced by [850](850-a-transaction-on-copies.md).*
 - [540 A page that changed was parsed](540-a-page-that-changed-was-parsed.md). Open: the node stops, and nothing wrong is shown or kept. *Open.*
 - [562 No descriptor to mark a scrub with](562-no-descriptor-to-mark-a-scrub.md). The mark is a rename.
 - [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
+- [830 An heir that never ran](830-an-heir-that-never-ran.md). No epoch is confirmed until its heirs have been heard from, so m holders can prove that a dead heir saved nothing, and the former holder comes back without it.
+- [850 A transaction on copies](850-a-transaction-on-copies.md). A transaction works on private, verified copies of its pages, and goes on in the lane itself only beyond 256 KiB of them.
 
 ## Nodes that fail, pause and come back
 
@@ -110,6 +112,10 @@ What was decided.
 - [720 k must be greater than m](720-k-must-be-greater-than-m.md). The codes 2+2, 2+3 and 3+3 are refused, with advice on what to use for the hosts at hand.
 - [722 Lanes that nothing can vouch for](722-lanes-that-nothing-can-vouch-for.md). If the nodes that have lost their memory could have gone on without the survivors, the survivors' lanes are served only on an operator's word.
 - [781 An heir goes on with its lane](781-an-heir-goes-on-with-its-lane.md). An heir that comes back opens its own layer again, so a restart costs neither the rebuild's progress nor a second lane's room.
+- [834 A lost zone](834-a-lost-zone.md). With `lost-rack rebuild`, the living zones take a lost zone's lanes after 10 s, which brings writes back and gives up the lost zone's copies, so it is off by default.
+- [871 A failover dials nobody](871-a-failover-dials-nobody.md). The driver keeps an authenticated, unused connection to each node of the pod, and gives it to the next dial.
+- [880 Roll calls](880-roll-calls.md). A peer's overdue lease answer prompts the controller to call the accused host's roll, so a silent host loses its parities in about 45 ms and its data lanes 80 ms later.
+- [882 Starved and lossy hosts](882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
 
 ## State directories
 
@@ -132,6 +138,7 @@ What was decided.
 - [645 A delta of an old log](645-a-delta-of-an-old-log.md). A delta is checked after each use. The node still exits.
 - [646 A commit hid an old log from the next start](646-a-commit-hid-an-old-log-from-the-next-start.md). A header that was found old keeps its old count.
 - [784 Old bytes beyond a lane's end](784-old-bytes-beyond-a-lanes-end.md). A lane zeroes its reserved room as it grows into it.
+- [851 A redo cursor](851-a-redo-cursor.md). Owners and parities commit a delta first and then add it behind a cursor, so a write no longer copies and hashes its old bytes into the undo file.
 
 ## Rebuilding
 
@@ -158,6 +165,7 @@ What was decided.
 - [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 - [780 A read that a stand-in never finished](780-a-read-that-a-stand-in-never-finished.md). A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
+- [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection.
 
 ## The map and placement
 
@@ -200,11 +208,14 @@ What was decided.
 - [701 One vote for each place](701-one-vote-for-each-place.md). Each place of each stripe is one vote, so any failure that the stripes survive leaves a majority, and the voters need no placement of their own.
 - [702 A disaster that no quorum can record](702-a-disaster-that-no-quorum-can-record.md). With no quorum, a controller tells the status and the nodes which members are away, so that both behave as in a halt though the map stands still.
 - [713 A repair that waited for doubted nodes](713-a-repair-that-waited-for-doubted-nodes.md). Seed 91008099 of release 0.1.0 was stuck in the old vote of narrow codes, which the vote on each version has replaced.
-- [714 Empty nodes refused an earlier version](714-empty-nodes-refused-an-earlier-version.md). A process that has never had a map keeps its votes on every version, so that the last resort still works after a set-back.
+- [714 Empty nodes refused an earlier version](714-empty-nodes-refused-an-earlier-version.md). A process that has never had a map keeps its votes on every version, so that the last resort still works after a set-back. *Replaced by [831](831-nodes-that-wait-are-shown-the-map.md) and [831](831-nodes-that-wait-are-shown-the-map.md).*
 - [721 An empty store takes only a named cluster](721-an-empty-store-takes-only-a-named-cluster.md). A controller with no map takes only the cluster that `--cluster`, its store or its members file names, and forms a new one only on an operator's word and with no trace of another.
 - [782 Nodes are weighed by their memory](782-nodes-are-weighed-by-their-memory.md). A node's load is its slots over its room for lanes, so a server with smaller nodes adds to a cluster's capacity.
 - [783 A small slot map](783-a-small-slot-map.md). Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies. *Open.*
 - [800 A separate check of the vote and of readiness](800-a-separate-check-of-the-vote-and-readiness.md). No change is proposed while the store cannot be written, the last resort waits for an operator if most state directories may come back, and two kinds of bystander no longer hold `/readyz` up.
+- [831 Nodes that wait are shown the map](831-nodes-that-wait-are-shown-the-map.md). While no majority can admit them, nodes are sent the map before they join, which ends two known issues and the memory of earlier votes.
+- [832 Timelines that the vote cannot settle](832-timelines-that-the-vote-cannot-settle.md). The members file records the latest version, so old state directories cannot fork the map after their loss was accepted, and a store that is set to an abandoned version gets the nodes' map.
+- [921 A controller on etcd records the version](921-a-controller-on-etcd-records-the-version.md). With `--etcd` and no `--members-file`, a controller keeps the map's latest version in its user's state folder, so the fork of 832 is closed by default.
 
 ## Memory
 
@@ -238,6 +249,8 @@ What was decided.
 - [510 Training took a quarter of the bound](510-training-took-a-quarter-of-the-bound.md). The trainer of dictionaries has fewer buckets.
 - [512 Dropped lanes took the parities' share](512-dropped-lanes-took-the-parities-share.md). They count against no limit on growth, but only against the node's memory.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound. *Open.*
+- [862 A frugal node](862-a-frugal-node.md). A node that would pass 1.7 times its raw data under heavy rewrites, and need not, keeps half the holes and gives its links half the room, at the price of a third of its fastest writes.
+- [901 A time for each bucket](901-a-time-for-each-bucket.md). Each one or two buckets of the index have the time of their soonest expiry, so a key that nobody reads is reclaimed within a tick or two, for under a third of a byte a key.
 
 ## Speed
 
@@ -256,6 +269,17 @@ What was decided.
 - [142 Fewer waits at the owner](142-fewer-waits-at-the-owner.md). Direct reads that hold their reply, spare room that throttles nobody, and a free map with fewer cache misses. How to measure one per cent.
 - [143 The owner's budget, and why `up` gains little](143-the-owners-budget.md). The goals for CPU are still missed, and would be even if a write's transaction were free.
 - [144 What a write costs beyond its commit](144-a-write-beyond-its-commit.md). The kernel does little more than for a bare server; parity nodes' logs keep their room. The budget of what is left.
+- [852 Hashing a line at a time](852-hashing-a-line-at-a-time.md). XXH3 has kernels of our own for long inputs, which copy a page as they hash it, and a delta is hashed once at each holder.
+- [853 Huge pages in a state directory](853-huge-pages-in-a-state-directory.md). A thread collapses each full 2 MiB of a lane's file into a huge page, under a lock that the lane takes before it shrinks or ends.
+- [854 A short way for deltas](854-a-short-way-for-deltas.md). Deltas and acknowledgements have a fixed layout and a short way through the node, and parities add a small delta from the bytes that they received; logs stay with their lanes.
+- [855 Pages that a lane keeps](855-pages-that-a-lane-keeps.md). A busy lane keeps verified copies of its first page and its directory for one tick, and only reads from them.
+- [857 The write path, step by step](857-the-write-path-step-by-step.md). Each step of the stripe's side of a write was timed alone and left out; together they gain 1.2 on the mix over the same build without them, and a `SET` is still far from its budget. *Open.*
+- [861 Prefetching for the requests ahead](861-prefetching-for-the-requests-ahead.md). Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured. *Open.*
+- [863 One member of a packed collection](863-one-member-of-a-packed-collection.md). A change to one member replaces a few bytes of its collection, and decodes no other member but to find a place.
+- [872 What a connection keeps](872-what-a-connection-keeps.md). Between requests a client has no buffer, and its TLS 1.3 session is only its keys.
+- [873 I/O threads](873-io-threads.md). A saturated node lends single reads and writes to other threads, and keeps the poller and every decision itself.
+- [874 Polling instead of sleeping](874-polling.md). `--busy-poll` takes a read from 90 µs to 34 and a write from 278 to 94, and is off because it burns a core.
+- [894 The rate of a live import](894-the-rate-of-a-live-import.md). An import copies at 0.46 of the rate of a Valkey replica's full sync, or 0.27 for small values, where our goal was 0.5. *Open.*
 
 ## Overload
 
@@ -266,6 +290,10 @@ What was decided.
 - [441 A large write that was never answered](441-a-large-write-that-was-never-answered.md). A write that waits for room no longer goes back to the fair queue.
 - [790 Short retransmission timeouts between peers](790-short-timeouts-between-peers.md). Peers' sockets resend a lost packet after 8 ms and not 200 ms, always, and there is no UDP transport.
 - [791 One rule of admission, for full links and for a short CPU](791-one-rule-of-admission.md). An overloaded node refuses the requests that have queued for 250 ms, and a node with full links paces its requests, so that they queue where that rule can see them.
+- [856 The window of a link](856-the-window-of-a-link.md). Each follower grants its peer a window of deltas in every frame, which replaces two of the nine controls that could hold a write.
+- [870 Reconnect storms](870-reconnect-storms.md). A client's TLS handshake runs on other threads, late connections share one turn, and none is begun for a client that has hung up.
+- [910 How long a request may queue](910-how-long-a-request-may-queue.md). An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
+- [911 Finding a hot key](911-finding-a-hot-key.md). Nodes count each slot's bytes exactly and sample their keys, and loaders can share one Zipf law without giving up any check.
 
 ## Commands and clients
 
@@ -297,6 +325,14 @@ What was decided.
 - [734 go-redis resends a whole pipeline](734-go-redis-resends-a-whole-pipeline.md). The first reply of a go-redis pipeline has a colon after `TRYAGAIN`, `CLUSTERDOWN`, `NOREPLICAS` or `LOADING`, so that go-redis does not send the applied writes again.
 - [760 A scan of the whole cluster](760-a-scan-of-the-whole-cluster.md). `CLUSTERSCAN` has a cursor that names lanes and hashes and never a node, while `KEYS`, `SCAN` and `FLUSHALL` stay per node, with their guards.
 - [810 A separate check of planned operations through stock clients](810-a-separate-check-of-connections.md). A server's nodes now stop together, every user may send `ASKING`, a stand-in refuses `WATCH`, and a watch that was left behind gives no error.
+- [840 A planned stop hands its lanes over](840-a-planned-stop-hands-its-lanes-over.md). A node that is told to stop has its places given to heirs, redirects its clients for 1.2 s, and only then ends.
+- [841 What stock libraries do when lanes move](841-what-libraries-do-when-lanes-move.md). A node guards go-redis's `Watch`, node-redis's connections and ioredis's watches against planned changes, and the reordering of writes in a move was traced to the clients. *Open.*
+- [842 A harmless write needs no probe](842-a-harmless-write-needs-no-probe.md). A write that follows a silence runs at once if it can be repeated and nobody has written its keys meanwhile, and any other waits for its probe before it runs.
+- [843 Clients and a silent host](843-clients-and-a-silent-host.md). The guide's settings give a silent host one second, and the living nodes prompt go-redis and Lettuce to refresh their maps with one `ASK`.
+- [900 Homes keep lists, and carry no messages](900-homes-keep-lists-and-carry-no-messages.md). A channel's home only says which nodes have subscribers, and the publisher's node sends to them itself, so order holds across channels and a failover loses nothing.
+- [902 What libraries made of subscriptions](902-what-libraries-made-of-subscriptions.md). Redisson, Spring's indexed sessions, socket.io and Colyseus work through two kills, and Redisson 3 is steered away from shard channels because it loses them when a slot moves.
+- [903 Publishing beside Valkey, and a message lost in two kills](903-publishing-beside-valkey.md). Small messages cost as much as in Valkey or half, and 1 MiB messages go at a third of its rate; a run under faults found one lost message, whose cause is fixed.
+- [923 A write behind a lost reply](923-a-write-behind-a-lost-reply.md). No write that follows a silence runs while TCP is sending an earlier reply of its connection again, which closes the gap of 842 and an older one in the probe itself.
 
 ## Credentials and hostile input
 
@@ -363,11 +399,15 @@ What was decided.
 - [652 A cancelled restore looked finished](652-a-cancelled-restore-looked-finished.md). `status` goes on hiding its source.
 - [762 No command closes keys unless it can finish](762-no-command-closes-keys-unless-it-can-finish.md). A restore, an import or a flush is refused unless its lanes take writes, and a cancel opens the untouched lanes even if they take none.
 - [763 The age of what status knows of the backup](763-the-age-of-what-status-knows-of-the-backup.md). `status` says how long ago the store was checked, beside how far the backup is behind.
+- [891 A live import as a client of the lanes](891-a-live-import-as-a-client-of-the-lanes.md). Follow each master by `PSYNC`, and write its offset in the same transaction as its writes, into lanes where nothing expires.
+- [892 The cut-over and the way back](892-the-cut-over-and-the-way-back.md). Close the source by taking its users' keys away, and send it whole keys for as long as the operator may want to return.
+- [893 A bucket that throttles, and charges for listings](893-a-bucket-that-throttles-and-charges.md). Let a restore's reads share a window that shrinks when the bucket refuses them, and have each node list only its own checkpoints, and seldom.
 
 ## Stored formats and upgrades
 
 - [740 The upgrade from the first release](740-the-upgrade-from-the-first-release.md). The protocol breaks once, and each process converts the map that release 0.1.0 stored as it reads it, so the upgrade is to stop everything and start the new build on the same directories.
 - [741 Everything stored has a version](741-everything-stored-has-a-version.md). Bytes whose checksum is right and which cannot be read are another build's, so a process says that and stops before it changes anything.
+- [890 The versions of RDB](890-the-versions-of-rdb.md). Read every version of RDB that is current, and refuse an unknown type by its name rather than a file by its number.
 
 ## Operating
 
@@ -402,7 +442,8 @@ What was decided.
 - [665 Keys called refused that dead holders served](665-keys-called-refused-that-dead-holders-served.md). Those that the map calls dead count towards a lease.
 - [751 Ready means that the next server may stop](751-ready-means-the-next-may-stop.md). A controller decides a node's `/readyz` with the check of `safe-to-stop`, and a node that is ready stays ready.
 - [761 A flush of the whole cluster](761-a-flush-of-the-whole-cluster.md). `stripewell flush` is a job in the map that closes every lane, empties each by one write, and opens any that it cannot write.
-- [764 No live move by replaying the stream](764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Open.*
+- [764 No live move by replaying the stream](764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Replaced by [891](891-a-live-import-as-a-client-of-the-lanes.md).*
+- [912 A build with no protoc, and a Helm chart](912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
 
 ## Testing and measuring
 
@@ -443,6 +484,9 @@ What was decided.
 - [772 The vote's faults in the recorded check](772-the-vote-in-the-recorded-check.md). Four episodes aim at the vote, and the check finds a fork from outside by putting marks on the map.
 - [773 Verdicts of the recorded check, with the vote and stock clients](773-verdicts-with-the-vote-and-stock-clients.md). No episode lost a saved write or forked the map, but on saturated cores stock clients still time out and run increments twice. *Open.*
 - [820 A separate review of the tests and promises after the vote](820-a-review-of-the-tests-after-the-vote.md). One test had been deleted without need, and three cases that release 0.1.0 kept are now conditions or limits of the promises. *Open.*
+- [833 The seeds that failed after the vote](833-the-seeds-that-failed-after-the-vote.md). Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
+- [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed.
+- [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
 
 ## Runs on separate machines
 
@@ -461,3 +505,5 @@ What was decided.
 - [095 Imports that run one way](095-imports-that-run-one-way.md). A lane carries its schedulers' progress, in types that lie below both; each verb has one meaning.
 - [131 Documents for their readers, and a release](131-documents-for-readers.md). A page for each reader, generated or tested wherever it repeats the code; one tree in two packages.
 - [770 Every language is linted and type-checked](770-every-language-is-linted.md). `cargo xtask lint` finds Python, JavaScript, Go and Java files by their extensions, and checks them with pinned tools.
+- [860 Walls around the lanes](860-walls-around-the-lanes.md). The lanes keep their fields private, and meet the rest of the node only in an admission, their events and a table that is lent to jobs.
+- [875 The HTTP server is hyper's](875-hyper.md). `hyper` parses requests and writes responses, inside the same bounds on connections.
