@@ -1,8 +1,8 @@
 # 920 A separate check of handovers and quick failovers
 
-Subject: testing. State: current.
+Subject: testing. State: open.
 
-A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed.
+A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores.
 
 ## The record
 
@@ -38,6 +38,21 @@ Eight of the eleven starved seeds were played once more on quiet cores and the l
 
 The judge would have missed the first. It excused a lost watch after any fault, though its list says after a death.
 
+## Still open: a slow rebuild
+
+Three minutes of torture (seed 92008, 55 faults, 800,000 answers) found every history linearizable, and failed on a stall: after `restart-and-deaths`, some 35 MB took 32 s to rebuild, where the limit is 30 s. Half of that time went on the last few lanes.
+That fault alone was then played for 50 s, with 12 nodes, etcd and the load on four cores:
+
+|build|seconds to recover, in each round|
+|---|---|
+|491bb697, release, before rebuilds were paced|1.3, 2.1, 5.5, 11.2, 10.0|
+|13951b7b, release|3.2, **a stall**|
+|13951b7b, dev|1.3, 24.9, 30.1|
+|b6a89a72, release, twice|19.7, 5.2, 1.9, 6.8; 0.5, 22.5, 9.5, 13.8|
+|29891ff3, dev|1.4, 10.6, 30.3|
+
+By reading, the wait for a core is taken for a queue, and holds some heir's window at its floor, which is an eighth of what it was. Raising `FLOOR_UNITS` again is the next thing to try, and costs latency in a rebuild.
+
 ## What held
 
 - **Chains in the simulator** (`brief_absences.rs`): stops of hosts and racks, false alarms, heirs that only some holders hear, restarts, frozen stores, full nodes and crowded racks, each timed by a change of the map, beside every death that is covered. About 1,850 seeds found no fault of the product.
@@ -56,12 +71,15 @@ Every test whose body changed or went since 41da4afd was listed by a script. Mos
 |test|verdict|
 |---|---|
 |`note_snapshot`|Sound. The script itself sets the node back, and the node must still move forward from there.|
-|`checks/late_writes.rs`|Sound, by reading. Before its first answer on a connection, a node may never have had the lane, so another's write proves no return. A write with no proof was always dated so.|
+|`checks/late_writes.rs`|Sound. The history that it had accused is linearizable, and its write came ahead of a lane in a planned move. Before its first answer on a connection, a node may never have had the lane, so another's write proves no return. A write with no proof was always dated so.|
 |`overload/tests.rs`|All the tests had been given under half their load, though only one needed that. The others have it back. That one no longer holds for a backlog of over 32 KiB, which is now refused whole by design.|
 |`a_burst_a_pause_and_a_failover_are_not_refused`|It now pauses the controllers with the node, whose lane would otherwise move. It is as strict about refusals, but no longer plays that pause with controllers awake.|
 |redis-py's workload|It sorts only a pipeline that the library itself has split, and checks all others, which is more than before.|
 |the heir that skips the lease wait|Its 35 ms are under what is left of any lease that is being renewed, which is 40 ms. Four stripes only spare it a dial.|
 |`a_failover_needs_no_new_connection`|**Loosened**, from no dial to fewer than half, under a new name. It guards no promise.|
+|the fuzzer of requests|**Narrower than the commands.** It sends no change of subscriptions, `CLIENT REPLY` or `CLIENT PAUSE`, so nothing times hostile ones on a node.|
+|the history in etcd|Its assertion went with the controller's own compaction, which etcd must now be set to do.|
+|seeds with noise|One seed in seven has no `WATCH`, and under one in ten has fewer of the other faults. The suite still demands every rare path and planted bug.|
 |the write window's two tests|They went with their mechanism, and the link's window has its own.|
 
 Of the promises, only the one about a write whose client has hung up is narrower than at 41da4afd: a write that undoes nothing and can be repeated is now applied. Release 0.1.0 did not make that promise.
