@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 
-/// A span that was held up for long must not stop the repair for many times as long.
-const MAX_REST: Duration = Duration::from_millis(40);
+/// Waits for a core look like a queue, and can keep a window at its floor for seconds. So this bounds how
+/// late protection returns on a busy host (`journal/913`).
+const MAX_REST: Duration = Duration::from_millis(6);
 
 #[derive(Clone, Copy, Default)]
 pub enum SpanPacer {
