@@ -166,6 +166,7 @@ What was decided.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 - [780 A read that a stand-in never finished](780-a-read-that-a-stand-in-never-finished.md). A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
 - [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection.
+- [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Open.*
 
 ## The map and placement
 
@@ -485,7 +486,7 @@ What was decided.
 - [773 Verdicts of the recorded check, with the vote and stock clients](773-verdicts-with-the-vote-and-stock-clients.md). No episode lost a saved write or forked the map, but on saturated cores stock clients still time out and run increments twice. *Open.*
 - [820 A separate review of the tests and promises after the vote](820-a-review-of-the-tests-after-the-vote.md). One test had been deleted without need, and three cases that release 0.1.0 kept are now conditions or limits of the promises. *Open.*
 - [833 The seeds that failed after the vote](833-the-seeds-that-failed-after-the-vote.md). Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
-- [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed.
+- [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
 - [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
 
 ## Runs on separate machines
