@@ -1,6 +1,6 @@
 # 910 How long a request may queue
 
-Subject: overload. State: current.
+Subject: overload. State: open.
 
 An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
 
@@ -46,7 +46,6 @@ Cells are thousands of good answers a second.
 |six clients, 0.4 of a core|30 / 60 / 90|- / 19 / -|30 / 28 / 15||
 
 With 791, the six clients fell to 15 at 120, and only 32% of answers were good 5 s after the surge. Now all are, and none times out. The one node has no timeout either, where it had 57,000 a second.
-The 80 of the first cell and the 67 beside it were not measured side by side, so whether the shorter queue costs capacity is open.
 For the 32 nodes, 350 ms in place of 500 gave 18 / 25 / 36, and another run at 500 gave 37 and 38 at the last two loads. So the noise is larger than that choice.
 
 No request was refused in a burst, by 1, 8 or 32 bulk loaders, or beside a frozen node.
@@ -63,6 +62,23 @@ That test found three things.
 - go-redis tries again after a pool's timeout. With the 250 ms that the guide advised, the request's deadline came first, and the application could not tell that nothing was sent. Its cell is from that run. The guide now says 50 ms.
 - redis-py's cluster client takes the timeout of `BlockingConnectionPool` for a dead node. The guide says not to use it.
 
+## On a quiet machine
+
+29891ff3 and 0.1.0 then ran alternately on 32 cores that did nothing else: three runs with all shapes side by side, and for a short CPU three more, one shape at a time. **The single runs above flatter the design.**
+
+|shape|goal|0.1.0|29891ff3|
+|---|---|---|---|
+|full links at 2x: good reads and writes, over those at 1x|0.8|0.38, 0.07|1.04, 0.99|
+|the same with pools|0.8|0.70 to 0.74, 0.05 to 0.08|1.01, 0.95 to 1.00|
+|one node at up to 3x: the share of its best that it keeps|80%|27% to 34%|82, 62, 83, 77, 72 and 80%|
+|six clients at up to 3x|80%|15% to 25%|75, 62, 64, 36, 70 and 57%|
+|32 nodes on one core, at over 3x|70%|3% to 7%|99, 47, 69, 53, 55 and 67%|
+|the same: good answers from 4 s after|99%|11% to 27%|100, 80, 81, 95, 83 and 100%|
+
+In the last shape the generator lagged by over a second in three of the new build's runs, and in all of the old one's. Neither build refused a burst, a bulk load or a failover.
+
+**Near capacity the new build serves less.** Offered 80,000 a second, the one node served 57,000 to 80,000, where 0.1.0 served 78,000 to 80,000. So the shorter queue may well cost capacity, or an overload may sustain itself once it has begun. Neither has been traced.
+
 ## A node was called slow after a surge
 
 The controller spares a node whose traffic explains its delay. But when a surge ends, the traffic falls at once, while seconds of replies still leave the sockets. In the simulator such a node was put on probation, and its lane moved.
@@ -70,7 +86,7 @@ A node now reports its highest traffic of the last 3 s. `a_node_is_not_called_sl
 
 ## What is left
 
-- At three times capacity, six clients keep half. A refusal is still parsed, hashed and prefetched, and arrives through a full socket.
+- When CPU is short, the goals are missed in most runs. A refusal is still parsed, hashed and prefetched, and can arrive through a full socket. The next step is to refuse a run of requests before the look-ahead.
 - One or two connections that never close are never refused.
 - Three jobs that each send over a second of work in one pipeline, on connections that an application has used, are refused.
 - A failover whose decoding fills the links still meets refusals, and 5,000 pooled connections have not been tried.

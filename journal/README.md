@@ -293,7 +293,7 @@ What was decided.
 - [791 One rule of admission, for full links and for a short CPU](791-one-rule-of-admission.md). An overloaded node refuses the requests that have queued for 250 ms, and a node with full links paces its requests, so that they queue where that rule can see them.
 - [856 The window of a link](856-the-window-of-a-link.md). Each follower grants its peer a window of deltas in every frame, which replaces two of the nine controls that could hold a write.
 - [870 Reconnect storms](870-reconnect-storms.md). A client's TLS handshake runs on other threads, late connections share one turn, and none is begun for a client that has hung up.
-- [910 How long a request may queue](910-how-long-a-request-may-queue.md). An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
+- [910 How long a request may queue](910-how-long-a-request-may-queue.md). An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see. *Open.*
 - [911 Finding a hot key](911-finding-a-hot-key.md). Nodes count each slot's bytes exactly and sample their keys, and loaders can share one Zipf law without giving up any check.
 
 ## Commands and clients
