@@ -1,6 +1,6 @@
 # 842 A harmless write needs no probe
 
-Subject: clients. State: current.
+Subject: clients. State: replaced by 930.
 
 A write that follows a silence runs at once if it can be repeated and nobody has written its keys meanwhile, and any other waits for its probe before it runs.
 

@@ -199,7 +199,8 @@ func (r *Record) countUses() {
 			r.note("purchases under WATCH through "+u.Library, 1)
 		}
 		if u.Error != "" && r.troubleIn(u.Span) == plannedStop {
-			r.note("commands that failed in planned stops through "+u.Library, 1)
+			cause := numbers.ReplaceAllString(u.Error, "N")
+			r.note(fmt.Sprintf("commands that failed in planned stops at %s, through %s: %.70s", r.Layout, u.Library, cause), 1)
 		}
 	}
 	for _, u := range r.Uses {

@@ -1,83 +1,32 @@
-//! Whether a request would do harm, if its client had given up on it. This is told without running it (journal/842).
+//! What a client's next request would do, told without running it.
 //!
-//! Such a request may undo a later write. Or it may arrive before its client sends it again, and so count twice.
+//! A write whose client may have given up on it must wait, and would otherwise run twice (journal/930).
 
-use cluster::{HashSlot, MonoTime};
-use resp::{ParsedRequest, RequestArgs, RequestParser};
+use cluster::HashSlot;
+use resp::{ParsedRequest, RequestParser};
 
-use crate::arg::ArgExt;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
 use crate::lookahead::AUTHENTICATED_LIMITS;
-use crate::recent_writes::RecentWrites;
 use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec};
 
-/// A request with more words is taken to be harmful, so that judging it takes little time.
-const MAX_JUDGED_WORDS: usize = 512;
-/// The writes that leave the same keys whether they run once or twice, whatever their arguments.
-const IDEMPOTENT_COMMANDS: &[&str] = &[
-    "del",
-    "expire",
-    "expireat",
-    "hdel",
-    "hmset",
-    "hset",
-    "mset",
-    "persist",
-    "pexpire",
-    "pexpireat",
-    "psetex",
-    "sadd",
-    "setex",
-    "srem",
-    "unlink",
-    "zrem",
-];
-/// The options with which `SET` does not depend on the old value.
-const PLAIN_SET_OPTIONS: &[&str] = &["ex", "exat", "keepttl", "px", "pxat"];
-
-/// What a request would do, if it had been sent long ago. The cases get worse in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum LateEffect {
-    /// It changes no key.
-    Reads,
-    /// It can be repeated, and changes only keys that nobody has written since.
-    Harmless,
-    /// It may undo a later write, or count twice.
-    Harmful,
-}
+/// A transaction with more commands is taken to write, so that judging it takes little time.
+const MAX_JUDGED_COMMANDS: usize = 256;
 
 impl CommandEngine {
-    /// The node must say the time before each run of requests.
-    #[inline]
-    pub fn set_time(&mut self, now: MonoTime) {
-        self.shared.observers.recent_writes.set_time(now);
-    }
-
-    /// What the first request in `input` would do, if it had been on its way `since` then, or for ever.
+    /// Whether the first request in `input` may change a key.
     #[cold]
-    pub fn late_effect(
-        &mut self,
-        client: ClientId,
-        input: &[u8],
-        since: Option<MonoTime>,
-    ) -> LateEffect {
+    pub fn may_write_next(&mut self, client: ClientId, input: &[u8]) -> bool {
         let session = &self.shared.sessions[&client];
-        let Some((command, ParsedRequest { args, .. })) = peek(&mut self.parser, session, input)
-        else {
-            return LateEffect::Reads;
-        };
-        let mut judge = Judge { writes: &self.shared.observers.recent_writes, since, words: 0 };
+        let Some((command, _)) = peek(&mut self.parser, session, input) else { return false };
         match &session.queue {
             Some(queue) if command.name == "exec" => {
-                // A client whose watched transaction has timed out reads again, and so would build on it.
-                judge.since = since.filter(|_| session.watches.iter().len() == 0);
-                let effects = queue.iter().map(|(command, args)| judge.effect_of(command, args));
-                effects.take(MAX_JUDGED_WORDS + 1).max().unwrap_or(LateEffect::Reads)
+                let mut queued = queue.iter().enumerate();
+                queued.any(|(index, (it, _))| index >= MAX_JUDGED_COMMANDS || it.may_write())
             }
-            Some(_) => LateEffect::Reads,
-            None if command.may_write() => judge.effect_of(command, args),
-            None => LateEffect::Reads,
+            // The command is only queued.
+            Some(_) => false,
+            None => command.may_write(),
         }
     }
 
@@ -106,40 +55,4 @@ fn peek<'a>(
     let request = parser.parse(input, &mut progress, AUTHENTICATED_LIMITS).ok()?;
     let request = request.filter(|it| !it.args.is_empty())?;
     Some((COMMAND_TABLE.resolve(request.args).ok()?, request))
-}
-
-struct Judge<'a> {
-    writes: &'a RecentWrites,
-    since: Option<MonoTime>,
-    /// The words of the commands so far.
-    words: usize,
-}
-
-impl Judge<'_> {
-    fn effect_of(&mut self, command: &CommandSpec, args: RequestArgs<'_>) -> LateEffect {
-        self.words += args.len();
-        if self.words > MAX_JUDGED_WORDS {
-            return LateEffect::Harmful;
-        }
-        if !command.may_write() {
-            return LateEffect::Reads;
-        }
-        let undoes_nothing =
-            |since| !command.keys_in(args).any(|key| self.writes.may_be_written(key, since));
-        if is_idempotent(command, args) && self.since.is_some_and(undoes_nothing) {
-            LateEffect::Harmless
-        } else {
-            LateEffect::Harmful
-        }
-    }
-}
-
-fn is_idempotent(command: &CommandSpec, args: RequestArgs<'_>) -> bool {
-    let is_plain = |word: &[u8]| {
-        PLAIN_SET_OPTIONS.iter().any(|option| word.is_keyword(option)) || word.integer().is_ok()
-    };
-    match command.name {
-        "set" => args.skip(3).iter().all(is_plain),
-        name => IDEMPOTENT_COMMANDS.contains(&name),
-    }
 }

@@ -14,7 +14,7 @@
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
-//!    `hot_keys`, `slot_traffic`, `recent_writes`, `score` and `long_double`: state and algorithms that know of no command.
+//!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
 //!    `random`: the basic types.
@@ -43,7 +43,6 @@ mod meter;
 mod observers;
 mod pubsub;
 mod random;
-mod recent_writes;
 mod request;
 mod scan_progress;
 mod score;
@@ -74,7 +73,6 @@ pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };
 pub use hot_keys::HotKeys;
-pub use late_write::LateEffect;
 pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use pubsub::{

@@ -2,7 +2,6 @@
 
 use crate::change_log::ChangeLogs;
 use crate::pubsub::PubSubState;
-use crate::recent_writes::RecentWrites;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
 use crate::watch::WatchTable;
@@ -11,7 +10,6 @@ use crate::watch::WatchTable;
 /// commit.
 pub struct TxnObservers {
     pub watches: WatchTable,
-    pub recent_writes: RecentWrites,
     pub tracker: InvalidationTracker,
     pub pubsub: PubSubState,
     pub stats: RequestStats,
@@ -31,7 +29,6 @@ impl TxnObservers {
     #[inline]
     pub fn roll_back(&mut self) {
         self.watches.roll_back();
-        self.recent_writes.roll_back();
         self.tracker.roll_back();
         self.pubsub.roll_back();
         self.stats.roll_back();
@@ -41,7 +38,6 @@ impl TxnObservers {
     #[inline]
     pub fn commit(&mut self, lane: Option<cluster::LaneId>) {
         self.watches.commit();
-        self.recent_writes.commit();
         self.tracker.commit();
         if self.pubsub.has_uncommitted() {
             self.pubsub.commit(lane);

@@ -53,7 +53,6 @@ pub fn keep_alive(socket: BorrowedFd<'_>) {
 /// Sends a probe, and returns what TCP then knows of the connection.
 pub fn send_probe(socket: BorrowedFd<'_>, probe: Probe) -> io::Result<ProbeOutcome> {
     match probe {
-        Probe::Look => {}
         Probe::Acknowledge => SockRef::from(&socket).set_tcp_quickack(true)?,
         Probe::UrgentByte => match SockRef::from(&socket).send_out_of_band(b"\n") {
             // A full socket has replies on their way, which a closed one answers in the same way.

@@ -44,7 +44,6 @@ pub struct OwnershipLog {
     last_loss: (OwnershipStamp, u64),
     /// The last of them that took a slot from a node that is away, and so cannot send its clients on.
     last_failover: Option<(OwnershipStamp, MonoTime)>,
-    followed_at: MonoTime,
     /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
     started_at: Option<MonoTime>,
     woke_at: Option<MonoTime>,
@@ -105,11 +104,6 @@ impl OwnershipLog {
         }
     }
 
-    /// Whether the node's map is older than `time`.
-    pub fn is_unchanged_since(&self, time: MonoTime) -> bool {
-        self.followed_at < time
-    }
-
     /// Whether a request that `arrived` then may follow others that found nobody at this address.
     pub fn was_just_away(&self, arrived: MonoTime) -> bool {
         let back_at = self.started_at.max(self.woke_at);
@@ -123,7 +117,6 @@ impl OwnershipLog {
             self.handle_absence();
         }
         let earlier = self.known.replace(map.history.clone());
-        self.followed_at = now;
         if earlier.is_none() {
             self.started_at = Some(now);
         }

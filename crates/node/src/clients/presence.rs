@@ -1,10 +1,10 @@
-//! Whether a client still waits for the write that it has sent (journal/732 and journal/842).
+//! Whether a client still waits for the write that it has sent (journal/732 and journal/930).
 //!
 //! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
 //! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
-//! a write that follows a silence first waits for a [`Probe`], unless it [could do no harm](commands::LateEffect).
+//! every write that follows a silence first waits for a [`Probe`].
 //!
-//! Both ways rest on the client's kernel getting what the node sends. So no such write runs while an earlier reply
+//! That rests on the client's kernel getting what the node sends. So no such write runs while an earlier reply
 //! is being sent again: the client may have closed before that reply, and a probe would wait behind it (journal/923).
 
 use std::time::Duration;
@@ -33,8 +33,6 @@ pub enum Probe {
     /// A byte of TCP's urgent data, for a client that has hung up. A closed socket answers it with a reset.
     /// One that has only shut down its sending side skips it.
     UrgentByte,
-    /// Nothing. A write that can do no harm needs only the [`ProbeOutcome`].
-    Look,
 }
 
 /// What TCP says of a connection that has just been probed.
@@ -50,15 +48,8 @@ pub struct ProbeOutcome {
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
-    /// Since when the present input may have been on its way.
-    sent_after: MonoTime,
-    /// When the last silence began and ended.
-    silent_since: MonoTime,
+    /// When the last silence ended.
     resumed_at: MonoTime,
-    /// Whether a write has run since then with no probe.
-    has_spared_probe: bool,
-    /// Whether the replies from before the last silence are known not to be lost.
-    have_replies_arrived: bool,
     state: State,
 }
 
@@ -68,14 +59,13 @@ enum State {
     Present,
     /// The input came after a silence. It is in doubt only if a hangup shows before it has run.
     Resumed,
-    /// The input has run with no probe. If it was delayed, more of it may be just behind.
+    /// Input that followed a long silence has run with no probe, since it had no write. If it was delayed, the
+    /// rest of its pipeline is just behind.
     Unprobed,
-    /// A write that could do harm must wait for a probe.
+    /// A write must wait for a probe.
     InDoubt(Probe),
     /// The driver has been asked for the probe.
     Requested(Probe),
-    /// The driver has been asked for a [`Probe::Look`]. A write that could do harm would still need this probe.
-    Looking(Probe),
     Probing {
         until: MonoTime,
         wait: Duration,
@@ -85,7 +75,7 @@ enum State {
 
 impl Presence {
     pub fn new(now: MonoTime) -> Self {
-        Self { heard_at: now, silent_since: now, resumed_at: now, ..Self::default() }
+        Self { heard_at: now, resumed_at: now, state: State::Present }
     }
 
     /// The connection was made this long before it was accepted.
@@ -103,19 +93,18 @@ impl Presence {
 
     fn handle_doubtful_input(&mut self, heard_at: MonoTime, now: MonoTime) {
         let silence = now - heard_at;
-        self.have_replies_arrived &= silence < MIN_SILENCE;
         if self.state == State::Unprobed {
             let is_just_behind = now - self.resumed_at < MIN_SILENCE;
             self.state =
                 if is_just_behind { State::InDoubt(Probe::Acknowledge) } else { State::Present };
         }
         if self.state == State::Present {
-            self.end_silence(heard_at, now);
+            self.resumed_at = now;
         }
         match &mut self.state {
             State::Present if silence < MIN_SILENCE => {}
             // The hangup has shown ahead of the input.
-            State::InDoubt(_) | State::Requested(_) | State::Looking(_) => {}
+            State::InDoubt(_) | State::Requested(_) => {}
             _ if silence >= LONG_SILENCE => self.state = State::InDoubt(Probe::Acknowledge),
             State::Present => self.state = State::Resumed,
             // A hangup would be behind this input too.
@@ -127,24 +116,13 @@ impl Presence {
         }
     }
 
-    fn end_silence(&mut self, since: MonoTime, now: MonoTime) {
-        // A lone burst before the silence may have been late itself, and have been sent together with this input.
-        let was_lone_burst = since - self.resumed_at < MIN_SILENCE;
-        self.sent_after = if was_lone_burst { self.silent_since.min(since) } else { since };
-        self.silent_since = since;
-        self.resumed_at = now;
-        self.has_spared_probe = false;
-        self.have_replies_arrived = false;
-    }
-
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
         self.state = match self.state {
-            State::InDoubt(Probe::Acknowledge) if self.has_spared_probe => State::Unprobed,
-            State::InDoubt(Probe::UrgentByte) | State::Unprobed if self.has_spared_probe => {
-                self.state
-            }
+            State::InDoubt(Probe::Acknowledge) | State::Unprobed => State::Unprobed,
+            // The socket may still hold input from before the hangup.
+            State::InDoubt(Probe::UrgentByte) => self.state,
             _ => State::Present,
         };
     }
@@ -153,37 +131,18 @@ impl Presence {
         if self.state == State::Unprobed && now - self.resumed_at >= MIN_SILENCE {
             self.state = State::Present;
         }
-        if self.state == State::Present {
-            if now - self.heard_at < MIN_SILENCE {
-                return;
-            }
-            self.end_silence(self.heard_at, now);
+        if self.state != State::Present || now - self.heard_at >= MIN_SILENCE {
+            self.state = State::InDoubt(Probe::UrgentByte);
         }
-        self.state = State::InDoubt(Probe::UrgentByte);
     }
 
     #[inline]
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
             State::Present | State::Resumed | State::Unprobed => false,
-            State::InDoubt(_) | State::Requested(_) | State::Looking(_) => true,
+            State::InDoubt(_) | State::Requested(_) => true,
             State::Probing { until, .. } => now < until,
         }
-    }
-
-    /// Since when a write that is in doubt may have been on its way.
-    pub fn sent_after(&self) -> MonoTime {
-        self.sent_after
-    }
-
-    /// Whether a write that is in doubt may run now, if it can do no harm.
-    pub fn may_spare_probe(&self) -> bool {
-        self.have_replies_arrived
-    }
-
-    /// A write that is in doubt has been let through with no probe.
-    pub fn handle_spared_probe(&mut self) {
-        self.has_spared_probe = true;
     }
 
     /// When a write that is in doubt may run, unless the probe has yet to be sent.
@@ -195,26 +154,19 @@ impl Presence {
     }
 
     /// A write is in doubt. Returns the probe to send for it, once.
-    pub fn request_probe(&mut self, is_harmless: bool) -> Option<Probe> {
+    pub fn request_probe(&mut self) -> Option<Probe> {
         let State::InDoubt(probe) = self.state else { return None };
-        self.state = if is_harmless { State::Looking(probe) } else { State::Requested(probe) };
-        Some(if is_harmless { Probe::Look } else { probe })
+        self.state = State::Requested(probe);
+        Some(probe)
     }
 
     pub fn handle_probe_sent(&mut self, outcome: ProbeOutcome, now: MonoTime) {
-        self.have_replies_arrived = !outcome.is_reply_lost;
         let wait_with = |slack| MAX_PROBE_TIME.min(2 * outcome.round_trip + slack);
         let wait = match self.state {
             // That outlasts the write, which is refused unless the reply gets through and brings a reset first.
-            State::Requested(_) | State::Looking(_) if outcome.is_reply_lost => {
-                2 * REQUEST_HOLD_TIMEOUT
-            }
+            State::Requested(_) if outcome.is_reply_lost => 2 * REQUEST_HOLD_TIMEOUT,
             State::Requested(Probe::UrgentByte) => wait_with(URGENT_BYTE_SLACK),
             State::Requested(_) => wait_with(ACKNOWLEDGE_SLACK),
-            State::Looking(probe) => {
-                self.state = State::InDoubt(probe);
-                return;
-            }
             _ => return,
         };
         self.state =
@@ -233,40 +185,24 @@ mod tests {
     fn a_write_after_a_long_silence_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
         let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(0) + LONG_SILENCE);
         presence.handle_input(arrival);
-        assert_eq!(presence.request_probe(false), Some(Probe::Acknowledge));
+        assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
         presence.handle_probe_sent(CLEAR, arrival);
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
         assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
 
         presence.handle_hangup(arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
-        assert_eq!(presence.request_probe(false), Some(Probe::UrgentByte));
+        assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
     }
 
     #[test]
-    fn a_write_may_be_as_old_as_the_late_input_before_it_but_no_older_than_a_steady_exchange() {
-        for (arrivals_ms, sent_after_ms) in
-            [(&[900, 2500][..], 0), (&[900, 1000, 1150, 2500], 1150)]
-        {
-            let mut presence = Presence::new(MonoTime(0));
-            for ms in arrivals_ms {
-                presence.handle_input_drained();
-                presence.handle_input(MonoTime(ms * 1000));
-            }
-            assert_eq!(presence.sent_after(), MonoTime(sent_after_ms * 1000));
-        }
-    }
-
-    #[test]
-    fn input_that_is_just_behind_an_unprobed_write_is_as_doubtful() {
+    fn input_that_is_just_behind_a_late_read_is_as_doubtful() {
         for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_SILENCE, false)] {
             let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(7) + LONG_SILENCE);
             presence.handle_input(arrival);
-            presence.handle_spared_probe();
             presence.handle_input_drained();
             presence.handle_input(arrival + gap);
             assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
-            assert_eq!(presence.sent_after(), MonoTime(7));
         }
     }
 }

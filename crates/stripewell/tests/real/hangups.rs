@@ -83,37 +83,34 @@ fn a_client_may_connect_write_and_close_without_reading() -> Result<()> {
     })
 }
 
-/// Such a client looks like one that has timed out, and will send its write again.
+/// Its client may have read the key since, and have acted on finding that the write had failed.
 #[test]
-fn a_client_may_idle_write_and_close_if_its_write_can_undo_nothing_and_be_repeated() -> Result<()> {
+fn a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_followed_it()
+-> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let tag = client.own_key()?;
     let requests = [
-        ("SET @ v EX 100", true),
-        ("HSET @ field v", true),
-        ("MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC", true),
-        ("SET @ v NX", false),
-        ("INCR @", false),
-        ("MULTI\r\nSET @ 1\r\nINCR @\r\nEXEC", false),
-        ("EVAL \"redis.call('SET', KEYS[1], 'v')\" 1 @", false),
-        ("SET @deleted v", false),
+        "SET @ v EX 100",
+        "HSET @ field v",
+        "MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC",
+        "SET @ v NX",
+        "INCR @",
+        "MULTI\r\nSET @ 1\r\nINCR @\r\nEXEC",
+        "EVAL \"redis.call('SET', KEYS[1], 'v')\" 1 @",
     ];
+    let key_of = |index: usize| format!("{{{tag}}}:{index}");
     for silence in SILENCES {
-        let key_of = |index: usize| format!("{{{tag}}}:{}:{index}", silence.as_millis());
         let sockets: Vec<_> =
             requests.iter().map(|_| used_connection(&cluster)).collect::<Result<_>>()?;
         sleep(silence);
-        // This changes nothing, and must not be undone either.
-        let deleted = format!("{}deleted", key_of(requests.len() - 1));
-        assert_eq!(client.call(&["DEL", &deleted])?, "0");
-        for (index, (socket, (request, _))) in sockets.into_iter().zip(requests).enumerate() {
+        for (index, (socket, request)) in sockets.into_iter().zip(requests).enumerate() {
             write_with_hangup(&socket, &format!("{}\r\n", request.replace('@', &key_of(index))))?;
         }
         await_only_client(&mut client)?;
-        for (index, (request, is_applied)) in requests.into_iter().enumerate() {
-            let count = client.call(&["EXISTS", &key_of(index), &deleted])?;
-            assert_eq!(count == "1", is_applied, "{request}, after {silence:?}");
+        for (index, request) in requests.into_iter().enumerate() {
+            let count = client.call(&["EXISTS", &key_of(index)])?;
+            assert_eq!(count, "0", "{request}, after {silence:?}");
         }
     }
     Ok(())
