@@ -5,11 +5,19 @@
 //!
 //! The rules are kept in a disabled user of the same server. So they are lost only if the fence is too, and
 //! anyone can take the fence down with no other record.
+//!
+//! Each server saves its users in its own file, so that it is still fenced after a restart. If a master is found
+//! open all the same, and has run writes, another disabled user records that until the operator has seen to it.
+
+use crate::ServerInfo;
 
 /// The start of the name of every user that a move makes.
 pub const OWN_USER_PREFIX: &str = "stripewell-move:";
 /// This and a user's name are the user that keeps its rules.
 const KEEPER_PREFIX: &str = "stripewell-move:keys-of:";
+
+/// This and a count of writes are the user that records a breach.
+const BREACH_PREFIX: &str = "stripewell-move:stray-writes:";
 
 /// The words of one command.
 pub type Words = Vec<String>;
@@ -28,10 +36,35 @@ pub fn raise(users: &[String]) -> Vec<Words> {
     users.iter().filter_map(|line| key_rules(line)).filter(is_open).flat_map(fence).collect()
 }
 
-/// The commands that undo [`raise`].
+/// The command that records that clients may have made so many `writes` while the server was open.
+pub fn record_breach(writes: u64) -> Words {
+    set_user(&format!("{BREACH_PREFIX}{writes}"), &["reset"], &[])
+}
+
+/// The most writes that any recorded breach has counted.
+pub fn recorded_breach(users: &[String]) -> Option<u64> {
+    breach_users(users).filter_map(|name| name[BREACH_PREFIX.len()..].parse().ok()).max()
+}
+
+/// The commands that undo [`record_breach`].
+pub fn forget_breaches(users: &[String]) -> Vec<Words> {
+    breach_users(users).map(|name| ["ACL", "DELUSER", name].map(str::to_owned).into()).collect()
+}
+
+fn breach_users(users: &[String]) -> impl Iterator<Item = &str> {
+    let names = users.iter().filter_map(|line| Some(key_rules(line)?.0));
+    names.filter(|name| name.starts_with(BREACH_PREFIX))
+}
+
+/// How many of the `write_commands` a server has run since it started. Those that it refused do not count.
+pub fn count_writes(statistics: &ServerInfo, write_commands: &[String]) -> u64 {
+    write_commands.iter().map(|name| statistics.calls_of(name)).sum()
+}
+
+/// The commands that undo [`raise`], and forget any breach.
 pub fn lower(users: &[String]) -> Vec<Words> {
+    let mut commands = forget_breaches(users);
     let users = Vec::from_iter(users.iter().filter_map(|line| key_rules(line)));
-    let mut commands = Vec::new();
     for (keeper, rules) in &users {
         let Some(name) = keeper.strip_prefix(KEEPER_PREFIX) else { continue };
         // Somebody may have deleted the user meanwhile, or given it other rules.

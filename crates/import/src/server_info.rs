@@ -100,11 +100,15 @@ impl ServerInfo {
 
     /// The commands that have succeeded since the statistics were last reset.
     pub fn used_commands(&self) -> impl Iterator<Item = &str> {
-        let count =
-            |line, name| item(line, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
-        let used = self.with_prefix("cmdstat_");
-        used.filter(move |(_, line)| count(line, "calls") > count(line, "failed_calls"))
-            .map(|(name, _)| name)
+        let names = self.with_prefix("cmdstat_").map(|(name, _)| name);
+        names.filter(|name| self.calls_of(name) > 0)
+    }
+
+    /// How often a command has succeeded since then.
+    pub fn calls_of(&self, command: &str) -> u64 {
+        let Some(line) = self.0.get(&format!("cmdstat_{command}")) else { return 0 };
+        let count = |name| item(line, name).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+        count("calls").saturating_sub(count("failed_calls"))
     }
 
     /// Why an import cannot follow this server, if it cannot.

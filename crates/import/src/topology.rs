@@ -13,6 +13,8 @@ pub struct Topology {
     pub shards: Vec<TopologyShard>,
     /// Whether that server is giving a slot away, or taking one in.
     pub is_resharding: bool,
+    /// The addresses of a cluster's members that are down, and may come back.
+    pub absent: Vec<String>,
 }
 
 /// A master and its replicas.
@@ -44,6 +46,7 @@ struct NodeLine<'a> {
     id: &'a str,
     address: String,
     has_failed: bool,
+    may_return: bool,
     master: &'a str,
     slots: Vec<RangeInclusive<u16>>,
     is_resharding: bool,
@@ -62,7 +65,12 @@ impl Topology {
         let mut shards =
             Vec::from_iter(lines.iter().filter(|line| !line.slots.is_empty()).map(shard_of));
         shards.sort_by_key(|shard| *shard.slots[0].start());
-        Some(Self { shards, is_resharding: lines.iter().any(|line| line.is_resharding) })
+        let absent = lines.iter().filter(|line| line.may_return).map(|line| line.address.clone());
+        Some(Self {
+            shards,
+            is_resharding: lines.iter().any(|line| line.is_resharding),
+            absent: absent.collect(),
+        })
     }
 
     /// The shard that has exactly these slots.
@@ -88,12 +96,13 @@ impl<'a> NodeLine<'a> {
             let (first, last) = word.split_once('-').unwrap_or((word, word));
             Some(first.parse().ok()?..=last.parse().ok()?)
         };
+        let has_flag = |wanted: &str| flags.split(',').any(|flag| flag == wanted);
+        let is_member = !has_flag("noaddr") && !has_flag("handshake");
         Some(Self {
             id,
             address,
-            has_failed: flags
-                .split(',')
-                .any(|flag| matches!(flag, "fail" | "noaddr" | "handshake")),
+            has_failed: has_flag("fail") || !is_member,
+            may_return: has_flag("fail") && is_member,
             master,
             slots: settled.into_iter().map(range_of).collect::<Option<_>>()?,
             is_resharding: !moving.is_empty(),
@@ -117,5 +126,6 @@ mod tests {
         assert_eq!(first.slots, [0..=7998, 7999..=7999]);
         assert_eq!(second.master, "[::1]:7001");
         assert!(topology.is_resharding);
+        assert_eq!(topology.absent, ["10.0.0.4:7003"]);
     }
 }

@@ -179,6 +179,12 @@ impl Connection {
         self.expect(text)
     }
 
+    /// Runs a command whose reply is an array of strings.
+    pub fn ask_lines(&mut self, words: &[&str]) -> anyhow::Result<Vec<String>> {
+        self.send_command(words)?;
+        self.expect(|reply| reply.as_array()?.iter().map(text).collect())
+    }
+
     /// What has been received and not consumed.
     pub fn unread(&self) -> &[u8] {
         &self.input[self.start..self.end]

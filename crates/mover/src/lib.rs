@@ -1,7 +1,8 @@
 //! The I/O of a live import, which `import` decides. It all blocks, and none of it runs on a node's thread.
 //!
 //! A node runs [`ImportWorkers`]: a thread for each shard of the source whose first slot it owns. Until the
-//! cut-over that thread is a `follower`, and afterwards a `sender` of changed keys. The operator's commands use
+//! cut-over that thread is a `follower`, and afterwards a `sender` of changed keys, with a `guard` of the fence.
+//! The operator's commands use
 //! [`SourceCheck`] before the start, and a [`Switch`] to move the clients in either direction.
 //!
 //! All of them reach the source through `source`, and the lanes through `lanes`, as clients of their owners.
@@ -10,6 +11,7 @@ mod check;
 mod compare;
 mod connection;
 mod follower;
+mod guard;
 mod lanes;
 mod login;
 mod sender;

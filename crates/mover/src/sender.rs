@@ -13,11 +13,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use cluster::{ImportPhase, ShardState};
 use commands::slot_of;
-use import::{PartTable, fence};
+use import::PartTable;
 use rdb::Dialect;
 use resp::{RespReply, encode_request};
 
 use crate::connection::{Connection, strings};
+use crate::guard::{FenceGuard, describe_breach};
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
 use crate::random_name;
 use crate::source;
@@ -32,7 +33,10 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const PAUSE_PER_PART: Duration = Duration::from_micros(100);
 /// How long whole parts are sent for, before the logs are emptied again.
 const RESEND_SLICE: Duration = Duration::from_millis(50);
-const ROLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the servers' fences and the master's role are checked.
+const PATROL_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica that cannot be reached holds the sender up for a second, so it is not tried at every patrol.
+const REPLICA_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Commands for the master are sent once they take this much.
 const FLUSH_BYTES: usize = 256 << 10;
 const KEYS_PER_SCAN: usize = 1024;
@@ -59,16 +63,37 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
     let master =
         MasterWriter { server: master, dialect: info.dialect(), requests: Vec::new(), count: 0 };
     let mut sender = Sender { table, lanes, master, id, logs, resend: None };
-    let (mut role_checks, mut complete_at) = (Periodic::new(ROLE_CHECK_INTERVAL), Instant::now());
-    let mut is_fenced = false;
+    let mut patrols = Periodic::new(PATROL_INTERVAL);
+    let mut replica_retries = Periodic::new(REPLICA_RETRY_INTERVAL);
+    let mut complete_at = Instant::now();
+    let mut guard = FenceGuard::default();
+    guard.connect(&source, worker.replicas());
+    let mut hindrance = sender.patrol(&mut guard)?;
     loop {
+        worker.check_master(&source, &sender.master.server.address)?;
+        if replica_retries.is_due() {
+            guard.connect(&source, worker.replicas());
+        }
+        if hindrance.is_some() || patrols.is_due() {
+            hindrance = sender.patrol(&mut guard)?;
+        }
+        match hindrance {
+            Some(Hindrance::StrayWrites(writes)) => {
+                worker.set_problem(Some(describe_breach(writes)));
+                worker.state.update(|progress| progress.state = ShardState::Connecting);
+                worker.state.stop.sleep(RECONNECT_DELAY)?;
+                continue;
+            }
+            Some(Hindrance::NoOwnerAnswers) => {
+                ensure!(complete_at.elapsed() < FAILOVER_PATIENCE / 2, "no lane can be read");
+                worker.state.stop.sleep(RETRY_DELAY)?;
+                continue;
+            }
+            None => {}
+        }
+
         let began = Instant::now();
         let round = sender.send_changes()?;
-        // A server that has restarted has lost its fence. Going back ends this connection before it lowers the
-        // fence, and only after every owner has begun to refuse the round.
-        if round.has_any_answer && !std::mem::replace(&mut is_fenced, true) {
-            source::change_users(&mut sender.master.server, fence::raise)?;
-        }
         if sender.resend.is_none() && !round.stale.is_empty() {
             worker.state.update(|progress| progress.copies += 1);
             sender.begin_resend(&round.stale)?;
@@ -87,14 +112,6 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         );
         worker.set_held_bytes(2 * FLUSH_BYTES + sender.lanes.held_bytes());
 
-        if role_checks.is_due() {
-            let info = source::replication_info(&mut sender.master.server)?;
-            ensure!(
-                info.is_master() && info.lineage().id == sender.id,
-                "its role or its replication id has changed"
-            );
-        }
-        worker.check_master(&source, &sender.master.server.address)?;
         if !is_whole {
             sender.resend_for(RESEND_SLICE)?;
         } else if worker.phase() == Some(ImportPhase::GoingBack) {
@@ -103,6 +120,15 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
             worker.state.stop.sleep(RETRY_DELAY.max(PAUSE_PER_PART * sender.logs.len() as u32))?;
         }
     }
+}
+
+/// Why nothing may be sent to the master.
+#[derive(Clone, Copy)]
+enum Hindrance {
+    /// The clients may have gone back, so the fence can be neither judged nor raised.
+    NoOwnerAnswers,
+    /// Clients may have made so many writes there, of which there is no other copy.
+    StrayWrites(u64),
 }
 
 /// What the sender knows of a part's log.
@@ -128,7 +154,6 @@ struct ChangeRound {
     stale: Vec<usize>,
     /// Whether some log had more keys than were taken.
     has_more: bool,
-    has_any_answer: bool,
     obstacle: Option<String>,
 }
 
@@ -146,6 +171,36 @@ impl Sender {
     /// How many parts are asked at once, which bounds the keys that are held.
     const PARTS_AT_ONCE: usize = 64;
 
+    /// Checks that the master is still the same, and that no client can write to it, or has.
+    fn patrol(&mut self, guard: &mut FenceGuard) -> anyhow::Result<Option<Hindrance>> {
+        let info = source::replication_info(&mut self.master.server)?;
+        ensure!(
+            info.is_master() && info.lineage().id == self.id,
+            "its role or its replication id has changed"
+        );
+        if !self.is_way_back_on()? {
+            return Ok(Some(Hindrance::NoOwnerAnswers));
+        }
+        Ok(guard.patrol(&mut self.master.server)?.map(Hindrance::StrayWrites))
+    }
+
+    /// Whether some owner still answers a sender. No log has the basis that is asked for, so none is touched.
+    fn is_way_back_on(&mut self) -> anyhow::Result<bool> {
+        for &part in self.table.parts() {
+            let request = part.request("CHANGES", &["none", "0"]);
+            let round = self.lanes.send([(part, &request[..])].into_iter());
+            let mut has_answered = false;
+            self.lanes.receive(round, |_, reply| {
+                has_answered = !matches!(reply, RespReply::Error(_));
+                Ok(())
+            })?;
+            if has_answered {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// A part that cannot be reached keeps its log, and does not hold the others up.
     fn send_changes(&mut self) -> anyhow::Result<ChangeRound> {
         let mut outcome = ChangeRound::default();
@@ -159,7 +214,6 @@ impl Sender {
             let round = self.lanes.send(requests.iter().map(|(part, bytes)| (*part, &bytes[..])));
             let (mut keys, mut batches) = (Vec::new(), Vec::new());
             self.lanes.receive(round, |index, reply| {
-                outcome.has_any_answer |= !matches!(reply, RespReply::Error(_));
                 match (reply, reply.as_array()) {
                     (RespReply::Error(error), _) => {
                         outcome.obstacle = Some(String::from_utf8_lossy(error).into())

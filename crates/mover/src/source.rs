@@ -85,7 +85,7 @@ impl Source {
             }
             None => TopologyShard::single(address.to_owned(), info.replicas()),
         };
-        Ok((Topology { shards: vec![shard], is_resharding: false }, false))
+        Ok((Topology { shards: vec![shard], is_resharding: false, absent: Vec::new() }, false))
     }
 
     /// The servers to ask about a shard, the most credible first.
@@ -175,9 +175,30 @@ pub fn change_users(
     server: &mut Connection,
     plan: fn(&[String]) -> Vec<fence::Words>,
 ) -> anyhow::Result<()> {
-    server.send_command(&["ACL", "LIST"])?;
-    let users: Vec<_> = server.expect(|reply| reply.as_array()?.iter().map(text).collect())?;
-    plan(&users).iter().try_for_each(|words| server.run(words))
+    plan(&users(server)?).iter().try_for_each(|words| server.run(words))
+}
+
+/// The lines of `ACL LIST`.
+pub fn users(server: &mut Connection) -> anyhow::Result<Vec<String>> {
+    server.ask_lines(&["ACL", "LIST"])
+}
+
+/// Has the server write its users to the file from which it reads them at a start. Returns why it cannot, if so.
+pub fn save_users(server: &mut Connection) -> anyhow::Result<Option<String>> {
+    let mut refusal_of = |words: &[&str]| {
+        server.send_command(words)?;
+        server.receive(|reply| match reply {
+            resp::RespReply::Error(error) => Some(String::from_utf8_lossy(error).into_owned()),
+            _ => None,
+        })
+    };
+    match refusal_of(&["ACL", "SAVE"])? {
+        // With an ACL file, `CONFIG REWRITE` would succeed, but leave the users out.
+        Some(error) if error.contains("not configured to use an ACL file") => {
+            refusal_of(&["CONFIG", "REWRITE"])
+        }
+        outcome => Ok(outcome),
+    }
 }
 
 /// One step of a `SCAN`: the next cursor, which is 0 at the end, and some keys.

@@ -4,7 +4,7 @@
 //! changes the map. So one that has been overtaken can neither raise nor lower the fence behind another's back.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -15,6 +15,7 @@ use status::format;
 
 use crate::compare::Comparison;
 use crate::connection::{Connection, StopFlag, text};
+use crate::guard::describe_breach;
 use crate::lanes::{
     ClusterView, FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, SharedView, part_tables, sum_keys,
 };
@@ -37,7 +38,13 @@ impl Fence {
     pub fn open(servers: &Source, source: &ImportSource) -> anyhow::Result<Self> {
         let seen = servers.topology(&mut Source::informants(source, 0))?;
         let shards = (0..source.shards.len()).map(|shard| shard_in(&seen, source, shard).cloned());
-        let topology = Topology { shards: shards.collect::<Result<_, _>>()?, ..seen };
+        let mut topology = Topology { shards: shards.collect::<Result<_, _>>()?, ..seen };
+        if !source.is_cluster {
+            // A single master forgets a replica that is down.
+            let present = topology.shards[0].to_source_shard().servers;
+            let known = source.shards[0].servers.iter();
+            topology.absent.extend(known.filter(|it| !present.contains(it)).cloned());
+        }
         let connect = |address: &String| {
             let (mut server, _) = servers.connect(address)?;
             source::take_over(&mut server, OPERATOR_ROLE)?;
@@ -55,12 +62,42 @@ impl Fence {
         self.on_every_server(|server| source::change_users(server, fence::raise))
     }
 
+    /// Has every server save its users as they are. Returns those that cannot, each with its reason.
+    pub fn save(&mut self) -> anyhow::Result<Vec<(String, String)>> {
+        self.ask_every_server(source::save_users)
+    }
+
+    /// The servers that cannot be reached, and may come back as they were.
+    pub fn absent_servers(&self) -> &[String] {
+        &self.topology.absent
+    }
+
+    /// The servers that have taken writes of clients since the cut-over, each with a bound on their number.
+    pub fn breaches(&mut self) -> anyhow::Result<Vec<(String, u64)>> {
+        self.ask_every_server(|server| Ok(fence::recorded_breach(&source::users(server)?)))
+    }
+
+    fn ask_every_server<T: Send>(
+        &mut self,
+        ask: impl Fn(&mut Connection) -> anyhow::Result<Option<T>> + Sync,
+    ) -> anyhow::Result<Vec<(String, T)>> {
+        let answers = Mutex::new(Vec::new());
+        self.on_every_server(|server| {
+            let answer = ask(server)?.map(|answer| (server.address.clone(), answer));
+            answers.lock().expect("nothing panics under this lock").extend(answer);
+            Ok(())
+        })?;
+        Ok(answers.into_inner().expect("nothing panics under this lock"))
+    }
+
     /// Ends the connections that send keys back, and then gives every user its keys again. It does so on every
     /// server that it can, even if some fail.
     pub fn lower(&mut self) -> anyhow::Result<()> {
         self.on_every_server(|server| {
             server.run(&["ACL", "DELUSER", &source::user_for(SENDER_ROLE)])?;
-            source::change_users(server, fence::lower)
+            source::change_users(server, fence::lower)?;
+            // A server that cannot save its users has not saved its fence either.
+            source::save_users(server).map(drop)
         })
     }
 
@@ -180,10 +217,15 @@ impl Switch {
         })
     }
 
+    /// The keys that have differed at every look so far, and do so at one more.
+    pub fn differences(&mut self) -> anyhow::Result<Vec<&Vec<u8>>> {
+        self.for_each_comparison(|comparison| comparison.recheck())?;
+        Ok(self.suspects.iter().flatten().collect())
+    }
+
     /// Fails if any key that has differed so far still does. Neither side may be taking writes.
     pub fn compare_suspects(&mut self) -> anyhow::Result<()> {
-        self.for_each_comparison(|comparison| comparison.recheck())?;
-        let different = Vec::from_iter(self.suspects.iter().flatten());
+        let different = self.differences()?;
         let Some(example) = different.first() else { return Ok(()) };
         bail!(
             "the two sides differ in {}, such as {}",
@@ -204,11 +246,13 @@ impl Switch {
         self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
     }
 
-    /// Has every key sent to the source again, by giving each log a basis that no sender knows.
-    pub fn void_logs(&mut self) -> anyhow::Result<()> {
+    /// Has every key sent to the source again, by giving each log a basis that no sender knows. That gives up
+    /// whatever clients have written there since the cut-over.
+    pub fn overwrite_source(&mut self) -> anyhow::Result<()> {
         let parts = self.tables.iter().flat_map(PartTable::parts);
         let requests = Vec::from_iter(parts.map(|&part| (part, part.request("TRACK", &["void"]))));
-        self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))
+        self.lanes[0].ask_all(&requests, FAILOVER_PATIENCE, |_, _| Ok(()))?;
+        self.fence.on_every_server(|server| source::change_users(server, fence::forget_breaches))
     }
 
     /// Holds the source's writes for up to `time`. Its keys do not expire meanwhile.
@@ -234,6 +278,14 @@ impl Switch {
                 Mark::parse(&part.mark).and_then(|mark| lineage.offset_of(&mark)) >= Some(*offset)
             })?;
         Ok((masters.iter().map(ServerInfo::keys).sum(), lane_keys))
+    }
+
+    /// Fails if the source has writes of clients that the lanes lack.
+    pub fn check_unbreached(&mut self) -> anyhow::Result<()> {
+        match self.fence.breaches()?.first() {
+            Some((server, writes)) => bail!("{server}: {}", describe_breach(*writes)),
+            None => Ok(()),
+        }
     }
 
     /// Waits until every part has a log against its present master, which lists at most `most_keys`.
@@ -293,7 +345,7 @@ impl Switch {
     ) -> anyhow::Result<()> {
         let mut shards =
             Vec::from_iter(self.fence.masters.iter_mut().zip(&self.tables).zip(&mut self.suspects));
-        let clients = Vec::from_iter(self.lanes.iter_mut().map(std::sync::Mutex::new));
+        let clients = Vec::from_iter(self.lanes.iter_mut().map(Mutex::new));
         in_parallel(&mut shards, |thread, some| {
             let mut lanes = clients[thread].lock().expect("each thread has its own");
             some.iter_mut().try_for_each(|((master, table), suspects)| {

@@ -13,8 +13,8 @@ use crate::lanes::{LaneClient, SharedView};
 use crate::login::SourceLogin;
 use crate::source::{Source, shard_in};
 
-/// How often the other servers are asked who the master is.
-const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the other servers are asked who the master and its replicas are.
+const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a thread shares with its node.
 #[derive(Default)]
@@ -41,6 +41,8 @@ pub struct Worker {
     /// It is kept, since the secret that sealed it may be retired.
     login: Option<SourceLogin>,
     informants: Vec<String>,
+    /// The shard's replicas, as of the last look for its master.
+    replicas: Vec<String>,
     master_checks: Periodic,
 }
 
@@ -63,6 +65,7 @@ impl Worker {
             job: job.clone(),
             login: None,
             informants,
+            replicas: Vec::new(),
             master_checks: Periodic::new(MASTER_CHECK_INTERVAL),
         }
     }
@@ -112,7 +115,12 @@ impl Worker {
                 self.informants.push(server);
             }
         }
+        self.replicas.clone_from(&shard.replicas);
         Ok(shard.master.clone())
+    }
+
+    pub fn replicas(&self) -> &[String] {
+        &self.replicas
     }
 
     pub fn phase(&self) -> Option<ImportPhase> {

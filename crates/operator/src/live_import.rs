@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use cluster::{ImportJob, ImportPhase, ImportSource, MapVersion, ShardState};
 use controller::{AdminRequest, RestoreScope};
-use mover::{Fence, Source, SourceArgs, SourceCheck};
+use mover::{Fence, Source, SourceArgs, SourceCheck, Switch};
 use runtime::settings::values;
 use status::{ClusterStatus, format};
 use tokio::time::sleep;
@@ -42,6 +42,12 @@ pub struct ImportArgs {
     /// After the cut-over, stop sending changes to the source, and so give up the way back
     #[arg(long, conflicts_with = "from")]
     finish: bool,
+    /// After the cut-over, list the keys in which the source differs from this cluster
+    #[arg(long, conflicts_with_all = ["from", "cancel", "finish"])]
+    differences: bool,
+    /// After the cut-over, send every key to the source again, and so give up what clients have written there
+    #[arg(long, conflicts_with_all = ["from", "cancel", "finish", "differences"])]
+    overwrite_source: bool,
     #[command(flatten)]
     wait: WaitArgs,
     #[command(flatten)]
@@ -55,6 +61,11 @@ pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
     match (JobHandle::read(client).await?, &args.from) {
         (Some(handle), _) if args.cancel => cancel(client, handle, args.wait).await?,
         (Some(handle), _) if args.finish => finish(client, handle).await?,
+        (Some(handle), _) if args.differences => list_differences(client, handle).await?,
+        (Some(handle), _) if args.overwrite_source => {
+            take_way_back_over(client, handle).await?.overwrite_source()?;
+            print_line("Every key is being sent to the source again: see `stripewell status`.");
+        }
         (None, _) if args.cancel || args.finish => {
             print_line("No import is under way, so nothing was changed.")
         }
@@ -294,14 +305,41 @@ async fn cancel(
     Ok(())
 }
 
+async fn take_way_back_over(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+) -> anyhow::Result<Switch> {
+    ensure!(
+        handle.job.phase == ImportPhase::WayBack,
+        "the clients are not served here: see `stripewell status`"
+    );
+    handle.take_over(client, ImportPhase::WayBack).await
+}
+
+async fn list_differences(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Result<()> {
+    let mut switch = take_way_back_over(client, handle).await?;
+    switch.compare(u64::MAX, true, &|_| {})?;
+    for key in switch.differences()? {
+        print_line(key.escape_ascii().to_string());
+    }
+    switch.fence.close(false);
+    Ok(())
+}
+
 async fn finish(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Result<()> {
     let source = &handle.job.source;
     ensure!(
         handle.job.phase == ImportPhase::WayBack,
         "the clients are not served here, so there is no way back to give up: see `stripewell status`"
     );
+    // The source may have been shut down already.
+    let mut fence = handle.servers(client).and_then(|servers| Fence::open(&servers, source)).ok();
+    let breaches = fence.as_mut().and_then(|fence| fence.breaches().ok()).unwrap_or_default();
+    if let Some((server, _)) = breaches.first() {
+        bail!("{server} has taken writes that this cluster lacks: see `stripewell status`");
+    }
     handle.end(client).await?;
-    if let Ok(fence) = handle.servers(client).and_then(|servers| Fence::open(&servers, source)) {
+    if let Some(fence) = fence {
         fence.close(true);
     }
     print_line(format!(

@@ -41,6 +41,10 @@ struct CompareArgs {
 pub struct CutOverArgs {
     #[command(flatten)]
     compare: CompareArgs,
+    /// Cut over though some of the source's servers are down, or cannot save their users. Give this only if no
+    /// client can reach such a server after it has restarted
+    #[arg(long)]
+    unsaved_fence: bool,
     #[command(flatten)]
     target: TargetArgs,
 }
@@ -85,6 +89,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     if let Some(import) = import.filter(|it| it.count(ShardState::Stopped) > 0) {
         bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());
     }
+    check_fence_lasts(&mut switch.fence, &args, handle.job.source.is_cluster).context(UNCHANGED)?;
     let prepared = switch.await_source_writes(Instant::now() + PREPARATION_TIME);
     let compared =
         prepared.and_then(|_| compare(&mut switch, args.compare, false)).context(UNCHANGED)?;
@@ -108,6 +113,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
         switch.compare_suspects()?;
         is_fenced = true;
         switch.fence.raise()?;
+        check_fence_lasts(&mut switch.fence, &args, handle.job.source.is_cluster)?;
         // The pause rests on a clock, and a failover ends it. Only the fence shows that no write can follow.
         switch.await_source_writes(Instant::now() + CATCH_UP_TIME / 2)?;
         handle.store(client, WayBack).await
@@ -145,6 +151,35 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
 
 const UNCHANGED: &str = "the clients stay where they are";
 
+/// Has every server save its users, and fails if one would come back from a restart with other users than it has.
+fn check_fence_lasts(
+    fence: &mut Fence,
+    args: &CutOverArgs,
+    is_cluster: bool,
+) -> anyhow::Result<()> {
+    const DANGER: &str = "so after a restart it could take writes that never reach this cluster";
+    const OVERRIDE: &str = "Or add --unsaved-fence, if no client can reach it after a restart";
+    let unsaved = fence.save()?;
+    if args.unsaved_fence {
+        return Ok(());
+    }
+    if let Some((server, reason)) = unsaved.first() {
+        bail!(
+            "{server} cannot save its users ({reason}), {DANGER}. Give it an `aclfile` or a configuration file \
+             that it can write. {OVERRIDE}. That goes for {} in all",
+            format::count(unsaved.len(), "server")
+        );
+    }
+    // Only a cluster can say that a server is gone for good.
+    if let Some(server) = fence.absent_servers().first().filter(|_| is_cluster) {
+        bail!(
+            "{server} is down and cannot be fenced, {DANGER}. Bring it back, or remove it with `CLUSTER FORGET`. \
+             {OVERRIDE}"
+        );
+    }
+    Ok(())
+}
+
 pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
     if let Some(from) = &args.from {
         return reopen_source(from, &args).await;
@@ -161,8 +196,9 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
         WayBack | GoingBack if !args.lose_unsent_writes => {
             let mut switch = handle.take_over(client, WayBack).await?;
             if args.resend {
-                switch.void_logs()?;
+                switch.overwrite_source()?;
             }
+            switch.check_unbreached().context(UNCHANGED)?;
             let compared = (switch
                 .await_way_back(SHORT_LOG_KEYS, Instant::now() + PREPARATION_TIME))
             .and_then(|()| compare(&mut switch, args.compare, true))
@@ -196,6 +232,12 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
         print_line(format!(
             "Gone back: {compared} matched, and writes paused for {:.2} s.",
             start.elapsed().as_secs_f64()
+        ));
+    }
+    for server in switch.fence.absent_servers() {
+        print_line(format!(
+            "Warning: {server} cannot be reached, and may still be fenced when it comes back. Then run \
+             `stripewell go-back --lose-unsent-writes --from {server}`."
         ));
     }
     switch.fence.close(true);

@@ -16,14 +16,20 @@ pub struct SourceServers {
     program: PathBuf,
     /// Each server's process, and its ports for clients and for gossip.
     servers: Vec<(ChildProcess, [ReservedPort; 2])>,
+    /// Each server's flags.
+    flags: Vec<String>,
     dir: TempDir,
 }
 
 impl SourceServers {
     /// One server of `program` that is no cluster. The `flags` are split at spaces.
     pub fn single(program: impl Into<PathBuf>, flags: &str) -> Result<Self> {
-        let mut source =
-            Self { program: program.into(), servers: Vec::new(), dir: TempDir::new()? };
+        let mut source = Self {
+            program: program.into(),
+            servers: Vec::new(),
+            flags: Vec::new(),
+            dir: TempDir::new()?,
+        };
         source.add(&format!("--cluster-enabled no {flags}"))?;
         Ok(source)
     }
@@ -41,7 +47,8 @@ impl SourceServers {
     /// The same, but the later servers are only members, until [`Self::replicate`].
     pub fn unreplicated_cluster(masters: usize) -> Result<Self> {
         let program = redis_server::valkey_program();
-        let mut source = Self { program, servers: Vec::new(), dir: TempDir::new()? };
+        let mut source =
+            Self { program, servers: Vec::new(), flags: Vec::new(), dir: TempDir::new()? };
         for index in 0..2 * masters {
             source.add("--cluster-node-timeout 2000 --cluster-allow-replica-migration no")?;
             source.call(index, &format!("CLUSTER SET-CONFIG-EPOCH {}", index + 1))?;
@@ -86,12 +93,34 @@ impl SourceServers {
     fn add(&mut self, flags: &str) -> Result<usize> {
         let ports = [ReservedPort::reserve()?, ReservedPort::reserve()?];
         let flags = format!("--repl-diskless-sync-delay 0 --repl-backlog-size 32mb {flags}");
+        std::fs::write(self.configuration(&ports), "")?;
+        self.servers.push((self.start(&ports, &flags)?, ports));
+        self.flags.push(flags);
+        Ok(self.servers.len() - 1)
+    }
+
+    fn configuration(&self, [client, _]: &[ReservedPort; 2]) -> PathBuf {
+        self.dir.path().join(format!("server-{}.conf", client.number()))
+    }
+
+    fn start(&self, ports: &[ReservedPort; 2], flags: &str) -> Result<ChildProcess> {
         // The tests' Valkey lacks jemalloc, which is its default. Debian's Redis has installed it.
         let mut server = Command::new(&self.program);
         server.env("LD_PRELOAD", "libjemalloc.so.2");
-        let process = redis_server::start(server, &ports, self.dir.path(), &flags)?;
-        self.servers.push((process, ports));
-        Ok(self.servers.len() - 1)
+        server.args(Some(self.configuration(ports)).filter(|file| file.exists()));
+        redis_server::start(server, ports, self.dir.path(), flags)
+    }
+
+    /// A server's configuration file, which is empty at first. If it is removed, the server restarts with none.
+    pub fn configuration_file(&self, server: usize) -> PathBuf {
+        self.configuration(&self.servers[server].1)
+    }
+
+    /// Kills a server, and starts it again.
+    pub fn restart(&mut self, server: usize) -> Result<()> {
+        self.process(server).kill();
+        self.servers[server].0 = self.start(&self.servers[server].1, &self.flags[server])?;
+        Ok(())
     }
 
     /// A server's address for clients.

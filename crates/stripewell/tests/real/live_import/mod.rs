@@ -1,5 +1,6 @@
 //! Moves in from real Redis and Valkey servers while they take writes, and back again.
 
+mod fence;
 mod refusals;
 mod resumption;
 mod way_back;
@@ -216,6 +217,11 @@ fn go_redis_moves_in_from_a_valkey_cluster_and_back_through_failures_on_both_sid
     cluster.run(&["import"])?;
     ensure!(source.figure(0, "sync_full")? == 2, "a death here has cost a copy");
 
+    // The dead master could come back with no fence.
+    ensure!(
+        cluster.run(&["cut-over"]).is_err_and(|it| it.to_string().contains(&source.address(1)))
+    );
+    source.restart(1)?;
     println!("{}", switch(&cluster, "cut-over")?);
     players.check("cut over", true)?;
     check_same(&still, &still_keys(&cluster.target())?)?;

@@ -4,14 +4,18 @@ use std::process::Stdio;
 
 use super::*;
 
-fn moved_in(source: &SourceServers) -> Result<TestCluster> {
+pub fn moved_in(source: &SourceServers) -> Result<TestCluster> {
     let cluster = TestCluster::start(small_plan())?;
     cluster.run(&["import", "--from", &source.address(0)])?;
     switch(&cluster, "cut-over")?;
     Ok(cluster)
 }
 
-fn go_back_and_compare(cluster: &TestCluster, source: &SourceServers, master: usize) -> Result<()> {
+pub fn go_back_and_compare(
+    cluster: &TestCluster,
+    source: &SourceServers,
+    master: usize,
+) -> Result<()> {
     let expected = contents_of_cluster(&cluster.target())?;
     // The comparison would refuse to go back on a difference, and it is not what is being tested.
     wait_for("go-back", TEST_TIMEOUT, || cluster.run(&["go-back", "--compare", "1"]))?;
