@@ -7,6 +7,7 @@
 //! CLUSTER/logs/LOG/NUMBER-TIME         a segment
 //! CLUSTER/moments/FROM-POINT-POINT     nothing, but its name says which moments are kept
 //! CLUSTER/marks/NUMBER-ROUND-LOG       nothing, but it shows that its node still writes here
+//! CLUSTER/marks/beacon                 in a bucket, a mark that one node rewrites every few seconds
 //! CLUSTER/doubts/DOUBT                 nothing, but its name says when the clocks were set
 //!
 //! CHECKPOINT = FIRST_SLOT-LAST_SLOT-RANK-LOG-FIRST_SEGMENT, and in a manifest's name -TIME

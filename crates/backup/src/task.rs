@@ -36,6 +36,15 @@ pub enum StoreTask {
     Check(Vec<String>),
     /// Finds out whether the store still has the node's objects, and what the others have put there.
     Survey(StoreSurvey),
+    /// Looks at a bucket between two surveys, with no listing.
+    Probe {
+        /// The cluster.
+        cluster: ClusterId,
+        /// The name of an object that should exist.
+        object: Option<String>,
+        /// What the beacon is to say next, if this node keeps it.
+        next_beacon: Option<Mark>,
+    },
     /// Records a doubt about the dates of a cluster's backup, or its end.
     Doubt(ClusterId, DoubtChange),
     /// Removes what has passed the retention.
@@ -99,6 +108,13 @@ pub enum StoreOutcome {
     Missing,
     /// The store has been surveyed.
     Surveyed(SurveyFindings),
+    /// The store has been probed.
+    Probed {
+        /// Whether the object does not exist.
+        lacks_object: bool,
+        /// What the beacon said.
+        beacon: Option<Mark>,
+    },
     /// The lane has been built.
     Loaded(LoadedLane),
     /// The task failed for this reason. It may have been done all the same, or in part.
@@ -119,6 +135,14 @@ impl StoreTask {
             Self::Check(names) if lacks_any(store, names)? => return Ok(StoreOutcome::Missing),
             Self::Check(_) => {}
             Self::Survey(survey) => return Ok(StoreOutcome::Surveyed(survey.run(store)?)),
+            Self::Probe { cluster, object, next_beacon } => {
+                let beacon = Mark::read_beacon(store, *cluster)?;
+                if let Some(mark) = next_beacon {
+                    mark.store_as_beacon(store, *cluster)?;
+                }
+                let lacks_object = lacks_any(store, object.as_slice())?;
+                return Ok(StoreOutcome::Probed { lacks_object, beacon });
+            }
             Self::Doubt(cluster, change) => change.apply(store, *cluster)?,
             Self::Prune { cluster, log, whole_cluster } => {
                 let prune_cluster = |it| retention::prune_cluster(store, *cluster, it);

@@ -341,6 +341,32 @@ fn a_store_that_is_swapped_for_a_copy_under_one_node_is_noticed() {
     }
 }
 
+fn cluster_with_a_bucket() -> World {
+    let mut world = backed_up_cluster_with(6, |it| it.backup_url = "s3://simulated");
+    world.backup_checked_at = TrueTime::MAX;
+    // A survey comes every 14 s here, and four of those would accuse a node.
+    for _ in 0..70 {
+        world.wait(1000);
+        let status = world.backup_status();
+        assert_eq!((status.uncopied_lanes, status.error), (0, None));
+    }
+    world
+}
+
+/// One of the three owners keeps the beacon.
+#[test]
+fn a_bucket_that_is_swapped_under_any_owner_is_noticed_long_before_the_next_listings() {
+    for place in 0..3 {
+        let mut world = cluster_with_a_bucket();
+        let ActorId::Node(owner) = world.holder(place) else { unreachable!() };
+        world.backup_store.unmounted = Some((owner, world.backup_store.objects.clone()));
+        world.set("new");
+        world.wait(7000);
+        world.assert_backup_is_in_doubt();
+        world.assert_backup_recovers();
+    }
+}
+
 #[test]
 fn no_round_ends_in_a_store_that_has_just_been_swapped_for_a_copy() {
     assert!(cluster_with_a_swapped_store(4).finish_backup_round().is_err());

@@ -57,6 +57,11 @@ impl MarkWatcher {
         self.sightings = owners.filter(is_up).map(sighting).collect();
     }
 
+    /// The owner that keeps a bucket's beacon.
+    pub fn keeper(&self) -> Option<NodeId> {
+        self.sightings.keys().next().copied()
+    }
+
     /// Whether the mark must be renewed: for a new `round`, and once in each `period`.
     pub fn is_due(&self, round: u64, period: Duration, now: MonoTime) -> bool {
         self.own.is_none_or(|it| it.round != round) || now - self.period_began_at >= period

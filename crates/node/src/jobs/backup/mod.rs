@@ -2,7 +2,7 @@
 //!
 //! - `log` gathers the lanes' saved deltas into segments.
 //! - `checkpoints` copies their pages.
-//! - `survey` checks that a restore would take them, and `marks` that all owners write to one store.
+//! - `survey` checks that a restore would take them, and `marks` and `beacon` that all owners write to one store.
 //! - `clock` dates them.
 //! - `requests` sends objects until they are stored.
 //!
@@ -10,6 +10,7 @@
 //!
 //! Nothing here waits for the store. A write waits only while the log is full and the store is working.
 
+mod beacon;
 mod checkpoints;
 mod clock;
 mod log;
@@ -289,8 +290,12 @@ impl BackupWriter {
                 }
             }
             RequestPurpose::Doubt => self.record_doubts(table),
-            RequestPurpose::Probe if is_missing => surveyor.handle_missing_object(),
-            RequestPurpose::Probe | RequestPurpose::Part(_) | RequestPurpose::Prune => {}
+            RequestPurpose::Probe => {
+                if let StoreOutcome::Probed { lacks_object, beacon } = *outcome {
+                    surveyor.handle_probe(lacks_object, beacon, now.instant);
+                }
+            }
+            RequestPurpose::Part(_) | RequestPurpose::Prune => {}
         }
     }
 

@@ -22,7 +22,7 @@ pub enum RequestPurpose {
     Confirmation(CheckpointName),
     /// A listing, and a check that a checkpoint still exists, made when this round was the latest.
     Survey(Option<CheckpointName>, u64),
-    /// A look for one object, between surveys.
+    /// A look for one object and at the beacon, between surveys.
     Probe,
     Doubt,
     Prune,

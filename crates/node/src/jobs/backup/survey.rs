@@ -7,22 +7,24 @@
 //! - **It is the store that most owners write to**, and not the empty place where that should be mounted.
 //!   Two stores cannot both have a majority. A copy has all the old objects, so `marks` looks for new ones.
 //!
-//! A bucket charges for a listing as for a write. So there a node lists only its own lanes' checkpoints, and far
-//! less often than it writes. In between it looks for one object, which shows a bucket that has been emptied.
+//! A bucket charges for a listing as for a write. So there a node lists the checkpoints of one of its lanes at a time,
+//! and far less often than it writes. In between it looks for one object, which shows a bucket that has been emptied,
+//! and at the `beacon`, which shows one that has been swapped, or that a rival writes to.
 //!
-//! The listing is repeated every few seconds, or in a bucket every minute or two, and before each of the operator's rounds, until it shows
+//! The listing is repeated every few seconds, or in a bucket about every minute, and before each of the operator's rounds, until it shows
 //! that every owner has written there since the round began.
 
 use std::collections::BTreeSet;
 
 use backup::{
-    CatalogSummary, CheckpointName, OBJECTS_PER_LISTING, SlotSpan, StoreSurvey, StoreTask,
+    CatalogSummary, CheckpointName, Mark, OBJECTS_PER_LISTING, SlotSpan, StoreSurvey, StoreTask,
     SurveyFindings,
 };
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use probes::{RarePath, reach};
 
 use super::BackupContext;
+use super::beacon::BeaconWatcher;
 use super::checkpoints::CheckpointWriter;
 use super::marks::MarkWatcher;
 use super::requests::RequestPurpose;
@@ -37,7 +39,9 @@ const INTERVALS_PER_SURVEY: u32 = 5;
 const URGENT_SURVEYS_PER_INTERVAL: u32 = 10;
 /// In a bucket, this many intervals pass for each request that a survey makes. An interval has one write, and
 /// pruning makes about as many listings again, so listings stay under a tenth of the writes.
-const INTERVALS_PER_PAID_LISTING: u32 = 20;
+const INTERVALS_PER_PAID_LISTING: u32 = 24;
+/// No more requests than this lengthen the wait, or the other owners would take this one's mark to stand still.
+const MAX_PAID_LISTINGS: u32 = 6;
 /// Surveys are urgent for at most this many intervals, since what they wait for may never come.
 const URGENT_INTERVALS: u32 = 2 * INTERVALS_PER_SURVEY;
 /// A rival is reported for this many intervals after it was last seen.
@@ -67,9 +71,9 @@ pub struct StoreSurveyor {
     requests: u32,
     /// How many all its listings took.
     all_requests: u32,
-    /// When an object was last looked for between surveys, and whether it was missing.
-    probed_at: MonoTime,
-    has_missed_object: bool,
+    beacon: BeaconWatcher,
+    /// Whether a probe has seen something that only a survey of every lane can explain.
+    is_alerted: bool,
     /// The lanes that have been outranked, with their incarnations. A successor has done it, unless the
     /// lease holds again.
     displaced: Vec<(LaneId, MapVersion)>,
@@ -100,8 +104,8 @@ impl StoreSurveyor {
             surveyed_at: now,
             requests: 0,
             all_requests: 0,
-            probed_at: now,
-            has_missed_object: false,
+            beacon: BeaconWatcher::new(now),
+            is_alerted: false,
             displaced: Vec::new(),
             rival_seen_at: None,
         }
@@ -145,6 +149,10 @@ impl StoreSurveyor {
 
     /// Begins a survey if one is due. Before a round, it looks for the checkpoint that was confirmed first.
     pub fn run(&mut self, stored_segments: u64, context: &mut BackupContext<'_, '_>) {
+        let is_bucket = context.target.settings.url.starts_with("s3://");
+        if is_bucket {
+            self.probe_if_due(context);
+        }
         let (table, now) = (&mut *context.table, context.now.instant);
         self.confirm_displacements(table, now);
         let lanes = || table.data_lanes().map(|(_, data)| data.backup());
@@ -160,31 +168,28 @@ impl StoreSurveyor {
             || round > self.round && now - self.latest_round.1 < interval * URGENT_INTERVALS
             || lanes().any(|it| it.leased.is_some() && it.standing == RankStanding::Unknown);
         // Until the store is known to be shared, the others' checkpoints must be seen too.
-        let is_thrifty =
-            context.target.settings.url.starts_with("s3://") && self.sharing == Sharing::Shared;
-        let intervals =
-            if is_thrifty { self.all_requests * INTERVALS_PER_PAID_LISTING } else { self.requests };
+        let is_thrifty = is_bucket && self.sharing == Sharing::Shared;
+        let intervals = if is_thrifty && !self.beacon.stands_still(interval, now) {
+            self.all_requests.min(MAX_PAID_LISTINGS) * INTERVALS_PER_PAID_LISTING
+        } else {
+            self.requests
+        };
         let period = interval * intervals.max(INTERVALS_PER_SURVEY);
         let is_due = self.marks.is_due(round, period, now)
-            || self.has_missed_object
+            || self.is_alerted
             || is_urgent
                 && now - self.surveyed_at >= interval * self.requests / URGENT_SURVEYS_PER_INTERVAL;
         if context.requests.count(|it| matches!(it, RequestPurpose::Survey(..))) > 0 {
             return;
         }
-        if !is_due {
-            if is_thrifty && now - self.probed_at >= interval * INTERVALS_PER_SURVEY {
-                self.probe(context);
-            }
-            return;
-        }
-        if lanes().all(|it| it.leased.is_none()) {
+        if !is_due || lanes().all(|it| it.leased.is_none()) {
             return;
         }
         self.surveyed_at = now;
         self.surveys += 1;
-        self.has_missed_object = false;
-        let only_slots = is_thrifty.then(|| runs_of_slots(table));
+        let must_list_all = std::mem::take(&mut self.is_alerted) || round > self.round;
+        let turn = (!must_list_all).then_some(self.surveys);
+        let only_slots = is_thrifty.then(|| slots_to_list(table, turn));
         for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup().leased.is_some()) {
             if data.backup().standing == RankStanding::Unknown {
                 data.backup_mut().0.standing = RankStanding::Listing;
@@ -208,23 +213,28 @@ impl StoreSurveyor {
     }
 
     /// Looks for the latest checkpoint's manifest, which a store that is emptied or set back loses first.
-    fn probe(&mut self, context: &mut BackupContext<'_, '_>) {
-        self.probed_at = context.now.instant;
+    fn probe_if_due(&mut self, context: &mut BackupContext<'_, '_>) {
+        let (log, cluster, now) = (context.target.log, context.target.cluster, context.now.instant);
+        let is_keeper = self.marks.keeper() == Some(log.node);
+        if !self.beacon.is_probe_due(is_keeper, context.table.limits().backup_interval, now)
+            || context.table.data_lanes().next().is_none()
+            || context.requests.count(|it| it == RequestPurpose::Probe) > 0
+        {
+            return;
+        }
+        let next_beacon = Some(self.beacon.begin_probe(log, now)).filter(|_| is_keeper);
         let serving = context.table.data_lanes().filter(|(_, data)| data.owner().is_serving());
         let latest = serving
             .filter_map(|(_, data)| data.backup().checkpoint())
             .max_by_key(|it| it.stored_at);
-        let name = latest.map(|it| it.name.manifest(context.target.cluster, it.taken_at_us));
-        if let Some(name) =
-            name.filter(|_| context.requests.count(|it| it == RequestPurpose::Probe) == 0)
-        {
-            context.send(RequestPurpose::Probe, StoreTask::Check(vec![name]));
-        }
+        let object = latest.map(|it| it.name.manifest(cluster, it.taken_at_us));
+        context.send(RequestPurpose::Probe, StoreTask::Probe { cluster, object, next_beacon });
     }
 
-    /// The object may only have been pruned, so a survey must decide.
-    pub fn handle_missing_object(&mut self) {
-        self.has_missed_object = true;
+    /// The object may only have been pruned, and the beacon may only have a new keeper. So a survey must decide.
+    pub fn handle_probe(&mut self, lacks_object: bool, beacon: Option<Mark>, now: MonoTime) {
+        let has_new_writer = self.beacon.record(beacon, now);
+        self.is_alerted |= lacks_object || has_new_writer;
     }
 
     /// Acts on a survey that began in `round`, and looked for the `sought` checkpoint. Returns whether
@@ -327,11 +337,16 @@ impl StoreSurveyor {
 }
 
 /// The slots of the node's data lanes, in as few listings as will do. One takes in a short gap for nothing.
-fn runs_of_slots(table: &LaneTable) -> Vec<SlotSpan> {
+/// With a `turn`, only one is included of the lanes that are known to rank highest.
+fn slots_to_list(table: &LaneTable, turn: Option<usize>) -> Vec<SlotSpan> {
     const FREE_GAP_SLOTS: u16 = 100;
-    let mut lanes = Vec::from_iter(
-        table.data_lanes().map(|(_, data)| SlotSpan::from(data.superblock().slots())),
-    );
+    let lane_count = table.data_lanes().count();
+    let listed = table.data_lanes().enumerate().filter(|(index, (_, data))| {
+        data.backup().standing != RankStanding::Highest
+            || turn.is_none_or(|turn| turn % lane_count == *index)
+    });
+    let mut lanes =
+        Vec::from_iter(listed.map(|(_, (_, data))| SlotSpan::from(data.superblock().slots())));
     lanes.sort_unstable_by_key(|slots| slots.first);
     let runs = lanes.chunk_by(|one, next| next.first <= one.last + FREE_GAP_SLOTS);
     runs.map(|run| SlotSpan { first: run[0].first, last: run[run.len() - 1].last }).collect()

@@ -1,0 +1,53 @@
+//! Follows a bucket's beacon, which tells an owner cheaply that it must look closer.
+//!
+//! One owner, the *keeper*, rewrites the beacon every few seconds, and every owner reads it. It stands still for an
+//! owner whose bucket has been swapped, and for all others if the keeper's has. Those owners then survey the bucket
+//! as often as a directory, and the marks decide who is cut off. The beacon itself accuses nobody.
+
+use std::time::Duration;
+
+use backup::{LogName, Mark};
+use cluster::MonoTime;
+
+/// An owner probes the bucket once in this many intervals between segments.
+const INTERVALS_PER_PROBE: u32 = 5;
+/// The keeper does so more often, so that the beacon changes between any two probes of another's.
+const INTERVALS_PER_KEEPERS_PROBE: u32 = 2;
+/// The beacon stands still once two probes in a row have found it unchanged.
+const STILL_INTERVALS: u32 = 2 * INTERVALS_PER_PROBE + 2;
+
+pub struct BeaconWatcher {
+    probes: u64,
+    probed_at: MonoTime,
+    last_seen: Option<Mark>,
+    changed_at: MonoTime,
+}
+
+impl BeaconWatcher {
+    pub fn new(now: MonoTime) -> Self {
+        Self { probes: 0, probed_at: now, last_seen: None, changed_at: now }
+    }
+
+    pub fn is_probe_due(&self, is_keeper: bool, interval: Duration, now: MonoTime) -> bool {
+        let intervals = if is_keeper { INTERVALS_PER_KEEPERS_PROBE } else { INTERVALS_PER_PROBE };
+        now - self.probed_at >= interval * intervals
+    }
+
+    /// Returns what a keeper with this `log` is to write.
+    pub fn begin_probe(&mut self, log: LogName, now: MonoTime) -> Mark {
+        self.probes += 1;
+        self.probed_at = now;
+        Mark { log, number: self.probes, round: 0 }
+    }
+
+    /// Returns whether the beacon has another writer than when it was last seen.
+    pub fn record(&mut self, beacon: Option<Mark>, now: MonoTime) -> bool {
+        let Some(beacon) = beacon.filter(|it| Some(*it) != self.last_seen) else { return false };
+        self.changed_at = now;
+        self.last_seen.replace(beacon).is_some_and(|former| former.log != beacon.log)
+    }
+
+    pub fn stands_still(&self, interval: Duration, now: MonoTime) -> bool {
+        now - self.changed_at > interval * STILL_INTERVALS
+    }
+}
