@@ -116,5 +116,7 @@ impl MapLog {
 /// Whether `new` keeps the immutable fields, and gives each changed stripe a new epoch.
 fn keeps_shape(old: &ClusterMap, new: &ClusterMap) -> bool {
     let mut stripes = old.stripes.iter().zip(&new.stripes);
-    old.has_shape_of(new) && stripes.all(|(was, now)| was == now || now.epoch > old.version())
+    old.has_shape_of(new)
+        && old.stripes.len() <= new.stripes.len()
+        && stripes.all(|(was, now)| was == now || now.epoch > old.version())
 }

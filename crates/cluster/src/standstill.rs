@@ -29,7 +29,7 @@ impl Standstill {
         }
         let is_up = |node| view.members[&node].state == MemberState::Up;
         for stripe in &mut view.stripes {
-            stripe.halted |= stripe.is_short(map.code, is_up);
+            stripe.halted |= stripe.is_short(is_up);
         }
         Some(view)
     }

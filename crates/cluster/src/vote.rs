@@ -135,8 +135,18 @@ mod tests {
 
     fn change_to(version: u64) -> Option<Arc<MapChange>> {
         let (cluster, from, to) = (ClusterId(1), MapVersion(5), MapVersion(version));
-        let (between, settings, members, stripes) = Default::default();
-        Some(Arc::new(MapChange { cluster, from, between, to, settings, members, stripes }))
+        let (between, settings, members, stripes, code, slots) = Default::default();
+        Some(Arc::new(MapChange {
+            cluster,
+            from,
+            between,
+            to,
+            settings,
+            members,
+            stripes,
+            code,
+            slots,
+        }))
     }
 
     fn ask(

@@ -117,7 +117,8 @@ impl Voters {
 /// is whole: it may only be restarting, whereas an heir that still seems up may have lost its power.
 fn count_places(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
     let mut counts = BTreeMap::new();
-    for stripe in &map.stripes {
+    // A target of a reshape has nothing that could be lost.
+    for stripe in map.stripes.iter().filter(|stripe| stripe.has_slots()) {
         for (place, holder) in (0..).zip(&stripe.places) {
             let whole_holder = holder.filter(|it| it.whole).map(|it| it.node);
             let lowest_layer = || Some(stripe.layers_of(place).next()?.node);

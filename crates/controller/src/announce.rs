@@ -47,7 +47,7 @@ impl Controller {
             };
             let holders = stripe.placed().filter(|(_, it)| it.whole && has_entered(it.node));
             let places = BTreeSet::from_iter(holders.map(|(place, _)| place));
-            (places.len() >= map.code.k.into()).then_some((id, stripe.epoch))
+            (places.len() >= stripe.code.k.into()).then_some((id, stripe.epoch))
         };
         let epochs = Vec::from_iter(stripes.iter().filter_map(confirmed_epoch));
         if !epochs.is_empty() {

@@ -213,8 +213,7 @@ impl RestoreStatus {
         let is_partly_cancelled = !job.is_of_all_lanes && !job.cancelled.is_empty();
         let is_cancelled = is_partly_cancelled && job.to_be_loaded().is_empty();
         let mut unwritable_slots = slots_of(&job.closed);
-        unwritable_slots
-            .retain(|it| !map.stripe(it.lane.stripe).takes_writes(it.lane.place, map.code.k));
+        unwritable_slots.retain(|it| !map.stripe(it.lane.stripe).takes_writes(it.lane.place));
         Some(Self {
             id: job.id,
             source: job.source.clone().filter(|_| !is_cancelled),

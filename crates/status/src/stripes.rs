@@ -152,7 +152,7 @@ fn stripe_status(
     let placed = || stripe.places.iter().flatten();
     let places = || 0..stripe.places.len() as u8;
     let sound = || places().filter(|&place| is_at_hand(stripe, place, living));
-    let spare = sound().count() as i8 - map.code.k as i8;
+    let spare = sound().count() as i8 - stripe.code.k as i8;
     // A stand-in fails together with another lane, so it adds no slack.
     let stand_ins = sound().filter(|&place| stripe.stack(place)[0].stand_in).count();
     let spare_places = (spare - stand_ins as i8).max(spare.min(0));
@@ -167,12 +167,12 @@ fn stripe_status(
     let slack = spare_places.min(places_left.take_while(|&left| left >= 0).count() as i8);
     let holders = || placed().filter(|it| !it.stand_in).map(|it| &nodes[&it.node]);
     let crowded = tally(holders().map(|it| &it.host)).first() > Some(&1)
-        || tally(holders().filter_map(|it| it.rack.as_ref())).first() > Some(&map.code.m.into());
+        || tally(holders().filter_map(|it| it.rack.as_ref())).first() > Some(&stripe.code.m.into());
 
     let has_own_living_node =
         |place: &Option<Holder>| place.is_some_and(|it| living(it.node) && !it.stand_in);
     let maybe_sound = places().filter(|&place| is_at_hand(stripe, place, |it| !nodes[&it].away));
-    let health = if slack < 0 && maybe_sound.count() >= usize::from(map.code.k) {
+    let health = if slack < 0 && maybe_sound.count() >= usize::from(stripe.code.k) {
         Health::Unknown
     } else if slack < 0 || stripe.halted {
         Health::Unavailable
@@ -190,7 +190,7 @@ fn stripe_status(
         slots: Vec::new(),
     };
     let places = stripe.places.iter().map(|place| place.map(describe)).collect();
-    let resumes_after = awaited_returns(stripe, map.code, nodes);
+    let resumes_after = awaited_returns(stripe, stripe.code, nodes);
     StripeStatus {
         health,
         slack,

@@ -63,8 +63,8 @@ pub fn commit(CommittedSwap { before, after }: &CommittedSwap) {
             info!("  {node_address:?} ({id}, pod {pod}) is {:?}{draining}{slow}", member.state);
         }
     }
-    for (id, stripe) in after.stripes_with_ids() {
-        if before.as_ref().map(|map| map.stripe(id)) != Some(stripe) {
+    for (id, stripe) in after.stripes_and_retired() {
+        if before.as_ref().and_then(|map| map.stripes.get(usize::from(id.0))) != Some(stripe) {
             info!("  stripe {id}:{}", describe(stripe, after));
         }
     }
@@ -86,7 +86,7 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     };
     let mut text = String::new();
     for (place, holder) in stripe.places.iter().enumerate() {
-        let bar = if place == usize::from(map.code.k) { " |" } else { "" };
+        let bar = if place == usize::from(stripe.code.k) { " |" } else { "" };
         let _ = write!(text, "{bar} {}", holder.map_or("-".into(), name));
         let layers =
             Vec::from_iter(stripe.layers_of(place as u8).map(|it| NodeAddress::of(it.node, map)));
@@ -96,6 +96,9 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     }
     if let Some(incoming) = stripe.incoming {
         let _ = write!(text, ", place {} moves to {}", incoming.place, name(incoming.holder));
+    }
+    if stripe.stage != cluster::StripeStage::Serving {
+        let _ = write!(text, ", {:?}", stripe.stage);
     }
     text + if stripe.halted { ", halted" } else { "" }
 }

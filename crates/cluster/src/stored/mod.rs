@@ -61,14 +61,15 @@ pub fn decode_map(
     }
 }
 
-/// Like [`decode_map`], for a change.
+/// Like [`decode_map`], for a change to a map that has this `code`.
 pub fn decode_change(
     bytes: &[u8],
+    code: crate::ErasureCode,
     version: ProtocolVersion,
     versions: VersionRange,
 ) -> Result<MapChange, UnusableMap> {
     if version == version_1::VERSION {
-        version_1::decode_change(bytes)
+        version_1::decode_change(bytes, code)
     } else {
         decode(bytes, version, versions)
     }

@@ -168,8 +168,13 @@ pub(super) fn decode_map(bytes: &[u8]) -> Result<crate::ClusterMap, UnusableMap>
 }
 
 /// Today's form of an encoded change.
-pub(super) fn decode_change(bytes: &[u8]) -> Result<crate::MapChange, UnusableMap> {
-    wire::decode(bytes, VERSION).map(MapChange::convert).map_err(|_| UnusableMap::Layout(VERSION))
+pub(super) fn decode_change(
+    bytes: &[u8],
+    code: ErasureCode,
+) -> Result<crate::MapChange, UnusableMap> {
+    let change: MapChange =
+        wire::decode(bytes, VERSION).map_err(|_| UnusableMap::Layout(VERSION))?;
+    Ok(change.convert(code))
 }
 
 impl ClusterMap {
@@ -181,14 +186,14 @@ impl ClusterMap {
             seed: self.seed,
             settings: self.settings.convert(),
             members: self.members.into_iter().map(|(id, member)| (id, member.convert())).collect(),
-            stripes: self.stripes.into_iter().map(Stripe::convert).collect(),
+            stripes: self.stripes.into_iter().map(|stripe| stripe.convert(self.code)).collect(),
             slots: self.slots,
         }
     }
 }
 
 impl MapChange {
-    fn convert(self) -> crate::MapChange {
+    fn convert(self, code: ErasureCode) -> crate::MapChange {
         let members = self.members.into_iter();
         crate::MapChange {
             cluster: self.cluster,
@@ -197,7 +202,13 @@ impl MapChange {
             to: self.to,
             settings: self.settings.map(|settings| Box::new(settings.convert())),
             members: members.map(|(id, member)| (id, member.map(Member::convert))).collect(),
-            stripes: self.stripes.into_iter().map(|(id, stripe)| (id, stripe.convert())).collect(),
+            stripes: self
+                .stripes
+                .into_iter()
+                .map(|(id, stripe)| (id, stripe.convert(code)))
+                .collect(),
+            code: None,
+            slots: Vec::new(),
         }
     }
 }
@@ -210,6 +221,7 @@ impl ClusterSettings {
             scrub_round: self.scrub_round,
             unverified_stripes: BTreeSet::new(),
             rebuilds_lost_racks: false,
+            reshape: None,
             cluster_version: CONVERTED.newest,
             compression: self.compression,
             key_events: crate::KeyEventSettings::default(),
@@ -293,8 +305,9 @@ impl NodeProfile {
 
 impl Stripe {
     /// Drops `halted_after`, which only the merge of two forks read.
-    fn convert(self) -> crate::Stripe {
+    fn convert(self, code: ErasureCode) -> crate::Stripe {
         let Self { epoch, pod, group, places, layers, incoming, halted, halted_after: _ } = self;
-        crate::Stripe { epoch, pod, group, places, layers, incoming, halted }
+        let (born, stage) = Default::default();
+        crate::Stripe { epoch, pod, group, places, layers, incoming, halted, code, born, stage }
     }
 }

@@ -39,10 +39,10 @@ pub fn unpack_map(record: &[u8]) -> anyhow::Result<ClusterMap> {
     Ok(map)
 }
 
-/// The change in a record, converted if an earlier release wrote it.
-pub fn unpack_change(record: &[u8]) -> anyhow::Result<MapChange> {
+/// The change to a map with this `code` that is in a record, converted if an earlier release wrote it.
+pub fn unpack_change(record: &[u8], code: cluster::ErasureCode) -> anyhow::Result<MapChange> {
     let (version, plain) = unzip(record)?;
-    Ok(stored::decode_change(&plain, version, process::protocol_versions())?)
+    Ok(stored::decode_change(&plain, code, version, process::protocol_versions())?)
 }
 
 /// The version that a record was written in, and the rest of the record.

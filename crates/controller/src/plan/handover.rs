@@ -128,5 +128,5 @@ fn can_spare_holder(lane: LaneId, map: &ClusterMap, input: &PlanInput) -> bool {
             input.is_living(holder.node) && !holder.stand_in && !holder.is_returning()
         });
     let staying = stripe.placed().filter(|(_, it)| it.whole && !input.is_stopping(it.node));
-    is_settled && !stripe.halted && staying.count() >= usize::from(map.code.k)
+    is_settled && !stripe.halted && staying.count() >= usize::from(stripe.code.k)
 }

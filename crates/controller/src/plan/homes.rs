@@ -136,7 +136,7 @@ impl Homecoming<'_> {
     }
 
     fn lanes(&self, kind: LaneKind) -> impl Iterator<Item = (LaneId, &MemberLoad)> {
-        let of_kind = self.stripe.placed().filter(move |it| self.placement.code.kind(it.0) == kind);
+        let of_kind = self.stripe.placed().filter(move |it| self.stripe.code.kind(it.0) == kind);
         of_kind.map(|(place, holder)| {
             (LaneId { stripe: self.id, place }, self.placement.member_load(holder.node))
         })

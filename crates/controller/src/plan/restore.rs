@@ -49,10 +49,11 @@ pub(crate) fn check_restore(map: &ClusterMap, scope: RestoreScope) -> Result<(),
         let reason = "another restore or a flush is under way: see `stripewell status`";
         return Err(Objection::Refused(reason.to_owned()));
     }
-    let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_writes(lane.place, map.code.k);
+    let takes_writes = |lane: LaneId| map.stripe(lane.stripe).takes_writes(lane.place);
     let waits_for_holder = |lane: LaneId| {
         let holders = map.stripe(lane.stripe).placed();
-        let mut writers = holders.filter(|&(place, _)| place == lane.place || place >= map.code.k);
+        let mut writers = holders
+            .filter(|&(place, _)| place == lane.place || place >= map.stripe(lane.stripe).code.k);
         writers.any(|(_, holder)| map.members[&holder.node].state != MemberState::Up)
     };
     let (lanes, mut blocked) = (lanes_in_scope(map, scope), map.slots.clone());
@@ -170,9 +171,7 @@ pub(crate) fn advance_restore(builder: &mut MapBuilder, input: &PlanInput) {
     };
     let reports: Vec<_> = job.closed.iter().map(|lane| (lane, report_on(lane))).collect();
     let states = || reports.iter().map(|&(_, state)| state);
-    let is_unwritable = |lane: &LaneId| {
-        !builder.map.stripe(lane.stripe).takes_writes(lane.place, builder.map.code.k)
-    };
+    let is_unwritable = |lane: &LaneId| !builder.map.stripe(lane.stripe).takes_writes(lane.place);
     match job.phase {
         RestorePhase::Checking if states().any(|it| it == Some(LaneRestoreState::Occupied)) => {
             job.phase = RestorePhase::Refused;

@@ -34,7 +34,7 @@ pub(super) struct ReturnWindow {
 impl ReturnWindow {
     pub fn of(map: &ClusterMap, input: &PlanInput, finder: &LayerFinder) -> Self {
         let living = map.members.keys().filter(|&&node| input.is_living(node)).count();
-        let mean_lanes = (map.stripes.len() * map.code.width()).div_ceil(living.max(1));
+        let mean_lanes = map.place_count().div_ceil(living.max(1));
         let mut window = Self { pending: BTreeMap::new(), mean_lanes };
         for (id, stripe) in map.stripes_with_ids() {
             for (place, holder) in stripe.placed().filter(|(_, holder)| holder.is_returning()) {

@@ -30,7 +30,9 @@ pub(crate) fn find_unverified<'a>(
     }
     let memories = BTreeSet::from_iter(heard.iter().map(|profile| profile.vote_id));
     let is_forgotten = |node: NodeId| !memories.contains(&map.members[&node].profile.vote_id);
-    stripes.retain(|&id| count_forgotten_places(map.stripe(id), is_forgotten) >= map.code.k.into());
+    stripes.retain(|&id| {
+        count_forgotten_places(map.stripe(id), is_forgotten) >= map.stripe(id).code.k.into()
+    });
     stripes
 }
 
@@ -85,6 +87,9 @@ mod tests {
             layers: Vec::new(),
             incoming: None,
             halted: false,
+            code: cluster::ErasureCode { k: 4, m: 2 },
+            born: Default::default(),
+            stage: Default::default(),
         };
         let replaced = |stand_in| {
             let Holder { node, incarnation, origin, .. } = holder(0);

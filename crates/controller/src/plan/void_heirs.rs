@@ -30,7 +30,7 @@ pub(crate) fn find_void_heirs(
                 let others = lanes().filter(|&other| other != lane);
                 let witnesses =
                     others.filter(|&other| has_never_heard(other, heir, stripe, &finder, input));
-                if witnesses.count() >= map.code.m.into() {
+                if witnesses.count() >= stripe.code.m.into() {
                     void.insert(heir);
                 }
             }

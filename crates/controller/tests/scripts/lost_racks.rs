@@ -15,7 +15,7 @@ fn in_three_zones(hosts: usize, rebuilds_lost_racks: bool) -> TestCluster {
 }
 
 fn takes_all_writes(map: &ClusterMap) -> bool {
-    map.stripes.iter().all(|stripe| (0..4).all(|place| stripe.takes_writes(place, 4)))
+    map.stripes.iter().all(|stripe| (0..4).all(|place| stripe.takes_writes(place)))
 }
 
 /// The rig fails any script in which a rack gets more than m lanes of a stripe.

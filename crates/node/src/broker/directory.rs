@@ -83,7 +83,7 @@ impl Directory {
     ) -> Listing {
         let call = match self.lanes.get(&lane) {
             Some(listed) => listed.call,
-            None if lane.place < peers.map.code.k && peers.map.owner(lane).node == peers.local => {
+            None if peers.map.serving_owner(lane).is_some_and(|it| it.node == peers.local) => {
                 self.begin_census(peers)
             }
             None => return Listing::NotHome,
@@ -154,7 +154,7 @@ impl Directory {
         let has_new_settings = std::mem::replace(&mut self.settings_revision, revision) != revision;
         let counts_before = (self.lanes.len(), self.called.len());
         self.lanes.retain(|&lane, listed| {
-            let owner = map.owner(lane);
+            let Some(owner) = map.serving_owner(lane) else { return false };
             !has_new_settings && owner.node == local && owner.incarnation == listed.incarnation
         });
         self.called.retain(|node| map.members.contains_key(node));

@@ -132,10 +132,11 @@ impl Node {
             hears_controller: self.controllers.heard_count() > 0,
         };
         if let Some(map) = self.membership.map() {
-            let holders = map.stripes.iter().flat_map(|stripe| stripe.placed());
-            for (place, _) in holders.filter(|(_, holder)| holder.node == self.id) {
-                standing.has_places = true;
-                standing.owns_lanes |= place < map.code.k;
+            for stripe in &map.stripes {
+                for (place, _) in stripe.placed().filter(|(_, holder)| holder.node == self.id) {
+                    standing.has_places = true;
+                    standing.owns_lanes |= place < stripe.code.k;
+                }
             }
         }
         let stage = self.clients.stop_stage();

@@ -17,7 +17,11 @@ impl Holding {
             link_bytes: lanes.txn_buffer_bytes(),
             ..MemoryAccount::default()
         };
-        let (mut data_bytes, mut hole_bytes, mut hosted_bytes) = (0, 0, 0);
+        let (mut caused_bytes, mut hosted_bytes) = (0, 0);
+        let parity_of = |lane: cluster::LaneId, bytes: u64| {
+            let stripe = map.and_then(|map| map.stripes.get(usize::from(lane.stripe.0)));
+            stripe.map_or(0, |it| bytes * u64::from(it.code.m) / u64::from(it.code.k.max(1)))
+        };
         for (id, lane) in lanes.iter() {
             match lane.role() {
                 LaneRole::Data(data) => {
@@ -27,8 +31,9 @@ impl Holding {
                     account.link_bytes += owner.buffer_bytes() - owner.backup_log_bytes();
                     if !lane.is_retiring() {
                         account.raw_bytes += data.progress().usage.raw_bytes;
-                        hole_bytes += data.progress().usage.hole_bytes;
-                        data_bytes += u64::from(owner.length());
+                        let hole_bytes = data.progress().usage.hole_bytes;
+                        account.charged_hole_bytes += hole_bytes + parity_of(id, hole_bytes);
+                        caused_bytes += parity_of(id, owner.length().into());
                     }
                 }
                 LaneRole::Parity(parity) => {
@@ -42,11 +47,8 @@ impl Holding {
                 }
             }
         }
-        let parity_of =
-            |bytes: u64| map.map_or(0, |map| bytes * u64::from(map.code.m) / u64::from(map.code.k));
-        account.charged_bytes =
-            account.held_bytes.saturating_sub(hosted_bytes) + parity_of(data_bytes);
-        account.charged_hole_bytes = hole_bytes + parity_of(hole_bytes);
+
+        account.charged_bytes = account.held_bytes.saturating_sub(hosted_bytes) + caused_bytes;
         account
     }
 

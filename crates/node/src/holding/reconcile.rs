@@ -27,6 +27,7 @@ pub fn apply_map(
     let node = holding.tenancy.node();
     let growth = table.limits().growth(map, node, &mut holding.rack_reserve);
     table.reservations_mut().set_limits(growth);
+    table.reservations_mut().find_parities(map);
     if holding.state_dir.is_some() {
         holding.tmpfs_share = TmpfsShare::of(map, node, *table.limits(), &mut holding.rack_reserve);
     }
@@ -264,7 +265,7 @@ struct StripeView<'a> {
 
 impl<'a> StripeView<'a> {
     fn of(map: &'a ClusterMap, id: StripeId, me: NodeId) -> Self {
-        Self { map, id, stripe: map.stripe(id), k: map.code.k, me }
+        Self { map, id, stripe: map.stripe(id), k: map.stripe(id).code.k, me }
     }
 
     /// This node's entry at a place, as the place's holder or as its incoming copy.
@@ -314,7 +315,7 @@ impl<'a> StripeView<'a> {
         let is_awaited = |other| other == place || other >= self.k;
         if self.stripe.halted || self.stripe.provisional_places().any(is_awaited) {
             LaneAccess::Halting
-        } else if !self.stripe.takes_writes(place, self.k) {
+        } else if !self.stripe.takes_writes(place) {
             LaneAccess::ReadOnly
         } else {
             LaneAccess::Open
@@ -415,12 +416,8 @@ mod tests {
 
         let reservations = table.reservations_mut();
         assert!(reservations.total_bytes() >= 4096);
-        let (parity_bytes, first_parity) = (1000, 4);
-        reservations.set_limits(GrowthLimits {
-            parity_bytes,
-            first_parity,
-            ..GrowthLimits::UNBOUNDED
-        });
+
+        reservations.set_limits(GrowthLimits { parity_bytes: 1000, ..GrowthLimits::UNBOUNDED });
         assert_eq!(reservations.reserve(LaneId { stripe: StripeId(1), ..id }, 0, 2000), 1000);
     }
 

@@ -71,17 +71,11 @@ pub struct GrowthLimits {
     pub lane_bytes: u64,
     /// The part of the total that parity lanes may take. See [`parity_share`].
     pub parity_bytes: u64,
-    /// The places of a stripe from this one on are parities.
-    pub first_parity: u8,
 }
 
 impl GrowthLimits {
-    pub const UNBOUNDED: Self = Self {
-        total_bytes: u64::MAX,
-        lane_bytes: u64::MAX,
-        parity_bytes: u64::MAX,
-        first_parity: 0,
-    };
+    pub const UNBOUNDED: Self =
+        Self { total_bytes: u64::MAX, lane_bytes: u64::MAX, parity_bytes: u64::MAX };
 }
 
 impl NodeLimits {
@@ -203,13 +197,20 @@ impl NodeLimits {
         // Slots seldom divide evenly: in a large cluster a few lanes have two where the others have one.
         let weights = map.stripe_weights();
         let stripes = || map.stripes.iter().zip(weights.iter().map(|&it| u64::from(it)));
-        let with_slots = |(it, slots)| places_in(it, node).map(move |place| (place, slots));
+        let with_slots = |(it, slots): (&Stripe, u64)| {
+            let k = it.code.k;
+            places_in(it, node).map(move |place| (place >= k, slots))
+        };
         let lanes = Vec::from_iter(stripes().filter(|it| is_in(it.0, node)).flat_map(with_slots));
-        let parities = lanes.iter().filter(|&&(place, _)| place >= map.code.k).count();
+        let parity_slots: u64 =
+            lanes.iter().filter(|(is_parity, _)| *is_parity).map(|it| it.1).sum();
         let held = || lanes.iter().map(|&(_, slots)| slots);
         let (held_slots, most_slots) = (held().sum::<u64>().max(1), held().max().unwrap_or(1));
-        let in_pod = stripes().filter(|(stripe, _)| stripe.pod == me.pod).map(|(_, slots)| slots);
-        let pod_slots = in_pod.sum::<u64>().max(1) * map.code.width() as u64;
+        let in_pod = stripes().filter(|(stripe, _)| stripe.pod == me.pod);
+        let pod_weight = in_pod.clone().map(|(_, slots)| slots).sum::<u64>().max(1);
+        let pod_slots =
+            in_pod.map(|(it, slots)| slots * it.places.len() as u64).sum::<u64>().max(1);
+        let parities = parity_slots as f64 / pod_weight as f64;
         let mut total_bytes = (even_bytes * pod_size / own_size / pod_slots * held_slots)
             .clamp(even_bytes, lane_bytes);
         let inherited_slots = reserve.inherited_slots(map, node, &weights, SPARE_HOSTS);
@@ -222,9 +223,8 @@ impl NodeLimits {
         GrowthLimits {
             total_bytes,
             lane_bytes: (share_bytes + share_bytes.max(spare_bytes) / 4).min(spare_bytes),
-            parity_bytes: (usable_bytes as f64 * parity_share(map, node, parities, survivors)
+            parity_bytes: (usable_bytes as f64 * parity_share(map, parities, survivors)
                 / own_size as f64) as u64,
-            first_parity: map.code.k,
         }
     }
 }
@@ -247,7 +247,9 @@ fn places_in(stripe: &Stripe, node: NodeId) -> impl Iterator<Item = u8> + use<> 
 /// How many lanes a node has to reckon with: its share of its pod's after the loss of [`SPARE_HOSTS`], or
 /// those that it has now if they are more.
 fn lanes_after_losses(map: &ClusterMap, node: NodeId, own_size: u64, host_sizes: &[u64]) -> u64 {
-    let pod_lanes = pod_stripe_count(map, map.members[&node].pod) * map.code.width();
+    let pod = map.members[&node].pod;
+    let pod_lanes =
+        map.stripes.iter().filter(|it| it.pod == pod).map(|it| it.places.len()).sum::<usize>();
     let held = map.stripes.iter().filter(|it| is_in(it, node)).flat_map(|it| places_in(it, node));
     (pod_lanes as u64 * own_size)
         .div_ceil(nodes_after_losses(host_sizes, map.code))
@@ -281,10 +283,6 @@ fn nodes_outside_a_group(map: &ClusterMap, pod: PodId, host_sizes: &[u64]) -> Op
     (has_groups && hosts > SPARE_HOSTS).then(|| host_sizes[..hosts].iter().sum())
 }
 
-fn pod_stripe_count(map: &ClusterMap, pod: PodId) -> usize {
-    map.stripes.iter().filter(|stripe| stripe.pod == pod).count().max(1)
-}
-
 fn fillable_share(lane_bytes: u64) -> u64 {
     lane_bytes / 20 * 19
 }
@@ -296,18 +294,17 @@ pub fn room_for_lanes(memory_bytes: u64, pod_hosts: u64) -> u64 {
 }
 
 /// The [size](NodeSizes) that a node's parity lanes may take, given that of each of the hosts that
-/// its pod would be left with.
+/// its pod would be left with. Their stripes have the share `parities` of the pod's weight.
 ///
 /// With just k+m hosts left there is no choice of placement. Each host must hold one lane of every
 /// stripe, and that may be the longest lane of each, however much room the other hosts have. A
 /// parity is as long as the longest lane. So every lost lane fits if no node's parities take more
 /// than their stripes' share of one host. Each further host is another choice, so a wide pod never
 /// meets this bound.
-fn parity_share(map: &ClusterMap, node: NodeId, parities: usize, survivors: &[u64]) -> f64 {
-    let stripes = pod_stripe_count(map, map.members[&node].pod);
+fn parity_share(map: &ClusterMap, parities: f64, survivors: &[u64]) -> f64 {
     let host_size = survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
     let choices = 1 + survivors.len().saturating_sub(map.code.width());
-    (parities * choices) as f64 / stripes as f64 * host_size
+    parities * choices as f64 * host_size
 }
 
 /// What a node may take however little data it has.

@@ -69,14 +69,13 @@ fn inherited_slots(map: &ClusterMap, node: NodeId, weights: &[u32], spare_hosts:
 /// The nodes that are up, by host and rack, and the stripes of one node's pod. Each node counts by its
 /// [size](NodeSizes).
 struct Layout<'a> {
-    code: ErasureCode,
     numbers: BTreeMap<&'a str, usize>,
     hosts: Vec<Host>,
     nodes_by_rack: Vec<usize>,
     own_host: usize,
     own_size: u32,
-    /// The hosts of each stripe's proper holders that are up, and the stripe's weight.
-    stripes: Vec<(ArrayVec<usize, MAX_WIDTH>, u32)>,
+    /// The hosts of each stripe's proper holders that are up, and the stripe's weight and code.
+    stripes: Vec<(ArrayVec<usize, MAX_WIDTH>, u32, ErasureCode)>,
 }
 
 #[derive(Clone, Copy)]
@@ -122,9 +121,10 @@ impl<'a> Layout<'a> {
         };
         let (own_host, pod) = (*host_of.get(&node)?, map.members[&node].pod);
         let in_pod = map.stripes.iter().zip(weights).filter(|(stripe, _)| stripe.pod == pod);
-        let stripes = in_pod.map(|(stripe, &weight)| (hosts_of(stripe), weight)).collect();
+        let stripes =
+            in_pod.map(|(stripe, &weight)| (hosts_of(stripe), weight, stripe.code)).collect();
         let own_size = sizes.size(&map.members[&node].profile);
-        Some(Self { code: map.code, numbers, hosts, nodes_by_rack, own_host, own_size, stripes })
+        Some(Self { numbers, hosts, nodes_by_rack, own_host, own_size, stripes })
     }
 
     /// What the node would inherit if these hosts were `lost`. If it `tries_more`, also what it would with each
@@ -132,17 +132,14 @@ impl<'a> Layout<'a> {
     ///
     /// Other pods count as takers, since they get the lanes that a stripe's own has no room for.
     fn inherited_slots(&self, lost: &[usize], tries_more: bool) -> (f64, Vec<(usize, f64)>) {
-        let (m, own) = (usize::from(self.code.m), self.hosts[self.own_host]);
+        let own = self.hosts[self.own_host];
         let nodes: usize = self.nodes_by_rack.iter().sum();
         // A host takes one lane of a stripe at most.
         let share = |lanes: usize, barred: usize| {
             lanes as f64 * f64::from(self.own_size)
                 / nodes.saturating_sub(barred).max(lanes * own.nodes).max(1) as f64
         };
-        let barred_in = |rack: usize, it: RackUse| match it.lanes < m {
-            true => it.nodes,
-            false => self.nodes_by_rack[rack],
-        };
+
         let mut racks = vec![RackUse::default(); self.nodes_by_rack.len()];
         lost.iter().for_each(|&it| racks[self.hosts[it].rack].nodes += self.hosts[it].nodes);
         let lost_nodes: usize = lost.iter().map(|&it| self.hosts[it].nodes).sum();
@@ -153,9 +150,15 @@ impl<'a> Layout<'a> {
         let tried = Vec::from_iter((0..self.hosts.len()).filter(|&it| is_tried[it]));
 
         let (mut total, mut gains) = (0.0, vec![0.0; self.hosts.len()]);
-        for (hosts, weight) in self.stripes.iter().filter(|it| !it.0.contains(&self.own_host)) {
+        for (hosts, weight, code) in self.stripes.iter().filter(|it| !it.0.contains(&self.own_host))
+        {
+            let m = usize::from(code.m);
+            let barred_in = |rack: usize, it: RackUse| match it.lanes < m {
+                true => it.nodes,
+                false => self.nodes_by_rack[rack],
+            };
             let left = || hosts.iter().copied().filter(|host| !lost.contains(host));
-            let (mut lanes, mut barred) = (self.code.width(), lost_nodes);
+            let (mut lanes, mut barred) = (code.width(), lost_nodes);
             for Host { rack, nodes } in left().map(|it| self.hosts[it]) {
                 let was = racks[rack];
                 racks[rack] = RackUse { lanes: was.lanes + 1, nodes: was.nodes + nodes };
@@ -198,16 +201,16 @@ mod tests {
 
     /// The same as [`Layout::inherited_slots`], by listing the takers of each stripe.
     fn counted_slots(layout: &Layout, lost: &[usize]) -> f64 {
-        let slots = layout.stripes.iter().map(|(hosts, weight)| {
+        let slots = layout.stripes.iter().map(|(hosts, weight, code)| {
             let left = Vec::from_iter(hosts.iter().filter(|it| !lost.contains(it)));
             let may_take = |host: &usize| {
                 let is_near = |it: &&&usize| layout.hosts[***it].rack == layout.hosts[*host].rack;
-                left.iter().filter(is_near).count() < layout.code.m.into()
+                left.iter().filter(is_near).count() < code.m.into()
                     && !hosts.contains(host)
                     && !lost.contains(host)
             };
             let takers = (0..layout.hosts.len()).filter(may_take).map(|it| layout.hosts[it].nodes);
-            let even = (layout.code.width() - left.len()) as f64 / takers.sum::<usize>() as f64;
+            let even = (code.width() - left.len()) as f64 / takers.sum::<usize>() as f64;
             let most = 1.0 / layout.hosts[layout.own_host].nodes as f64;
             if may_take(&layout.own_host) { f64::from(*weight) * even.min(most) } else { 0.0 }
         });

@@ -15,9 +15,10 @@ pub struct MemoryReservations {
     restoring: (LaneSet, GrowthLimits),
     /// An upper bound on what all lanes have reserved. It is made exact at each tick and each map.
     total_bytes: u64,
-    /// The part of the total that is at each place. Which places are parities is not known until the
-    /// first map, and a restarted node has lanes before that.
-    bytes_by_place: Vec<u64>,
+    /// The first parity place of each stripe.
+    first_parities: Vec<u8>,
+    /// The parities' part of the total.
+    parity_bytes: u64,
     /// The part of the total that will soon be freed. It counts against no limit but the node's room.
     transient_bytes: u64,
     /// How far the total may grow in the state directory's file system.
@@ -32,7 +33,8 @@ impl MemoryReservations {
             limits: GrowthLimits::UNBOUNDED,
             restoring: (LaneSet::default(), GrowthLimits::UNBOUNDED),
             total_bytes: 0,
-            bytes_by_place: Vec::new(),
+            first_parities: Vec::new(),
+            parity_bytes: 0,
             transient_bytes: 0,
             file_limit_bytes: u64::MAX,
             room_bytes: u64::MAX,
@@ -41,6 +43,15 @@ impl MemoryReservations {
 
     pub fn set_limits(&mut self, limits: GrowthLimits) {
         self.limits = limits;
+    }
+
+    /// Learns which lanes are parities. Call [`Self::recount`] afterwards.
+    pub fn find_parities(&mut self, map: &ClusterMap) {
+        self.first_parities = map.stripes.iter().map(|stripe| stripe.code.k).collect();
+    }
+
+    fn is_parity(&self, lane: LaneId) -> bool {
+        self.first_parities.get(usize::from(lane.stripe.0)).is_none_or(|&first| lane.place >= first)
     }
 
     pub fn set_file_limit(&mut self, bytes: u64) {
@@ -55,16 +66,15 @@ impl MemoryReservations {
     /// for all lanes. Call this after [`Self::set_limits`].
     pub fn allow_for_restore(&mut self, map: &ClusterMap, room_bytes: Option<u64>) {
         let closed = map.settings.restore.iter().flat_map(|job| job.closed.iter());
-        let parities = map.code.k..map.code.width() as u8;
         let with_parities = |it: LaneId| {
-            parities.clone().chain([it.place]).map(move |place| LaneId { place, ..it })
+            let code = map.stripe(it.stripe).code;
+            (code.k..code.width() as u8).chain([it.place]).map(move |place| LaneId { place, ..it })
         };
         let raise = |bytes: u64| bytes.saturating_add(bytes / RESTORE_ALLOWANCE_DIVISOR);
         let limits = GrowthLimits {
             total_bytes: raise(self.limits.total_bytes).min(room_bytes.unwrap_or(u64::MAX)),
             lane_bytes: raise(self.limits.lane_bytes),
             parity_bytes: raise(self.limits.parity_bytes),
-            ..self.limits
         };
         self.restoring = (closed.flat_map(with_parities).collect(), limits);
     }
@@ -84,13 +94,12 @@ impl MemoryReservations {
 
     /// How near the node is to the first of its limits, in percent, if it has any.
     pub fn fill_percent(&self, longest_lane_bytes: u64) -> Option<u8> {
-        let parities = self.bytes_by_place.iter().skip(self.limits.first_parity.into());
         let uses = [
             (
                 self.total_bytes.saturating_sub(self.transient_bytes),
                 self.limits.total_bytes.min(self.file_limit_bytes),
             ),
-            (parities.sum(), self.limits.parity_bytes),
+            (self.parity_bytes, self.limits.parity_bytes),
             (longest_lane_bytes, self.limits.lane_bytes),
         ];
         let bounded = uses.into_iter().filter(|&(_, limit)| limit != u64::MAX);
@@ -101,26 +110,25 @@ impl MemoryReservations {
 
     /// Raises the reservation of a lane from `held` bytes towards `wanted`, as far as
     /// the limits allow. Returns the new reservation.
-    pub fn reserve(&mut self, lane @ LaneId { place, .. }: LaneId, held: u32, wanted: u32) -> u32 {
+    pub fn reserve(&mut self, lane: LaneId, held: u32, wanted: u32) -> u32 {
         let limits = if self.restoring.0.contains(lane) { self.restoring.1 } else { self.limits };
         let wanted = limits.lane_bytes.min(wanted.into()).saturating_sub(held.into());
         let limit_bytes = limits.total_bytes.min(self.file_limit_bytes);
         let spare_bytes = self.room_bytes.saturating_sub(limit_bytes);
         let most_bytes = limit_bytes + self.transient_bytes.min(spare_bytes);
         let mut granted = most_bytes.saturating_sub(self.total_bytes).min(wanted);
-        if place >= limits.first_parity {
-            let parities = self.bytes_by_place.iter().skip(limits.first_parity.into());
-            granted = granted.min(limits.parity_bytes.saturating_sub(parities.sum()));
+        if self.is_parity(lane) {
+            granted = granted.min(limits.parity_bytes.saturating_sub(self.parity_bytes));
         }
-        self.add(place, granted);
+        self.add(lane, granted);
         held + granted as u32
     }
 
     /// Replaces the totals with the sum of each lane's present reservation.
     pub fn recount(&mut self, lanes: impl Iterator<Item = (LaneId, u64)>) {
         (self.total_bytes, self.transient_bytes) = (0, 0);
-        self.bytes_by_place.clear();
-        lanes.for_each(|(lane, bytes)| self.add(lane.place, bytes));
+        self.parity_bytes = 0;
+        lanes.for_each(|(lane, bytes)| self.add(lane, bytes));
     }
 
     /// Counts lanes that the map has dropped, and that are yet to be freed. The limits have fallen by their
@@ -139,10 +147,10 @@ impl MemoryReservations {
         self.transient_bytes += transient_bytes.min(uncounted_bytes);
     }
 
-    fn add(&mut self, place: u8, bytes: u64) {
-        let place = usize::from(place);
-        self.bytes_by_place.resize(self.bytes_by_place.len().max(place + 1), 0);
-        self.bytes_by_place[place] += bytes;
+    fn add(&mut self, lane: LaneId, bytes: u64) {
+        if self.is_parity(lane) {
+            self.parity_bytes += bytes;
+        }
         self.total_bytes += bytes;
     }
 }
@@ -159,8 +167,10 @@ mod tests {
         let mut reservations = MemoryReservations::new();
         let lane = |place| LaneId { stripe: StripeId(0), place };
         reservations.recount((0..6).map(|place| (lane(place), 100)));
-        let limits = GrowthLimits { parity_bytes: 230, first_parity: 4, ..GrowthLimits::UNBOUNDED };
+        let limits = GrowthLimits { parity_bytes: 230, ..GrowthLimits::UNBOUNDED };
         reservations.set_limits(limits);
+        reservations.find_parities(&testkit::samples::map(8, 1));
+        reservations.recount((0..6).map(|place| (lane(place), 100)));
 
         assert_eq!(reservations.reserve(lane(4), 100, 120), 120);
         assert_eq!(reservations.reserve(lane(5), 100, 120), 110);

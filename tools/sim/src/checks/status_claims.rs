@@ -175,8 +175,9 @@ impl World {
                     machines.iter().all(|&address| self.runs_as_member(address, map))
                 };
                 let places = |stripe| self.processes.failures.undamaged_places(stripe, map);
-                let is_at_hand =
-                    |(stripe, _)| places(stripe).filter(is_running).count() >= map.code.k.into();
+                let is_at_hand = |(stripe, _)| {
+                    places(stripe).filter(is_running).count() >= map.stripe(stripe).code.k.into()
+                };
                 self.is_undisturbed() && map.stripes_with_ids().all(is_at_hand)
             }
             Claim::NeedsNode => {
@@ -234,7 +235,7 @@ impl World {
         let host = |address| self.scenario.layout.host(address);
         let places = self.processes.failures.surviving_places(stripe, map);
         let places: Vec<Vec<_>> = places.map(|it| it.into_iter().map(host).collect()).collect();
-        fewest_left(&places, hosts) >= map.code.k.into()
+        fewest_left(&places, hosts) >= map.stripe(stripe).code.k.into()
     }
 
     /// Whether the process at `address` is the only member there, and has the newest map.

@@ -138,7 +138,7 @@ impl EtcdStore {
         goal: MapVersion,
     ) -> anyhow::Result<()> {
         let records = records.iter().map(|record| record.value.as_slice());
-        let changes = records.clone().map(|it| record::unpack_change(it).map(Arc::new));
+        let changes = records.clone().map(|it| record::unpack_change(it, base.code).map(Arc::new));
         let changes = changes.collect::<Result<_, _>>()?;
         let mut log = MapLog::default();
         log.apply(MapUpdate::Snapshot(base))?;

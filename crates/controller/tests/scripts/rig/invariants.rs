@@ -28,7 +28,7 @@ pub fn check_step(old: &ClusterMap, change: &MapChange, new: &ClusterMap) {
     stepped.apply(change).expect("the change applies");
     assert_eq!(&stepped, new);
     for (_, stripe) in &change.stripes {
-        assert!(stripe.placed().filter(|(_, it)| it.whole).count() >= usize::from(new.code.k));
+        assert!(stripe.placed().filter(|(_, it)| it.whole).count() >= usize::from(stripe.code.k));
     }
 }
 
@@ -72,7 +72,7 @@ impl Imbalance {
             loads.entry(map.owner(range.lane).node).and_modify(|load| load[0] += range.count());
         }
         for (stripe, longest) in map.stripes.iter().zip(longest) {
-            for (_, parity) in stripe.placed().skip(usize::from(map.code.k)) {
+            for (_, parity) in stripe.placed().skip(usize::from(stripe.code.k)) {
                 loads.entry(parity.node).and_modify(|load| load[1] += longest);
             }
         }

@@ -22,8 +22,8 @@ impl PostponedRepairs {
         let earlier = std::mem::take(&mut self.fills_begin_at);
         for (id, stripe) in map.stripes_with_ids() {
             let whole_count = stripe.placed().filter(|(_, holder)| holder.whole).count();
-            let has_slack = whole_count > usize::from(map.code.k);
-            for layer in stripe.layers.iter().filter(|it| it.place >= map.code.k && has_slack) {
+            let has_slack = whole_count > usize::from(stripe.code.k);
+            for layer in stripe.layers.iter().filter(|it| it.place >= stripe.code.k && has_slack) {
                 let (lane, member) =
                     (LaneId { stripe: id, place: layer.place }, &map.members[&layer.node]);
                 let may_return = !member.sheds_lanes()
