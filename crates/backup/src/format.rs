@@ -1,13 +1,14 @@
 //! The format of a cluster's folder, and the names in it that this build does not know (`journal/741`).
 //!
 //! An empty object, `CLUSTER/format/objects-N-lanes-M`, names the format of the folder's names and objects,
-//! and that of the lanes in them. Release 0.1.0 wrote no such object. A build with another format must
+//! and the oldest that the lanes in them may have. A lane of a later format says so itself.
+//! Release 0.1.0 wrote no such object. A build with another format must
 //! store its own before anything else, and a folder that has been written in two formats has both.
 
 use std::fmt;
 
 use cluster::ClusterId;
-use keyspace::LANE_FORMAT;
+use keyspace::OLDEST_LANE_FORMAT;
 
 use crate::{
     BackupError, CheckpointName, DateDoubt, KeptMoments, LogName, ObjectInfo, ObjectRead,
@@ -24,7 +25,7 @@ struct FolderFormat {
 }
 
 impl FolderFormat {
-    const CURRENT: Self = Self { objects: object::FORMAT, lanes: LANE_FORMAT };
+    const CURRENT: Self = Self { objects: object::FORMAT, lanes: OLDEST_LANE_FORMAT };
     /// The format of a folder that names none, which is that of release 0.1.0.
     const UNNAMED: Self = Self { objects: 1, lanes: 2 };
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use keyspace::{MAX_MEMBER_BYTES, MAX_VALUE_BYTES, TxnAbort, ValueError};
+use keyspace::{MAX_ELEMENT_BYTES, MAX_MEMBER_BYTES, MAX_VALUE_BYTES, TxnAbort, ValueError};
 
 use crate::host::HostError;
 
@@ -92,7 +92,8 @@ impl From<ValueError> for CommandFailure {
             ValueError::NameTooLong => Self::LimitExceeded(
                 format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into(),
             ),
-            ValueError::ValueTooLong => Self::value_too_large(),
+            ValueError::ElementTooLong => Self::LimitExceeded(format!("ERR a list's element or a stream's entry may take at most {MAX_ELEMENT_BYTES} bytes").into()),
+ValueError::ValueTooLong => Self::value_too_large(),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressFinish};
-use keyspace::{HashField, MAX_VALUE_BYTES, Value};
+use keyspace::{HashField, MAX_VALUE_BYTES, StreamEntry, StreamId, StreamValue, Value};
 use resp::RespReply;
 use runtime::resp_stream::{Command, command};
 use tokio::time::{Instant, sleep_until};
@@ -259,6 +259,8 @@ fn reads_of(sample: &SampledKey) -> Option<[Command; 2]> {
         "hash" => ("HLEN", "HSCAN", members),
         "set" => ("SCARD", "SSCAN", members),
         "zset" => ("ZCARD", "ZSCAN", members),
+        "list" => ("LLEN", "LRANGE", format!("0 {}", SAMPLED_MEMBERS - 1)),
+        "stream" => ("XLEN", "XRANGE", format!("- + COUNT {SAMPLED_MEMBERS}")),
         _ => return None,
     };
     Some([on_key(length, &sample.name, ""), on_key(content, &sample.name, &range)])
@@ -274,6 +276,12 @@ impl SampledKey {
         let value = match &*self.kind {
             "string" => Value::String(content.as_bytes()?.to_vec()),
             "set" => Value::Set(items()?),
+            "list" => Value::List(strings(content).filter(|items| !items.is_empty())?),
+            "stream" => {
+                let entries =
+                    content.as_array()?.iter().map(stream_entry).collect::<Option<_>>()?;
+                Value::Stream(StreamValue { entries, ..StreamValue::default() }.into())
+            }
             "zset" => Value::SortedSet(
                 pairs()?.map(|[name, text]| Some((name, score(&text)?))).collect::<Option<_>>()?,
             ),
@@ -283,8 +291,12 @@ impl SampledKey {
                     .collect(),
             ),
         };
-        if value.member_count() > 0 {
-            self.scale = length as f64 / value.member_count() as f64;
+        let sampled = match &value {
+            Value::Stream(stream) => stream.entries.len(),
+            _ => value.member_count(),
+        };
+        if sampled > 0 {
+            self.scale = length as f64 / sampled as f64;
         }
         self.value =
             value.exceeded_limit(&self.name).map_or(Ok(value), |limit| Err(limit.to_owned()));
@@ -300,8 +312,18 @@ fn on_key(before: &str, key: &[u8], after: &str) -> Command {
 /// The next cursor, and the items.
 fn scan_reply(reply: &RespReply) -> Option<(Vec<u8>, Vec<Vec<u8>>)> {
     let [cursor, items] = reply.as_array()? else { return None };
-    let items = items.as_array()?.iter().map(|item| item.as_bytes().map(Vec::from));
-    Some((cursor.as_bytes()?.to_vec(), items.collect::<Option<_>>()?))
+    Some((cursor.as_bytes()?.to_vec(), strings(items)?))
+}
+
+fn strings(reply: &RespReply) -> Option<Vec<Vec<u8>>> {
+    reply.as_array()?.iter().map(|item| item.as_bytes().map(Vec::from)).collect()
+}
+
+fn stream_entry(reply: &RespReply) -> Option<StreamEntry> {
+    let [id, fields] = reply.as_array()? else { return None };
+    let (ms, seq) = str::from_utf8(id.as_bytes()?).ok()?.split_once('-')?;
+    let fields = strings(fields)?.as_chunks::<2>().0.iter().cloned().map(Into::into).collect();
+    Some(StreamEntry { id: StreamId { ms: ms.parse().ok()?, seq: seq.parse().ok()? }, fields })
 }
 
 /// Fails on any error but those that mean that a key has moved, or changed its type.

@@ -5,6 +5,17 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// The longest value.
 pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 
+/// The longest element of a list, or entry of a stream as it is stored.
+pub const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
+
+/// A value is read and written in pieces of at most so many members, and of hardly more bytes than this.
+pub const PIECE_MEMBERS: usize = 256;
+pub const PIECE_BYTES: usize = 64 << 10;
+
+pub fn is_full_piece(members: usize, bytes: usize) -> bool {
+    members >= PIECE_MEMBERS || bytes >= PIECE_BYTES
+}
+
 /// The type of a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueKind {
@@ -16,6 +27,17 @@ pub enum ValueKind {
     Set,
     /// Distinct members, in the order of their scores.
     SortedSet,
+    /// Elements, in the order in which they were placed.
+    List,
+    /// Entries in the order of their ids, and the groups that consume them.
+    Stream,
+}
+
+impl ValueKind {
+    /// Whether the value's parts are known by their places, and not by their names.
+    pub fn is_sequence(self) -> bool {
+        matches!(self, Self::List | Self::Stream)
+    }
 }
 
 /// What a key holds.

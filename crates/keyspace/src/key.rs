@@ -38,6 +38,12 @@ impl<'k> LookupKey<'k> {
         self.bytes
     }
 
+    /// The same key, which will not be hashed again.
+    #[inline]
+    pub(crate) fn hashed(self, seed: u64) -> Self {
+        Self { hash: Some(SeededHash { seed, value: self.hash(seed) }), ..self }
+    }
+
     #[inline]
     pub(crate) fn hash(self, seed: u64) -> u64 {
         let known = self.hash.filter(|hash| hash.seed == seed);

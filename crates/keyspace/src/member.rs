@@ -11,6 +11,7 @@
 //! text costs no more because another field expires, or because the hash is large.
 
 use crate::block::{RecordKind, RecordMeta, ValueStorage};
+use crate::elements::elements;
 use crate::entry::ValueKind;
 use crate::packed::{pairs, write_pair};
 use crate::pairs::{Pair, read_number, write_number};
@@ -59,7 +60,7 @@ impl<'a> Member<'a> {
                 Self { value, expires_at_ms: expiry.checked_sub(1), ..member }
             }
             ValueKind::SortedSet => Self { score: score_of(read_weight(payload)), ..member },
-            ValueKind::Set | ValueKind::String => member,
+            _ => member,
         }
     }
 
@@ -82,7 +83,7 @@ impl<'a> Member<'a> {
                 write(&payload);
             }
             ValueKind::SortedSet => write(trimmed(&weight_of(self.score).to_be_bytes())),
-            ValueKind::Set | ValueKind::String => write(&[]),
+            _ => write(&[]),
         }
     }
 
@@ -133,6 +134,9 @@ pub fn packed_members(kind: RecordKind, run: &[u8]) -> impl Iterator<Item = Memb
 pub fn member_bytes(kind: RecordKind, run: &[u8]) -> u32 {
     if !kind.is_packed() {
         return 0;
+    }
+    if kind == RecordKind::List {
+        return (run.len() - elements(run).count()) as u32;
     }
     packed_members(kind, run).map(|member| member.raw_bytes(kind.value_kind())).sum()
 }

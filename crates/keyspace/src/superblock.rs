@@ -13,9 +13,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const MAGIC: [u8; 8] = *b"stripewl";
 
-/// The layout of lanes that this release reads and writes. Raise it with any change that an older
-/// release would misread, such as a new kind of record. `tests/golden.rs` pins the present one.
-pub const LANE_FORMAT: u32 = 2;
+/// The newest layout of lanes. Raise it with any change that an older release would misread, such as a new
+/// kind of record. Format 3 only adds kinds to format 2. The tests named `golden` pin both.
+pub const LANE_FORMAT: u32 = 3;
+
+/// The oldest layout that this release reads. A lane keeps it until it is given a record that needs a later
+/// one, so an older release refuses exactly the lanes that it would misread.
+pub const OLDEST_LANE_FORMAT: u32 = 2;
 
 /// What a lane is: its format, the hash slots whose keys it holds, and the key of its index's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
@@ -35,21 +39,31 @@ pub enum FormatError {
     #[error("these bytes are not a lane")]
     NotALane,
     /// A release with another format wrote the lane.
-    #[error("this lane has format {0}, and this release reads only format {LANE_FORMAT}")]
+    #[error(
+        "this lane has format {0}, and this release reads only formats {OLDEST_LANE_FORMAT} to {LANE_FORMAT}"
+    )]
     UnknownFormat(u32),
 }
 
 impl Superblock {
-    /// The superblock of a lane of the present format.
+    /// The superblock of a new lane.
     pub fn new(slots: RangeInclusive<u16>, hash_seed: u64) -> Self {
         let (first_slot, last_slot) = slots.into_inner();
-        Self { magic: MAGIC, format: LANE_FORMAT, first_slot, last_slot, hash_seed }
+        Self { magic: MAGIC, format: OLDEST_LANE_FORMAT, first_slot, last_slot, hash_seed }
+    }
+
+    /// The same lane, once it has had a record that needs the newest format.
+    pub(crate) fn in_newest_format(self) -> Self {
+        Self { format: LANE_FORMAT, ..self }
     }
 
     /// The superblock at the start of a lane's bytes.
     pub fn read(lane: &[u8]) -> Result<Self, FormatError> {
         match Self::read_from_prefix(lane) {
-            Ok((found @ Self { magic: MAGIC, format: LANE_FORMAT, .. }, _)) => Ok(found),
+            Ok((
+                found @ Self { magic: MAGIC, format: OLDEST_LANE_FORMAT..=LANE_FORMAT, .. },
+                _,
+            )) => Ok(found),
             Ok((Self { magic: MAGIC, format, .. }, _)) => Err(FormatError::UnknownFormat(format)),
             _ => Err(FormatError::NotALane),
         }

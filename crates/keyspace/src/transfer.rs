@@ -40,7 +40,16 @@ impl Keyspace<'_> {
     ) -> Result<bool, M::Error> {
         let (from, to) = (from.into(), to.into());
         let Some(record) = self.find_record(from)? else { return Ok(false) };
-        if record.meta.kind.is_large() {
+        if record.meta.kind.is_large() && record.meta.kind.value_kind().is_sequence() {
+            self.remove(to)?;
+            let mut cursor = Some(0);
+            while let Some(start) = cursor {
+                let piece =
+                    self.read_piece(from, start, meter)?.expect("the key has just been read");
+                self.write_piece(to, &piece.value, piece.expires_at_ms, meter)?;
+                cursor = piece.next_cursor;
+            }
+        } else if record.meta.kind.is_large() {
             self.copy_large(from, to, record.meta.kind.value_kind(), meter)?;
         } else {
             let value = self.value_of(record)?.to_vec();
@@ -58,6 +67,7 @@ impl Keyspace<'_> {
         value: &[u8],
     ) -> Result<(), TxnAbort> {
         self.put_record(key, other.kind, value, other.expires_at_ms)?;
+        self.require_format_of(other.kind)?;
         if other.kind.has_expiring_fields() { self.expect_expiry(key, self.now_ms) } else { Ok(()) }
     }
 }

@@ -5,14 +5,17 @@
 //! a value with some of the members.
 
 use crate::collection::{MAX_MEMBER_BYTES, MemberUpdate};
-use crate::entry::{KeyEntry, MAX_KEY_BYTES, MAX_VALUE_BYTES, ValueKind};
+use crate::elements::End;
+use crate::entry::{
+    KeyEntry, MAX_ELEMENT_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, PIECE_BYTES, PIECE_MEMBERS,
+    ValueKind, is_full_piece,
+};
 use crate::key::LookupKey;
 use crate::member::{Member, score_bytes};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
+use crate::stream::StreamValue;
 
-const PIECE_MEMBERS: usize = 256;
-const PIECE_BYTES: usize = 64 << 10;
 /// About what a copy of one member takes, besides its bytes.
 const MEMBER_COPY_BYTES: usize = 100;
 
@@ -27,6 +30,10 @@ pub enum Value {
     Set(Vec<Vec<u8>>),
     /// Members and their scores, none of which is NaN.
     SortedSet(Vec<(Vec<u8>, f64)>),
+    /// Elements, from the front.
+    List(Vec<Vec<u8>>),
+    /// Entries and groups.
+    Stream(Box<StreamValue>),
 }
 
 /// One field of a [`Value::Hash`].
@@ -54,7 +61,7 @@ pub struct ValuePiece {
 impl Value {
     /// Whether a piece with this many members, of this many bytes in all, should take no more.
     pub fn is_full_piece(members: usize, bytes: usize) -> bool {
-        members >= PIECE_MEMBERS || bytes >= PIECE_BYTES
+        is_full_piece(members, bytes)
     }
 
     /// Joins the pieces that `next_piece` gives, if there are any.
@@ -72,26 +79,36 @@ impl Value {
     pub fn append(&mut self, piece: Self) {
         match (self, piece) {
             (Self::Hash(all), Self::Hash(more)) => all.extend(more),
-            (Self::Set(all), Self::Set(more)) => all.extend(more),
+            (Self::Set(all), Self::Set(more)) | (Self::List(all), Self::List(more)) => {
+                all.extend(more)
+            }
+            (Self::Stream(all), Self::Stream(more)) => all.append(*more),
             (Self::SortedSet(all), Self::SortedSet(more)) => all.extend(more),
             _ => unreachable!("a value's pieces are of one kind, and a string has only one"),
         }
     }
 
-    /// The number of fields or members. A string has none.
+    /// The number of fields, members or elements. A string has none, and a stream always has some.
     pub fn member_count(&self) -> usize {
         match self {
             Self::String(_) => 0,
             Self::Hash(fields) => fields.len(),
-            Self::Set(members) => members.len(),
+            Self::Set(members) | Self::List(members) => members.len(),
+            Self::Stream(stream) => stream.part_count(),
             Self::SortedSet(members) => members.len(),
         }
     }
 
-    /// The names of the fields, or the members.
+    /// Whether this is a list or a stream, whose parts have places and no names.
+    pub fn is_sequence(&self) -> bool {
+        matches!(self, Self::List(_) | Self::Stream(_))
+    }
+
+    /// The names of the fields, or the members. A sequence has none.
     pub fn member_names(&self) -> impl Iterator<Item = &[u8]> {
-        (0..self.member_count()).map(move |index| match self {
-            Self::String(_) => unreachable!("a string has no members"),
+        let count = if self.is_sequence() { 0 } else { self.member_count() };
+        (0..count).map(move |index| match self {
+            Self::String(_) | Self::List(_) | Self::Stream(_) => unreachable!("it has no names"),
             Self::Hash(fields) => &*fields[index].name,
             Self::Set(members) => &members[index],
             Self::SortedSet(members) => &members[index].0,
@@ -103,7 +120,8 @@ impl Value {
         match self {
             Self::String(bytes) => bytes.len(),
             Self::Hash(fields) => fields.iter().map(|it| it.name.len() + it.value.len()).sum(),
-            Self::Set(members) => members.iter().map(Vec::len).sum(),
+            Self::Set(members) | Self::List(members) => members.iter().map(Vec::len).sum(),
+            Self::Stream(stream) => stream.raw_bytes(),
             Self::SortedSet(members) => {
                 members.iter().map(|it| it.0.len() + score_bytes(it.1)).sum()
             }
@@ -113,7 +131,7 @@ impl Value {
     fn push(&mut self, Member { name, value, score, expires_at_ms }: Member<'_>) {
         let name = name.to_vec();
         match self {
-            Self::String(_) => unreachable!("a string has no members"),
+            Self::String(_) | Self::List(_) | Self::Stream(_) => unreachable!("it has no names"),
             Self::Hash(fields) => {
                 fields.push(HashField { name, value: value.into(), expires_at_ms })
             }
@@ -127,13 +145,23 @@ impl Value {
         let longest_value = match self {
             Self::String(bytes) => bytes.len(),
             Self::Hash(fields) => fields.iter().map(|it| it.value.len()).max().unwrap_or(0),
-            Self::Set(_) | Self::SortedSet(_) => 0,
+            _ => 0,
         };
+        let has_long_element = match self {
+            Self::List(elements) => elements.iter().any(|it| it.len() > MAX_ELEMENT_BYTES),
+            Self::Stream(stream) => stream.entries.iter().any(|it| it.is_too_long()),
+            _ => false,
+        };
+        let is_long = |name: &[u8]| name.len() > MAX_MEMBER_BYTES;
         if key.len() > MAX_KEY_BYTES {
             Some("with a name of over 1 KiB")
         } else if longest_value > MAX_VALUE_BYTES {
             Some("with a string or a field's value of over 1 MiB")
-        } else if self.member_names().any(|name| name.len() > MAX_MEMBER_BYTES) {
+        } else if has_long_element {
+            Some("with a list's element or a stream's entry of over 1 MiB")
+        } else if matches!(self, Self::Stream(stream) if stream.names().any(is_long)) {
+            Some("with a group's or a consumer's name of over 64 KiB")
+        } else if self.member_names().any(is_long) {
             Some("with a field's name or a member of over 64 KiB")
         } else {
             None
@@ -144,7 +172,8 @@ impl Value {
     /// `horizon_ms` are left out, and a hash that has no others is `None`.
     pub fn in_canonical_form(mut self, horizon_ms: u64) -> Option<Self> {
         match &mut self {
-            Self::String(_) => return Some(self),
+            Self::String(_) | Self::List(_) => return Some(self),
+            Self::Stream(stream) => stream.forget_statistics(),
             Self::Hash(fields) => {
                 fields.retain(|field| field.expires_at_ms.is_none_or(|at_ms| at_ms > horizon_ms));
                 fields.sort_unstable_by(|one, other| one.name.cmp(&other.name));
@@ -179,6 +208,14 @@ impl Keyspace<'_> {
                 let value = Value::String(entry.value.to_vec());
                 return Ok(Some(ValuePiece { value, expires_at_ms, next_cursor: None }));
             }
+            ValueKind::List | ValueKind::Stream => {
+                let (value, next) = self.read_sequence_piece(key, kind, cursor as usize, meter)?;
+                return Ok(Some(ValuePiece {
+                    value,
+                    expires_at_ms,
+                    next_cursor: next.map(|it| it as u64),
+                }));
+            }
             ValueKind::Hash => Value::Hash(Vec::new()),
             ValueKind::Set => Value::Set(Vec::new()),
             ValueKind::SortedSet => Value::SortedSet(Vec::new()),
@@ -190,6 +227,25 @@ impl Keyspace<'_> {
             Ok(())
         })?;
         Ok(Some(ValuePiece { value, expires_at_ms, next_cursor: (next != 0).then_some(next) }))
+    }
+
+    fn read_sequence_piece<M: WorkMeter>(
+        &mut self,
+        key: LookupKey<'_>,
+        kind: ValueKind,
+        cursor: usize,
+        meter: &M,
+    ) -> Result<(Value, Option<usize>), M::Error> {
+        if kind == ValueKind::Stream {
+            let (piece, next) = self.stream(key, meter)?.read_piece(cursor)?;
+            return Ok((Value::Stream(piece.into()), next));
+        }
+        let mut elements = Vec::new();
+        let next = self.list(key, meter)?.read_piece(cursor, |element| {
+            elements.push(element.to_vec());
+            Ok(())
+        })?;
+        Ok((Value::List(elements), next))
     }
 
     /// The whole value of `key`, and when it expires.
@@ -209,7 +265,8 @@ impl Keyspace<'_> {
     }
 
     /// Makes `key` hold a string, or adds a piece's members to its collection, and then sets its expiry.
-    /// Fields that have expired are left out. Writing a piece again changes nothing.
+    /// Fields that have expired are left out. Writing a piece again changes nothing, unless it is a list's,
+    /// whose elements are appended. The pieces of a sequence must come in order.
     pub fn write_piece<'k, M: WorkMeter>(
         &mut self,
         key: impl Into<LookupKey<'k>>,
@@ -240,6 +297,11 @@ impl Keyspace<'_> {
                     Ok(MemberUpdate::field(&field.value, expires_at_ms))
                 })?;
             }
+            Value::List(elements) => {
+                let elements = Vec::from_iter(elements.iter().map(Vec::as_slice));
+                self.list(key, meter)?.push(End::Back, &elements)?;
+            }
+            Value::Stream(stream) => self.stream(key, meter)?.write_piece(stream)?,
             Value::Set(members) => {
                 let items = members.iter().map(|name| (&**name, MemberUpdate::ADD));
                 self.update_members(key, ValueKind::Set, items, meter, |_, update| Ok(update))?;

@@ -63,7 +63,7 @@ fn the_golden_lane_is_read_as_its_members() {
             Value::Hash(fields) => fields.sort_by_key(|field| field.name[0]),
             Value::Set(members) => members.sort(),
             Value::SortedSet(members) => members.sort_by_key(|(name, _)| name[0]),
-            Value::String(_) => {}
+            _ => {}
         }
         assert_eq!(value, expected, "{key}");
     }

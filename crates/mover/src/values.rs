@@ -99,8 +99,9 @@ fn add_piece(
         }
         (value, piece) => value.or(piece),
     };
-    let has_repeats =
-        |value: &Value| BTreeSet::from_iter(value.member_names()).len() < value.member_count();
+    let has_repeats = |value: &Value| {
+        BTreeSet::from_iter(value.member_names()).len() < value.member_names().count()
+    };
     match value {
         Some(value) if cursor != 0 => Ok(Some(Reading { key, cursor, so_far: Some(value) })),
         // No server may be given a collection that has a member twice.

@@ -8,7 +8,9 @@ use keyspace::{HashField, Value};
 use crate::error::{RdbError, RdbResult};
 use crate::format::{Encoding, MemberLayout};
 use crate::input::Input;
+use crate::list::ListDecoder;
 use crate::packed::PackedItems;
+use crate::stream_decode::StreamDecoder;
 
 const BAD_SCORE: RdbError = RdbError::Malformed("a score is not a number");
 const BAD_EXPIRY: RdbError = RdbError::Malformed("a field's expiry is out of range");
@@ -19,6 +21,8 @@ pub enum ValueDecoder {
     String,
     Counted { layout: MemberLayout, remaining: u64, earliest_expiry_ms: i64 },
     Packed { layout: MemberLayout, items: PackedItems },
+    List(ListDecoder),
+    Stream(Box<StreamDecoder>),
 }
 
 impl ValueDecoder {
@@ -37,6 +41,10 @@ impl ValueDecoder {
                 read_earliest_expiry(layout)?;
                 Self::Packed { layout, items: PackedItems::new(container, input)? }
             }
+            Encoding::List(layout) => Self::List(ListDecoder::begin(layout, input)?),
+            Encoding::Stream { revision } => {
+                Self::Stream(StreamDecoder::begin(revision, input)?.into())
+            }
             Encoding::Unsupported(it) => return Err(RdbError::UnsupportedType(it.type_name())),
         })
     }
@@ -48,6 +56,18 @@ impl ValueDecoder {
             Self::String => {
                 *self = Self::Done;
                 return Ok(Some(Value::String(input.string()?)));
+            }
+            Self::List(list) => {
+                let (mut elements, mut bytes) = (Vec::new(), 0);
+                while !Value::is_full_piece(elements.len(), bytes)
+                    && let Some(element) = list.next_element(input)?
+                {
+                    bytes += elements.push_mut(element).len();
+                }
+                return Ok((!elements.is_empty()).then_some(Value::List(elements)));
+            }
+            Self::Stream(stream) => {
+                return Ok(stream.next_piece(input)?.map(|piece| Value::Stream(piece.into())));
             }
             Self::Counted { layout, .. } | Self::Packed { layout, .. } => empty_value(*layout),
         };
@@ -62,7 +82,7 @@ impl ValueDecoder {
                 Value::SortedSet(members) => {
                     members.push_mut((self.string(input)?, self.score(input)?)).0.len()
                 }
-                Value::String(_) => unreachable!("a string has no members"),
+                _ => unreachable!("the other types have been read"),
             };
         }
         Ok((piece.member_count() > 0).then_some(piece))

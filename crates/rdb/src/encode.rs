@@ -5,12 +5,16 @@ use std::io::{self, Write};
 use keyspace::{HashField, Value};
 
 use crate::format::{self, Dialect};
+use crate::output::{write_length, write_string};
+use crate::stream_encode::{revision_for, write_stream};
 
 /// The byte that announces what [`write_value`] writes.
 pub fn type_code(value: &Value, dialect: Dialect) -> u8 {
     match value {
         Value::String(_) => format::STRING,
         Value::Set(_) => format::SET,
+        Value::List(_) => format::LIST,
+        Value::Stream(stream) => format::STREAMS[usize::from(revision_for(stream, dialect)) - 1],
         Value::SortedSet(_) => format::SORTED_SET,
         Value::Hash(_) if !value.has_expiring_fields() => format::HASH,
         Value::Hash(_) => match dialect {
@@ -25,7 +29,8 @@ pub fn write_value(out: &mut impl Write, value: &Value, dialect: Dialect) -> io:
     match value {
         Value::String(bytes) => write_string(out, bytes),
         Value::Hash(fields) => write_hash(out, fields, type_code(value, dialect)),
-        Value::Set(members) => {
+        Value::Stream(stream) => write_stream(out, stream, dialect),
+        Value::Set(members) | Value::List(members) => {
             write_length(out, members.len() as u64)?;
             members.iter().try_for_each(|member| write_string(out, member))
         }
@@ -56,20 +61,4 @@ fn write_hash(out: &mut impl Write, fields: &[HashField], code: u8) -> io::Resul
         }
     }
     Ok(())
-}
-
-pub fn write_string(out: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
-    write_length(out, bytes.len() as u64)?;
-    out.write_all(bytes)
-}
-
-fn write_length(out: &mut impl Write, length: u64) -> io::Result<()> {
-    let (tag, bytes) = match length {
-        0..0x40 => return out.write_all(&[length as u8]),
-        0x40..0x4000 => (0x40 | (length >> 8) as u8, 1),
-        0x4000..=0xffff_ffff => (0x80, 4),
-        _ => (0x81, 8),
-    };
-    out.write_all(&[tag])?;
-    out.write_all(&length.to_be_bytes()[8 - bytes..])
 }

@@ -12,10 +12,11 @@ use keyspace::{MAX_VALUE_BYTES, Value};
 
 use crate::checksum::Checksummed;
 use crate::decode::ValueDecoder;
-use crate::encode::{type_code, write_string, write_value};
+use crate::encode::{type_code, write_value};
 use crate::error::{RdbError, RdbResult};
 use crate::format::{Dialect, Encoding};
 use crate::input::Input;
+use crate::output::write_string;
 use crate::skip::{skip_module_data, skip_value};
 
 const NO_EVICTION: u8 = 241;

@@ -36,11 +36,19 @@ impl Dialect {
 }
 
 pub const STRING: u8 = 0;
+pub const LIST: u8 = 1;
 pub const SET: u8 = 2;
 pub const HASH: u8 = 4;
 pub const SORTED_SET: u8 = 5;
 pub const VALKEY_EXPIRING_HASH: u8 = 22;
 pub const REDIS_EXPIRING_HASH: u8 = 24;
+
+/// The first three revisions of a stream.
+pub const STREAMS: [u8; 3] = [15, 19, 21];
+
+/// The flags of a stream's entry.
+pub const DELETED_ENTRY: u64 = 1;
+pub const ENTRY_WITH_SHARED_FIELDS: u64 = 2;
 
 /// How a value is laid out.
 #[derive(Clone, Copy)]
@@ -50,7 +58,21 @@ pub enum Encoding {
     Counted(MemberLayout),
     /// One string, in which the members are packed.
     Packed(Container, MemberLayout),
+    List(ListLayout),
+    Stream {
+        revision: u8,
+    },
     Unsupported(UnsupportedEncoding),
+}
+
+/// What a list consists of. All but a lone ziplist begin with a count.
+#[derive(Clone, Copy)]
+pub enum ListLayout {
+    Strings,
+    Ziplist,
+    Ziplists,
+    /// Each node is a number, and then a listpack or a single element.
+    Nodes,
 }
 
 /// What each member of a collection consists of.
@@ -76,15 +98,6 @@ pub enum Container {
 
 #[derive(Clone, Copy)]
 pub enum UnsupportedEncoding {
-    /// A count, and then that many strings.
-    ListOfStrings,
-    /// One string.
-    PackedList,
-    /// A count, and then that many pairs of a number and a string.
-    Quicklist,
-    Stream {
-        revision: u8,
-    },
     Module,
     Array,
 }
@@ -109,14 +122,15 @@ impl Encoding {
             (VALKEY_EXPIRING_HASH, Dialect::Valkey) => Self::Counted(ValkeyExpiringField),
             (REDIS_EXPIRING_HASH, Dialect::Redis) => Self::Counted(RedisExpiringField),
             (25, Dialect::Redis) => Self::Packed(Listpack, RedisExpiringField),
-            (1 | 14, _) => Self::Unsupported(ListOfStrings),
-            (10, _) => Self::Unsupported(PackedList),
-            (18, _) => Self::Unsupported(Quicklist),
-            (15, _) => Self::Unsupported(Stream { revision: 1 }),
-            (19, _) => Self::Unsupported(Stream { revision: 2 }),
-            (21, _) => Self::Unsupported(Stream { revision: 3 }),
-            (26, Dialect::Redis) => Self::Unsupported(Stream { revision: 4 }),
-            (27, Dialect::Redis) => Self::Unsupported(Stream { revision: 5 }),
+            (LIST, _) => Self::List(ListLayout::Strings),
+            (10, _) => Self::List(ListLayout::Ziplist),
+            (14, _) => Self::List(ListLayout::Ziplists),
+            (18, _) => Self::List(ListLayout::Nodes),
+            (15, _) => Self::Stream { revision: 1 },
+            (19, _) => Self::Stream { revision: 2 },
+            (21, _) => Self::Stream { revision: 3 },
+            (26, Dialect::Redis) => Self::Stream { revision: 4 },
+            (27, Dialect::Redis) => Self::Stream { revision: 5 },
             (7, _) => Self::Unsupported(Module),
             (28, Dialect::Redis) => Self::Unsupported(Array),
             _ => return Err(unreadable_type(code, dialect)),
@@ -140,8 +154,6 @@ fn unreadable_type(code: u8, dialect: Dialect) -> RdbError {
 impl UnsupportedEncoding {
     pub fn type_name(self) -> &'static str {
         match self {
-            Self::ListOfStrings | Self::PackedList | Self::Quicklist => "list",
-            Self::Stream { .. } => "stream",
             Self::Module => "module's value",
             Self::Array => "sparse array",
         }

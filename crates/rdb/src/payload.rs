@@ -12,19 +12,27 @@ use crate::encode::{type_code, write_value};
 use crate::error::{RdbError, RdbResult};
 use crate::format::{Dialect, Encoding};
 use crate::input::Input;
+use crate::stream_encode::revision_for;
 
 /// A payload that any Redis since 5.0 and any Valkey accepts, unless the value is a hash with fields
-/// that expire. Then it takes Valkey 9.
+/// that expire. Then it takes Valkey 9. A stream that has groups or has lost entries takes Redis 7.0 or 7.2.
 pub fn dump(value: &Value) -> Vec<u8> {
     dump_for(value, Dialect::Valkey)
 }
 
 /// The same, but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
 pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
-    let dialect = if value.has_expiring_fields() { dialect } else { Dialect::Common };
+    let version = match value {
+        // Each revision came with the next version.
+        Value::Stream(stream) => {
+            Dialect::Common.version() + u16::from(revision_for(stream, dialect)) - 1
+        }
+        _ if value.has_expiring_fields() => dialect.version(),
+        _ => Dialect::Common.version(),
+    };
     let mut payload = vec![type_code(value, dialect)];
     write_value(&mut payload, value, dialect).expect("writing to a vector cannot fail");
-    payload.extend(dialect.version().to_le_bytes());
+    payload.extend(version.to_le_bytes());
     payload.extend(CRC_64.checksum(&payload).to_le_bytes());
     payload
 }

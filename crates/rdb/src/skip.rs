@@ -6,17 +6,8 @@ use crate::error::{RdbError, RdbResult};
 use crate::format::UnsupportedEncoding;
 use crate::input::Input;
 
-const STREAM_ID_BYTES: u64 = 16;
-const TIME_BYTES: u64 = 8;
-
 pub fn skip_value(input: &mut Input<impl Read>, encoding: UnsupportedEncoding) -> RdbResult<()> {
     match encoding {
-        UnsupportedEncoding::ListOfStrings => input.for_each(Input::skip_string),
-        UnsupportedEncoding::PackedList => input.skip_string(),
-        UnsupportedEncoding::Quicklist => {
-            input.for_each(|input| input.length().and_then(|_| input.skip_string()))
-        }
-        UnsupportedEncoding::Stream { revision } => skip_stream(input, revision),
         UnsupportedEncoding::Module => skip_module_data(input),
         UnsupportedEncoding::Array => skip_array(input),
     }
@@ -35,42 +26,6 @@ fn skip_array(input: &mut Input<impl Read>) -> RdbResult<()> {
             _ => Err(RdbError::Malformed("an array's element has an unknown tag")),
         }
     })
-}
-
-fn skip_stream(input: &mut Input<impl Read>, revision: u8) -> RdbResult<()> {
-    // The entries, in listpacks that each follow their first id.
-    input.for_each(|input| input.skip_string().and_then(|()| input.skip_string()))?;
-    // The length and the last id. Revision 2 added two more ids and a count.
-    input.skip_lengths(if revision >= 2 { 8 } else { 3 })?;
-    // The consumer groups: a name, a position, the pending entries and the consumers.
-    input.for_each(|input| {
-        input.skip_string()?;
-        input.skip_lengths(if revision >= 2 { 3 } else { 2 })?;
-        input.for_each(|input| {
-            input.skip_bytes(STREAM_ID_BYTES + TIME_BYTES)?;
-            input.skip_lengths(1)
-        })?;
-        input.for_each(|input| {
-            input.skip_string()?;
-            input.skip_bytes(if revision >= 3 { 2 * TIME_BYTES } else { TIME_BYTES })?;
-            input.for_each(|input| input.skip_bytes(STREAM_ID_BYTES))
-        })?;
-        // Revision 5 added the entries that consumers have given back.
-        if revision >= 5 {
-            input.for_each(|input| input.skip_bytes(STREAM_ID_BYTES))?;
-        }
-        Ok(())
-    })?;
-    // Revision 4 added idempotent producers: two settings, each producer's recent ids, and two counts.
-    if revision >= 4 {
-        input.skip_lengths(2)?;
-        input.for_each(|input| {
-            input.skip_string()?;
-            input.for_each(|input| input.skip_string().and_then(|()| input.skip_lengths(2)))
-        })?;
-        input.skip_lengths(2)?;
-    }
-    Ok(())
 }
 
 /// A module's id, and then items that each follow a tag.

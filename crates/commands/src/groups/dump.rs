@@ -146,6 +146,10 @@ pub fn restore_in_steps(
 fn stage(payload: &[u8], seed: u64, meter: &RequestMeter) -> CommandResult<Option<StagedRestore>> {
     let (mut reader, mut size, mut pieces) = (open(payload, meter)?, ValueSize::default(), vec![]);
     while let Some(piece) = reader.next_piece().map_err(explain)? {
+        // A sequence needs no sorting, so writing it takes no longer than copying it would.
+        if piece.is_sequence() {
+            return Ok(None);
+        }
         size.add(&piece, meter)?;
         pieces.push(piece);
     }

@@ -23,7 +23,13 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("touch", -2, &[Read, Fast], exists, "The same as `EXISTS`.")
         .keys(KeySpec::Every(1))
         .tips(SUM_REPLIES_TIPS),
-    data("type", 2, &[Read, Fast], kind, "Returns `string`, `hash`, `set`, `zset` or `none`."),
+    data(
+        "type",
+        2,
+        &[Read, Fast],
+        kind,
+        "Returns `string`, `hash`, `set`, `zset`, `list`, `stream` or `none`.",
+    ),
     data("rename", 3, &[Write], rename, "Renames a key.").keys(KeySpec::Two),
     data("renamenx", 3, &[Write], renamenx, "Renames a key, if the new name is free.")
         .keys(KeySpec::Two),
@@ -41,6 +47,8 @@ pub fn kind_name(kind: ValueKind) -> &'static str {
         ValueKind::Hash => "hash",
         ValueKind::Set => "set",
         ValueKind::SortedSet => "zset",
+        ValueKind::List => "list",
+        ValueKind::Stream => "stream",
     }
 }
 

@@ -30,6 +30,9 @@ fn encoding(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let name = match txn.keys.get(&args[2])?.map(|entry| entry.kind) {
         None => None,
         Some(ValueKind::String) => Some("raw"),
+        Some(ValueKind::Stream) => Some("stream"),
+        Some(ValueKind::List) if txn.keys.list(&args[2])?.is_packed() => Some("listpack"),
+        Some(ValueKind::List) => Some("quicklist"),
         Some(kind) if is_listpack(txn.keys.collection(&args[2], kind)?) => Some("listpack"),
         Some(ValueKind::SortedSet) => Some("skiplist"),
         Some(ValueKind::Hash | ValueKind::Set) => Some("hashtable"),

@@ -31,7 +31,7 @@ fn a_hostile_payload_gets_an_error_and_changes_nothing() {
         (sealed(b"\x04\x81\xff\xff\xff\xff\xff\xff\xff\xff\x01f\x01v", 9), "Bad data format"),
         (sealed(b"\x04\x02\x01f\x01v\x01f\x01w", 9), "Bad data format"),
         (sealed(b"\x05\x01\x01m\0\0\0\0\0\0\xf8\x7f", 9), "Bad data format"),
-        (sealed(b"\x01\x01\x01v", 9), "holds a list"),
+        (sealed(b"\x07\x01\x01v", 9), "holds a module's value"),
         (sealed(b"\0\xc3\x02\x80\x7f\xff\xff\xff\0v", 9), "at most 4 MiB"),
         (rdb::dump(&Value::Hash((0..100_001).map(field).collect())), "100,000 members"),
         (rdb::dump(&Value::String(vec![0; MAX_VALUE_BYTES + 1])), "at most 1048576 bytes"),

@@ -42,7 +42,7 @@ fn dumped(reply: &[u8]) -> Option<Value> {
     let payload = parse(reply).as_bytes()?;
     let mut value = rdb::PayloadReader::new(payload, 1 << 20).unwrap().into_value().unwrap()?;
     match &mut value {
-        Value::String(_) => {}
+        Value::String(_) | Value::List(_) | Value::Stream(_) => {}
         Value::Hash(fields) => fields.sort_by(|one, other| one.name.cmp(&other.name)),
         Value::Set(members) => members.sort(),
         Value::SortedSet(members) => members.sort_by(|one, other| one.0.cmp(&other.0)),

@@ -14,7 +14,7 @@ use crate::entry::ValueKind;
 use crate::heap::{Heap, HoleSide};
 use crate::index::{KeyHash, KeyLocation};
 use crate::memory::TxnAbort;
-use crate::tree::Tree;
+use crate::tree::{PlainKeys, Tree};
 
 /// The most bytes in a leaf. Journal 072 compares other sizes.
 const LEAF_BYTES: u16 = 1024;
@@ -46,7 +46,12 @@ impl Anchor {
     pub fn empty(number: u32, kind: ValueKind) -> Self {
         let name_leaf_bytes =
             if kind == ValueKind::SortedSet { SORTED_NAME_LEAF_BYTES } else { LEAF_BYTES };
-        let by_name = Tree::empty(TreeId::new(number, TreeRole::ByName), name_leaf_bytes);
+        let id = TreeId::new(number, TreeRole::ByName);
+        let by_name = if kind.is_sequence() {
+            Tree::empty_sequence(id)
+        } else {
+            Tree::empty(id, name_leaf_bytes)
+        };
         let by_weight = Tree::empty(TreeId::new(number, TreeRole::ByWeight), LEAF_BYTES);
         Self {
             expired_before_ms: 0,
@@ -85,6 +90,15 @@ impl Heap<'_> {
         Ok(LargeCollection { kind: record.meta.kind, anchor, names: self.name_keys() })
     }
 
+    /// The anchor that a key's record names, and where it is stored.
+    #[inline]
+    pub fn placed_anchor(&self, record: HeapRecord) -> Result<(Anchor, u32), TxnAbort> {
+        let (_, found) = self.find_anchor(self.word(record.value().start)?)?;
+        let offset = found.expect("a collection has an anchor").record.value().start;
+        let bytes: [u8; size_of::<Anchor>()] = self.array(offset)?;
+        Ok((zerocopy::transmute!(bytes), offset))
+    }
+
     /// The bytes of the blocks of the large collection that a key's record names.
     pub fn collection_bytes(&self, record: HeapRecord) -> Result<u32, TxnAbort> {
         Ok(self.large_collection(record)?.anchor.block_bytes())
@@ -116,7 +130,10 @@ impl Heap<'_> {
     /// Puts the large collection that a key's record names on the list to be freed. No block moves.
     #[cold]
     pub fn discard_collection(&mut self, record: HeapRecord) -> Result<(), TxnAbort> {
-        let mut anchor = self.large_collection(record)?.anchor;
+        self.discard_anchor(self.large_collection(record)?.anchor)
+    }
+
+    pub fn discard_anchor(&mut self, mut anchor: Anchor) -> Result<(), TxnAbort> {
         let header = &mut self.header;
         anchor.next_deleted = std::mem::replace(&mut header.deleted_collection, anchor.number);
         header.raw_bytes -= std::mem::take(&mut anchor.raw_bytes);
@@ -169,6 +186,9 @@ impl Heap<'_> {
         let keys = anchor.weight_keys(self.name_keys());
         match tree.role() {
             TreeRole::ByName => anchor.by_name.move_node(self, span, to, &keys.names)?,
+            TreeRole::ByWeight if anchor.by_name.is_sequence() => {
+                anchor.by_weight.move_node(self, span, to, &PlainKeys)?
+            }
             TreeRole::ByWeight => anchor.by_weight.move_node(self, span, to, &keys)?,
         }
         self.store_anchor(&anchor)

@@ -1,10 +1,12 @@
 //! The audit of large collections.
 
+use super::Anchor;
 use crate::block::{ByteRange, HeapRecord, RecordKind};
 use crate::entry::ValueKind;
 use crate::header::KeyspaceHeader;
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
+use crate::tree::PlainKeys;
 
 impl Heap<'_> {
     /// Checks the large collections among `records`, which are all of the lane's. Adds their nodes
@@ -19,15 +21,27 @@ impl Heap<'_> {
         for &number in &owned {
             let anchor = self.anchor(number)?;
             counted.deleted_bytes += anchor.block_bytes();
+            if anchor.by_name.is_sequence() {
+                self.check_sequence(&anchor, blocks)?;
+                continue;
+            }
             anchor.by_name.check(self, &self.name_keys(), blocks)?;
             anchor.by_weight.check(self, &anchor.weight_keys(self.name_keys()), blocks)?;
         }
         let mut anchored = Vec::new();
         for &record in records {
             anchored.extend(self.anchored_by(record)?);
+            assert!(
+                record.meta.kind.is_in_oldest_format() || self.is_in_newest_format()?,
+                "an older release refuses a lane that it would misread"
+            );
             if record.meta.kind.is_large() {
                 let anchor = self.large_collection(record)?.anchor;
-                self.check_members(record, blocks)?;
+                if record.meta.kind.value_kind().is_sequence() {
+                    assert_eq!(self.check_sequence(&anchor, blocks)?, anchor.raw_bytes);
+                } else {
+                    self.check_members(record, blocks)?;
+                }
                 owned.push(anchor.number);
                 counted.raw_bytes += anchor.raw_bytes;
             }
@@ -37,6 +51,16 @@ impl Heap<'_> {
         assert_eq!(owned, anchored, "each anchor belongs to one key, or has been deleted");
         counted.record_bytes += blocks[first_node..].iter().map(|span| span.size()).sum::<u32>();
         Ok(())
+    }
+
+    /// Returns the raw bytes of the elements.
+    fn check_sequence(
+        &self,
+        anchor: &Anchor,
+        blocks: &mut Vec<ByteRange>,
+    ) -> Result<u32, TxnAbort> {
+        anchor.by_weight.check(self, &PlainKeys, blocks)?;
+        anchor.by_name.check_sequence(self, blocks)
     }
 
     fn check_members(

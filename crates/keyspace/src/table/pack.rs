@@ -33,19 +33,32 @@ impl HashTable<'_> {
         }
         assert_eq!(members.len(), large.len(), "every member is packed");
         let (kind, run) = pack(kind, members.into_iter());
-        let key = self.heap.bytes(old.key())?.to_vec();
-        let meta = RecordMeta::of(kind, &key, &run, old.meta.expires_at_ms);
+        let meta = RecordMeta::of(kind, self.heap.bytes(old.key())?, &run, old.meta.expires_at_ms);
 
+        self.replace_with_packed(hash, old, meta, &run).map(drop)
+    }
+
+    /// Gives a key a packed record in place of `old`, and frees the trees that `old` names. Returns whether the
+    /// lane had room for that.
+    pub fn replace_with_packed(
+        &mut self,
+        hash: KeyHash,
+        old: HeapRecord,
+        meta: RecordMeta,
+        run: &[u8],
+    ) -> Result<bool, TxnAbort> {
+        let (key, number) =
+            (self.heap.bytes(old.key())?.to_vec(), self.heap.word(old.value().start)?);
         // The room is taken before any is freed, so that a removal cannot fail for lack of it.
-        let Some(span) = self.heap.allocate(meta.size())? else { return Ok(()) };
-        self.write_record(HeapRecord { span, meta }, &key, &run)?;
+        let Some(span) = self.heap.allocate(meta.size())? else { return Ok(false) };
+        self.write_record(HeapRecord { span, meta }, &key, run)?;
         self.heap.repoint(self.heap.entry_offset_of(hash, old.span.end)?, span.end)?;
         self.heap.discard_collection(old)?;
         self.heap.release(old.span);
         self.recount(hash, Some(old.meta), Some(HeapRecord { span, meta }))?;
-        while self.heap.header.deleted_collection == anchor.number {
+        while self.heap.header.deleted_collection == number {
             self.heap.free_deleted_blocks()?;
         }
-        Ok(())
+        Ok(true)
     }
 }

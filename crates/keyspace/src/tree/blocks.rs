@@ -18,6 +18,12 @@ pub struct LeafRun<'a> {
     pub count: usize,
 }
 
+/// The spare bytes of a node whose `contents` are `count` pairs or slots.
+fn spare_bytes(contents: &[u8], count: usize) -> usize {
+    let mean_bytes = contents.len() / count;
+    if mean_bytes <= MAX_SHORT_ENTRY_BYTES { SPARE_ENTRIES * mean_bytes } else { 0 }
+}
+
 impl Tree {
     /// Without an `old` to replace, this and the next return `None` if there is no room.
     pub(super) fn write_leaf(
@@ -26,7 +32,7 @@ impl Tree {
         old: NodeRef,
         LeafRun { bytes, count }: LeafRun<'_>,
     ) -> Result<Option<NodeRef>, TxnAbort> {
-        let node = self.write_node(heap, old, bytes, count, true)?;
+        let node = self.write_node(heap, old, bytes, spare_bytes(bytes, count), true)?;
         Ok(node.map(|node| NodeRef { entries: count as u32, ..node }))
     }
 
@@ -37,7 +43,9 @@ impl Tree {
         children: &[Child<'_>],
     ) -> Result<Option<NodeRef>, TxnAbort> {
         let entries = children.iter().map(|child| child.node.entries).sum();
-        let node = self.write_node(heap, old, &Branch::encode(children), children.len(), false)?;
+        let bytes = Branch::encode(children);
+        let node =
+            self.write_node(heap, old, &bytes, spare_bytes(&bytes, children.len()), false)?;
         Ok(node.map(|node| NodeRef { entries, ..node }))
     }
 
@@ -78,18 +86,15 @@ impl Tree {
         Ok(copy.ok_or(TxnAbort::Full)?)
     }
 
-    /// Writes `contents`, which are `count` pairs or slots. The reference lacks its number of entries.
-    fn write_node(
+    /// Writes `contents`, with about `spare` more bytes. The reference lacks its number of entries.
+    pub(super) fn write_node(
         &mut self,
         heap: &mut Heap<'_>,
         old: NodeRef,
         contents: &[u8],
-        count: usize,
+        spare: usize,
         is_leaf: bool,
     ) -> Result<Option<NodeRef>, TxnAbort> {
-        let mean_bytes = contents.len() / count;
-        let spare =
-            if mean_bytes <= MAX_SHORT_ENTRY_BYTES { SPARE_ENTRIES * mean_bytes } else { 0 };
         let (length, spare) = (contents.len() as u32, spare as u32);
 
         let span = if old.entries > 0 && (length..=length + 2 * spare).contains(&old.capacity()) {

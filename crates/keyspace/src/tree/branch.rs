@@ -108,7 +108,17 @@ impl<'m> Branch<'m> {
     }
 
     /// The child that has the entry at `rank` under it, and the entry's rank under that child.
-    pub fn index_at(self, mut rank: usize) -> (usize, usize) {
+    /// The branch has `entries` under it, and the search starts from the nearer end.
+    #[inline]
+    pub fn index_at(self, mut rank: usize, entries: usize) -> (usize, usize) {
+        if rank > entries / 2 {
+            let (mut index, mut first_rank) = (self.len(), entries);
+            while first_rank > rank {
+                index -= 1;
+                first_rank -= self.node(index).entries as usize;
+            }
+            return (index, rank - first_rank);
+        }
         let mut index = 0;
         while let Some(rest) = rank.checked_sub(self.node(index).entries as usize) {
             (index, rank) = (index + 1, rest);

@@ -31,9 +31,9 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 const MIN_CHILDREN_TO_SPLIT: usize = 4;
 
 /// Nodes that have been written, and the children of their parent that they replace.
-struct Replacement {
-    indexes: Range<usize>,
-    children: Vec<Child<'static>>,
+pub(super) struct Replacement {
+    pub indexes: Range<usize>,
+    pub children: Vec<Child<'static>>,
 }
 
 impl Tree {
@@ -124,7 +124,7 @@ impl Tree {
     }
 
     /// Replaces `old`, which is at the end of `path`, and carries the consequences up to the root.
-    fn replace_node(
+    pub(super) fn replace_node(
         &mut self,
         heap: &mut Heap<'_>,
         mut path: Vec<PathStep>,
@@ -321,7 +321,7 @@ impl Tree {
         entries == 1 || bytes <= self.max_leaf_bytes.into() && entries <= max_entries
     }
 
-    fn finish_merge(
+    pub(super) fn finish_merge(
         &mut self,
         heap: &mut Heap<'_>,
         old: [NodeRef; 2],
@@ -335,7 +335,7 @@ impl Tree {
 
 impl Replacement {
     /// Replaces only the child that `step` took. A root has no step.
-    fn of(step: Option<&PathStep>, children: Vec<Child<'static>>) -> Self {
+    pub fn of(step: Option<&PathStep>, children: Vec<Child<'static>>) -> Self {
         let index = step.map_or(0, |step| step.index);
         Self { indexes: index..index + 1, children }
     }
@@ -346,12 +346,12 @@ pub(super) fn fits_branch(children: &[Child<'_>]) -> bool {
 }
 
 /// A merged node must have room to grow to this, so that it is not split again at once.
-fn with_slack(amount: usize) -> usize {
+pub(super) fn with_slack(amount: usize) -> usize {
     amount + amount.div_ceil(7)
 }
 
 /// A neighbour of the child at `index` that `fits` accepts, and the indexes of both.
-fn find_neighbour(
+pub(super) fn find_neighbour(
     parent: Branch<'_>,
     index: usize,
     fits: impl Fn(NodeRef) -> bool,

@@ -16,6 +16,7 @@
 mod blocks;
 mod branch;
 mod edit;
+mod sequence;
 mod upkeep;
 
 use std::cmp::Ordering;
@@ -29,7 +30,7 @@ pub use self::edit::TreeEdits;
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::packed::pairs;
-use crate::pairs::Pair;
+use crate::pairs::{Pair, is_same_name};
 
 /// Three levels of branches this large reach a million members of 100 B.
 const MAX_BRANCH_BYTES: usize = 1536;
@@ -106,12 +107,32 @@ pub trait LeafKeys {
     ) -> Result<Ordering, TxnAbort>;
 }
 
+/// The keys of a tree whose entries have them whole.
+pub struct PlainKeys;
+
+impl LeafKeys for PlainKeys {
+    fn key(&self, _: &dyn TxnMemory, entry: Pair<'_>) -> Result<Vec<u8>, TxnAbort> {
+        Ok(entry.key.to_vec())
+    }
+
+    fn compare(&self, _: &dyn TxnMemory, entry: Pair, key: &[u8]) -> Result<Ordering, TxnAbort> {
+        Ok(entry.key.cmp(key))
+    }
+}
+
 /// A branch on the way to a leaf, and the child that was taken.
 struct PathStep {
     branch: NodeRef,
     index: usize,
     /// Where the branch has its reference to the child.
     offset: u32,
+}
+
+impl PathStep {
+    #[inline]
+    fn through(node: NodeRef, branch: Branch<'_>, index: usize) -> Self {
+        Self { branch: node, index, offset: node.start + branch.offset_of(index) as u32 }
+    }
 }
 
 /// A leaf that has been found, but not yet read.
@@ -124,6 +145,10 @@ impl FoundLeaf {
     /// The ranks of the leaf's entries.
     pub fn ranks(&self) -> Range<usize> {
         self.first_rank..self.first_rank + self.node.entries as usize
+    }
+
+    pub fn span(&self) -> ByteRange {
+        self.node.span()
     }
 
     pub fn entries<'m>(
@@ -149,14 +174,37 @@ impl Tree {
 
     /// The leaf that holds the entry at `rank`.
     pub fn leaf_at(&self, memory: &dyn TxnMemory, rank: usize) -> Result<FoundLeaf, TxnAbort> {
+        self.descend(memory, rank, drop)
+    }
+
+    #[inline]
+    fn descend(
+        &self,
+        memory: &dyn TxnMemory,
+        rank: usize,
+        mut on_step: impl FnMut(PathStep),
+    ) -> Result<FoundLeaf, TxnAbort> {
         let (mut node, mut within) = (self.root, rank);
         for _ in 0..self.height {
             let (branch, index);
-            branch = Branch::new(node.contents(memory)?);
-            (index, within) = branch.index_at(within);
+            // The slots are read in order, and a push or a pop needs only the first or the last.
+            branch = Branch::new(memory.read(node.start, node.length() as u32)?);
+            (index, within) = branch.index_at(within, node.entries as usize);
+            on_step(PathStep::through(node, branch, index));
             node = branch.node(index);
         }
         Ok(FoundLeaf { node, first_rank: rank - within })
+    }
+
+    /// The value of `key`, in a tree of [`PlainKeys`].
+    pub fn plain_value<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        key: &[u8],
+    ) -> Result<Option<&'m [u8]>, TxnAbort> {
+        let (leaf, _) = self.leaf_for(memory, key, |_, _| {})?;
+        let found = pairs(leaf.contents(memory)?).find(|entry| is_same_name(entry.key, key));
+        Ok(found.map(|entry| entry.value))
     }
 
     /// The entry at `rank`, which must be less than the length.
@@ -226,8 +274,7 @@ impl Tree {
             if index + 1 < branch.len() {
                 next_key = Some(branch.least_key(index + 1));
             }
-            let offset = node.start + branch.offset_of(index) as u32;
-            on_step(branch, PathStep { branch: node, index, offset });
+            on_step(branch, PathStep::through(node, branch, index));
             node = branch.node(index);
         }
         Ok((node, next_key))

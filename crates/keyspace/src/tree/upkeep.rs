@@ -5,7 +5,7 @@
 
 use super::branch::Branch;
 use super::edit::fits_branch;
-use super::{LeafKeys, NodeRef, Tree};
+use super::{LeafKeys, NodeRef, PathStep, Tree};
 use crate::block::{BlockContent, ByteRange, NodeMeta};
 use crate::heap::{Heap, HoleSide};
 use crate::memory::{TxnAbort, TxnMemory};
@@ -27,6 +27,22 @@ impl Tree {
         {
             leftmost = Branch::new(heap.bytes(leftmost)?).node(0).span();
         }
+        let (path, node) = if self.is_sequence() {
+            self.path_to_sequence_node(heap.memory, span, leftmost)?
+        } else {
+            self.path_to_node(heap, span, leftmost, keys)?
+        };
+        let start = heap.relocate(span, hole, side)?.start;
+        self.update_references(heap, &path, node, NodeRef { start, ..node })
+    }
+
+    fn path_to_node(
+        &self,
+        heap: &Heap<'_>,
+        span: ByteRange,
+        leftmost: ByteRange,
+        keys: &dyn LeafKeys,
+    ) -> Result<(Vec<PathStep>, NodeRef), TxnAbort> {
         let key = keys
             .key(heap.memory, read_pair(&mut heap.bytes(leftmost)?).expect("no leaf is empty"))?;
         let mut path = Vec::new();
@@ -34,8 +50,7 @@ impl Tree {
         while node.span() != span {
             node = path.pop().expect("a node is on the path to its keys").branch;
         }
-        let start = heap.relocate(span, hole, side)?.start;
-        self.update_references(heap, &path, node, NodeRef { start, ..node })
+        Ok((path, node))
     }
 
     /// The blocks on the path to `key`, and all the leaves of the bottom branch on that path. Also
@@ -46,7 +61,7 @@ impl Tree {
         key: &[u8],
     ) -> Result<(Vec<ByteRange>, Option<Vec<u8>>), TxnAbort> {
         let above_leaves = Self { height: self.height.saturating_sub(1), ..*self };
-        let mut nodes = Vec::new();
+        let mut nodes = self.blocks_sharing_label(memory, key)?;
         let (bottom, next_key) =
             above_leaves.leaf_for(memory, key, |_, step| nodes.push(step.branch))?;
         nodes.extend((!self.is_empty()).then_some(bottom));

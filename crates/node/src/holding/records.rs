@@ -37,7 +37,7 @@ pub enum UnusableRecord {
 /// changes nothing. A node that took an unreadable record for a missing one would write over it.
 pub fn check_records(path: &Path, versions: VersionRange) -> Result<(), UnusableRecord> {
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Map) {
-        stored::check_lane_format(&decode_map(&bytes, versions)?, keyspace::LANE_FORMAT)?;
+        stored::check_lane_format(&decode_map(&bytes, versions)?, keyspace::OLDEST_LANE_FORMAT)?;
     }
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Vote) {
         decode_vote(&bytes, versions)?;

@@ -4,7 +4,11 @@ mod any_input;
 
 use std::collections::BTreeMap;
 
-use proptest::collection::vec;
+use keyspace::{
+    ConsumerTimes, ConsumerValue, Delivery, GroupPosition, GroupValue, StreamEntry, StreamId,
+    StreamState, StreamValue,
+};
+use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use stripewell_rdb::{
     Dialect, FileReader, FileWriter, HashField, PayloadReader, RdbError, Value, dump,
@@ -34,7 +38,7 @@ fn read_file(file: &[u8]) -> Result<Keys, RdbError> {
 
 fn sorted(mut value: Value) -> Value {
     match &mut value {
-        Value::String(_) => {}
+        Value::String(_) | Value::List(_) | Value::Stream(_) => {}
         Value::Hash(fields) => fields.sort_by(|one, other| one.name.cmp(&other.name)),
         Value::Set(members) => members.sort(),
         Value::SortedSet(members) => members.sort_by(|one, other| one.0.cmp(&other.0)),
@@ -67,6 +71,7 @@ fn expected_keys(fields_expire: bool) -> Keys {
         ("expiring:small", expiring(3)),
         ("expiring:large", expiring(600)),
         ("set:small", Value::Set(items().map(text).collect())),
+        ("list", Value::List(vec![text("a"), text(1), text("y".repeat(10_000))])),
         ("set:16", Value::Set(vec![text(-2), text(3)])),
         ("set:32", Value::Set(vec![text(-2), text(70_000)])),
         ("set:64", Value::Set(vec![text(-2), text(5_000_000_000_u64)])),
@@ -78,23 +83,39 @@ fn expected_keys(fields_expire: bool) -> Keys {
     let mut keys = Keys::new();
     keys.extend(collections.map(|(key, value)| (key.into(), (Ok(sorted(value)), 0, None))));
     keys.extend(items().zip(1..).map(|(it, at)| (format!("string:{at}"), (string(it), 0, None))));
-    keys.extend(["list", "stream"].map(|name| (name.into(), (Err(name), 0, None))));
+
     keys.insert("string:long".into(), (string(&"abc".repeat(7000)), 0, Some(4102444800123)));
     keys.insert("elsewhere".into(), (string("v"), 3, None));
     keys
 }
 
+/// The keys of a sample, but for its stream, which has times and ids that differ among the samples.
+fn read_sample(file: &[u8]) -> Keys {
+    let mut keys = read_file(file).unwrap();
+    let Some((Ok(Value::Stream(stream)), 0, None)) = keys.remove("stream") else {
+        panic!("no stream")
+    };
+    let id = StreamId { ms: 1, seq: 1 };
+    assert_eq!(stream.entries[0], StreamEntry { id, fields: vec![(text("f"), text("v"))] });
+    let group = &stream.groups[&text("group")];
+    // Redis 6 runs no `XREADGROUP` in a script.
+    let pending = group.consumers.values().flat_map(|consumer| consumer.pending.keys());
+    assert!(pending.eq(Some(&id).filter(|_| group.position.last_id == id)));
+    assert!(group.position.last_id == id || [REDIS_6, REDIS_7].contains(&file));
+    keys
+}
+
 #[test]
 fn files_of_real_servers_are_read() {
-    assert_eq!(read_file(REDIS_6).unwrap(), expected_keys(false));
-    assert_eq!(read_file(REDIS_7).unwrap(), expected_keys(false));
-    assert_eq!(read_file(VALKEY_9).unwrap(), expected_keys(true));
+    assert_eq!(read_sample(REDIS_6), expected_keys(false));
+    assert_eq!(read_sample(REDIS_7), expected_keys(false));
+    assert_eq!(read_sample(VALKEY_9), expected_keys(true));
     let mut with_module = expected_keys(true);
     with_module.insert("vectors".into(), (Err("module's value"), 0, None));
-    assert_eq!(read_file(REDIS_8).unwrap(), with_module);
-    assert_eq!(read_file(REDIS_8_6).unwrap(), with_module);
+    assert_eq!(read_sample(REDIS_8), with_module);
+    assert_eq!(read_sample(REDIS_8_6), with_module);
     with_module.insert("array".into(), (Err("sparse array"), 0, None));
-    assert_eq!(read_file(REDIS_8_8).unwrap(), with_module);
+    assert_eq!(read_sample(REDIS_8_8), with_module);
 }
 
 #[test]
@@ -121,7 +142,7 @@ fn a_type_that_cannot_be_skipped_is_refused_by_name() {
 fn values_that_are_not_asked_for_are_passed_over() {
     let mut reader = FileReader::new(VALKEY_9).unwrap();
     let keys = std::iter::from_fn(|| reader.next_key().unwrap()).count();
-    assert_eq!((keys, reader.function_libraries()), (expected_keys(true).len(), 1));
+    assert_eq!((keys, reader.function_libraries()), (read_file(VALKEY_9).unwrap().len(), 1));
 }
 
 #[test]
@@ -193,6 +214,36 @@ fn the_limit_is_on_all_the_compressed_strings_of_a_payload() {
     assert!(matches!(read(2 * 265 - 1), Err(RdbError::StringTooLong(_))));
 }
 
+fn any_stream() -> impl Strategy<Value = StreamValue> {
+    let id = || prop_oneof![1..500u128, 1..u128::MAX].prop_map(StreamId::from);
+    let (name, time) = (|| vec(0..2u8, 0..2), || 0..1u64 << 48);
+    let value = prop_oneof![200 => vec(any::<u8>(), 0..9), 1 => vec(Just(7), 16370..16390)];
+    let entries = btree_map(id(), vec((name(), value), 1..3), 0..300);
+    let pending = btree_map(id(), (name(), time(), any::<u64>()), 0..300);
+    let groups = btree_map(name(), (id(), prop::option::of(time()), pending), 0..3);
+    (entries, groups).prop_map(|(entries, groups)| {
+        let entries =
+            Vec::from_iter(entries.into_iter().map(|(id, fields)| StreamEntry { id, fields }));
+        let entries_added = (entries.len() + groups.len()) as u64;
+        let state =
+            StreamState { last_id: StreamId::MAX, max_deleted_id: StreamId::MIN, entries_added };
+        let mut stream = StreamValue { state, entries, groups: BTreeMap::new() };
+        for (name, (last_id, entries_read, pending)) in groups {
+            let mut consumers = BTreeMap::<_, ConsumerValue>::new();
+            for (id, (owner, at_ms, count)) in pending {
+                let consumer = consumers.entry(owner).or_default();
+                consumer.times = ConsumerTimes { seen_ms: at_ms, active_ms: entries_read };
+                consumer.pending.insert(id, Delivery { at_ms, count });
+            }
+            stream.groups.insert(
+                name,
+                GroupValue { position: GroupPosition { last_id, entries_read }, consumers },
+            );
+        }
+        stream
+    })
+}
+
 fn any_value() -> impl Strategy<Value = Value> {
     let bytes = || prop_oneof![20 => vec(any::<u8>(), 0..70), 1 => vec(Just(7), 16380..16390)];
     let field = (bytes(), bytes(), prop::option::of(0..1u64 << 48))
@@ -202,6 +253,8 @@ fn any_value() -> impl Strategy<Value = Value> {
         bytes().prop_map(Value::String),
         vec(field, 1..20).prop_map(Value::Hash),
         vec(bytes(), 1..20).prop_map(Value::Set),
+        vec(bytes(), 1..300).prop_map(Value::List),
+        any_stream().prop_map(|stream| Value::Stream(stream.into())),
         vec((bytes(), score), 1..20).prop_map(Value::SortedSet),
     ]
 }

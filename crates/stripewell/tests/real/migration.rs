@@ -115,19 +115,23 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
     let (backup, exported) = (TempDir::new()?, TempDir::new()?);
     let (mut redis, cluster) = (Server::start("redis-server", None)?, with_backup(&backup)?);
     redis.fill(2_000)?;
+    for line in [
+        "RPUSH queue a",
+        "XADD events * f v",
+        "XGROUP CREATE events g 0",
+        "XREADGROUP GROUP g c STREAMS events >",
+    ] {
+        redis.ask::<redis::Value>(line)?;
+    }
     let digest: String = redis.ask("DEBUG DIGEST")?;
-    for line in
-        ["RPUSH queue a", "XADD events * f v", "SETRANGE vast 1048576 a", "SELECT 2", "SET other a"]
-    {
+    for line in ["SETRANGE vast 1048576 a", "SELECT 2", "SET other a"] {
         redis.ask::<redis::Value>(line)?;
     }
     let file = redis.save()?;
 
     let report = expect_failure(restore(&cluster, &file, ""), "--skip-unsupported")?;
     for line in [
-        "Found 6,001 keys",
-        "1 key holding a list, such as \"queue\"",
-        "1 key holding a stream, such as \"events\"",
+        "Found 6,003 keys",
         "1 key with a string or a field's value of over 1 MiB, such as \"vast\"",
         "1 key in databases other than 0, such as \"other\"",
     ] {
@@ -135,7 +139,7 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
     }
     // This would be refused if the first attempt had written anything.
     assert!(
-        succeed(restore(&cluster, &file, "--skip-unsupported"))?.contains("Restored 6,001 keys")
+        succeed(restore(&cluster, &file, "--skip-unsupported"))?.contains("Restored 6,003 keys")
     );
     expect_failure(restore(&cluster, &file, "--skip-unsupported"), "--replace")?;
 
@@ -147,6 +151,8 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
     let mut returned = Server::start("redis-server", Some(&files_in(exported.path())?[0]))?;
     assert_eq!(returned.ask::<String>("DEBUG DIGEST")?, digest);
     assert_eq!(returned.ask::<u64>("PEXPIRETIME session:7")?, EXPIRY_MS);
+    redis.ask::<()>("SELECT 0")?;
+    assert_eq!(returned.ask::<redis::Value>("XPENDING events g")?, redis.ask("XPENDING events g")?);
     Ok(())
 }
 
@@ -234,6 +240,8 @@ fn an_estimate_is_near_what_the_same_keys_really_take() -> Result<()> {
     redis.ask::<u64>("DEL leaderboard")?;
     for queue in 0..2_000 {
         redis.ask::<u64>(&format!("RPUSH queue:{queue} a"))?;
+        redis.ask::<String>(&format!("XADD events:{queue} * f v"))?;
+        redis.ask::<()>(&format!("SET {queue:01025} a"))?;
     }
     let estimate_at = |address: &str| -> Result<serde_json::Value> {
         let words = format!("estimate --at {address} --samples 8000 --rate 1000000 --json");
@@ -246,12 +254,15 @@ fn an_estimate_is_near_what_the_same_keys_really_take() -> Result<()> {
     let file = redis.save()?;
     let estimate = estimate_at(&redis.address)?;
     assert!(redis.ask::<String>("INFO persistence")?.contains("rdb_changes_since_last_save:0\r"));
-    assert!(is_near(&estimate["unsupported"]["holding a list"]["keys"], 2_000, 0.4), "{estimate}");
+    assert!(
+        is_near(&estimate["unsupported"]["with a name of over 1 KiB"]["keys"], 2_000, 0.4),
+        "{estimate}"
+    );
 
     succeed(restore(&cluster, &file, "--skip-unsupported"))?;
     let status = await_status(&cluster, &format!("the keys to take {estimate}"), |status| {
         let stored = status.memory.records + status.memory.index;
-        status.traffic.keys == 48_000 && is_near(&estimate["stored_bytes"]["fast"], stored, 0.25)
+        status.traffic.keys == 52_000 && is_near(&estimate["stored_bytes"]["fast"], stored, 0.25)
     })?;
     for estimate in [estimate, estimate_at(&cluster.address(0))?] {
         assert!(is_near(&estimate["raw_bytes"], status.memory.raw, 0.1), "{estimate}");

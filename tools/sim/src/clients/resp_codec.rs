@@ -198,6 +198,9 @@ pub fn stored_value(key: &KeyUnderTest, pieces: &[(Vec<u8>, rdb::Value)]) -> Opt
             rdb::Value::SortedSet(members) => {
                 Some(members.iter().find(|it| it.0 == member)?.1.to_string().into_bytes())
             }
+            rdb::Value::List(_) | rdb::Value::Stream(_) => {
+                unreachable!("no client dumps a sequence")
+            }
         })
     };
     match key.kind {

@@ -173,7 +173,7 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
                 ValueKind::SortedSet => {
                     with_score_text(member.score, txn.meter, |it| writer.bulk(it))?
                 }
-                ValueKind::Set | ValueKind::String => {}
+                _ => {}
             }
             count += if kind == ValueKind::Set { 1 } else { 2 };
         }
