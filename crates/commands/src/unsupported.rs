@@ -42,11 +42,6 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
                    georadiusbymember_ro geosearch geosearchstore",
     },
     AbsentFeature {
-        name: "HyperLogLogs",
-        advice: "count with a set or a bitmap",
-        commands: "pfadd pfcount pfdebug pfmerge pfselftest",
-    },
-    AbsentFeature {
         name: "functions or modules",
         advice: "use EVAL",
         commands: "fcall fcall_ro function module",
@@ -74,7 +69,7 @@ pub const ABSENT_FEATURES: &[AbsentFeature] = &[
     AbsentFeature {
         name: "commands to debug or stop a server",
         advice: "see `stripewell status`, SLOWLOG and INFO, and stop a node with SIGTERM",
-        commands: "debug latency lolwut monitor shutdown",
+        commands: "debug latency lolwut monitor pfdebug pfselftest shutdown",
     },
 ];
 

@@ -18,6 +18,7 @@ use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
 use resp::{ParseProgress, RequestArgs, RequestParser};
 
+use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
@@ -322,7 +323,10 @@ fn resolve_write(
     table: &CommandTable,
     args: RequestArgs,
 ) -> CommandResult<(&'static CommandSpec, HashSlot)> {
-    let command = table.resolve(args)?;
+    let command = match table.resolve(args)? {
+        command if command.name == CACHING_PFCOUNT.name => &CACHING_PFCOUNT,
+        command => command,
+    };
     let is_write =
         command.has_flag(CommandFlag::Write) && matches!(command.handler, CommandHandler::Data(_));
     match command.slot(args)? {

@@ -11,6 +11,7 @@ mod connection;
 mod counters;
 mod dump;
 mod expiry;
+mod hyperloglog;
 mod import;
 mod info;
 mod introspection;
@@ -51,6 +52,7 @@ static GROUPS: &[CommandGroup] = &[
         parts: &[strings::COMMANDS, set::COMMANDS, counters::COMMANDS, lcs::COMMANDS],
     },
     CommandGroup { title: "Bits", group: "bitmap", parts: &[bits::COMMANDS, bitfield::COMMANDS] },
+    CommandGroup { title: "HyperLogLogs", group: "hyperloglog", parts: &[hyperloglog::COMMANDS] },
     CommandGroup { title: "Hashes", group: "hash", parts: collections::HASH_COMMANDS },
     CommandGroup { title: "Sets", group: "set", parts: collections::SET_COMMANDS },
     CommandGroup {

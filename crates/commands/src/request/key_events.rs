@@ -161,6 +161,7 @@ fn events_of(
         "setnx" | "getset" | "mset" | "msetnx" | "bitop" => "set",
         "incr" | "decr" | "decrby" => "incrby",
         "bitfield" => "setbit",
+        "pfmerge" => "pfadd",
         "hmset" | "hsetnx" | "hsetex" => "hset",
         "hgetdel" => "hdel",
         "hgetex" if args[2].is_keyword("persist") => "hpersist",

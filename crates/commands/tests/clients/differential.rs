@@ -2,6 +2,7 @@
 //! our transactions keep being aborted, rolled back and offered again.
 
 mod collections;
+mod hyperloglog;
 mod pubsub;
 
 use std::collections::BTreeSet;

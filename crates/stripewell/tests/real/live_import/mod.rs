@@ -34,6 +34,7 @@ end
 for i = 1, 20000 do
   redis.call('HSET', 'large:hash', 'field:' .. i, i)
   redis.call('ZADD', 'large:zset', i % 100, 'member:' .. i)
+  redis.call('PFADD', i % 40 == 0 and '{hll}sparse' or '{hll}dense', i)
 end
 redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
 redis.pcall('HPEXPIREAT', 'hash:1', 4102444800000, 'FIELDS', 1, 'a')";
@@ -251,6 +252,7 @@ fn every_type_crosses_from_redis_and_from_valkey_and_what_changes_goes_back() ->
         // A single server takes keys of several slots in one command.
         let writes = "MSET one 1 two 2 three 3, DEL string:1 string:2 one, INCRBYFLOAT two 0.1, SPOP set:1, \
                       EXPIRE hash:2 1000000, RENAME three {three}:new, ZINCRBY large:zset 0.3 member:5, \
+                      PFADD {hll}sparse a b, PFCOUNT {hll}sparse, PFMERGE {hll}sum {hll}sparse {hll}dense, \
                       SETRANGE large:string 5 x, GETEX expiring:1 PERSIST, PUBLISH channel text";
         writes.split(", ").try_for_each(|words| source.call(0, words).map(drop))?;
         let old = ClusterTarget::at(vec![source.address(0)]);
