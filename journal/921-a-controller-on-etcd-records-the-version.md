@@ -18,6 +18,6 @@ Promise 2 had gained a sentence to say so. Release 0.1.0 promised no stale read 
 The file is named after the controller's address, so the next cluster writes over it and files do not pile up. If it cannot be made, the controller warns and goes on, since it must still repair.
 
 **What is left.** A controller in a container with no volume loses the file when it is replaced, and one that was down during the loss has an old version in it. The fork then takes five things: an accepted loss of most nodes, their old directories, an old store, every newer node away, and such a controller.
-That controller has exactly the inputs of a restart with one machine dead. The others could warn it through the store, but not if they start later. Promise 2 says that.
+That controller has exactly the inputs of a restart with one machine dead. The others could warn it through the store, but not if they start later. [931](931-controllers-pool-their-records.md) narrows that, and lists the rest as a known issue.
 
 **Test.** `a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag` plays the whole history on real processes. Its first version copied the directories back, and the nodes refused them as copies: they must be the same files, as after a remount.

@@ -202,6 +202,13 @@ impl Proposer {
         self.stage = Stage::Idle;
     }
 
+    /// Has the next change begin with new promises, unless a change has already won.
+    pub fn give_up_ballot(&mut self) {
+        if self.winning_change().is_none() {
+            self.stage = Stage::Idle;
+        }
+    }
+
     fn handle_defeat(&mut self, own: Ballot, rival: Ballot, now: MonoTime) {
         reach(RarePath::BallotOutbid);
         // No honest round comes near the bound, which leaves room to count on after a garbled one.

@@ -3,17 +3,17 @@
 //! No majority chose such a version, so the voters of the one before may never have heard of it (`journal/832`).
 //!
 //! - If those voters come back to an old store, they could choose a second successor. The controller's record of
-//!   the latest version stops that.
+//!   the latest version stops that. The restarted voters pass each controller's record to the others (`journal/931`).
 //! - If the store is given a copy of a version that the cluster has since done without, no node can follow it. The
 //!   controller then writes the nodes' map over it.
 
-use cluster::{ClusterId, ClusterMap, MapVersion, Voters};
+use cluster::{ClusterId, ClusterMap, MapVersion, NodeId, NodeProfile, ToNode, Voters};
 
-use crate::Controller;
 use crate::formation::MEMBERS_FILE;
 use crate::voting::Turnout;
+use crate::{Controller, ControllerOutput, SessionId};
 
-/// The latest version that a controller had when it last ran, for as long as its map is older.
+/// The latest version that this controller or another has had, for as long as the map is older.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecordedVersion {
     cluster: ClusterId,
@@ -39,6 +39,32 @@ impl Controller {
     pub fn version_to_record(&self) -> Option<MapVersion> {
         let version = self.map()?.version();
         Some(self.recorded_version.map_or(version, |recorded| recorded.version))
+    }
+
+    /// Tells a node that has kept an earlier process's votes of the latest version. It does not vote until then.
+    pub(crate) fn report_latest_version(
+        &mut self,
+        session: SessionId,
+        node: NodeId,
+        profile: &NodeProfile,
+    ) {
+        if profile.vote_id != node.0 {
+            let recorded = self.recorded_version.map(|it| (it.cluster, it.version));
+            let latest = recorded.or_else(|| self.map().map(|map| (map.cluster, map.version())));
+            self.outputs.push_back(ControllerOutput::Send(session, ToNode::LatestVersion(latest)));
+        }
+    }
+
+    /// Takes another controller's record for its own.
+    pub(crate) fn handle_later_version(&mut self, cluster: ClusterId, version: MapVersion) {
+        let reported = RecordedVersion { cluster, version };
+        let is_ahead = self.map().is_some_and(|map| !reported.is_passed_by(map));
+        if is_ahead && self.version_to_record() < Some(version) {
+            self.recorded_version = Some(reported);
+            // A promise from before that version was chosen could not name it, and would make it seem lost.
+            self.proposer.give_up_ballot();
+            self.plan_timer.plan_at(self.now);
+        }
     }
 
     /// Why no change may be proposed, if a majority has promised a ballot and knows of no successor, though there

@@ -19,9 +19,29 @@ impl Node {
                 let message = PeerMessage::Propose(Box::new(proposal));
                 self.transport.send_if_reachable(voter, &message, map, self.lanes.outbox_mut());
             }
-        } else if let Some(answer) = self.vote(proposal) {
+        } else if self.share_controllers_records(conn, proposal.base)
+            && let Some(answer) = self.vote(proposal)
+        {
             self.controllers.reply(conn, &FromNode::Voted(voter, answer), &mut self.actions);
         }
+    }
+
+    /// A restarted node may have been given up while it was away. So until it has joined, it tells whoever asks for
+    /// its vote of any [later version](cluster::VersionReports). Returns whether it may vote now.
+    fn share_controllers_records(&mut self, conn: ConnId, base: (ClusterId, MapVersion)) -> bool {
+        let has_inherited_votes = self.settings.profile.vote_id != self.id.0;
+        if !has_inherited_votes || self.membership.map().is_some() {
+            return true;
+        }
+        let reports = &mut self.membership.version_reports;
+        if let Some((cluster, version)) = reports.later_than(base) {
+            self.controllers.reply(
+                conn,
+                &FromNode::LaterVersion(cluster, version),
+                &mut self.actions,
+            );
+        }
+        reports.check_may_vote(self.controllers.count(), self.now.instant)
     }
 
     pub(crate) fn handle_relayed_proposal(&mut self, relay: NodeId, proposal: Proposal) {

@@ -1,5 +1,7 @@
 //! Lanes that outlive the memory of most votes, so that nothing can vouch for them.
 
+use std::sync::Arc;
+
 use cluster::*;
 use stripewell_controller::*;
 
@@ -116,8 +118,8 @@ fn the_map_does_not_fork_when_most_state_directories_come_back_to_an_old_store()
 }
 
 /// The loss of five state directories is accepted. They then come back with an old store, before the sixth node.
-#[test]
-fn the_map_does_not_fork_when_state_directories_come_back_after_their_loss_was_accepted() {
+/// Returns the old map and the latest too.
+fn after_an_accepted_loss_is_undone() -> (TestCluster, Arc<ClusterMap>, Arc<ClusterMap>) {
     let keeping = |n| NodeProfile { keeps_lanes: true, ..profile(n, 1, None) };
     let mut cluster = TestCluster::formed(FOUR_TWO, (0..6).map(keeping));
     let before = cluster.map();
@@ -134,6 +136,12 @@ fn the_map_does_not_fork_when_state_directories_come_back_after_their_loss_was_a
     cluster.set([5], ProcessState::Paused);
     cluster.store = Some(before.clone());
     (0..5).for_each(|node| _ = cluster.restart(node));
+    (cluster, before, latest)
+}
+
+#[test]
+fn the_map_does_not_fork_when_state_directories_come_back_after_their_loss_was_accepted() {
+    let (mut cluster, before, latest) = after_an_accepted_loss_is_undone();
     // The record must outlast a controller that has seen only the old store.
     for _ in 0..2 {
         let recorded = cluster.controllers[0].controller.version_to_record();
@@ -146,6 +154,42 @@ fn the_map_does_not_fork_when_state_directories_come_back_after_their_loss_was_a
     cluster.set([5], ProcessState::Running);
     cluster.run(ms(5000));
     assert!(cluster.map().descends_from(&latest));
+}
+
+/// The controller with the record is the last to be reached, and then stops.
+#[test]
+fn one_controllers_record_of_an_accepted_loss_keeps_all_others_from_forking_the_map() {
+    let (mut cluster, before, latest) = after_an_accepted_loss_is_undone();
+    cluster.restart_controllers();
+    for version in [before.version(), latest.version()] {
+        cluster.recorded_version = Some((before.cluster, version));
+        cluster.add_controller();
+    }
+    cluster.controllers[2].paused = true;
+    let asked = cluster.proposal_count;
+    cluster.until("the voters are asked", |it| it.proposal_count > asked);
+    cluster.run(ms(200));
+    cluster.controllers[2].paused = false;
+    cluster.run(ms(200));
+    cluster.controllers[2].paused = true;
+    cluster.run(ms(5000));
+    assert_eq!(cluster.map(), before);
+    assert!(cluster.status().suspended_reason.is_some_and(|it| it.contains("--members-file")));
+
+    cluster.set([5], ProcessState::Running);
+    cluster.run(ms(5000));
+    assert!(cluster.map().descends_from(&latest));
+}
+
+/// Every process that runs has the inputs of a restart beside one dead machine, which must be served (`journal/931`).
+#[test]
+#[should_panic(expected = "the map has forked")]
+fn known_bug_an_accepted_loss_is_undone_if_no_trace_of_it_can_be_reached() {
+    let (mut cluster, before, latest) = after_an_accepted_loss_is_undone();
+    cluster.restart_controllers();
+    cluster.run(ms(5000));
+    let map = cluster.map();
+    assert!(map == before || map.descends_from(&latest), "the map has forked");
 }
 
 /// Three were first started without their state directories, and two never had any.

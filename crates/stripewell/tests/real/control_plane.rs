@@ -247,9 +247,12 @@ fn an_etcd_that_is_restored_or_emptied_takes_no_node_backwards() {
 /// Four of five old state directories are a majority of the old store's map, and know of no later one.
 #[test]
 fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> {
+    /// It is down while the loss is accepted, so it can learn of that only from the other's record.
+    const ABSENTEE: ProcessId = ProcessId::Controller(1);
     const CONTROLLER: ProcessId = ProcessId::Controller(0);
     let mut cluster =
-        TestCluster::start(ClusterPlan { nodes: 5, keeps_lanes: true, ..on_etcd(1) })?;
+        TestCluster::start(ClusterPlan { nodes: 5, keeps_lanes: true, ..on_etcd(2) })?;
+    cluster.kill(ABSENTEE);
     let lost = Vec::from_iter((0..4).map(ProcessId::Node));
     let dirs = Vec::from_iter((0..4).filter_map(|node| cluster.state_dir(node)));
     let start = |cluster: &mut TestCluster| {
@@ -271,11 +274,15 @@ fn a_controller_on_etcd_remembers_an_accepted_loss_with_no_flag() -> Result<()> 
     tamper(&mut cluster, restore)?;
     dirs.iter().try_for_each(|dir| restore(dir))?;
     start(&mut cluster)?;
-    await_status(&cluster, "the old directories to be turned down", |status| {
+    let is_suspended = |status: &status::ClusterStatus| {
         status
             .suspended_reason
             .as_ref()
             .is_some_and(|it| it.contains("neither the store nor the nodes"))
-    })
-    .map(drop)
+    };
+    await_status(&cluster, "the old directories to be turned down", is_suspended)?;
+
+    cluster.kill(CONTROLLER);
+    cluster.restart(ABSENTEE)?;
+    await_status(&cluster, "the other controller to turn them down", is_suspended).map(drop)
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
     Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime, NodeId,
-    NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, Vote, VoteAnswer,
+    NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, VersionReports, Vote,
+    VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +31,7 @@ pub struct FakeNode {
     pub state: ProcessState,
     pub log: MapLog,
     pub vote: Vote,
+    pub version_reports: VersionReports,
     /// The last that a controller has sent.
     pub standstill: Option<Standstill>,
     pub joined_in: Option<MapVersion>,
@@ -66,6 +68,7 @@ impl FakeNode {
             state: ProcessState::Running,
             log: MapLog::default(),
             vote: Vote::default(),
+            version_reports: VersionReports::default(),
             standstill: None,
             joined_in: None,
             stats: NodeStats::default(),
@@ -116,6 +119,7 @@ impl FakeNode {
             | ToNode::EndWatches(_)
             | ToNode::NoHandover
             | ToNode::RollCall(_)
+            | ToNode::LatestVersion(_)
             | ToNode::Readiness(_)
             | ToNode::Confirmed(_) => {}
         }
