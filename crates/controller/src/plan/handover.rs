@@ -14,9 +14,9 @@ use probes::{RarePath, reach};
 
 use super::{Liveness, MapBuilder, Placement, PlanInput, ReplacementTimers};
 
-/// How long writes wait for a stopped node that no other can replace. It covers a restart after a second's gap. The
-/// wait must end soon if the node stays away, since reads queue behind those writes in clients' connections and pools.
-const IRREPLACEABLE_RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long writes wait for a stopped node that no other can replace. It covers a prompt restart. Clients have already
+/// waited for the stop, so a longer wait would turn refusals into timeouts, also for the reads behind those writes.
+const IRREPLACEABLE_RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Hands over the places of the stopping nodes that are quiet. Returns those that must stop without a handover.
 ///

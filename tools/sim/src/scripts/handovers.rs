@@ -142,13 +142,13 @@ fn a_node_stops_with_its_place_if_no_host_is_spare_or_no_controller_answers() {
     }
 }
 
-/// Stops the holder of a place, with no spare host. Nearly a second later, a write to the first lane waits.
+/// Stops the holder of a place, with no spare host. Half a second later, a write to the first lane waits.
 fn write_beside_irreplaceable_node(place: u8) -> (World, ActorId, DirectClient) {
     let mut world = loaded_cluster(5);
     let (node, key) = (world.holder(place), world.key_at(0));
     world.terminate(node);
     world.await_end(node);
-    world.wait(900);
+    world.wait(500);
     let (writer, reader) =
         (DirectClient::connect(&mut world, &key), DirectClient::connect(&mut world, &key));
     assert_eq!(writer.ask_briefly(&mut world, &["SET", &key, "new"], millis(50)), "");
@@ -169,10 +169,10 @@ fn with_no_spare_host_a_write_waits_for_a_planned_restart_and_reads_go_on() {
 }
 
 #[test]
-fn writes_are_refused_at_once_when_a_stopped_node_has_stayed_away_for_two_seconds() {
+fn writes_are_refused_at_once_when_a_stopped_node_has_stayed_away_for_a_second() {
     for place in [0, 4] {
         let (mut world, _, writer) = write_beside_irreplaceable_node(place);
-        world.wait(1200);
+        world.wait(600);
         assert!(writer.take_replies(&mut world).starts_with("-NOREPLICAS"));
         let key = world.key_at(0);
         let reply = writer.ask_briefly(&mut world, &["SET", &key, "new"], millis(20));
