@@ -2,21 +2,13 @@
 //!
 //! Each place gets an heir, and the node's pages stay as its lowest layer. That is the step which a failover
 //! takes, so it spends no protection, and the node's next process takes the places back as after any absence.
-//!
-//! A node that can have no heirs stops with its places. The map then only marks it as due back, so that writes to its
-//! stripes wait for it rather than fail (`journal/932`).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use cluster::{ClusterMap, LaneId, NodeId, StopStage, Stripe};
 use probes::{RarePath, reach};
 
 use super::{Liveness, MapBuilder, Placement, PlanInput, ReplacementTimers};
-
-/// How long writes wait for a stopped node that no other can replace. It covers a prompt restart. Clients have already
-/// waited for the stop, so a longer wait would turn refusals into timeouts, also for the reads behind those writes.
-const IRREPLACEABLE_RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Hands over the places of the stopping nodes that are quiet. Returns those that must stop without a handover.
 ///
@@ -50,9 +42,6 @@ pub(crate) fn hand_over(
             }
         }
     }
-    for &node in &declined {
-        builder.map.members.entry(node).and_modify(|it| it.is_due_back = true);
-    }
     if let Some(placement) = &placement {
         super::slot_order::gather_new_lanes(builder, placement);
     }
@@ -72,12 +61,8 @@ fn mark_nodes_due_back(
         BTreeSet::from_iter(holders.filter(|it| it.1.is_returning()).map(|it| it.1.node));
     for (&node, member) in members {
         member.is_due_back = match input.liveness(node) {
-            Liveness::Dead { .. } if !member.is_due_back => false,
-            Liveness::Dead { since } if has_heir(node, stripes) => {
-                !timers.has_missed_restart(since, input.now)
-            }
             Liveness::Dead { since } => {
-                !timers.is_due(since + IRREPLACEABLE_RESTART_TIMEOUT, input.now)
+                member.is_due_back && !timers.has_missed_restart(since, input.now)
             }
             Liveness::Absent { .. } => false,
             Liveness::Unknown => member.is_due_back,
@@ -85,14 +70,6 @@ fn mark_nodes_due_back(
             Liveness::Living => returning.contains(&node),
         };
     }
-}
-
-/// Whether a rebuild of any of the node's former places would bring protection back. A stand-in's does not.
-fn has_heir(node: NodeId, stripes: &[Stripe]) -> bool {
-    stripes.iter().any(|stripe| {
-        let mut heirs = stripe.placed().filter(|(_, holder)| !holder.stand_in);
-        heirs.any(|(place, _)| stripe.layers_of(place).any(|layer| layer.node == node))
-    })
 }
 
 fn stopping_nodes_by_host(map: &ClusterMap, input: &PlanInput) -> Vec<Vec<NodeId>> {

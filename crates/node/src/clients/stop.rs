@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT};
-use cluster::{ClusterMap, LaneId, MonoTime, StopStage};
+use cluster::{MonoTime, StopStage};
 
 use super::ClientConns;
 use super::conn::ClientConn;
@@ -102,15 +102,6 @@ impl PipelineProgress {
         self.may_have_written
             && self.piece_arrived_at.is_some_and(|at| now - at < MAX_PIPELINE_PAUSE)
     }
-}
-
-/// Whether a lane that takes no writes lacks a node that is being restarted. Its writes then wait, since few clients
-/// try again after `NOREPLICAS`. The map that ends the wait, either way, wakes them (journal/932).
-pub(super) fn may_soon_take_writes(lane: LaneId, map: &ClusterMap) -> bool {
-    let stripe = map.stripe(lane.stripe);
-    let holders = stripe.placed().map(|(_, holder)| holder.node);
-    let mut nodes = holders.chain(stripe.layers.iter().map(|layer| layer.node));
-    !stripe.halted && nodes.any(|node| map.members[&node].is_due_back)
 }
 
 impl ClientConn {

@@ -142,44 +142,6 @@ fn a_node_stops_with_its_place_if_no_host_is_spare_or_no_controller_answers() {
     }
 }
 
-/// Stops the holder of a place, with no spare host. Half a second later, a write to the first lane waits.
-fn write_beside_irreplaceable_node(place: u8) -> (World, ActorId, DirectClient) {
-    let mut world = loaded_cluster(5);
-    let (node, key) = (world.holder(place), world.key_at(0));
-    world.terminate(node);
-    world.await_end(node);
-    world.wait(500);
-    let (writer, reader) =
-        (DirectClient::connect(&mut world, &key), DirectClient::connect(&mut world, &key));
-    assert_eq!(writer.ask_briefly(&mut world, &["SET", &key, "new"], millis(50)), "");
-    assert_eq!(reader.ask_briefly(&mut world, &["EXISTS", &key], millis(50)), ":0\r\n");
-    (world, node, writer)
-}
-
-#[test]
-fn with_no_spare_host_a_write_waits_for_a_planned_restart_and_reads_go_on() {
-    for (place, wanted) in [(0, "-MOVED"), (4, "+OK")] {
-        let (mut world, node, writer) = write_beside_irreplaceable_node(place);
-        world.inject(Fault::Start(node));
-        world.wait(500);
-        let reply = writer.take_replies(&mut world);
-        assert!(reply.starts_with(wanted), "{reply}");
-        world.assert_heals();
-    }
-}
-
-#[test]
-fn writes_are_refused_at_once_when_a_stopped_node_has_stayed_away_for_a_second() {
-    for place in [0, 4] {
-        let (mut world, _, writer) = write_beside_irreplaceable_node(place);
-        world.wait(600);
-        assert!(writer.take_replies(&mut world).starts_with("-NOREPLICAS"));
-        let key = world.key_at(0);
-        let reply = writer.ask_briefly(&mut world, &["SET", &key, "new"], millis(20));
-        assert!(reply.starts_with("-NOREPLICAS"), "{reply}");
-    }
-}
-
 #[test]
 fn a_cluster_that_is_stopped_whole_hands_nothing_over() {
     let mut world = loaded_cluster(7);
