@@ -96,12 +96,15 @@ impl<Stream: Read + Write> RawClient<Stream> {
 
     /// A key that this node serves, and that does not exist.
     pub fn own_key(&mut self) -> Result<String> {
-        for key in (0..1000).map(|number| format!("own:{number}")) {
-            if self.call(&["EXISTS", &key])? == "0" {
-                return Ok(key);
+        // The controller may call a new cluster protected before this node has read the map.
+        crate::wait_for("the node to serve a key", crate::TEST_TIMEOUT, || {
+            for key in (0..1000).map(|number| format!("own:{number}")) {
+                if self.call(&["EXISTS", &key])? == "0" {
+                    return Ok(key);
+                }
             }
-        }
-        bail!("the node serves no key")
+            bail!("the node serves no key")
+        })
     }
 }
 

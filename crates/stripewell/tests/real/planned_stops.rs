@@ -265,18 +265,21 @@ fn restart_host(cluster: &mut TestCluster, host: usize) -> Result<()> {
 fn nodes_that_stop_together_leave_together() -> Result<()> {
     let plan = ClusterPlan { nodes: 8, nodes_per_host: 2, keeps_lanes: true, ..small_plan() };
     let mut cluster = TestCluster::start(plan)?;
-    let mut watcher = RawClient::connect(cluster.address(0))?;
+    // A node may have been given only parity.
+    let owner = cluster.statuses()?.nodes.into_iter().find(|node| node.data_lanes > 0);
+    let busy = owner.and_then(|it| cluster.node_at(&it.address)).context("no node has keys")?;
+    let mut watcher = RawClient::connect(cluster.address(busy))?;
     let key = watcher.own_key()?;
     assert_eq!(watcher.call(&["WATCH", &key])?, "OK");
 
     let signalled_at = Instant::now();
-    send_sigterm(&cluster, NODE)?;
+    send_sigterm(&cluster, ProcessId::Node(busy))?;
     // The node has seen the signal once it answers or closes.
     _ = watcher.call(&["PING"]);
-    cluster.terminate(ProcessId::Node(1))?;
+    cluster.terminate(ProcessId::Node(busy ^ 1))?;
     let waited = signalled_at.elapsed();
     ensure!(waited >= OPEN_WATCH_TIMEOUT, "the idle node ended after only {waited:?}");
-    cluster.terminate(NODE)
+    cluster.terminate(ProcessId::Node(busy))
 }
 
 /// If it read the pipeline only after it had left, it would then wait for a pause, and be back too late.

@@ -96,6 +96,8 @@ fn a_cluster_with_no_state_directories_crosses_by_a_backup() {
         move_store_aside(cluster.dir())?;
         start_with(BINARY, cluster, &stopped)?;
         await_rest(cluster)?;
+        // Until the new cluster's own backup has its first manifest, `restore` cannot tell that it is empty.
+        cluster.run(&["backup"])?;
         cluster.run(&["restore", "--from", &url])?;
         oracle.disconnect();
         oracle.churn()
