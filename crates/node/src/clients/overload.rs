@@ -1,6 +1,7 @@
 //! Connects the clients to [admission](crate::overload): what their backlogs wait for, and who to wake.
 
-use cluster::timeouts::PAUSE_THRESHOLD;
+use std::time::Duration;
+
 use cluster::{HashSlot, MonoTime};
 
 use super::ClientConns;
@@ -13,23 +14,28 @@ use crate::overload::{
 use crate::transport::Outbox;
 use crate::{ConnId, SocketBacklog};
 
+/// A lease or a save can take this long if the peers are short of CPU too. A failover that is over by then is too
+/// brief to begin an overload.
+const MAX_BUSY_WAIT: Duration = Duration::from_millis(600);
+
 /// Admission's decision on one attempt at a request.
 pub struct AdmissionCheck {
     conn: ConnId,
     /// A request that has waited for a lane has had its turn at the links, and must keep its deadline.
     has_waited: bool,
+    is_over_quota: bool,
     decided: Option<(HashSlot, Decision)>,
 }
 
 impl AdmissionCheck {
-    pub fn new(conn: ConnId, has_waited: bool) -> Self {
-        Self { conn, has_waited, decided: None }
+    pub fn new(conn: ConnId, has_waited: bool, is_over_quota: bool) -> Self {
+        Self { conn, has_waited, is_over_quota, decided: None }
     }
 
     /// Decides on the request that begins at `offset`. A request with several steps is decided on once.
     #[cold]
     pub fn decide(&mut self, admission: &OverloadControl, offset: u64, slot: HashSlot) -> Decision {
-        let decide = || match admission.decide(self.conn, offset, slot) {
+        let decide = || match admission.decide(self.conn, offset, slot, self.is_over_quota) {
             Decision::Hold if self.has_waited => (slot, Decision::Run),
             decision => (slot, decision),
         };
@@ -70,7 +76,7 @@ impl ClientConn {
     ) -> Option<BacklogCause> {
         // Short waits for leases and parities are part of being busy. A long one is for a node that has failed.
         let cause_of_wait = |since| {
-            if now - since < PAUSE_THRESHOLD { BacklogCause::Cpu } else { BacklogCause::Recovery }
+            if now - since < MAX_BUSY_WAIT { BacklogCause::Cpu } else { BacklogCause::Recovery }
         };
         match self.pipeline.state {
             _ if self.pipeline.is_scanning => None,

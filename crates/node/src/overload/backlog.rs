@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::ConnId;
 
 /// A backlog of this size makes an efficient batch.
-const BATCH_BYTES: usize = 8 << 10;
+pub const BATCH_BYTES: usize = 8 << 10;
 /// A backlog of this size may have filled its socket, whose default buffer holds little more.
 const FULL_BYTES: usize = 32 << 10;
 /// A loader that is fed through a pipe sends pieces of twice this size or more, however slowly.
@@ -88,6 +88,16 @@ pub struct BacklogSigns {
     pub is_pressing: bool,
     /// An interactive client's backlog is late and growing, or has filled its socket and grows unseen.
     pub is_flooded: bool,
+    pub round: RoundLength,
+}
+
+/// How long a connection waits between two visits of the node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RoundLength {
+    Short,
+    FillsSockets,
+    Late,
+    Overdue,
 }
 
 /// How far a connection's input reached at one survey.
@@ -126,9 +136,14 @@ impl Backlog {
         self.late_since
     }
 
+    /// The requests that begin before this offset are too old.
     #[inline]
-    pub fn is_too_old(&self, offset: u64, is_hot: bool) -> bool {
-        self.is_flushed || offset < if is_hot { self.hot_until } else { self.refused_until }
+    pub fn too_old_until(&self, is_hot: bool) -> u64 {
+        match is_hot {
+            _ if self.is_flushed => u64::MAX,
+            true => self.hot_until,
+            false => self.refused_until,
+        }
     }
 
     pub fn handle_read(&mut self) {
@@ -191,6 +206,15 @@ impl Backlog {
             is_pressing: self.late_since.is_some() && (may_be_pooled || has_grown),
             is_flooded: sample.is_interactive(BATCH_BYTES)
                 && (self.is_flushed || (is_refusable && has_grown)),
+            round: if is_refusable && overdue.is_some() {
+                RoundLength::Overdue
+            } else if self.late_since.is_some() {
+                RoundLength::Late
+            } else if self.full_since.is_some() {
+                RoundLength::FillsSockets
+            } else {
+                RoundLength::Short
+            },
         }
     }
 }

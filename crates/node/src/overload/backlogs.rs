@@ -13,16 +13,20 @@
 //! - Several clients have given up on connections that had long been late.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::{PAUSE_THRESHOLD, SHORTEST_CLIENT_TIMEOUT};
 use rustc_hash::FxHashMap;
 
-use super::backlog::{AgeLimits, Backlog, BacklogSample};
+use super::backlog::{AgeLimits, Backlog, BacklogSample, RoundLength};
+use super::quota::{Quota, Visit};
 use crate::ConnId;
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
+/// With this many backlogs, surveys come half as often.
+const MANY_BACKLOGS: usize = 128;
 /// How long a crowd must press. At three times capacity, the queue is then about a second long.
 const MAX_BURST: Duration = Duration::from_secs(1);
 /// The fewest connections that make a crowd.
@@ -35,7 +39,7 @@ const MIN_ABANDONED_AFTER: Duration = Duration::from_millis(500);
 const MIN_ABANDONED_CONNS: usize = 2;
 /// Clients that have given up come back with empty connections, and need time to be late again.
 const ABANDONMENT_MEMORY: Duration = SHORTEST_CLIENT_TIMEOUT;
-/// An overload ends once no request has been too old for this long.
+/// An overload ends once no request has been too old, or been refused, for this long.
 const CALM_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -56,6 +60,9 @@ pub struct Backlogs {
     overloaded_until: Option<Duration>,
     /// A crowd that only writes looks like so many bulk loaders, until it times out.
     refuses_bulk_loads: bool,
+    quota: Quota,
+    /// Whether a request has been refused since the last survey.
+    has_refused: bool,
 }
 
 impl Backlogs {
@@ -74,11 +81,24 @@ impl Backlogs {
     /// Whether to refuse the request that begins at `offset`. A request for a slot that `is_hot` is refused
     /// much sooner. That keeps the queue under the target if it is enough, and so spares other slots.
     pub fn is_too_old(&self, conn: ConnId, offset: u64, is_hot: bool) -> bool {
-        self.is_overloaded()
-            && self.conns.get(&conn).is_some_and(|backlog| {
-                let is_spared = backlog.is_bulk_load() && !self.refuses_bulk_loads;
-                backlog.is_too_old(offset, is_hot) && !is_spared
-            })
+        self.refusable(conn).is_some_and(|backlog| offset < backlog.too_old_until(is_hot))
+    }
+
+    pub fn begin_visit(&mut self, conn: ConnId, input: Range<u64>) -> Visit {
+        let Some(backlog) = self.refusable(conn) else { return Visit::whole(input) };
+        let start = backlog.too_old_until(false).clamp(input.start, input.end);
+        let taken_bytes = self.quota.take((input.end - start) as usize);
+        Visit { runs: start..start + taken_bytes as u64, end: input.end }
+    }
+
+    pub fn handle_refusal(&mut self) {
+        self.has_refused = true;
+    }
+
+    /// A connection's backlog, if any of it may be refused.
+    fn refusable(&self, conn: ConnId) -> Option<&Backlog> {
+        let backlog = self.overloaded_until.and_then(|_| self.conns.get(&conn))?;
+        (self.refuses_bulk_loads || !backlog.is_bulk_load()).then_some(backlog)
     }
 
     pub fn handle_read(&mut self, conn: ConnId) {
@@ -104,7 +124,12 @@ impl Backlogs {
     #[inline]
     pub fn wants_survey(&mut self, is_behind: bool, now: MonoTime) -> bool {
         self.is_survey_due |= is_behind;
-        self.is_survey_due && now - self.surveyed_at >= SURVEY_INTERVAL
+        self.is_survey_due && now - self.surveyed_at >= self.survey_interval()
+    }
+
+    /// A survey makes a system call for each backlog.
+    fn survey_interval(&self) -> Duration {
+        if self.conns.len() < MANY_BACKLOGS { SURVEY_INTERVAL } else { 2 * SURVEY_INTERVAL }
     }
 
     /// Returns the connections whose first request may now be too old.
@@ -131,10 +156,11 @@ impl Backlogs {
                 findings.needs_refusals |= signs.needs_refusals;
                 findings.pressing_conns += usize::from(signs.is_pressing);
                 findings.flooded_conns += usize::from(signs.is_flooded);
+                findings.rounds.push(signs.round);
             }
             self.conns.insert(sample.conn, backlog);
         }
-        self.judge(&findings, elapsed);
+        self.judge(&mut findings, elapsed);
         self.has_long_queue = !findings.long.is_empty();
         self.is_survey_due =
             !self.conns.is_empty() || self.is_under_pressure() || !self.abandoned_at.is_empty();
@@ -142,7 +168,7 @@ impl Backlogs {
     }
 
     /// Begins, prolongs or ends an overload.
-    fn judge(&mut self, findings: &Findings, elapsed: Duration) {
+    fn judge(&mut self, findings: &mut Findings, elapsed: Duration) {
         let is_crowd_pressing =
             findings.pressing_conns >= CROWD_CONNS || findings.flooded_conns >= MIN_FLOODED_CONNS;
         self.pressure = if is_crowd_pressing {
@@ -155,12 +181,18 @@ impl Backlogs {
 
         let begins = (self.pressure == MAX_BURST && !is_draining)
             || self.abandoned_at.len() >= MIN_ABANDONED_CONNS;
-        if begins || (self.is_overloaded() && findings.needs_refusals) {
+        let has_refused = std::mem::take(&mut self.has_refused);
+        if begins || (self.is_overloaded() && (findings.needs_refusals || has_refused)) {
             self.overloaded_until = Some(self.clock + CALM_PERIOD);
         }
         self.overloaded_until.take_if(|until| *until <= self.clock);
         self.refuses_bulk_loads |= self.abandoned_at.len() == CROWD_CONNS;
         self.refuses_bulk_loads &= self.is_overloaded();
+        if self.is_overloaded() {
+            self.quota.adapt(findings.round_length(), elapsed);
+        } else {
+            self.quota = Quota::default();
+        }
     }
 }
 
@@ -174,4 +206,13 @@ struct Findings {
     needs_refusals: bool,
     pressing_conns: usize,
     flooded_conns: usize,
+    rounds: Vec<RoundLength>,
+}
+
+impl Findings {
+    /// A few connections may be slow for reasons of their own, such as costly requests.
+    fn round_length(&mut self) -> RoundLength {
+        self.rounds.sort_unstable();
+        self.rounds.get(self.rounds.len() * 3 / 4).copied().unwrap_or(RoundLength::Short)
+    }
 }

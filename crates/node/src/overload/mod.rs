@@ -10,17 +10,20 @@
 //!   queue here. The pacer only delays requests.
 //!
 //! `backlog` dates one connection's requests, and says which are too old. `backlogs` tells an overload from
-//! a burst or a bulk load. `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
+//! a burst or a bulk load. `quota` keeps a round of the connections short, so that refusals come in time.
+//! `hot_slot` finds a slot whose requests should go first. A node that keeps up asks nothing here
 //! but [`OverloadControl::is_engaged`].
 
 mod backlog;
 mod backlogs;
 mod hot_slot;
 mod pacer;
+mod quota;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use cluster::{HashSlot, MonoTime, OverloadStats};
 use rustc_hash::FxHashMap;
@@ -30,6 +33,7 @@ use self::backlogs::Backlogs;
 use self::hot_slot::HotSlotFinder;
 pub use self::pacer::LinkReading;
 use self::pacer::Pacer;
+pub use self::quota::Visit;
 use crate::ConnId;
 
 /// How many bytes of requests and replies one turn at the links is good for. An ordinary pipeline fits.
@@ -99,10 +103,28 @@ impl OverloadControl {
         self.is_engaged
     }
 
+    /// The node has come to a connection whose `input` lies between these offsets.
+    pub fn begin_visit(&mut self, conn: ConnId, input: Range<u64>) -> Visit {
+        // The line for the links already gives each connection a bounded turn.
+        if self.pacer.is_on() {
+            Visit::whole(input)
+        } else {
+            self.backlogs.begin_visit(conn, input)
+        }
+    }
+
     /// Decides on the request that begins at `offset` in its connection's input.
-    pub fn decide(&self, conn: ConnId, offset: u64, slot: HashSlot) -> Decision {
+    pub fn decide(
+        &self,
+        conn: ConnId,
+        offset: u64,
+        slot: HashSlot,
+        is_over_quota: bool,
+    ) -> Decision {
         let hot_slot = self.hot_slot.get().filter(|_| self.is_overloaded());
-        if self.backlogs.is_too_old(conn, offset, hot_slot == Some(slot)) {
+        let is_surplus =
+            is_over_quota && self.is_overloaded() && hot_slot.is_none_or(|hot| hot == slot);
+        if is_surplus || self.backlogs.is_too_old(conn, offset, hot_slot == Some(slot)) {
             return Decision::Refuse;
         }
         if hot_slot.is_some_and(|hot| hot != slot) && self.overtakers < MAX_OVERTAKERS {
@@ -149,7 +171,10 @@ impl OverloadControl {
         let mut bytes = 0;
         match request.outcome {
             RequestOutcome::Refused if self.pacer.is_on() => self.stats.refused_for_links += 1,
-            RequestOutcome::Refused => self.stats.refused_for_cpu += 1,
+            RequestOutcome::Refused => {
+                self.stats.refused_for_cpu += 1;
+                self.backlogs.handle_refusal();
+            }
             RequestOutcome::Read | RequestOutcome::Wrote => {
                 bytes = request.request_bytes + request.reply_bytes;
                 self.pacer.handle_served(request.request_bytes, request.reply_bytes);

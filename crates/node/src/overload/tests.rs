@@ -50,7 +50,7 @@ impl Queues {
     }
 
     fn is_refused(&self, offset: u64) -> bool {
-        self.admission.decide(self.conns[0], offset, SLOT) == Decision::Refuse
+        self.admission.decide(self.conns[0], offset, SLOT, false) == Decision::Refuse
     }
 
     /// Sends this `percent` of what is served, and returns whether a request would ever have been refused.
@@ -100,6 +100,59 @@ fn a_crowd_that_outruns_the_node_loses_only_its_old_requests_until_it_slows_down
     assert!(!queues.admission.wants_survey(false, queues.now + 1000 * MS));
 }
 
+/// A node that goes round 200 connections, and takes a microsecond to run a byte. A visit costs as much as 200
+/// bytes, and a refusal nothing. Returns its last round's length, and the percent of its time that ran requests.
+fn rounds_at(percent: u64) -> (Duration, u64) {
+    let (conns, mut admission) = (conn_ids(200), OverloadControl::default());
+    let (mut offsets, mut now_us, mut ran_us, mut round_us) = ([0; 200], 0, 0, 0);
+    while now_us < 20_000_000 {
+        let began_us = now_us;
+        for (nth, &conn) in conns.iter().enumerate() {
+            let sent = now_us * percent / 100 / 200;
+            let visit = admission.begin_visit(conn, offsets[nth]..sent);
+            let ran_bytes = visit.runs.end - visit.runs.start;
+            if ran_bytes < sent - offsets[nth] {
+                admission.backlogs.handle_refusal();
+            }
+            offsets[nth] = sent;
+            ran_us += ran_bytes;
+            now_us += 200 + ran_bytes;
+            if admission.wants_survey(true, MonoTime(now_us)) {
+                let samples = conns.iter().zip(offsets).map(|(&conn, offset)| BacklogSample {
+                    conn,
+                    offset,
+                    bytes: (sent - offset) as usize,
+                    cause: BacklogCause::Cpu,
+                    drains: 100,
+                    drained_offset: 0,
+                });
+                admission.handle_survey(samples.filter(|it| it.bytes > 0), MonoTime(now_us));
+            }
+        }
+        round_us = now_us - began_us;
+    }
+    (Duration::from_micros(round_us), 100 * ran_us / now_us)
+}
+
+#[test]
+fn however_much_is_offered_a_round_stays_short_and_most_of_it_runs_requests() {
+    for percent in [150, 300, 1000] {
+        let (round, ran_percent) = rounds_at(percent);
+        assert!(round < 1000 * MS && ran_percent >= 80, "{percent}%: {round:?}, {ran_percent}%");
+    }
+}
+
+#[test]
+fn beside_a_hot_slot_the_quota_refuses_no_other() {
+    let mut queues = Queues { served_bytes: 900, ..Queues::new(100) };
+    assert!(queues.refuses_in(2000, 200));
+    let (conn, other) = (queues.conns[0], HashSlot(8));
+    let decide = |queues: &Queues, slot| queues.admission.decide(conn, u64::MAX - 1, slot, true);
+    assert_eq!(decide(&queues, other), Decision::Refuse);
+    (0..1000).for_each(|_| queues.admission.hot_slot.record(SLOT));
+    assert_eq!([SLOT, other].map(|it| decide(&queues, it)), [Decision::Refuse, Decision::Run]);
+}
+
 #[test]
 fn a_burst_is_served_however_long_it_takes_to_drain() {
     for cause in [BacklogCause::Cpu, BacklogCause::Links] {
@@ -145,9 +198,9 @@ fn a_few_interactive_clients_that_keep_their_sockets_full_are_refused_before_the
     let flood = |conns, drains| Queues { drains, socket_bytes: 64 << 10, ..Queues::new(conns) };
     let mut queues = flood(3, 1000);
     assert!(!queues.refuses_in(1200, 2000));
-    assert!(queues.refuses_in(500, 2000) && queues.is_refused(u64::MAX));
+    assert!(queues.refuses_in(500, 2000) && queues.is_refused(u64::MAX - 1));
     queues.admission.handle_drained(queues.conns[0]);
-    assert!(!queues.is_refused(u64::MAX), "the client's own queue is gone");
+    assert!(!queues.is_refused(u64::MAX - 1), "the client's own queue is gone");
 
     assert!(flood(3, 1000).refuses_in(2000, 150), "small requests take long to fill a socket");
     assert!(!flood(2, 1000).refuses_in(10_000, 2000), "a job may borrow a connection or two");
@@ -162,7 +215,7 @@ fn in_an_overload_a_small_backlog_may_wait_longer_than_a_large_one() {
         let sample = BacklogSample { conn, offset: 0, bytes, cause, drains: 0, drained_offset: 0 };
         (0..).step_by(SURVEY_MS as usize).find(|&ms| {
             backlog.handle_survey(sample, backlog::AgeLimits::new(Duration::ZERO), false, ms * MS);
-            backlog.is_too_old(0, false)
+            backlog.too_old_until(false) > 0
         })
     };
     assert_eq!([500, 20_000].map(first_refusal_ms), [Some(500), Some(100)]);
@@ -194,7 +247,7 @@ fn bulk_loaders_are_refused_only_if_a_whole_crowd_of_them_gives_up() {
 #[test]
 fn a_socket_that_may_hide_a_queue_is_flushed_until_it_has_caught_up() {
     let mut queues = Queues::new(100);
-    assert!(queues.refuses_in(2000, 1000) && queues.is_refused(u64::MAX));
+    assert!(queues.refuses_in(2000, 1000) && queues.is_refused(u64::MAX - 1));
     queues.offset += std::mem::take(&mut queues.bytes) as u64;
     assert!(!queues.refuses_in(SURVEY_MS, 200));
 }
@@ -299,7 +352,7 @@ fn held_connections_are_released_in_order_as_the_pace_allows() {
     let (conns, mut now) = (conn_ids(50), link.now);
     let mut admission = OverloadControl { pacer: link.pacer, ..OverloadControl::default() };
     for &conn in conns.iter().chain(&conns) {
-        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Hold);
+        assert_eq!(admission.decide(conn, 0, SLOT, false), Decision::Hold);
         admission.hold(conn);
     }
     admission.handle_close(conns[0]);
@@ -307,7 +360,7 @@ fn held_connections_are_released_in_order_as_the_pace_allows() {
         assert_eq!(admission.poll_released(now), None);
         now = admission.deadline().unwrap();
         assert_eq!(admission.poll_released(now), Some(conn));
-        assert_eq!(admission.decide(conn, 0, SLOT), Decision::Run);
+        assert_eq!(admission.decide(conn, 0, SLOT, false), Decision::Run);
     }
     assert_eq!(admission.deadline(), None);
 }
