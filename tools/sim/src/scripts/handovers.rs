@@ -144,8 +144,7 @@ fn a_node_stops_with_its_place_if_no_host_is_spare_or_no_controller_answers() {
 
 /// The owners of a pipeline's two keys come back one after the other, as after overlapping stops (`journal/932`).
 #[test]
-#[should_panic(expected = "only the first request was answered")]
-fn known_bug_the_waits_of_a_pipeline_add_up_to_more_than_a_clients_timeout() {
+fn the_waits_of_a_pipeline_add_up_to_less_than_a_clients_timeout() {
     let mut world = loaded_cluster(5);
     world.inject(Fault::Pause(CONTROLLERS[..1].to_vec(), millis(6000)));
     world.inject(Fault::Pause(vec![world.holder(0)], millis(2200)));
@@ -157,9 +156,7 @@ fn known_bug_the_waits_of_a_pipeline_add_up_to_more_than_a_clients_timeout() {
         client.send_and_forget(&mut world, &["GET", &key]);
     }
     world.wait(cluster::timeouts::SHORTEST_CLIENT_TIMEOUT.as_millis() as u64);
-    let answered = client.take_replies(&mut world).lines().count();
-    assert_ne!(answered, 1, "only the first request was answered");
-    assert_eq!(answered, 2);
+    assert_eq!(client.take_replies(&mut world).lines().count(), 2);
 }
 
 #[test]
