@@ -54,10 +54,19 @@ By reading, each request of a pipeline may be held for 1.5 s anew, so the waits 
 
 So the withdrawal is not shown to be the cure: requests outlast their timeouts without the wait too.
 
+## Two fixes
+
+**One deadline for a pipeline.** A wait of 100 ms or more now counts against every request that was behind it, both for its hold and for its reply. Waits for backpressure and for pages are left out, since a long pipeline can meet any number of those.
+Three more runs of the seed had no doubled increment. With one in eleven before, that alone proves little, and the fix rests on the scripted test.
+
+**A lane that comes back to a stopping node.** In one of those three runs ioredis overwrote an acknowledged write. Two nodes had handed their lanes over, and 0.8 s later the controller had given 316 lanes back to them.
+A stripe with too few whole holders gets its layers back wherever they are, and one more node that seems silent is enough for that. The simulator does the same when two holders pause.
+The stopping nodes had ended their wait for watches, so they accepted new ones, and ended with those open. Such a node now holds a new watch until it redirects it.
+
 ## What is left
 
-- **A pipeline's waits add up.** The next step is one budget for all the input that had arrived when its first request was held, with waits for backpressure and memory left out. The withdrawn wait could then be tried again.
+- The withdrawn wait could be tried again, now that waits no longer add up.
 - go-redis's `Watch` can still spend its last try on a redirect when several hosts stop together. These runs left it its default of four tries, where the guide advises nine.
 - With no spare host, a restart of over 0.25 s refuses writes, and a few get `UNCERTAIN`, which was not traced.
 
-**Test.** `known_bug_the_waits_of_a_pipeline_add_up_to_more_than_a_clients_timeout`.
+**Tests.** `the_waits_of_a_pipeline_add_up_to_less_than_a_clients_timeout` and `a_stopping_node_that_is_given_its_lane_back_begins_no_watch`.

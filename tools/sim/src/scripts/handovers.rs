@@ -159,6 +159,26 @@ fn the_waits_of_a_pipeline_add_up_to_less_than_a_clients_timeout() {
     assert_eq!(client.take_replies(&mut world).lines().count(), 2);
 }
 
+/// The node would end with the watch open, and ioredis would run its transaction elsewhere without it (`journal/932`).
+#[test]
+fn a_stopping_node_that_is_given_its_lane_back_begins_no_watch() {
+    let mut world = loaded_cluster(7);
+    let (node, key) = (world.holder(0), world.key_at(0));
+    let client = DirectClient::connect(&mut world, &key);
+    world.terminate(node);
+    world.wait_until(|it| it.holder(0) != node);
+    world.wait(30);
+    let others = vec![world.holder(1), world.holder(2)];
+    world.inject(Fault::Pause(others, millis(700)));
+    world.wait_until(|it| it.holder(0) == node);
+    world.wait(750);
+    assert_eq!(client.ask_briefly(&mut world, &["EXISTS", &key], millis(100)), ":0\r\n");
+    client.send_and_forget(&mut world, &["WATCH", &key]);
+    world.await_end(node);
+    let reply = client.take_replies(&mut world);
+    assert!(reply.starts_with("-MOVED"), "{reply}");
+}
+
 #[test]
 fn a_cluster_that_is_stopped_whole_hands_nothing_over() {
     let mut world = loaded_cluster(7);
