@@ -91,6 +91,7 @@ impl CommandEngine {
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
         self.shared.observers.tracker.disable(client);
+        self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);
         self.shared.sweeps.handle_close(session.fingerprint(), session.sweep_warnings);
         self.shared.session_bytes -= session.held_bytes();

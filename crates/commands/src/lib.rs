@@ -6,14 +6,14 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `late_write`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//! 1. `screening`, `late_write`, `unblocking`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
@@ -22,6 +22,7 @@
 mod acl;
 mod acl_file;
 mod arg;
+mod blocked;
 mod category;
 mod change_log;
 mod client_id;
@@ -59,6 +60,7 @@ mod sweep_guard;
 mod topology;
 mod tracking;
 mod typed_keyspace;
+mod unblocking;
 mod unsupported;
 mod watch;
 

@@ -1,5 +1,6 @@
 //! Everything outside a lane that follows what transactions do to its keys.
 
+use crate::blocked::BlockedClients;
 use crate::change_log::ChangeLogs;
 use crate::pubsub::PubSubState;
 use crate::statistics::RequestStats;
@@ -10,6 +11,7 @@ use crate::watch::WatchTable;
 /// commit.
 pub struct TxnObservers {
     pub watches: WatchTable,
+    pub blocked: BlockedClients,
     pub tracker: InvalidationTracker,
     pub pubsub: PubSubState,
     pub stats: RequestStats,

@@ -14,28 +14,6 @@ const KEEP_A_REDIS: &str = "keep a Redis beside it for that";
 
 pub const ABSENT_FEATURES: &[AbsentFeature] = &[
     AbsentFeature {
-        name: "lists",
-        advice: "use a sorted set scored by time, or keep queues in a Redis beside it",
-        commands: "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos \
-                   lpush lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
-    },
-    AbsentFeature {
-        name: "commands that block",
-        advice: "poll with ZPOPMIN, ZPOPMAX or ZMPOP",
-        commands: "bzmpop bzpopmax bzpopmin",
-    },
-    AbsentFeature {
-        name: "SORT",
-        advice: "use a sorted set, or sort in the client",
-        commands: "sort sort_ro",
-    },
-    AbsentFeature {
-        name: "streams",
-        advice: KEEP_A_REDIS,
-        commands: "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread \
-                   xreadgroup xrevrange xsetid xtrim",
-    },
-    AbsentFeature {
         name: "geospatial indexes",
         advice: KEEP_A_REDIS,
         commands: "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \

@@ -4,8 +4,8 @@
 //! the lane, or a retraction of unsaved writes, changes the lane's generation. Expiry and
 //! `FLUSHALL` only ever remove keys and fields, so they show as a change of the key's [`KeyState`].
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siphasher::sip::SipHasher13;
 
@@ -46,11 +46,13 @@ impl SessionWatches {
 
 #[derive(Default)]
 struct WatchedKey {
+    /// How many of the watchers are blocked clients.
+    waiters: usize,
     watchers: usize,
     writes: u64,
 }
 
-/// Every key that some client of this node watches.
+/// Every key that some client of this node watches, or is blocked on.
 ///
 /// Keys are identified by their hashes, so that long keys with a common prefix are no slower to
 /// find. A collision only breaks a watch needlessly. The table is a tree, since a hash table would
@@ -60,12 +62,20 @@ pub struct WatchTable {
     keys: BTreeMap<u64, WatchedKey>,
     /// The watched keys that the running transaction wrote. They count only if it commits.
     uncommitted: Vec<u64>,
+    /// The keys of blocked clients that have been written. They are in this table so that a write which nobody
+    /// watches or waits for pays for only one test.
+    awaited_writes: BTreeSet<u64>,
 }
 
 impl WatchTable {
     pub fn new(seed: u64) -> Self {
         let hasher = SipHasher13::new_with_keys(seed, !seed);
-        Self { hasher, keys: BTreeMap::new(), uncommitted: Vec::new() }
+        Self {
+            hasher,
+            keys: BTreeMap::new(),
+            uncommitted: Vec::new(),
+            awaited_writes: BTreeSet::new(),
+        }
     }
 
     /// Adds a watch to a client's watches, unless the client already watches that key.
@@ -86,14 +96,46 @@ impl WatchTable {
 
     pub fn end_all(&mut self, own: SessionWatches) {
         for watch in own.by_key.into_values() {
-            let Entry::Occupied(mut watched) = self.keys.entry(watch.hash) else {
-                unreachable!("a watch ends once")
-            };
-            watched.get_mut().watchers -= 1;
-            if watched.get().watchers == 0 {
-                watched.remove();
-            }
+            self.end(watch.hash);
         }
+    }
+
+    fn end(&mut self, hash: u64) {
+        let Entry::Occupied(mut watched) = self.keys.entry(hash) else {
+            unreachable!("a watch ends once")
+        };
+        watched.get_mut().watchers -= 1;
+        if watched.get().watchers == 0 {
+            watched.remove();
+            self.awaited_writes.remove(&hash);
+        }
+    }
+
+    pub fn hash_of(&self, key: &[u8]) -> u64 {
+        self.hasher.hash(key)
+    }
+
+    /// A client is blocked on `key`. Returns the key's hash.
+    pub fn add_waiter(&mut self, key: &[u8]) -> u64 {
+        let hash = self.hash_of(key);
+        let watched = self.keys.entry(hash).or_default();
+        watched.watchers += 1;
+        watched.waiters += 1;
+        hash
+    }
+
+    pub fn remove_waiter(&mut self, hash: u64) {
+        self.keys.get_mut(&hash).expect("a wait ends once").waiters -= 1;
+        self.end(hash);
+    }
+
+    pub fn has_awaited_writes(&self) -> bool {
+        !self.awaited_writes.is_empty()
+    }
+
+    /// The hash of a key that has been written while some client was blocked on it.
+    pub fn pop_awaited_write(&mut self) -> Option<u64> {
+        self.awaited_writes.pop_first()
     }
 
     /// Whether a transaction on this node has written the key since the watch began.
@@ -117,8 +159,19 @@ impl WatchTable {
 
     #[inline]
     pub fn commit(&mut self) {
+        if !self.uncommitted.is_empty() {
+            self.count_writes();
+        }
+    }
+
+    #[inline(never)]
+    fn count_writes(&mut self) {
         while let Some(hash) = self.uncommitted.pop() {
-            self.keys.get_mut(&hash).expect("no watch ends during a transaction").writes += 1;
+            let watched = self.keys.get_mut(&hash).expect("no watch ends during a transaction");
+            watched.writes += 1;
+            if watched.waiters > 0 {
+                self.awaited_writes.insert(hash);
+            }
         }
     }
 }

@@ -34,5 +34,5 @@ mod stream_encode;
 pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
-pub use keyspace::{HashField, Value};
+pub use keyspace::{HashField, StreamEntry, StreamValue, Value};
 pub use payload::{PayloadReader, dump, dump_for};

@@ -32,6 +32,7 @@ pub struct StreamDecoder {
     open: Option<OpenNode>,
     /// Until the state has been read, the least that it can be.
     state: StreamState,
+    first_id: StreamId,
     /// How many groups are left, once the state has been read.
     groups: Option<u64>,
     group_names: BTreeSet<Vec<u8>>,
@@ -52,6 +53,7 @@ impl StreamDecoder {
             nodes: input.length()?,
             open: None,
             state: StreamState::default(),
+            first_id: StreamId::MAX,
             groups: None,
             group_names: BTreeSet::new(),
             ready: VecDeque::new(),
@@ -84,6 +86,7 @@ impl StreamDecoder {
                 if entry.id <= self.state.last_id || entry.fields.is_empty() {
                     return Err(MALFORMED);
                 }
+                self.first_id = self.first_id.min(entry.id);
                 self.state.last_id = entry.id;
                 self.state.entries_added += 1;
                 entries.push(entry);
@@ -140,8 +143,12 @@ impl StreamDecoder {
 
     fn read_group(&mut self, input: &mut Input<impl Read>) -> RdbResult<()> {
         let (name, last_id) = (input.string()?, counted_id(input)?);
-        let entries_read = (self.revision >= 2).then(|| input.length()).transpose()?;
-        let entries_read = entries_read.filter(|count| count.cast_signed() >= 0);
+        let entries_read = match self.revision {
+            2.. => Some(input.length()?).filter(|count| count.cast_signed() >= 0),
+            // The first revision has no such count. As in Redis, it is worked out only at the two ends.
+            _ if last_id == self.state.last_id => Some(self.state.entries_added),
+            _ => (last_id <= self.first_id).then(|| (last_id == self.first_id).into()),
+        };
         let position = GroupPosition { last_id, entries_read };
         if !self.group_names.insert(name.clone()) {
             return Err(MALFORMED);

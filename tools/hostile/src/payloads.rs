@@ -1,6 +1,6 @@
 //! Payloads for `RESTORE`. They have valid checksums, or none would get past the first check.
 
-use rdb::{HashField, Value};
+use rdb::{HashField, StreamEntry, StreamValue, Value};
 
 use crate::random::Random;
 
@@ -24,7 +24,16 @@ fn plain(random: &mut Random, most_bytes: usize) -> Vec<u8> {
     let names = (0..count).map(|index| format!("{prefix}{index:x}").into_bytes());
     let expires_at_ms = random.pick(&[None, None, Some(1), Some(i64::MAX as u64)]);
     let score = random.pick(&[0.0, 1.5, f64::INFINITY]);
-    let mut payload = rdb::dump(&match random.below(4) {
+    let mut payload = rdb::dump(&match random.below(6) {
+        4 => Value::List(names.collect()),
+        5 => {
+            let entry = |(id, name): (u128, _)| StreamEntry {
+                id: id.into(),
+                fields: vec![(name, Vec::new())],
+            };
+            let entries = (1..).zip(names).map(entry).collect();
+            Value::Stream(StreamValue { entries, ..StreamValue::default() }.into())
+        }
         0 => Value::String(prefix.repeat(count).into()),
         1 => Value::Set(names.collect()),
         2 => Value::SortedSet(names.map(|name| (name, score)).collect()),

@@ -19,7 +19,8 @@ pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 const BATCH_MEMBERS: usize = 1000;
 
 pub const KEYS: &str = "{t}long {t}long {t}noise {t}medium {t}number {t}many-fields \
-    {t}many-fields {t}long-fields {t}long-fields {t}missing {t}many-scores {t}long-ties";
+    {t}many-fields {t}long-fields {t}long-fields {t}missing {t}many-scores {t}long-ties \
+    {t}many-elements {t}many-entries";
 const NUMBERS: &str = "0 0 0 0 0 0 1 1 -1 2 3 1000 10000 -10000 16383 16384 65536 1048575 1048576 \
     -1000000 536870911 2147483647 2147483648 -2147483648 4294967295 4294967296 9007199254740993 \
     4611686018427387904 9223372036854775807 -9223372036854775807 -9223372036854775808 \
@@ -80,6 +81,9 @@ pub fn fixtures(random: &mut Random) -> Vec<Request> {
     let mut requests = vec![
         Request::of("DEL {t}many-fields {t}long-fields {t}timed-fields {t}missing"),
         Request::of("DEL {t}many-members {t}long-members {t}many-scores {t}long-ties"),
+        Request::of("DEL {t}many-elements {t}long-elements {t}many-entries {t}long-entries"),
+        Request::of("XGROUP CREATE {t}many-entries g 0 MKSTREAM"),
+        Request::of("XGROUP CREATE {t}long-entries g 0 MKSTREAM"),
         Request::of("SET {t}long").with(vec![b'a'; MAX_VALUE_BYTES - random.pick(&[0, 100])]),
         Request::of("SET {t}noise").with(random.bytes(MAX_VALUE_BYTES)),
         Request::of("SET {t}medium").with(vec![b'a'; random.size(6000)]),
@@ -96,6 +100,10 @@ pub fn fixtures(random: &mut Random) -> Vec<Request> {
     requests.push(members("SADD {t}long-members", &long_names, |name| vec![name]));
     requests.push(members("ZADD {t}long-ties", &long_names, |name| vec!["0", name]));
 
+    requests.push(members("RPUSH {t}long-elements", &long_names, |name| vec![name, &value]));
+    let long_entry = members("XADD {t}long-entries 0-*", &long_names, |name| vec![name, ""]);
+    requests.extend(vec![long_entry; 3]);
+
     let (padding, life_ms) = ("a".repeat(random.pick(&[0, 0, 70])), random.size(5000));
     let score = random.word("0 1e300 4.9e-324");
     for batch in 0..random.size(60) {
@@ -104,6 +112,12 @@ pub fn fixtures(random: &mut Random) -> Vec<Request> {
         let timed = format!("HSETEX {{t}}timed-fields PX {life_ms} FIELDS {BATCH_MEMBERS}");
         requests.push(members("HSET {t}many-fields", &names, |name| vec![name, ""]));
         requests.push(members(&timed, &names, |name| vec![name, ""]));
+        requests.push(members("RPUSH {t}many-elements", &names, |name| vec![name, ""]));
+        let adds =
+            "for _, name in ipairs(ARGV) do redis.call('xadd', KEYS[1], '0-*', name, '') end";
+        let script = Request::of("EVAL").with(adds).with("1").with("{t}many-entries");
+        requests.push(names.iter().map(String::as_str).fold(script, Request::with));
+        requests.push(Request::of("XREADGROUP GROUP g 0 COUNT 900 STREAMS {t}many-entries >"));
         requests.push(members("SADD {t}many-members", &names, |name| vec![name]));
         requests.push(members("ZADD {t}many-scores", &names, |name| vec![score, name]));
     }

@@ -44,10 +44,41 @@ const COLLECTION_GRAMMARS: &[(&str, &str)] = &[
     ("zremrangebyrank", "key rank rank"),
     ("zrangebyscore zrevrangebyscore zremrangebyscore zcount", "key score score"),
     ("zrangebylex zrevrangebylex zremrangebylex zlexcount", "key name name"),
+    ("lpush rpush lpushx rpushx", "key member / member"),
+    ("lpop rpop lindex", "key #"),
+    ("lrange ltrim", "key rank rank"),
+    ("lset lrem", "key rank member"),
+    ("linsert", "key BEFORE member $"),
+    ("lpos", "key member / / RANK # COUNT #"),
+    ("lmove", "key key end end"),
+    ("lmpop", "count / key / LEFT COUNT #"),
+    ("blpop brpop bzpopmin bzpopmax", "key / key / 0.001"),
+    ("blmove", "key key end end 0.001"),
+    ("brpoplpush", "key key 0.001"),
+    ("blmpop", "0.001 count / key / RIGHT COUNT #"),
+    ("bzmpop", "0.001 count / key / MIN COUNT #"),
+    ("xadd", "key * member $ / member $"),
+    ("xrange xrevrange", "key bound bound / / COUNT #"),
+    ("xdel", "key id / id"),
+    ("xtrim", "key MAXLEN #"),
+    ("xsetid", "key id / / ENTRIESADDED #"),
+    ("xread", "COUNT # BLOCK 1 STREAMS key key id id"),
+    ("xreadgroup", "GROUP g member COUNT # BLOCK 1 STREAMS key next"),
+    ("xgroup|create xgroup|setid", "key g id / / ENTRIESREAD #"),
+    ("xgroup|createconsumer xgroup|delconsumer", "key g member"),
+    ("xgroup|destroy xinfo|consumers", "key g"),
+    ("xinfo|groups", "key"),
+    ("xinfo|stream", "key FULL COUNT #"),
+    ("xack", "key g id / id"),
+    ("xpending", "key g IDLE # bound bound #"),
+    ("xclaim", "key g member # id / id / FORCE RETRYCOUNT #"),
+    ("xautoclaim", "key g member # bound / / COUNT #"),
 ];
 const HASHES: &str = "{t}many-fields {t}many-fields {t}long-fields {t}timed-fields {t}missing";
 const SETS: &str = "{t}many-members {t}many-members {t}long-members {t}few-members {t}missing";
 const SORTED_SETS: &str = "{t}many-scores {t}many-scores {t}long-ties {t}long-ties {t}missing";
+const LISTS: &str = "{t}many-elements {t}many-elements {t}long-elements {t}missing";
+const STREAMS: &str = "{t}many-entries {t}many-entries {t}long-entries {t}missing";
 
 pub struct Signature {
     /// The command, and its subcommand if it is one.
@@ -122,9 +153,12 @@ impl Signature {
 
     /// Takes the command's arguments from [`COLLECTION_GRAMMARS`], and returns whether it is there.
     fn follow_grammar(&mut self) -> bool {
-        let has_name = |(names, _): &&(&str, &str)| names.split(' ').any(|it| it == self.name[0]);
+        let name = self.name.join("|");
+        let has_name = |(names, _): &&(&str, &str)| names.split(' ').any(|it| it == name);
         let Some((_, grammar)) = COLLECTION_GRAMMARS.iter().find(has_name) else { return false };
-        let keys = match self.name[0].as_bytes()[0] {
+        let keys = match name.trim_start_matches('b').as_bytes()[0] {
+            b'l' | b'r' => LISTS,
+            b'x' => STREAMS,
             b'h' => HASHES,
             b's' => SETS,
             _ => SORTED_SETS,
@@ -135,6 +169,12 @@ impl Signature {
             "count" => ArgKind::Count,
             "#" => ArgKind::Number,
             "$" => ArgKind::Text,
+            "end" => ArgKind::Keyword("LEFT RIGHT"),
+            "id" => {
+                ArgKind::Keyword("0 0-1 0-1 0-500 0-5000 18446744073709551615-18446744073709551615")
+            }
+            "bound" => ArgKind::Keyword("- - + + 0-1 (0-500 0-5000"),
+            "next" => ArgKind::Keyword("> > 0 0-500"),
             "rank" => ArgKind::Keyword("0 0 -1 -1 1 -2 1000 -1000 5000"),
             "score" => ArgKind::Keyword("-inf -inf +inf +inf 0 (0 1 5000 1e300"),
             "name" => ArgKind::Keyword("- - + + [a (a [8"),

@@ -13,7 +13,7 @@ const COMMANDS: &str = "arcount ardel ardelrange arget argetrange argrep arinfo 
 
 const SUBCOMMANDS: &[(&str, &str)] = &[
     ("acl", "genpass save"),
-    ("client", "capa import-source no-touch unblock"),
+    ("client", "capa import-source no-touch"),
     (
         "cluster",
         "addslots addslotsrange bumpepoch cancelslotmigrations count-failure-reports delslots \

@@ -6,7 +6,7 @@ use resp::{RequestArgs, parse_integer};
 
 use super::introspection::help;
 use super::kill::ClientType;
-use super::{kill, pause, tracking};
+use super::{blocking, kill, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
 use crate::pubsub::TopicKind;
@@ -38,6 +38,7 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         .admin()
         .with_difference("It covers one node, so a lane that moves leaves the pause behind, and a stop of the node ends it. Keys go on expiring. `AUTH` and `HELLO` are not held. `CLIENT UNPAUSE` takes effect within 0.1 s."),
     node("client|unpause", 2, &[NoMulti], pause::unpause, "Ends a pause.").admin(),
+    node("client|unblock", -3, &[NoMulti], blocking::unblock, "Ends the wait of a client that is blocked on this node.").admin(),
     node("client|reply", 3, &[NoMulti], reply, "Turns replies on or off, or skips the next.")
         .with_difference("A write that gets no reply may have been redirected or refused."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
@@ -173,6 +174,7 @@ fn line(client: ClientId, session: &ClientSession, context: &RequestContext) -> 
     let flags = [
         (subscriptions.is_subscriber(client), 'P'),
         (queued >= 0, 'x'),
+        (context.shared.observers.blocked.contains(client), 'b'),
         (tracking.is_some(), 't'),
         (tracking == Some(TrackingMode::Broadcast), 'B'),
     ];

@@ -7,6 +7,7 @@ use resp::RequestArgs;
 
 use super::server::max_memory;
 use crate::arg::ArgExt;
+use crate::blocked::Awaited;
 use crate::failure::CommandResult;
 use crate::observers::TxnObservers;
 use crate::pubsub::TopicKind;
@@ -84,7 +85,13 @@ fn server(report: &mut InfoWriter, context: &RequestContext, stats: &NodeStats) 
 fn clients(report: &mut InfoWriter, context: &RequestContext, _: &NodeStats) {
     report.field("connected_clients", context.shared.sessions.len());
     report.field("maxclients", context.host.counters().max_clients);
-    report.field("blocked_clients", 0);
+    let blocked = &context.shared.observers.blocked;
+    report.field("blocked_clients", blocked.len());
+    report.field("total_blocking_keys", blocked.key_count(|_| true));
+    report.field(
+        "total_blocking_keys_on_nokey",
+        blocked.key_count(|it| matches!(it, Awaited::GroupEntries(_))),
+    );
     report
         .field("pubsub_clients", context.shared.observers.pubsub.subscriptions.subscribers().len());
     report.field("tracking_clients", context.shared.observers.tracker.counts()[0]);

@@ -125,7 +125,10 @@ fn write_info(command: &CommandSpec, reply: &mut ReplyWriter) {
     reply.integer(command.arity.into());
     let flags =
         FLAG_NAMES.iter().filter(|(flag, _)| command.has_flag(*flag)).map(|(_, name)| *name);
-    let movable = command.keys.count_index().map(|_| "movablekeys");
+    let is_movable = command.keys.count_index().is_some()
+        || matches!(command.keys, KeySpec::Streams | KeySpec::OneAndStore);
+    let movable = is_movable.then_some("movablekeys");
+    let flags = flags.chain(command.categories.contains(Category::Blocking).then_some("blocking"));
     // redis-py looks for channels in the commands that have this flag.
     let pubsub = command.categories.contains(Category::PubSub).then_some("pubsub");
     write_statuses(&flags.chain(movable).chain(pubsub).collect::<Vec<_>>(), reply);
@@ -148,8 +151,9 @@ fn write_statuses(names: &[&str], reply: &mut ReplyWriter) {
 fn key_range(command: &CommandSpec) -> [i64; 3] {
     match command.keys {
         KeySpec::None if command.has_flag(CommandFlag::RoutedByCursor) => [1, 1, 1],
-        KeySpec::None | KeySpec::Counted(_) => [0, 0, 0],
-        KeySpec::OneAndCounted => [1, 1, 1],
+        KeySpec::AllButLast => [1, -2, 1],
+        KeySpec::AfterTimeout | KeySpec::Streams | KeySpec::None | KeySpec::Counted(_) => [0, 0, 0],
+        KeySpec::OneAndStore | KeySpec::OneAndCounted => [1, 1, 1],
         KeySpec::At(index) => [index.into(), index.into(), 1],
         KeySpec::From(index) => [index.into(), -1, 1],
         KeySpec::Two => [1, 2, 1],
@@ -159,7 +163,8 @@ fn key_range(command: &CommandSpec) -> [i64; 3] {
 
 fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
     let ([first, last, step], count_index) = (key_range(command), command.keys.count_index());
-    reply.set(usize::from(first > 0) + usize::from(count_index.is_some()));
+    let has_streams = command.keys == KeySpec::Streams;
+    reply.set(usize::from(first > 0) + usize::from(count_index.is_some() || has_streams));
     let is_channel = command.categories.contains(Category::PubSub);
     let access: &[_] = if is_channel || command.has_flag(CommandFlag::RoutedByCursor) {
         &["not_key"]
@@ -171,12 +176,25 @@ fn write_key_specs(command: &CommandSpec, reply: &mut ReplyWriter) {
     let mut write_spec = |start: i64, kind: &str, search: &[(&str, i64)]| {
         reply.map(3);
         write_statuses(access, reply.key("flags"));
-        write_search(reply.key("begin_search"), "index", &[("index", start)]);
+        if has_streams {
+            reply.key("begin_search").map(2);
+            reply.key("type").bulk("keyword");
+            reply.key("spec").map(2);
+            reply.key("keyword").bulk("STREAMS");
+            reply.key("startfrom").integer(start);
+        } else {
+            write_search(reply.key("begin_search"), "index", &[("index", start)]);
+        }
         write_search(reply.key("find_keys"), kind, search);
     };
     if first > 0 {
         let last = if last < 0 { last } else { last - first };
         write_spec(first, "range", &[("lastkey", last), ("keystep", step), ("limit", 0)]);
+    }
+    if has_streams {
+        // The search starts behind the words that the command always has, but for a key and an id.
+        let start = i64::from(command.arity.abs()) - 3;
+        write_spec(start, "range", &[("lastkey", -1), ("keystep", 1), ("limit", 2)]);
     }
     if let Some(index) = count_index {
         write_spec(index.into(), "keynum", &[("keynumidx", 0), ("firstkey", 1), ("keystep", 1)]);

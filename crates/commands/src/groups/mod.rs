@@ -3,6 +3,7 @@
 mod acl;
 mod bitfield;
 mod bits;
+mod blocking;
 mod client;
 mod cluster;
 mod cluster_scan;
@@ -18,6 +19,7 @@ mod introspection;
 mod keys;
 mod kill;
 mod lcs;
+mod lists;
 mod object;
 mod pause;
 mod pubsub;
@@ -26,6 +28,8 @@ mod scripting;
 mod server;
 mod set;
 mod slot_stats;
+mod sort;
+mod streams;
 mod strings;
 mod stripewell;
 mod tracking;
@@ -33,6 +37,7 @@ mod transactions;
 
 use std::sync::LazyLock;
 
+pub use blocking::run_blocking;
 pub use client::withhold_reply;
 pub use dump::{is_large_restore, restore_in_steps};
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
@@ -60,6 +65,8 @@ static GROUPS: &[CommandGroup] = &[
         group: "sorted-set",
         parts: collections::SORTED_SET_COMMANDS,
     },
+    CommandGroup { title: "Lists", group: "list", parts: lists::COMMANDS },
+    CommandGroup { title: "Streams", group: "stream", parts: streams::COMMANDS },
     CommandGroup { title: "Expiry", group: "generic", parts: &[expiry::COMMANDS] },
     CommandGroup {
         title: "Keys",

@@ -31,6 +31,8 @@ pub struct PubSubState {
     key_event_flags: Option<KeyEventFlags>,
     /// The keys that the running command has written, while events are announced.
     written_keys: OwnedArgs,
+    /// The events that the running command has named itself, each with its key.
+    pub named_events: Vec<(&'static str, Vec<u8>)>,
 }
 
 impl PubSubState {

@@ -2,7 +2,8 @@
 //!
 //! They are worked out from the command's declaration and the keys that it wrote, so no command has code for
 //! them, and they cost nothing while they are off. An event has its command's name, and the class of its
-//! command's category, unless [`events_of`] says otherwise.
+//! command's category, unless [`events_of`] says otherwise. The events of lists, of streams and of blocking
+//! commands depend on more than that, so those commands name them.
 
 use std::collections::BTreeSet;
 
@@ -48,6 +49,24 @@ impl CommandTxn<'_, '_> {
         outcome
     }
 
+    /// Says that the running command has caused an event, in its own class unless that is `del`.
+    #[inline]
+    pub fn name_event(&mut self, name: &'static str, key: &[u8]) {
+        let pubsub = &mut self.keys.observers.pubsub;
+        if pubsub.key_event_flags().is_some() {
+            pubsub.named_events.push((name, key.to_vec()));
+        }
+    }
+
+    /// The same for a removal, after which so many elements are `left`. The key goes with the last.
+    #[inline]
+    pub fn name_removal(&mut self, name: &'static str, key: &[u8], left: usize) {
+        self.name_event(name, key);
+        if left == 0 {
+            self.name_event(DEL.1, key);
+        }
+    }
+
     /// Returns those of the command's keys that are missing, in order, if any event depends on that.
     ///
     /// A write that replaces an expired key never looks at it. Looking first makes the key's expiry an event.
@@ -59,6 +78,7 @@ impl CommandTxn<'_, '_> {
         args: RequestArgs<'a>,
     ) -> CommandResult<Vec<&'a [u8]>> {
         // These are left from a command that was rolled back.
+        self.keys.observers.pubsub.named_events.clear();
         self.keys.observers.pubsub.take_written_keys();
         let is_needed = if command.has_flag(CommandFlag::Write) {
             flags.contains(KeyEventFlags::NEW) || flags.contains(KeyEventFlags::EXPIRED)
@@ -86,6 +106,22 @@ impl CommandTxn<'_, '_> {
         }
         let mut missing_keys = BTreeSet::from_iter(missing_keys.iter().copied());
         let written_keys = self.keys.observers.pubsub.take_written_keys();
+        if [Category::List, Category::Stream, Category::Blocking]
+            .into_iter()
+            .any(|it| command.categories.contains(it))
+        {
+            for (name, key) in std::mem::take(&mut self.keys.observers.pubsub.named_events) {
+                if missing_keys.remove(&key[..]) {
+                    self.stage_event(flags, NEW, &key)?;
+                }
+                self.stage_event(
+                    flags,
+                    if name == DEL.1 { DEL } else { (class_of(command), name) },
+                    &key,
+                )?;
+            }
+            return Ok(());
+        }
         let mut last_key = None;
         // As in Redis, these commands make their target anew, even if it replaces a key.
         let target = match command.name {

@@ -56,7 +56,7 @@ fn missing_from(
         let is_source = command.destination.is_some_and(|it| usize::from(it) != index);
         let is_allowed = if writes && !is_source {
             rights.may_access(key, KeyAccess::ReadWrite, meter)?
-                || (shows_no_old_value(command, args)
+                || (shows_no_old_value(command, args, index)
                     && rights.may_access(key, KeyAccess::Write, meter)?)
         } else {
             rights.may_access(key, KeyAccess::Read, meter)?
@@ -89,14 +89,17 @@ fn missing_channel(
     Ok(None)
 }
 
-/// Whether a write needs no right to read the keys that it changes. A command that is not listed needs both.
-fn shows_no_old_value(command: &CommandSpec, args: RequestArgs<'_>) -> bool {
+/// Whether a write needs no right to read a key that it changes. A command that is not listed needs both.
+fn shows_no_old_value(command: &CommandSpec, args: RequestArgs<'_>, key_index: usize) -> bool {
     const BLIND_WRITES: &str = "append del delifeq expire expireat hdel hexpire hexpireat hmset \
         hpersist hpexpire hpexpireat hset hsetex hsetnx mset msetnx persist pexpire pexpireat psetex \
         restore restore-asking sadd setex setnx setrange srem unlink zadd zrem zremrangebylex \
-        zremrangebyrank zremrangebyscore";
+        zremrangebyrank zremrangebyscore linsert lpush lpushx lrem lset ltrim rpush rpushx xack xadd \
+        xdel xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy xgroup|setid xsetid \
+        xtrim";
     match command.name {
         "set" => !args.iter().skip(3).any(|word| word.is_keyword("get")),
+        "lmove" | "blmove" | "rpoplpush" | "brpoplpush" => key_index == 1,
         name => command.destination.is_some() || BLIND_WRITES.split(' ').any(|it| it == name),
     }
 }

@@ -26,6 +26,8 @@ pub struct ClientSession {
     /// Who the client has authenticated as.
     pub user: Option<Arc<AclUser>>,
     pub wrong_passwords: u8,
+    /// Whether the client has closed its side of the connection.
+    pub has_hung_up: bool,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,

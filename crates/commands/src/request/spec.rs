@@ -114,6 +114,14 @@ pub enum KeySpec {
     Counted(u8),
     /// The first after the name, and then as many as the word after that says.
     OneAndCounted,
+    /// The word after a timeout says how many follow it.
+    AfterTimeout,
+    /// All between the name and a timeout, which is the last word.
+    AllButLast,
+    /// The first half of what follows the option `STREAMS`.
+    Streams,
+    /// The first after the name, and the one after `SORT`'s option `STORE`.
+    OneAndStore,
 }
 
 impl KeySpec {
@@ -124,7 +132,7 @@ impl KeySpec {
     pub fn count_index(self) -> Option<u8> {
         match self {
             Self::Counted(index) => Some(index),
-            Self::OneAndCounted => Some(2),
+            Self::AfterTimeout | Self::OneAndCounted => Some(2),
             _ => None,
         }
     }
@@ -280,22 +288,27 @@ impl CommandSpec {
         let counted_at = |index: u8| {
             let count = parse_integer(&args[index.into()]).and_then(|it| usize::try_from(it).ok());
             (
-                index + 1,
+                usize::from(index) + 1,
                 count.filter(|count| *count < args.len() - usize::from(index)).unwrap_or(0),
                 1,
             )
         };
         let (first, count, step) = match self.keys {
             KeySpec::None => (0, 0, 1),
-            KeySpec::At(index) => (index, 1, 1),
-            KeySpec::From(index) => (index, usize::MAX, 1),
+            KeySpec::At(index) => (index.into(), 1, 1),
+            KeySpec::From(index) => (index.into(), usize::MAX, 1),
             KeySpec::Two => (1, 2, 1),
             KeySpec::Every(step) => (1, usize::MAX, step),
             KeySpec::Counted(index) => counted_at(index),
-            KeySpec::OneAndCounted => counted_at(2),
+            KeySpec::AfterTimeout | KeySpec::OneAndCounted => counted_at(2),
+            KeySpec::AllButLast => (1, args.len() - 2, 1),
+            KeySpec::Streams => stream_keys(args),
+            KeySpec::OneAndStore => sort_keys(args),
         };
-        let one = args.get(1).filter(|_| self.keys == KeySpec::OneAndCounted && count > 0);
-        one.into_iter().chain(args.skip(first.into()).iter().step_by(step.into()).take(count))
+        let one = args.get(1).filter(|_| {
+            (self.keys == KeySpec::OneAndCounted && count > 0) || self.keys == KeySpec::OneAndStore
+        });
+        one.into_iter().chain(args.skip(first).iter().step_by(step.into()).take(count))
     }
 
     /// Whether the command is a write, or runs a script that may make one.
@@ -313,6 +326,36 @@ impl CommandSpec {
         }
         self.keys_in(args).try_fold(None, |slot, key| same_slot(slot, Some(checked_slot(key)?)))
     }
+}
+
+/// The first key of `XREAD` or `XREADGROUP`, their number and their step. A group may be named `streams` too.
+#[inline(never)]
+fn stream_keys(args: RequestArgs<'_>) -> (usize, usize, u8) {
+    let mut index = 1;
+    while let Some(option) = args.get(index).filter(|option| !option.is_keyword("streams")) {
+        index += match option {
+            _ if option.is_keyword("group") => 3,
+            _ if option.is_keyword("noack") => 1,
+            _ => 2,
+        };
+    }
+    let words = args.len().saturating_sub(index + 1);
+    if words.is_multiple_of(2) { (args.len() - words, words / 2, 1) } else { (0, 0, 1) }
+}
+
+/// The same for the target of `SORT`, of which the last counts.
+#[inline(never)]
+fn sort_keys(args: RequestArgs<'_>) -> (usize, usize, u8) {
+    let (mut index, mut target) = (2, (0, 0, 1));
+    while index + 1 < args.len() {
+        let is = |option| args[index].is_keyword(option);
+        if is("store") {
+            target = (index + 1, 1, 1);
+        }
+        index +=
+            1 + usize::from(is("store") || is("by") || is("get")) + 2 * usize::from(is("limit"));
+    }
+    target
 }
 
 #[inline]

@@ -34,6 +34,8 @@ pub fn check_input(bytes: &[u8]) {
                 arrived = input.len().min(arrived + (1 << (mood % 8)))
             }
             StepResult::Incomplete | StepResult::Close => break,
+            // A blocked client may wait for ever, so it gives up.
+            StepResult::Waiting if clients.is_blocked(client) => clients.handle_hangup(client),
             // No fault made it wait, so `CLIENT PAUSE` did, and only the passing of time ends that.
             StepResult::Waiting if host.faults.len() == faults_left => host.unix_us += YEAR_US,
             StepResult::Waiting | StepResult::Yielded => {}

@@ -4,6 +4,7 @@
 mod collections;
 mod hyperloglog;
 mod pubsub;
+mod sequences;
 
 use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
@@ -403,7 +404,7 @@ fn commands_have_the_categories_that_redis_gives_them() {
     shared.retain(|name| !is_container(name) && !name.ends_with("|help"));
     // Which commands are `fast` and `slow` is Stripewell's own.
     let categories = "keyspace read write set sortedset hash string bitmap admin dangerous \
-                      connection transaction scripting pubsub";
+                      connection transaction scripting pubsub list stream blocking";
     for category in categories.split(' ') {
         let [ours, theirs] = listed(&format!("filterby aclcat {category}")).map(|it| &it & &shared);
         assert_eq!(&ours ^ &theirs, BTreeSet::new(), "@{category}");

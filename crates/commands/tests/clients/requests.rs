@@ -73,6 +73,38 @@ pub const VALKEY_TEMPLATES: &[&str] = &[
     "zadd $k $n $m", "zrank|zrevrank $k $m [withscore|x]",
 ];
 
+#[rustfmt::skip]
+pub const LIST_TEMPLATES: &[&str] = &[
+    "lpush|rpush|lpushx|rpushx $k $m [$m|$v]", "lpush|rpush $k $m $m $m", "lpop|rpop $k [$n]", "llen $k",
+    "lindex $k $r|$i", "lrange $k $r|$i $r|$i", "lrange $k 0 -1", "lset $k $r|$n $m", "lrem $k $n|$i $m",
+    "linsert $k before|AFTER|x $m $m", "ltrim $k $n|$i $r|-2", "lpos $k $m [rank $n|$i] [count|maxlen $n]",
+    "lmove $k $k left|RIGHT|x left|right", "rpoplpush $k $k", "lmpop $K left|RIGHT|x [count $n]",
+];
+
+#[rustfmt::skip]
+pub const STREAM_TEMPLATES: &[&str] = &[
+    "xadd $k $N|$e $h $v [$h $i]", "xadd $k $N $h $v", "xadd $k [nomkstream] [maxlen|minid = $n] $N $h $v",
+    "xlen $k", "xrange|xrevrange $k $E $E [count $n]", "xrange $k - +", "xdel $k $e [$e]",
+    "xtrim $k maxlen|minid $n|$e|100 [limit $n]", "xsetid $k $e [entriesadded $n|1000] [maxdeletedid $e]",
+    "xread [count $n] [noack] streams $k $e|$|>", "xread [count $n] streams $k $k $e $e|$",
+    "xgroup create $k g|h $e|$|0 [mkstream] [entriesread $n]", "xgroup create $k g|h 0 mkstream",
+    "xgroup setid $k g|h $e|$|- [entriesread $n]", "xgroup destroy $k h|i",
+    "xgroup createconsumer|delconsumer $k g|h c|d|e", "xreadgroup group g|h c|d count $n streams $k >",
+    "xreadgroup group g|h c|d [count $n] [noack] streams $k >|>|$e|$", "xreadgroup group g c streams $k $k >|0 >",
+    "xack $k g|h $e [$e]", "xpending $k g|h", "xinfo groups $k",
+    "xclaim $k g|h c|d|e 0|0|-1|9000000000000 $e [$e] [force|justid] [idle|retrycount|lastid $n]",
+    "xautoclaim $k g|h c|d|e 0|0|9000000000000 $E [count $n] [justid]",
+];
+
+/// These may be sent only where no command blocks.
+#[rustfmt::skip]
+pub const BLOCKING_TEMPLATES: &[&str] = &[
+    "blpop|brpop|bzpopmin|bzpopmax $k [$k] 0|0.5|1|-1|x|1e300", "brpoplpush $k $k 1|-1",
+    "blmove $k $k left|right left|right|x 0|x", "blmpop 1|x $K left|right [count $n]",
+    "bzmpop 1|-1 $K min|max [count $n]", "xread block 0|9|-1|x streams $k $|0",
+    "xreadgroup group g c block 1 streams $k >",
+];
+
 /// These make collections large, or change many members at once.
 #[rustfmt::skip]
 pub const BULK_TEMPLATES: &[&str] = &[
@@ -198,6 +230,15 @@ impl RequestGenerator {
                 .collect(),
             "$x" => return self.fill(&"$h $v ".repeat(20)),
             "$n" => self.0.i8(-1..12).to_string(),
+            "$e" if self.0.u8(..8) == 0 => {
+                self.pick_from("0 3 9 11 0-0 1- -1 1-1-1 18446744073709551616", ' ')
+            }
+            "$e" => format!("{}-{}", self.0.u8(7..12), self.0.u8(..4)),
+            "$N" => format!("{}-*", self.0.u8(7..13).min(11)),
+            "$E" => {
+                let id = String::from_utf8(self.draw("$e").remove(0)).unwrap();
+                self.pick(&["N", "N", "(N", "-", "+", "(-"]).replace('N', &id)
+            }
             "$r" => self.0.i8(-40..40).to_string(),
             "$b" if self.0.u8(..4) == 0 => self.pick_from("#0 #1 #3 # -1 2000 4294967296", ' '),
             "$b" => self.0.u8(..70).to_string(),

@@ -119,7 +119,8 @@ impl<'a, M: WorkMeter> Sequence<'a, '_, M> {
         self.record.is_some()
     }
 
-    pub(crate) fn meter(&self) -> &'a M {
+    /// What the work on the sequence is charged to.
+    pub fn meter(&self) -> &'a M {
         self.meter
     }
 

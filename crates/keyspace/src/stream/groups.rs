@@ -79,6 +79,9 @@ impl PendingEntry {
 }
 
 impl GroupChanges {
+    /// About what the change of one pending entry takes, until it is applied.
+    pub const BYTES_PER_ENTRY: usize = 384;
+
     /// No changes to `group` so far.
     pub fn new(group: &Group) -> Self {
         Self { group: group.number, edits: SideEdits::default() }

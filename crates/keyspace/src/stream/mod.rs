@@ -50,6 +50,11 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
         self.entries.exists()
     }
 
+    /// What the work on the stream is charged to.
+    pub fn meter(&self) -> &M {
+        self.entries.meter()
+    }
+
     /// The number of entries.
     pub fn len(&self) -> usize {
         self.entries.len()

@@ -83,6 +83,7 @@ impl ClientConn {
             ClientState::Stopping | ClientState::Closing => None,
             ClientState::Idle => (unread_bytes > 0).then_some(BacklogCause::Cpu),
             ClientState::Yielded | ClientState::Deferred => Some(BacklogCause::Cpu),
+            ClientState::Waiting { wait, .. } if wait.is_for_keys => None,
             ClientState::Paced => Some(BacklogCause::Links),
             ClientState::Waiting { wait, .. } if wait.is_for_memory => Some(BacklogCause::Recovery),
             ClientState::Waiting { since, .. } => Some(cause_of_wait(since)),

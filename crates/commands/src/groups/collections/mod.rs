@@ -5,6 +5,7 @@
 mod combinations;
 mod field_expiry;
 mod hashes;
+mod multi_pop;
 mod ranges;
 mod sets;
 mod sorted_sets;
@@ -12,6 +13,7 @@ mod sorted_sets;
 use keyspace::{Member, MemberUpdate, ValueKind};
 use resp::{ReplyWriter, RequestArgs, RespVersion};
 
+pub use self::multi_pop::MultiPop;
 use super::scan::{MAX_SCAN_BYTES, ScanOptions, parse_cursor};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
@@ -232,13 +234,13 @@ fn parse_sample(
 }
 
 /// An integer of at least `least`. Anything else gets `error`.
-fn parse_at_least(word: &[u8], least: usize, error: &'static str) -> CommandResult<usize> {
+pub fn parse_at_least(word: &[u8], least: usize, error: &'static str) -> CommandResult<usize> {
     let number = resp::parse_integer(word).and_then(|number| usize::try_from(number).ok());
     Ok(number.filter(|number| *number >= least).ok_or(error)?)
 }
 
-/// The count of `SPOP` or `ZPOPMIN`, if there is one.
-fn parse_pop_count(args: RequestArgs) -> CommandResult<Option<usize>> {
+/// The count of `SPOP`, `LPOP` or `ZPOPMIN`, if there is one.
+pub fn parse_pop_count(args: RequestArgs) -> CommandResult<Option<usize>> {
     if args.len() > 3 {
         return fail(SYNTAX);
     }

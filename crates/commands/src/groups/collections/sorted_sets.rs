@@ -5,11 +5,14 @@ use keyspace::{Direction, MemberUpdate};
 use resp::RequestArgs;
 
 use super::{
-    MemberFormat, OwnedMember, SCAN_NOTE, count, parse_at_least, parse_key_count, parse_pop_count,
-    random_members, remove, remove_read, reply_for_each, scan,
+    MemberFormat, MultiPop, OwnedMember, SCAN_NOTE, count, parse_pop_count, random_members, remove,
+    remove_read, reply_for_each, scan,
 };
 use crate::arg::ArgExt;
+use crate::blocked::Awaited;
+use crate::category::Category::Blocking;
 use crate::failure::{CommandResult, NOT_FLOAT, SYNTAX, fail, wrong_arity};
+use crate::groups::blocking::{BLOCKING_NOTE, parse_seconds, pop_or_wait};
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::score::{parse_score, write_score};
@@ -31,6 +34,13 @@ pub const COMMANDS: &[CommandSpec] = &[
         "Removes the highest members, and returns them."),
     data("zmpop", -4, &[Write], zmpop, "Pops from the first of several sorted sets that exists.")
         .keys(KeySpec::Counted(1)),
+    data("bzpopmin", -3, &[Write, Fast], |txn, args| blocking_pop(txn, args, Direction::Ascending),
+        "Pops the lowest member of the first sorted set that exists, or waits for one.")
+        .keys(KeySpec::AllButLast).category(Blocking).with_difference(BLOCKING_NOTE),
+    data("bzpopmax", -3, &[Write, Fast], |txn, args| blocking_pop(txn, args, Direction::Descending),
+        "`BZPOPMIN`, for the highest member.").keys(KeySpec::AllButLast).category(Blocking),
+    data("bzmpop", -5, &[Write], bzmpop, "`ZMPOP`, which waits for a member.")
+        .keys(KeySpec::AfterTimeout).category(Blocking),
     data("zcard", 2, &[Read, Fast], |txn, args| count(txn, args, SortedSet), "Counts the members."),
     data("zscore", 3, &[Read, Fast], zscore, "Returns a member's score."),
     data("zmscore", -3, &[Read, Fast], zmscore, "Returns several members' scores."),
@@ -169,6 +179,10 @@ fn take_from_end(
     };
     set.for_each_in(ranks, direction, OwnedMember::collector(&mut taken, txn.meter))?;
     remove_read(txn, (key, SortedSet), &taken, length)?;
+    if !taken.is_empty() {
+        let event = if direction == Direction::Ascending { "zpopmin" } else { "zpopmax" };
+        txn.name_removal(event, key, length - taken.len());
+    }
     Ok(taken)
 }
 
@@ -190,33 +204,46 @@ fn pop(txn: &mut CommandTxn, args: RequestArgs, direction: Direction) -> Command
     taken.iter().try_for_each(|member| format.write(&mut txn.reply, member.borrowed(), txn.meter))
 }
 
+const END_WORDS: [(&str, Direction); 2] =
+    [("min", Direction::Ascending), ("max", Direction::Descending)];
+
+fn take_many(
+    txn: &mut CommandTxn,
+    key: &[u8],
+    direction: Direction,
+    count: usize,
+) -> CommandResult<bool> {
+    let taken = take_from_end(txn, key, count, direction)?;
+    if !taken.is_empty() {
+        txn.reply.array(2);
+        txn.reply.bulk(key);
+        txn.reply.array(taken.len());
+    }
+    for member in &taken {
+        txn.reply.array(2);
+        write_with_score(txn, member)?;
+    }
+    Ok(!taken.is_empty())
+}
+
 fn zmpop(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let end = parse_key_count(args)?.saturating_add(2);
-    let direction = match args.get(end) {
-        Some(word) if word.is_keyword("min") => Direction::Ascending,
-        Some(word) if word.is_keyword("max") => Direction::Descending,
-        _ => return fail(SYNTAX),
-    };
-    let (options, mut count) = (args.skip(end + 1), 1);
-    let has_count = options.len() >= 2 && options[0].is_keyword("count");
-    if has_count {
-        count = parse_at_least(&options[1], 1, "ERR count should be greater than 0")?;
+    MultiPop::parse(args, END_WORDS)?.run(txn, take_many)
+}
+
+fn bzmpop(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    MultiPop::parse(args.skip(1), END_WORDS)?.run_or_wait(txn, Awaited::Member, &args[1], take_many)
+}
+
+fn blocking_pop(txn: &mut CommandTxn, args: RequestArgs, direction: Direction) -> CommandResult {
+    let wait = (Awaited::Member, parse_seconds(txn, &args[args.len() - 1])?);
+    let has_replied = pop_or_wait(txn, args.slice(1..args.len() - 1), wait, |txn, key| {
+        let Some(member) = take_from_end(txn, key, 1, direction)?.pop() else { return Ok(false) };
+        txn.reply.array(3);
+        txn.reply.bulk(key);
+        write_with_score(txn, &member).map(|()| true)
+    })?;
+    if !has_replied {
+        txn.reply.null_array();
     }
-    if options.len() != 2 * usize::from(has_count) {
-        return fail(SYNTAX);
-    }
-    for key in args.slice(2..end).iter() {
-        let taken = take_from_end(txn, key, count, direction)?;
-        if !taken.is_empty() {
-            txn.reply.array(2);
-            txn.reply.bulk(key);
-            txn.reply.array(taken.len());
-            return taken.iter().try_for_each(|member| {
-                txn.reply.array(2);
-                write_with_score(txn, member)
-            });
-        }
-    }
-    txn.reply.null_array();
     Ok(())
 }

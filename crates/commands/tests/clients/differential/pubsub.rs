@@ -7,8 +7,9 @@ use resp::encode_request;
 use stripewell_commands::{ClientId, PubSubAction, StepResult, TopicMatch, UserTable};
 use testkit::raw_client::RawClient;
 
+use super::sequences::with_valkey;
 use super::{DifferentialPair, ROUNDS, pair_with_user};
-use crate::requests::Words;
+use crate::requests::{LIST_TEMPLATES, RequestGenerator, STREAM_TEMPLATES, Words};
 
 /// One more client of both servers, which may have subscriptions.
 struct Listener {
@@ -148,30 +149,53 @@ fn subscriptions_and_messages_match_redis() {
 #[test]
 fn events_of_keys_match_redis() {
     for letters in ["KEAnm", "Egx", "K$h", "Esz"] {
-        let mut pair = DifferentialPair::new(2);
-        pair.redis
-            .exchange(1, format!("config set notify-keyspace-events {letters}\r\n").as_bytes());
-        pair.ours.clients.set_key_event_flags(KeyEventFlags::parse(letters.as_bytes()).unwrap());
-        let mut listener = Listener::new(&mut pair);
-        listener.compare(&mut pair, "psubscribe __key*");
-        for _ in 0..ROUNDS / 4 {
-            let words = pair.requests.any();
-            let [reply, _] = pair.both(0, &words);
-            let ping = vec![b"ping".to_vec()];
-            let [mut ours, mut theirs] = listener.exchange(&mut pair, &ping);
-            // Expiry is the node's part. A write that looks a key up is no miss here, nor is a read that fails.
-            let name = if words[0].starts_with(b"eval") { words.get(4) } else { words.first() };
-            let table = pair.ours.send(&[&b"command"[..], b"info", name.map_or(b"x", |it| it)]);
-            let reply = reply.escape_ascii().to_string();
-            let has_failed = ["ERR", "WRONGTYPE"].iter().any(|code| reply.contains(code));
-            let has_misses = table.contains("@read") && !has_failed;
-            for events in [&mut ours, &mut theirs] {
-                events.retain(|it| {
-                    !it.contains("expired") && (has_misses || !it.contains("keymiss"))
-                });
+        compare_events(DifferentialPair::new(2), letters, RequestGenerator::any);
+    }
+}
+
+#[test]
+fn events_of_lists_and_streams_match_valkey() {
+    for letters in ["KEAn", "El"] {
+        compare_events(with_valkey(2), letters, |requests| match requests.0.u8(..40) {
+            0 => requests.fill("del $k"),
+            1 => requests.fill("zadd $k 1 a 2 b"),
+            2..8 => {
+                let shape = requests.pick(&[
+                    "blpop|brpop|bzpopmin|bzpopmax {a}0 {a}1 {a}2 1",
+                    "brpoplpush {a}0 {a}0|{a}1 1",
+                ]);
+                requests.fill(&format!("eval return(redis.pcall(unpack(ARGV))) 1 {{a}}0 {shape}"))
             }
-            assert_eq!(ours, theirs, "{}", pair.recent.join("\n"));
+            8..16 => requests.one_of(LIST_TEMPLATES),
+            _ => requests.one_of(STREAM_TEMPLATES),
+        });
+    }
+}
+
+fn compare_events(
+    mut pair: DifferentialPair,
+    letters: &str,
+    draw: fn(&mut RequestGenerator) -> Words,
+) {
+    pair.redis.exchange(1, format!("config set notify-keyspace-events {letters}\r\n").as_bytes());
+    pair.ours.clients.set_key_event_flags(KeyEventFlags::parse(letters.as_bytes()).unwrap());
+    let mut listener = Listener::new(&mut pair);
+    listener.compare(&mut pair, "psubscribe __key*");
+    for _ in 0..ROUNDS / 4 {
+        let words = draw(&mut pair.requests);
+        let [reply, _] = pair.both(0, &words);
+        let ping = vec![b"ping".to_vec()];
+        let [mut ours, mut theirs] = listener.exchange(&mut pair, &ping);
+        // Expiry is the node's part. A write that looks a key up is no miss here, nor is a read that fails.
+        let name = if words[0].starts_with(b"eval") { words.get(4) } else { words.first() };
+        let table = pair.ours.send(&[&b"command"[..], b"info", name.map_or(b"x", |it| it)]);
+        let reply = reply.escape_ascii().to_string();
+        let has_failed = ["ERR", "WRONGTYPE"].iter().any(|code| reply.contains(code));
+        let has_misses = table.contains("@read") && !has_failed;
+        for events in [&mut ours, &mut theirs] {
+            events.retain(|it| !it.contains("expired") && (has_misses || !it.contains("keymiss")));
         }
+        assert_eq!(ours, theirs, "{}", pair.recent.join("\n"));
     }
 }
 

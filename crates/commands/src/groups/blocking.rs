@@ -1,0 +1,185 @@
+//! What the blocking commands share. [`crate::blocked`] says how a client waits.
+
+use std::time::Duration;
+
+use resp::RequestArgs;
+
+use crate::arg::ArgExt;
+use crate::blocked::{Attempt, Awaited, Release, WaitRequest};
+use crate::failure::{CommandFailure, CommandResult, WRONG_TYPE, exceed, fail};
+use crate::observers::TxnObservers;
+use crate::request::{ClientId, CommandSpec, CommandTxn, RequestContext};
+use crate::score::parse_score;
+
+/// A waiter looks at all its keys once a second, so their number is bounded.
+const MAX_AWAITED_KEYS: usize = 1024;
+
+/// A longer wait counts as one without end, so that no time overflows.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(1 << 32);
+
+pub const BLOCKING_NOTE: &str = "See [blocking commands](../develop.md#blocking-commands).";
+
+/// Runs a blocking command that is a request of its own, and so may wait.
+#[inline(never)]
+pub fn run_blocking(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
+    let outcome = attempt(context, command, args);
+    let TxnObservers { blocked, .. } = &mut context.shared.observers;
+    blocked.attempt = None;
+    // A failure ends the wait too, where its error is written.
+    if outcome.is_ok() {
+        context.shared.end_wait(context.client);
+    }
+    outcome
+}
+
+fn attempt(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
+    let (client, now, start) = (context.client, context.host.now(), context.reply.mark());
+    let has_hung_up = context.session().has_hung_up;
+    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
+    // Whatever was taken for a client that has gone would be lost.
+    if has_hung_up && blocked.contains(client) {
+        context.closing = true;
+        return Ok(());
+    }
+    blocked.handle_writes(watches);
+    match blocked.begin_attempt(client, now) {
+        Ok(()) => {}
+        Err(Release::WithError) => return fail("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
+        Err(Release::AsTimeout) => {
+            context.reply.null_array();
+            return Ok(());
+        }
+    }
+    // A push calls its waiters before it is saved. One that was ordered before the push would sleep on.
+    context.host.forbid_look_back();
+    let slot = command.slot(args)?;
+    context.transact(slot, |txn| {
+        txn.keys.observers.blocked.attempt.as_mut().expect("it has just begun").request = None;
+        txn.run(command, args)
+    })?;
+    let attempt = context.shared.observers.blocked.attempt.take();
+    let Some((Attempt { request: Some(request), is_last, has_deferred, .. }, slot)) =
+        attempt.zip(slot)
+    else {
+        return Ok(());
+    };
+    context.reply.rewind(start);
+    if is_last {
+        context.reply.null_array();
+        return Ok(());
+    }
+    if has_hung_up {
+        context.closing = true;
+        return Ok(());
+    }
+    if request.keys > MAX_AWAITED_KEYS {
+        return exceed("ERR a command may wait for at most 1,024 keys");
+    }
+    let lane = context.lane_of(slot)?;
+    let generation = context.host.lane_generation(lane);
+    let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
+    let held_before = blocked.held_bytes();
+    blocked.handle_writes(watches);
+    blocked.park(
+        client,
+        (request, has_deferred),
+        command.keys_in(args),
+        (lane, generation),
+        watches,
+        now,
+    );
+    context.shared.session_bytes += blocked.held_bytes() - held_before;
+    context.host.block(lane);
+    Err(CommandFailure::Wait)
+}
+
+impl CommandTxn<'_, '_> {
+    /// Whether the command has waited, and has looked at its keys before.
+    pub fn has_waited(&self) -> bool {
+        self.keys.observers.blocked.attempt.as_ref().is_some_and(|attempt| attempt.has_looked)
+    }
+
+    /// Whether the command must wait without looking at `keys`, since earlier clients are about to.
+    pub fn must_let_others_go_first(&mut self, keys: RequestArgs, awaited: Awaited) -> bool {
+        let TxnObservers { blocked, watches, .. } = &mut *self.keys.observers;
+        blocked.defers(keys.iter().map(|key| watches.hash_of(key)), awaited)
+    }
+
+    /// Says that the command has found nothing. Within a transaction or a script, its reply stands.
+    pub fn ask_to_wait(&mut self, request: WaitRequest) {
+        if let Some(attempt) = &mut self.keys.observers.blocked.attempt {
+            attempt.request = Some(request);
+        }
+    }
+}
+
+/// Has `pop` try each of `keys`, until it says that it has replied. If none has anything, the client waits.
+/// Returns whether `pop` has replied.
+pub fn pop_or_wait(
+    txn: &mut CommandTxn,
+    keys: RequestArgs,
+    (awaited, timeout): (Awaited, Option<Duration>),
+    mut pop: impl FnMut(&mut CommandTxn, &[u8]) -> CommandResult<bool>,
+) -> CommandResult<bool> {
+    if !txn.must_let_others_go_first(keys, awaited) {
+        for key in keys.iter() {
+            match pop(txn, key) {
+                Ok(false) => {}
+                // As in Redis, a key that gets another type during the wait does not end it.
+                Err(CommandFailure::Reply(error)) if error == WRONG_TYPE && txn.has_waited() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+    txn.ask_to_wait(WaitRequest { awaited, keys: keys.len(), timeout, after_ids: Vec::new() });
+    Ok(false)
+}
+
+/// A timeout in seconds, with a fraction. Zero is for ever.
+pub fn parse_seconds(txn: &CommandTxn, word: &[u8]) -> CommandResult<Option<Duration>> {
+    let seconds =
+        parse_score(word, txn.meter)?.ok_or("ERR timeout is not a float or out of range")?;
+    timeout_of(txn, (seconds * 1000.0).ceil() as i64)
+}
+
+/// A timeout in milliseconds. Zero is for ever.
+pub fn parse_milliseconds(txn: &CommandTxn, word: &[u8]) -> CommandResult<Option<Duration>> {
+    timeout_of(txn, word.integer().or(fail("ERR timeout is not an integer or out of range"))?)
+}
+
+fn timeout_of(txn: &CommandTxn, timeout_ms: i64) -> CommandResult<Option<Duration>> {
+    if timeout_ms < 0 {
+        return fail("ERR timeout is negative");
+    }
+    txn.now_ms().checked_add(timeout_ms).ok_or("ERR timeout is out of range")?;
+    let timeout = Duration::from_millis(timeout_ms.cast_unsigned());
+    Ok(Some(timeout).filter(|timeout| !timeout.is_zero() && *timeout < LONGEST_TIMEOUT))
+}
+
+/// `CLIENT UNBLOCK`.
+pub fn unblock(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let release = match args.get(3) {
+        _ if args.len() > 4 => {
+            return fail(
+                "ERR unknown subcommand or wrong number of arguments for 'unblock'. Try CLIENT HELP.",
+            );
+        }
+        Some(word) if word.is_keyword("error") => Release::WithError,
+        Some(word) if !word.is_keyword("timeout") => {
+            return fail("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+        }
+        _ => Release::AsTimeout,
+    };
+    let client = ClientId(args[2].integer()?.cast_unsigned());
+    let was_blocked = context.shared.observers.blocked.interrupt(client, Some(release));
+    context.reply.integer(was_blocked.into());
+    Ok(())
+}

@@ -1,0 +1,278 @@
+//! `XREAD` and `XREADGROUP`.
+
+use std::time::Duration;
+
+use keyspace::{Consumer, Delivery, Direction, Group, GroupChanges, StreamId};
+use resp::{ReplyWriter, RequestArgs, RespVersion};
+
+use super::lag::StreamOutline;
+use super::{
+    announce_consumer, first_of, named_group, parse_count, parse_id, prepend, seen_consumer,
+    write_entries, write_entry, write_id,
+};
+use crate::arg::ArgExt;
+use crate::blocked::{Awaited, WaitRequest};
+use crate::category::Category::Blocking;
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
+use crate::groups::blocking::{BLOCKING_NOTE, parse_milliseconds};
+use crate::request::CommandFlag::{Read, Write};
+use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
+use crate::typed_keyspace::Stream;
+
+#[rustfmt::skip]
+pub const COMMANDS: &[CommandSpec] = &[
+    data("xread", -4, &[Read], xread, "Returns the entries after an id in each stream, or waits for some.")
+        .keys(KeySpec::Streams).category(Blocking).with_difference(BLOCKING_NOTE),
+    data("xreadgroup", -7, &[Write], xreadgroup, "Gives a group's next entries to one of its consumers, or waits for some.")
+        .keys(KeySpec::Streams).category(Blocking)
+        .with_difference("Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
+];
+
+const NO_GROUP_CONTEXT: &str = " in XREADGROUP with GROUP option";
+
+struct ReadRequest<'a> {
+    count: usize,
+    /// The timeout of `BLOCK`, if that was given.
+    block: Option<Option<Duration>>,
+    /// The names of the group and of the consumer.
+    reader: Option<(&'a [u8], &'a [u8])>,
+    needs_ack: bool,
+    keys: RequestArgs<'a>,
+    ids: RequestArgs<'a>,
+}
+
+impl<'a> ReadRequest<'a> {
+    fn parse(txn: &CommandTxn, args: RequestArgs<'a>, is_for_group: bool) -> CommandResult<Self> {
+        let (mut count, mut block, mut reader, mut needs_ack) = (0, None, None, true);
+        let mut words = args.skip(1);
+        let only_for_groups = |option| match is_for_group {
+            true => Ok(()),
+            false => fail(format!(
+                "ERR The {option} option is only supported by XREADGROUP. You called XREAD instead."
+            )),
+        };
+        while words.len() < 2 || !words[0].is_keyword("streams") {
+            let is = |keyword, operands| words.len() > operands && words[0].is_keyword(keyword);
+            let taken = if is("count", 1) {
+                count = parse_count(&words[1])?;
+                2
+            } else if is("block", 1) {
+                block = Some(parse_milliseconds(txn, &words[1])?);
+                2
+            } else if is("group", 2) {
+                only_for_groups("GROUP")?;
+                reader = words.get(1).zip(words.get(2));
+                3
+            } else if is("noack", 0) {
+                only_for_groups("NOACK")?;
+                needs_ack = false;
+                1
+            } else {
+                return fail(SYNTAX);
+            };
+            words = words.skip(taken);
+        }
+        if words.len().is_multiple_of(2) {
+            let (name, newest) = if is_for_group { ("xreadgroup", '>') } else { ("xread", '$') };
+            return fail(format!(
+                "ERR Unbalanced '{name}' list of streams: for each stream key an ID or '{newest}' must be specified."
+            ));
+        }
+        let (keys, ids) = (words.slice(1..1 + words.len() / 2), words.skip(1 + words.len() / 2));
+        Ok(Self {
+            count: if count == 0 { usize::MAX } else { count },
+            block,
+            reader,
+            needs_ack,
+            keys,
+            ids,
+        })
+    }
+
+    /// Completes the reply that began at `start`, or has the client wait if no stream has given anything.
+    fn finish(
+        &self,
+        txn: &mut CommandTxn,
+        (start, served): (usize, usize),
+        awaited: Awaited,
+        after_ids: Vec<StreamId>,
+    ) {
+        if served > 0 {
+            return prepend(&mut txn.reply, start, |reply| match reply.protocol {
+                RespVersion::Resp2 => reply.array(served),
+                RespVersion::Resp3 => reply.map(served),
+            });
+        }
+        txn.reply.null_array();
+        if let Some(timeout) = self.block {
+            txn.ask_to_wait(WaitRequest { awaited, keys: self.keys.len(), timeout, after_ids });
+        }
+    }
+}
+
+fn begin_stream(reply: &mut ReplyWriter<'_>, key: &[u8]) {
+    if reply.protocol == RespVersion::Resp2 {
+        reply.array(2);
+    }
+    reply.bulk(key);
+}
+
+fn xread(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let request = ReadRequest::parse(txn, args, false)?;
+    let attempt = txn.keys.observers.blocked.attempt.as_ref();
+    let mut after_ids = attempt.map(|attempt| attempt.after_ids.clone()).unwrap_or_default();
+    for (key, word) in request.keys.iter().zip(request.ids.iter()).skip(after_ids.len()) {
+        let stream = txn.keys.stream(key)?;
+        after_ids.push(match word {
+            b"$" => stream.state().last_id,
+            b"+" => stream.last_entry()?.and_then(|last| last.id.previous()).unwrap_or_default(),
+            b">" => {
+                return fail("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.");
+            }
+            _ => parse_id(word)?,
+        });
+    }
+    let (start, mut served) = (txn.reply.mark(), 0);
+    for (key, &id) in request.keys.iter().zip(&after_ids) {
+        let stream = match txn.keys.stream(key) {
+            // The key has been given another type during the wait, which does not end it.
+            Err(CommandFailure::Reply(_)) => continue,
+            stream => stream?,
+        };
+        let ranks = first_of(stream.rank_after(id)?..stream.len(), request.count);
+        if !ranks.is_empty() {
+            begin_stream(&mut txn.reply, key);
+            write_entries(&mut txn.reply, &stream, ranks, Direction::Ascending)?;
+            served += 1;
+        }
+    }
+    request.finish(txn, (start, served), Awaited::Entries, after_ids);
+    Ok(())
+}
+
+/// The id after which a consumer wants its own pending entries again, or `None` if it wants new ones.
+fn parse_history_id(word: &[u8]) -> CommandResult<Option<StreamId>> {
+    match word {
+        b">" => Ok(None),
+        &[sign @ (b'$' | b'+')] => fail(format!(
+            "ERR The {0} ID is meaningless in the context of XREADGROUP: you want to read the history of \
+             this consumer by specifying a proper ID, or use the > ID to get new messages. The {0} ID \
+             would just return an empty result set.",
+            char::from(sign)
+        )),
+        _ => parse_id(word).map(Some),
+    }
+}
+
+fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    let request = ReadRequest::parse(txn, args, true)?;
+    let (group_name, consumer_name) =
+        request.reader.ok_or("ERR Missing GROUP option for XREADGROUP")?;
+    let mut history_ids = Vec::new();
+    for (key, word) in request.keys.iter().zip(request.ids.iter()) {
+        named_group(&*txn.keys.stream(key)?, key, group_name, NO_GROUP_CONTEXT)?;
+        history_ids.push(parse_history_id(word)?);
+    }
+    let awaited = Awaited::GroupEntries(txn.keys.observers.watches.hash_of(group_name));
+    let may_wait = request.block.is_some() && history_ids.iter().all(Option::is_none);
+    if may_wait && txn.must_let_others_go_first(request.keys, awaited) {
+        history_ids.clear();
+    }
+    let (start, mut served) = (txn.reply.mark(), 0);
+    let (now_ms, has_waited) = (txn.now_us / 1000, txn.has_waited());
+    for (key, history_id) in request.keys.iter().zip(history_ids) {
+        let is_new = txn.keys.edit_stream(key, |stream| {
+            let group = named_group(stream, key, group_name, NO_GROUP_CONTEXT)?;
+            let (consumer, is_new) = seen_consumer(stream, &group, consumer_name, now_ms)?;
+            let changes = GroupChanges::new(&group);
+            let mut read = GroupRead { request: &request, key, group, consumer, changes, now_ms };
+            let is_served = match history_id {
+                Some(id) => read.give_again(stream, id, &mut txn.reply).map(|()| true)?,
+                None => read.give_new(stream, &mut txn.reply)?,
+            };
+            served += usize::from(is_served);
+            // A waiter that wrote each time that it found nothing would call the others, and they it.
+            if is_served || !has_waited {
+                read.changes.update_consumer(&read.consumer);
+                stream.apply(read.changes)?;
+            }
+            Ok(is_new)
+        })?;
+        announce_consumer(txn, key, is_new);
+    }
+    request.finish(txn, (start, served), awaited, Vec::new());
+    Ok(())
+}
+
+/// One consumer's read of one stream.
+struct GroupRead<'a> {
+    request: &'a ReadRequest<'a>,
+    key: &'a [u8],
+    group: Group,
+    consumer: Consumer,
+    changes: GroupChanges,
+    now_ms: u64,
+}
+
+impl GroupRead<'_> {
+    /// Returns whether the group had any entries left.
+    fn give_new(&mut self, stream: &Stream, reply: &mut ReplyWriter<'_>) -> CommandResult<bool> {
+        let Self { request, group, consumer, changes, .. } = self;
+        let ranks =
+            first_of(stream.rank_after(group.position.last_id)?..stream.len(), request.count);
+        if ranks.is_empty() {
+            return Ok(false);
+        }
+        // A later entry is pending only if the group has been set back, or the entry was claimed by force.
+        let later_ids = group.position.last_id.next().unwrap_or(StreamId::MAX)..=StreamId::MAX;
+        let may_be_pending =
+            ranks.len() <= 2 || !stream.pending_ranks(group, None, later_ids)?.is_empty();
+        let (outline, delivery) =
+            (StreamOutline::of(stream)?, Delivery { at_ms: self.now_ms, count: 1 });
+        begin_stream(reply, self.key);
+        reply.array(ranks.len());
+        stream.for_each(ranks, Direction::Ascending, |entry| {
+            group.position = outline.advanced(group.position, entry.id);
+            if request.needs_ack {
+                let old = if may_be_pending { stream.pending(group, entry.id)? } else { None };
+                stream.meter().charge_memory(GroupChanges::BYTES_PER_ENTRY)?;
+                changes.deliver(entry.id, old, consumer, delivery);
+                consumer.times.active_ms = Some(delivery.at_ms);
+            }
+            write_entry(reply, stream, entry)
+        })?;
+        changes.update_group(group);
+        Ok(true)
+    }
+
+    fn give_again(
+        &mut self,
+        stream: &Stream,
+        after_id: StreamId,
+        reply: &mut ReplyWriter<'_>,
+    ) -> CommandResult {
+        let ranks = match after_id.next() {
+            Some(first) => {
+                stream.pending_ranks(&self.group, Some(&self.consumer), first..=StreamId::MAX)?
+            }
+            None => 0..0,
+        };
+        let all_pending = stream.pending_at(&self.group, first_of(ranks, self.request.count))?;
+        begin_stream(reply, self.key);
+        reply.array(all_pending.len());
+        for pending in all_pending {
+            let Some(entry) = stream.get(pending.id)? else {
+                reply.array(2);
+                write_id(reply, pending.id);
+                reply.null_array();
+                continue;
+            };
+            let delivery =
+                Delivery { at_ms: self.now_ms, count: pending.delivery.count.wrapping_add(1) };
+            stream.meter().charge_memory(GroupChanges::BYTES_PER_ENTRY)?;
+            self.changes.deliver(pending.id, Some(pending), &self.consumer, delivery);
+            write_entry(reply, stream, entry)?;
+        }
+        Ok(())
+    }
+}

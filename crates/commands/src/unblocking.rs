@@ -1,0 +1,51 @@
+//! What a node asks the engine about [blocked clients](crate::blocked).
+
+use cluster::{LaneId, MonoTime};
+
+use crate::engine::CommandEngine;
+use crate::observers::TxnObservers;
+use crate::request::ClientId;
+
+impl CommandEngine {
+    /// Whether any client is blocked.
+    #[inline]
+    pub fn has_blocked(&self) -> bool {
+        self.shared.observers.blocked.len() > 0
+    }
+
+    /// Whether a client's first request is a blocking command that has begun to wait.
+    pub fn is_blocked(&self, client: ClientId) -> bool {
+        self.has_blocked() && self.shared.observers.blocked.contains(client)
+    }
+
+    /// A client has closed its side. As in Redis, it is taken to have gone if it blocks.
+    pub fn handle_hangup(&mut self, client: ClientId) {
+        if let Some(session) = self.shared.sessions.get_mut(&client) {
+            session.has_hung_up = true;
+            self.shared.observers.blocked.interrupt(client, None);
+        }
+    }
+
+    /// Gives the present [generation](crate::CommandHost::lane_generation) of the lanes that clients wait on.
+    pub fn handle_generations(&mut self, generation_of: impl Fn(LaneId) -> Option<u64>) {
+        self.shared.observers.blocked.handle_generations(generation_of);
+    }
+
+    /// The next blocked client whose request the node must offer again, and go on offering until it has
+    /// been answered or has blocked again.
+    pub fn poll_unblocked(&mut self, now: MonoTime) -> Option<ClientId> {
+        let TxnObservers { blocked, watches, .. } = &mut self.shared.observers;
+        blocked.handle_writes(watches);
+        blocked.poll_due(now)
+    }
+
+    /// When [`Self::poll_unblocked`] may next have a client.
+    pub fn unblocking_deadline(&self, now: MonoTime) -> Option<MonoTime> {
+        let TxnObservers { blocked, watches, .. } = &self.shared.observers;
+        if watches.has_awaited_writes() {
+            Some(now)
+        } else {
+            blocked.deadline().map(|at| at.max(now))
+        }
+    }
+}
