@@ -31,6 +31,7 @@ impl ActorId {
     /// A client whose sockets a test works by hand. Its paths can be held without stopping any other.
     pub const SCRIPTED_CLIENT: Self = Self::Client(1000);
     pub const MESSAGING_CLIENT: Self = Self::Client(1001);
+    pub const QUEUE_CLIENT: Self = Self::Client(1002);
 
     pub fn address(self, port: PortKind) -> String {
         format!("{self:?}:{}", port as u16)

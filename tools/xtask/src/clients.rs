@@ -18,6 +18,7 @@ const INSTALLERS: &[(&str, Installer)] = &[
     ("spring", spring),
     ("redisson", pinned::maven),
     ("realtime", pinned::npm),
+    ("bullmq", pinned::npm),
     ("rust", rust),
     ("valkey-go", go_client),
     ("redis_exporter", go_tool),

@@ -92,6 +92,7 @@ fn javascript(formatting: Formatting) -> anyhow::Result<()> {
     let tools = installed("tools/xtask/lint/javascript", pinned::npm)?.join("node_modules/.bin");
     installed("clients/node", pinned::npm)?;
     installed("clients/realtime", pinned::npm)?;
+    installed("clients/bullmq", pinned::npm)?;
     let files = sources(&["js", "cjs", "mjs", "ts"])?;
     let biome = |words: &str| {
         let mut biome = Command::new(tools.join("biome"));

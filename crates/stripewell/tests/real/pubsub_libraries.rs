@@ -1,4 +1,4 @@
-//! Libraries that are built on publish and subscribe, through the deaths of two nodes.
+//! Libraries that are built on publish and subscribe or on queues, through the deaths of two nodes.
 //!
 //! Each program plays a round of its library's work for a line of input. It answers `OK`, or `WRONG` if a
 //! guarantee was broken, or `ERROR` if a request failed or a message did not come, as may happen while the
@@ -64,6 +64,13 @@ fn socket_io_rooms_work_through_two_deaths() -> Result<()> {
 #[test]
 fn socket_io_rooms_work_through_two_deaths_on_shard_channels() -> Result<()> {
     carries_on(rooms("socket.io-sharded")?)
+}
+
+#[test]
+fn bullmq_loses_no_job_through_two_deaths() -> Result<()> {
+    let mut command = node("clients/bullmq/jobs.js")?;
+    command.arg("320").env("NODE_PATH", installed("bullmq")?.join("node_modules"));
+    carries_on(command)
 }
 
 #[test]

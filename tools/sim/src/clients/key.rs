@@ -25,6 +25,10 @@ pub enum KeyKind {
     Score,
     /// A member of a set that other keys share.
     Membership,
+    /// The newest element of a list.
+    Mailbox,
+    /// The last entry of a stream.
+    Log,
     /// Two strings, always written together.
     Twins,
     /// Two purses, between which items move by transaction and by script.

@@ -5,12 +5,15 @@ mod client;
 mod key;
 mod members;
 mod messaging;
+mod queues;
 mod resp_codec;
+mod sequences;
 mod workload;
 
 pub use caching::CachingClient;
 pub use client::{ClientBehaviour, SimClient};
 pub use key::{KeyId, KeyKind, KeyUnderTest};
 pub use messaging::MessagingClient;
+pub use queues::QueueClient;
 pub use resp_codec::{failure, stored_value};
 pub use workload::{LoadLevel, Workload};

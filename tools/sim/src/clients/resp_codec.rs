@@ -60,6 +60,7 @@ impl CommandWriter<'_> {
             KeyKind::Field | KeyKind::TimedField | KeyKind::Score | KeyKind::Membership => {
                 self.on_member(key, op)
             }
+            KeyKind::Mailbox | KeyKind::Log => self.on_sequence(key, op),
             KeyKind::Twins | KeyKind::Vault => self.on_halves(&halves(key), op),
         }
     }
@@ -142,6 +143,10 @@ pub fn outcome(
     let answer = match (op, reply) {
         (_, RespReply::Error(error)) => return failure(&String::from_utf8_lossy(error)),
         (Op::Get | Op::Swap(_) | Op::Trade(_), _) => ModelAnswer::Value(value(kind, reply)?),
+        (Op::Set(..), RespReply::Integer(1..)) if kind == KeyKind::Mailbox => {
+            ModelAnswer::Did(true)
+        }
+        (Op::Set(..), RespReply::Bulk(_)) if kind == KeyKind::Log => ModelAnswer::Did(true),
         (Op::Add(_), RespReply::Bulk(score)) if kind == KeyKind::Score => {
             ModelAnswer::Number(resp::parse_integer(score)?)
         }
@@ -198,8 +203,10 @@ pub fn stored_value(key: &KeyUnderTest, pieces: &[(Vec<u8>, rdb::Value)]) -> Opt
             rdb::Value::SortedSet(members) => {
                 Some(members.iter().find(|it| it.0 == member)?.1.to_string().into_bytes())
             }
-            rdb::Value::List(_) | rdb::Value::Stream(_) => {
-                unreachable!("no client dumps a sequence")
+            rdb::Value::List(elements) => elements.first().cloned(),
+            rdb::Value::Stream(stream) => {
+                let last = stream.entries.last().filter(|it| it.id == stream.state.last_id)?;
+                Some(last.fields[0].1.clone())
             }
         })
     };

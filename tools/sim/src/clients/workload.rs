@@ -80,7 +80,12 @@ impl Workload {
         let tags = (0..scenario.keys).map(|_| format!("{{{}}}", rng.between(0, 9999)));
         let tags: Vec<String> = tags.collect();
         let new_key = |id| {
-            let kind = rng.pick(KINDS);
+            let kind = match rng.pick(KINDS) {
+                KeyKind::Plain if scenario.has_queues => {
+                    rng.pick(&[KeyKind::Plain, KeyKind::Mailbox, KeyKind::Log])
+                }
+                kind => kind,
+            };
             let sharers = if kind.is_member() { tags.len().div_ceil(8) } else { tags.len() };
             KeyUnderTest::new(KeyId(id), kind, tags[id % sharers].clone())
         };
@@ -189,7 +194,9 @@ impl Workload {
             (KeyKind::Session | KeyKind::TimedField, 2) => Op::Persist,
             (KeyKind::Session | KeyKind::TimedField, 3) => Op::ExpireAt(expiry),
             (KeyKind::Session | KeyKind::TimedField, _) => Op::Set(self.value(), Some(expiry)),
-            (KeyKind::Plain | KeyKind::Twins, _) => Op::Set(self.value(), None),
+            (KeyKind::Plain | KeyKind::Twins | KeyKind::Mailbox | KeyKind::Log, _) => {
+                Op::Set(self.value(), None)
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! the code. The world's checks judge every turn of a script, as they do a seed's.
 
 mod blackouts;
+mod blocked_clients;
 mod brief_absences;
 mod checkpoints;
 mod client_pause;
