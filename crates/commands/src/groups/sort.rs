@@ -157,11 +157,8 @@ fn sorted(
         if !options.is_alpha
             && let Some(digits) = text.take().as_ref().map_or(Some(&element), Option::as_ref)
         {
-            let parsed = if digits.is_empty() {
-                Some(0.0)
-            } else {
-                parse_score(digits.trim_ascii_start(), txn.meter)?
-            };
+            let parsed =
+                if digits.is_empty() { Some(0.0) } else { parse_score(digits, txn.meter)? };
             number += parsed.ok_or("ERR One or more scores can't be converted into double")?;
         }
         bytes += element.len() + text.iter().flatten().map(Vec::len).sum::<usize>();
