@@ -1,6 +1,6 @@
 # 910 How long a request may queue
 
-Subject: overload. State: open.
+Subject: overload. State: current.
 
 An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
 
@@ -86,7 +86,7 @@ A node now reports its highest traffic of the last 3 s. `a_node_is_not_called_sl
 
 ## What is left
 
-- When CPU is short, the goals are missed in most runs. A refusal is still parsed, hashed and prefetched, and can arrive through a full socket. The next step is to refuse a run of requests before the look-ahead.
+- When CPU is short, the goals are missed in most runs. [1020](1020-a-quota-for-each-visit.md) found why.
 - One or two connections that never close are never refused.
 - Three jobs that each send over a second of work in one pipeline, on connections that an application has used, are refused.
 - A failover whose decoding fills the links still meets refusals, and 5,000 pooled connections have not been tried.
