@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 
 use keyspace::KeyAccess;
 use rustc_hash::FxHashMap;
-use stripe::Position;
+use stripe::{LineList, Position};
+
+use super::data::DataLane;
 
 /// The size of all the lanes' unsaved deltas. Each lane remembers how much of that is its own.
 #[derive(Default)]
@@ -41,6 +43,23 @@ pub struct UnsavedKeys {
 struct UnsavedChange {
     position: Position,
     key: u64,
+}
+
+impl DataLane {
+    /// Lists the places that an acknowledgement will touch.
+    #[inline]
+    pub(super) fn list_lines(&self, lines: &mut LineList) {
+        self.owner.list_lines(lines);
+        lines.push_ends(&self.unsaved.in_order);
+    }
+
+    /// Prefetches what a commit will touch, apart from its pages.
+    #[inline]
+    pub(super) fn prefetch_for_commit(&self, lines: &mut LineList) {
+        self.list_lines(lines);
+        self.owner.list_commit_lines(lines);
+        lines.issue();
+    }
 }
 
 impl UnsavedKeys {

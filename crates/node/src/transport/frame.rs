@@ -58,14 +58,20 @@ pub struct LinkFrame<'a> {
 }
 
 impl<'a> LinkFrame<'a> {
-    /// Fills in the header at the start of `frame`.
-    pub fn write_header(frame: &mut [u8], offset: u64, received: u64, window_bytes: u32) {
+    /// Fills in the header at the start of `frame`. `sum` may have taken in some of its first messages.
+    pub fn write_header(
+        frame: &mut [u8],
+        sum: FrameSum,
+        offset: u64,
+        received: u64,
+        window_bytes: u32,
+    ) {
         let length = frame.len() as u32;
         frame[4..8].copy_from_slice(&length.to_le_bytes());
         frame[8..16].copy_from_slice(&offset.to_le_bytes());
         frame[16..24].copy_from_slice(&received.to_le_bytes());
         frame[24..28].copy_from_slice(&window_bytes.to_le_bytes());
-        let checksum = checksum(frame, |_| ());
+        let checksum = sum.finish(frame, |_| ());
         frame[..4].copy_from_slice(&checksum.to_le_bytes());
     }
 
@@ -79,7 +85,8 @@ impl<'a> LinkFrame<'a> {
         }
         let Some(frame) = input.get(..length) else { return Ok(None) };
         let mut are_deltas_intact = true;
-        let found = checksum(frame, |delta| are_deltas_intact &= delta.is_intact());
+        let found =
+            FrameSum::default().finish(frame, |delta| are_deltas_intact &= delta.is_intact());
         if found != first as u32 || !are_deltas_intact {
             return Err(MalformedMessage);
         }
@@ -100,27 +107,55 @@ impl<'a> LinkFrame<'a> {
     }
 }
 
-/// Frames have a checksum because TCP's own is weak, and a corrupted delta would corrupt a parity.
+/// A frame's checksum, as far as it has got. TCP's own is weak, and a corrupted delta would corrupt a parity.
 ///
-/// A delta has a hash already. So the extents of those with which the frame begins are left out, and each such
-/// delta is passed to `left_out`. Only a message with a fixed layout can be stepped over, so the first of any other
-/// kind ends that.
-#[inline]
-fn checksum(frame: &[u8], mut left_out: impl FnMut(StreamDelta<'_>)) -> u32 {
-    let (mut sum, mut start) = (0_u64, 4);
-    let mut add = |bytes: &[u8]| sum = sum.rotate_left(1).wrapping_add(stripe::xxh3(bytes));
-    let mut rest = &frame[HEADER_BYTES..];
-    while let Some((_, message, after)) = Envelope::decode_routine(rest) {
-        if let RoutineMessage::Delta(delta) = message {
-            let end = frame.len() - after.len();
-            add(&frame[start..end - delta.size_bytes()]);
-            left_out(delta);
-            start = end;
-        }
-        rest = after;
+/// A delta has a hash already. So of the routine messages with which a frame begins, only the fields are taken in.
+/// A sender does that as it writes them, since they will have left the cache when the frame is sealed. Only a
+/// message with a fixed layout can be stepped over, so from the first of any other kind all bytes are hashed.
+#[derive(Clone, Copy, Default)]
+pub struct FrameSum {
+    sum: u64,
+    /// The size of the messages that have been taken in.
+    message_bytes: usize,
+}
+
+impl FrameSum {
+    #[inline]
+    pub fn message_bytes(&self) -> usize {
+        self.message_bytes
     }
-    add(&frame[start..]);
-    sum as u32
+
+    /// Takes in the frame's next message, which has so many `bytes` there.
+    #[inline(always)]
+    pub fn add_routine(&mut self, envelope: Envelope, message: RoutineMessage<'_>, bytes: usize) {
+        self.add(envelope.routine_words(message).map(u64::to_le_bytes).as_flattened());
+        self.message_bytes += bytes;
+    }
+
+    /// Takes in the rest of the frame. Each further delta whose extents are left out is passed to `left_out`.
+    #[inline]
+    fn finish(mut self, frame: &[u8], mut left_out: impl FnMut(StreamDelta<'_>)) -> u32 {
+        let mut rest = &frame[HEADER_BYTES + self.message_bytes..];
+        while let Some((envelope, message, after)) = Envelope::decode_routine(rest) {
+            self.add_routine(envelope, message, rest.len() - after.len());
+            if let RoutineMessage::Delta(delta) = message {
+                left_out(delta);
+            }
+            rest = after;
+        }
+        if self.message_bytes == 0 {
+            self.add(&frame[4..]);
+        } else {
+            self.add(&frame[4..HEADER_BYTES]);
+            self.add(rest);
+        }
+        self.sum as u32
+    }
+
+    #[inline(always)]
+    fn add(&mut self, bytes: &[u8]) {
+        self.sum = self.sum.rotate_left(1).wrapping_add(stripe::xxh3(bytes));
+    }
 }
 
 #[inline]
@@ -144,7 +179,7 @@ mod tests {
     fn no_flipped_bit_passes_in_a_frame_of_deltas_and_other_messages() {
         let (held, ping) = ([&[0x7F][..], &[1; 36]].concat(), vec![4]);
         let mut frame = [vec![0; HEADER_BYTES], delta(), held, delta(), ping, delta()].concat();
-        LinkFrame::write_header(&mut frame, 1, 2, 3);
+        LinkFrame::write_header(&mut frame, FrameSum::default(), 1, 2, 3);
         assert!(matches!(LinkFrame::decode(&frame), Ok(Some(_))));
         for bit in 0..8 * frame.len() {
             let mut flipped = frame.clone();

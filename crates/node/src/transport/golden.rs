@@ -18,7 +18,7 @@ fn golden_preamble_frame_and_envelope() {
         Preamble { cluster, from, to, version, protocol: Some(protocol) }.encode(&mut preamble);
 
         let mut frame = [&[0; HEADER_BYTES][..], b"messages"].concat();
-        LinkFrame::write_header(&mut frame, 1, 2, 3);
+        LinkFrame::write_header(&mut frame, Default::default(), 1, 2, 3);
 
         let from = LaneAddress { place: 3, incarnation: 4 };
         let to = LaneAddress { place: 5, incarnation: 6 };
@@ -47,6 +47,7 @@ fn golden_delta_and_acknowledgement_are_read_and_written_alike() {
     ];
     let cases = [
         (0x7E, delta.concat(), "position: Position(9), stable: Position(7), length: 263, hash: 5"),
+        (0x7D, 9_u64.to_le_bytes().to_vec(), "StableMark { stable: Position(9) }"),
         (0x7F, 9_u64.to_le_bytes().to_vec(), "Held { position: Position(9) }"),
     ];
     for (tag, body, meaning) in cases {

@@ -14,13 +14,15 @@ use std::ops::RangeInclusive;
 /// What has arrived counts for less by this part at each tick of 0.1 s.
 const TICKS_REMEMBERED: usize = 4;
 
-/// The sender's side. Invariant: `in_flight_bytes` is the sum of the sizes in `deltas`.
+/// The sender's side. Invariant: `in_flight_bytes` is the sum of the sizes in `deltas` and `latest`.
 #[derive(Default)]
 pub struct SendWindow {
     granted_bytes: usize,
     in_flight_bytes: usize,
-    /// Where each unacknowledged delta ends in the stream, and its size.
+    /// The sizes of the unacknowledged deltas, each behind the offset in the stream that will acknowledge it.
     deltas: VecDeque<(u64, usize)>,
+    /// The last such entry, which grows while its offset is the same.
+    latest: (u64, usize),
 }
 
 impl SendWindow {
@@ -32,7 +34,11 @@ impl SendWindow {
 
     #[inline]
     pub fn record_delta(&mut self, end: u64, bytes: usize) {
-        self.deltas.push_back((end, bytes));
+        if self.latest.0 != end {
+            let earlier = std::mem::replace(&mut self.latest, (end, 0));
+            self.deltas.extend((earlier.1 > 0).then_some(earlier));
+        }
+        self.latest.1 += bytes;
         self.in_flight_bytes += bytes;
     }
 
@@ -42,6 +48,9 @@ impl SendWindow {
         self.granted_bytes = granted_bytes as usize;
         while let Some((_, bytes)) = self.deltas.pop_front_if(|&mut (end, _)| end <= acknowledged) {
             self.in_flight_bytes -= bytes;
+        }
+        if self.latest.0 <= acknowledged {
+            self.in_flight_bytes -= std::mem::take(&mut self.latest.1);
         }
     }
 

@@ -79,6 +79,11 @@ impl CommitCount {
         self.word().load(Ordering::Relaxed)
     }
 
+    #[inline]
+    pub fn list_line(&self, lines: &mut crate::LineList) {
+        lines.push_value(self.word());
+    }
+
     /// The store is ordered after every earlier one.
     #[inline]
     pub fn set(&self, count: u64) {

@@ -19,8 +19,6 @@
 //! The check ties the cursor to its delta. The saved block needs no hash, since each of its bytes must be
 //! in the page, either as it was or with the delta added (`journal/851`).
 
-use std::ops::Range;
-
 use probes::{RarePath, reach};
 
 use crate::Geometry;
@@ -98,9 +96,14 @@ fn word_of(place: u32, delta_id: u32) -> u64 {
 }
 
 /// Adds `factor` times a delta to the planes, which must have room for it. A lane with no files needs no cursor.
-#[inline]
+#[inline(never)]
 pub fn add(planes: Planes<'_>, factor: u8, delta: &[u8], cursor: Option<RedoCursor<'_>>) {
-    add_from(0, planes, factor, delta, cursor);
+    // Each arm is compiled by itself, so no block asks again. An owner and a first parity only XOR.
+    match (factor, cursor) {
+        (1, Some(cursor)) => add_from(0, planes, 1, delta, Some(cursor)),
+        (_, Some(cursor)) => add_from(0, planes, factor, delta, Some(cursor)),
+        (_, None) => add_from(0, planes, factor, delta, None),
+    }
 }
 
 /// Finishes a delta that a killed process was adding. The cursor in `file` must be [of](RedoCursor::is_of) it.
@@ -147,23 +150,46 @@ fn add_from(
     mut cursor: Option<RedoCursor<'_>>,
 ) {
     let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.block_bytes);
-    for_each_block(delta, block_bytes, |at, block| {
-        if at < first {
-            return;
-        }
-        let range: Range<usize> = block.range().indices();
-        let target = match block.plane {
-            Plane::Bytes => &mut bytes[range.clone()],
-            Plane::Checksums => &mut checksums[range.clone()],
-        };
-        if let Some(cursor) = &mut cursor {
-            cursor.advance(at, target);
-        }
-        code::mul_add(target, factor, block.bytes);
-        if let (Plane::Checksums, Some(stored)) = (block.plane, &mut stored_checksums) {
-            delta::copy_short(&mut stored[range], target);
-        }
-    });
+    for_each_block(
+        delta,
+        block_bytes,
+        #[inline(always)]
+        |at, block| {
+            if at < first {
+                return;
+            }
+            let (start, length) = (block.offset as usize, block.bytes.len());
+            if block.plane == Plane::Bytes {
+                return add_block(
+                    &mut bytes[start..start + length],
+                    factor,
+                    block.bytes,
+                    &mut cursor,
+                    at,
+                );
+            }
+            let target = &mut checksums[start..start + length];
+            add_block(target, factor, block.bytes, &mut cursor, at);
+            if let Some(stored) = &mut stored_checksums {
+                delta::copy_short(&mut stored[start..start + length], target);
+            }
+        },
+    );
+}
+
+/// Takes the three steps for the block that begins `at` this index of its delta.
+#[inline(always)]
+fn add_block(
+    target: &mut [u8],
+    factor: u8,
+    block: &[u8],
+    cursor: &mut Option<RedoCursor<'_>>,
+    at: usize,
+) {
+    if let Some(cursor) = cursor {
+        cursor.advance(at, target);
+    }
+    code::mul_add(target, factor, block);
 }
 
 /// Cuts the extents of a delta into blocks, and passes each with the index in the delta at which its bytes begin.
@@ -174,6 +200,11 @@ fn for_each_block<'d>(
     mut visit: impl FnMut(usize, Extent<'d>),
 ) {
     for mut rest in delta::extents(delta) {
+        // Most extents are one word: a pointer or a checksum. With the length known, they stay in a register.
+        if let Ok(word) = <&[u8; 4]>::try_from(rest.bytes) {
+            visit(word.as_ptr().addr() - delta.as_ptr().addr(), Extent { bytes: word, ..rest });
+            continue;
+        }
         while !rest.bytes.is_empty() {
             let (bytes, later) = rest.bytes.split_at(rest.bytes.len().min(block_bytes));
             visit(bytes.as_ptr().addr() - delta.as_ptr().addr(), Extent { bytes, ..rest });

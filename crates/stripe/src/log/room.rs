@@ -27,7 +27,7 @@ impl LaneLog {
         let size = RECORD_HEADER_BYTES + delta_bytes;
         !self.needs_room()
             || self.space.end() + size <= self.size_bytes()
-            || self.region.try_extend_to(self.space.first_fit(size) + size)
+            || self.region.try_extend_to(self.space.next_fit(size) + size)
     }
 
     /// Makes room to add `delta` to the pages, after which the data lane at `lane` is `length` bytes long.

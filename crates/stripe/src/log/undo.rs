@@ -66,7 +66,7 @@ impl UndoLog {
     }
 
     /// Puts the node's cursor before a delta. No other change may be under way.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn begin_delta(&mut self, delta_id: u32, geometry: &Geometry) -> RedoCursor<'_> {
         self.region.extend_to(RedoCursor::file_bytes(geometry));
         RedoCursor::begin(self.region.bytes_mut(), delta_id, geometry)

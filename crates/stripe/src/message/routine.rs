@@ -1,11 +1,12 @@
-//! The two messages that every write sends, in a fixed layout.
+//! The messages that writes send, in a fixed layout.
 //!
-//! A parity looks at each delta twice: to prefetch what it changes, and to apply it. Serde's encoding would take a
+//! A parity looks at each delta several times: to prefetch what it changes, and to apply it. Serde's encoding would take a
 //! tenth of the parity's time for that (`journal/854`).
 //!
 //! ```text
 //! delta  | position: u64 | how far the stable mark is behind it: u32 | length: u32 | size: u32 | hash: u32 | extents |
 //! held   | position: u64 |
+//! mark   | position: u64 |
 //! ```
 
 use super::{LaneMessage, ToFollower, ToOwner};
@@ -14,13 +15,15 @@ use crate::log::file::hash;
 
 const DELTA_HEADER_BYTES: usize = 24;
 
-/// A delta or its acknowledgement.
+/// A delta, its acknowledgement, or the news that it is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoutineMessage<'a> {
     /// From an owner to a follower.
     Delta(StreamDelta<'a>),
     /// A follower holds every delta up to this position.
     Held(Position),
+    /// Every follower does. An owner says so when it has no delta that could.
+    StableMark(Position),
 }
 
 /// The next change to a lane. Its stable mark is never `u32::MAX` behind its position, since no log is so long.
@@ -57,20 +60,22 @@ impl<'a> StreamDelta<'a> {
         self.extents.len()
     }
 
-    /// Appends the delta.
+    /// The change itself, which follows the header.
     #[inline]
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub fn extents(&self) -> &'a [u8] {
+        self.extents
+    }
+
+    /// The header, whose words are sent little-endian.
+    #[inline]
+    pub fn header(&self) -> [u64; DELTA_HEADER_BYTES / 8] {
+        let join = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
         let lag = (self.position.0 - self.stable.0) as u32;
-        let words = [lag, self.length, self.extents.len() as u32, self.hash].map(u32::to_le_bytes);
-        let mut header = [0; DELTA_HEADER_BYTES];
-        header[..8].copy_from_slice(&self.position.0.to_le_bytes());
-        header[8..].copy_from_slice(words.as_flattened());
-        out.extend_from_slice(&header);
-        out.extend_from_slice(self.extents);
+        [self.position.0, join(lag, self.length), join(self.extents.len() as u32, self.hash)]
     }
 
     /// The delta at the start of `input`, and what follows it.
-    #[inline]
+    #[inline(always)]
     pub fn decode(input: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (header, rest) = input.split_first_chunk::<DELTA_HEADER_BYTES>()?;
         let position = u64::from_le_bytes(*header.first_chunk()?);
@@ -94,6 +99,9 @@ impl<'a> LaneMessage<'a> {
                 Some(RoutineMessage::Delta(StreamDelta { position, stable, length, hash, extents }))
             }
             Self::ToOwner(ToOwner::Held { position }) => Some(RoutineMessage::Held(position)),
+            Self::ToFollower(ToFollower::StableMark { stable }) => {
+                Some(RoutineMessage::StableMark(stable))
+            }
             _ => None,
         }
     }
@@ -105,6 +113,9 @@ impl<'a> From<RoutineMessage<'a>> for LaneMessage<'a> {
         match message {
             RoutineMessage::Delta(StreamDelta { position, stable, length, hash, extents }) => {
                 Self::ToFollower(ToFollower::Delta { position, stable, length, hash, extents })
+            }
+            RoutineMessage::StableMark(stable) => {
+                Self::ToFollower(ToFollower::StableMark { stable })
             }
             RoutineMessage::Held(position) => Self::ToOwner(ToOwner::Held { position }),
         }

@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use super::{CHECKSUM_BYTES, PageChecksum};
-use crate::PrefetchQueue;
 use crate::region::{FileRegion, MemoryRegion};
 
 /// Fewer checksums than this stay on the heap, since a mapping would take a page, and a page table too.
@@ -102,13 +101,10 @@ impl ChecksumPlane {
         self.last_change().is_some_and(|[own, stored]| own != stored)
     }
 
-    /// Queues a prefetch of what [`Self::lacks_last_change`] compares.
+    /// Where [`Self::lacks_last_change`] looks.
     #[inline]
-    pub fn prefetch_last_change(&self, prefetches: &mut PrefetchQueue) {
-        if let Some([own, stored]) = self.last_change() {
-            prefetches.push(own);
-            prefetches.push(stored);
-        }
+    pub fn last_changed_byte(&self) -> usize {
+        self.last_end.saturating_sub(1)
     }
 
     /// The checksum that was changed last, here and in the file.

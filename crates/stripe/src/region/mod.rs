@@ -32,7 +32,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// (journal/028).
 const MIN_BYTES_FOR_HUGE_PAGES: usize = 64 << 20;
 
-/// A resizable range of bytes with a fixed capacity.
+/// A resizable range of bytes with a fixed capacity. It has a tag of its own, since a niche takes longer to decode.
+#[repr(u8)]
 pub enum MemoryRegion {
     /// An anonymous mapping of the whole capacity. Only written pages are resident, and every byte
     /// beyond `length` is zero.
@@ -59,7 +60,7 @@ impl MemoryRegion {
         Self::Mapped { map, length: 0, huge_bytes: 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         match self {
             Self::Mapped { map, length, .. } => &map[..*length],
@@ -68,7 +69,7 @@ impl MemoryRegion {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         match self {
             Self::Mapped { map, length, .. } => &mut map[..*length],
@@ -78,7 +79,7 @@ impl MemoryRegion {
     }
 
     /// How much of the region, from its start, is safe to touch without [`Self::allocate`].
-    #[inline]
+    #[inline(always)]
     pub fn usable_bytes(&self) -> usize {
         match self {
             Self::File(file) => file.usable_bytes(),
@@ -183,7 +184,7 @@ impl MemoryRegion {
     }
 
     /// Whether the region is a file that ran out of space, so that some of it is in private memory.
-    #[inline]
+    #[inline(always)]
     pub fn has_spilled(&self) -> bool {
         matches!(self, Self::File(file) if file.has_spilled())
     }
