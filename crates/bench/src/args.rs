@@ -8,6 +8,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::popularity::Instance;
+use crate::rate_steps::RateStep;
 
 /// Loads any Redis Cluster, checks every answer, and reports throughput and latency.
 ///
@@ -118,6 +119,9 @@ pub(crate) struct TrafficArgs {
     /// Requests a second, in open loop, where one that gets OVERLOADED is dropped [default: closed loop, as fast as answers come]
     #[arg(long)]
     pub rate: Option<NonZeroU32>,
+    /// Begin with these multiples of --rate, each for its time, such as 0.5x10s,2x15s
+    #[arg(long, value_name = "FACTORxTIME", value_delimiter = ',', requires = "rate")]
+    pub steps: Vec<RateStep>,
     /// The most requests in flight on one connection [default: 1; 4096 in open loop]
     #[arg(long)]
     pub pipeline: Option<NonZeroUsize>,

@@ -16,6 +16,7 @@ mod map;
 mod plan;
 mod pool;
 mod popularity;
+mod rate_steps;
 mod record_values;
 mod report;
 mod router;
@@ -34,6 +35,7 @@ use anyhow::Context;
 
 pub use crate::args::{BenchArgs, BenchPhase};
 pub use crate::latencies::{LatencyRecorder, Percentiles};
+pub use crate::rate_steps::RateStep;
 pub use crate::report::{BenchReport, PhaseReport, RequestStats};
 use crate::table::ReportTable;
 pub use crate::workload::{unix_ms, until};

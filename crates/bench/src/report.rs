@@ -86,7 +86,7 @@ impl BenchReport {
     }
 
     /// Adds the report of an instance that ran beside this one.
-    pub(crate) fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
         let shape = |report: &Self| -> Vec<_> {
             report.phases.iter().map(|phase| (phase.phase, phase.interval_ms)).collect()
         };

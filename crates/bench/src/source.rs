@@ -11,6 +11,7 @@ use crate::args::{BenchArgs, BenchPhase};
 use crate::dataset::KeyRank;
 use crate::plan::{LoadMode, PhasePlan};
 use crate::popularity::Popularity;
+use crate::rate_steps::{RateStep, factor_at};
 use crate::verifier::Operation;
 use crate::workload::Workload;
 
@@ -31,6 +32,8 @@ pub(crate) struct RequestMix<'a> {
     popularity: Popularity,
     read_share: f64,
     hot: Option<(KeyRank, f64)>,
+    steps: Vec<RateStep>,
+    start: Instant,
     next_due: Instant,
     end: Instant,
     should_end: &'a AtomicBool,
@@ -63,6 +66,8 @@ impl<'a> RequestSource<'a> {
                 popularity: workload.popularity,
                 read_share: args.traffic.read_share,
                 hot: workload.hot_key.map(|key| (key, args.traffic.hot_share)),
+                steps: args.traffic.steps.clone(),
+                start,
                 next_due: start,
                 end: start + args.traffic.duration,
                 should_end: &workload.should_end_run,
@@ -92,7 +97,8 @@ impl RequestMix<'_> {
         }
         if let LoadMode::OpenLoop { thread_rate } = self.pace {
             // Requests from independent users arrive as a Poisson process.
-            let rate = thread_rate * self.popularity.rate_factor();
+            let step_factor = factor_at(&self.steps, due - self.start);
+            let rate = thread_rate * self.popularity.rate_factor() * step_factor;
             self.next_due += Duration::from_secs_f64(self.rng.sample::<f64, _>(Exp1) / rate);
         }
         let key = match self.hot {

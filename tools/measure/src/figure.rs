@@ -20,6 +20,7 @@ pub enum Figure {
     RateWithinLimits,
     GoodReadsOverCapacity,
     GoodWritesOverCapacity,
+    GoodPercent,
     BusyCores,
     Connections,
     LargeOverSmallCpu,
@@ -95,6 +96,7 @@ impl Figure {
             Self::RateWithinLimits => ("Most requests a second within the limits on p99", ""),
             Self::GoodReadsOverCapacity => ("Good reads, over those at capacity", "x"),
             Self::GoodWritesOverCapacity => ("Good writes, over those at capacity", "x"),
+            Self::GoodPercent => ("Requests answered within 2 s", "%"),
             Self::BusyCores => ("Cores that the servers kept busy", ""),
             Self::Connections => ("Connections to each node", ""),
             Self::LargeOverSmallCpu => {

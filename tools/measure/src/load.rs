@@ -75,6 +75,11 @@ impl RunningBench {
         if trial.contender == Contender::RedisWait {
             command.args(["--wait", "2"]);
         }
+        Self::spawn(command)
+    }
+
+    /// Runs a whole command line of `stripewell bench --json`.
+    pub fn spawn(command: Command) -> anyhow::Result<Self> {
         let output = NamedTempFile::new()?;
         Ok(Self { process: ChildProcess::spawn(command, output.path())?, _output: output })
     }
@@ -83,6 +88,12 @@ impl RunningBench {
     pub fn stop(mut self) -> anyhow::Result<BenchReport> {
         self.process.signal(Signal::USR1);
         self.finish()
+    }
+
+    /// Ends the run phase now, and returns the report whatever it says.
+    pub fn stop_unchecked(mut self) -> anyhow::Result<BenchReport> {
+        self.process.signal(Signal::USR1);
+        self.wait()
     }
 
     pub fn has_ended(&mut self) -> bool {

@@ -4,6 +4,7 @@
 //! each *contender*, in turn and on a fresh cluster, and yields *figures*. Every run is kept.
 
 mod binaries;
+mod drill;
 mod environment;
 mod experiment;
 mod figure;
@@ -36,7 +37,10 @@ const RESULTS_DIR: &str = "journal/results";
 /// Measures Stripewell beside Redis and Valkey, saves every run, and draws tables and charts.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask measure", after_help = suites::listing())]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Args {
+    #[command(subcommand)]
+    drill: Option<drill::DrillCommand>,
     /// `all`, suites or single experiments; or `render`, to draw the saved results again
     #[arg(required = true)]
     what: Vec<String>,
@@ -79,6 +83,9 @@ fn main() -> ExitCode {
 }
 
 fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(command) = args.drill {
+        return command.run();
+    }
     let usual = Path::new(if args.quick { "target/quick-results" } else { RESULTS_DIR });
     let out = args.out.as_deref().unwrap_or(usual);
     if args.what == ["render"] {

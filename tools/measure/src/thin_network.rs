@@ -44,6 +44,24 @@ impl ThinNetwork {
         format!("10.9.0.{}", host + 1)
     }
 
+    /// Has the hosts reach each other through the hub. With hundreds of hosts, their broadcasts to
+    /// find each other would otherwise flood the bridge, and overflow the kernel's table of neighbours.
+    pub fn route_through_hub(&self) -> anyhow::Result<()> {
+        self.hub.run(
+            "sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0 \
+             net.ipv4.conf.br0.send_redirects=0",
+        )?;
+        let routes = format!(
+            "ip route add {HUB_IP} dev eth0; ip route replace 10.9.0.0/24 via {HUB_IP} dev eth0"
+        );
+        self.hosts.iter().try_for_each(|host| host.run(&routes))
+    }
+
+    /// Gives the hub one more address.
+    pub fn add_hub_ip(&self, ip: &str) -> anyhow::Result<()> {
+        self.hub.run(&format!("ip addr add {ip}/24 dev br0"))
+    }
+
     /// Limits every host's link, each way. Packets queue for up to half a second, and are then dropped.
     pub fn limit_links(&self, mbit_per_s: usize) -> anyhow::Result<()> {
         let limit = format!("root tbf rate {mbit_per_s}mbit burst 128k latency 500ms");
@@ -87,4 +105,12 @@ impl Namespace {
         ensure!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
+}
+
+/// Nothing outside the namespaces can reach these processes. The secret has their links encrypted, as
+/// they would be in production.
+pub fn with_credentials(mut command: Command) -> Command {
+    command.env("STRIPEWELL_SECRET", "5e".repeat(32));
+    command.env("STRIPEWELL_PASSWORD", "a-password-of-no-value");
+    command
 }

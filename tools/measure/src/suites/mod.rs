@@ -16,6 +16,7 @@ mod plain_cache;
 mod recovery;
 mod returning;
 mod returning_run;
+mod scale;
 mod server;
 mod slowness;
 mod speed;
@@ -50,6 +51,7 @@ pub fn all() -> Vec<Suite> {
         import::suite(),
         fleet::suite(),
         fleet::lanes_suite(),
+        scale::suite(),
     ]
 }
 

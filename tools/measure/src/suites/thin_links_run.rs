@@ -15,7 +15,7 @@ use testkit::ChildProcess;
 
 use crate::environment::Trial;
 use crate::load::RunningBench;
-use crate::thin_network::{HUB_IP, Namespace, ThinNetwork};
+use crate::thin_network::{HUB_IP, Namespace, ThinNetwork, with_credentials};
 
 pub const HOSTS: usize = 10;
 pub const DATA_LANES: usize = 6;
@@ -183,13 +183,5 @@ fn controller_address() -> String {
 fn stripewell(trial: &Trial, namespace: &Namespace, words: &str) -> Command {
     let mut command = with_credentials(namespace.command(trial.stripewell));
     command.args(words.split_whitespace());
-    command
-}
-
-/// Nothing outside the namespaces can reach these processes. The secret has their links encrypted, as
-/// they would be in production.
-fn with_credentials(mut command: Command) -> Command {
-    command.env("STRIPEWELL_SECRET", "5e".repeat(32));
-    command.env("STRIPEWELL_PASSWORD", "a-password-of-no-value");
     command
 }

@@ -1,0 +1,266 @@
+//! A controller's part in a drill. The first controller also acts as the operator, and gives the cues.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bench::{unix_ms, until};
+use serde::Deserialize;
+use status::Health;
+use tempfile::TempDir;
+use testkit::ChildProcess;
+
+use super::cues::{CUES_BESIDE_FAULTS, CueGiver, CueTaker};
+use super::loader;
+use super::plan::{ABSENCE, CLIENT_PORT, CONTROLLER_PORT, DrillPlan, Fault, FaultKind};
+use super::record::{Act, LOG_NAME, MachineRecord};
+use crate::machine::ProcessGroup;
+
+/// Time for a cue to reach every machine.
+const CUE_LEAD: Duration = Duration::from_millis(100);
+/// Time for the loaders to open their connections.
+const TRAFFIC_LEAD: Duration = Duration::from_secs(4);
+/// The calm before each fault.
+const CALM: Duration = Duration::from_secs(3);
+/// `status` may be this far behind, so a fault is watched for at least this long after it has ended.
+const STATUS_LAG: Duration = Duration::from_secs(3);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const HEALING_TIMEOUT: Duration = Duration::from_secs(600);
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub fn play(plan: &DrillPlan, index: usize, record: &mut MachineRecord) -> anyhow::Result<()> {
+    let dir = TempDir::with_prefix("stripewell-drill-")?;
+    let _etcd = ChildProcess::spawn(etcd_command(plan, &dir), &plan.record_dir().join("etcd.log"))?;
+    let log = plan.record_dir().join(LOG_NAME);
+    let controller = ChildProcess::spawn(controller_command(plan, &dir), &log)?;
+    if index > 0 {
+        let mut cues = CueTaker::join(plan)?;
+        let count = CUES_BESIDE_FAULTS + plan.strikes().count();
+        return (0..count).try_for_each(|_| cues.take().map(drop));
+    }
+    let cues = CueGiver::gather(plan)?;
+    Conductor { plan, cues, controller: ProcessGroup::of(&[controller.id()])?, record }.conduct()
+}
+
+fn etcd_command(plan: &DrillPlan, dir: &TempDir) -> Command {
+    let members = plan.controllers.iter().map(|host| format!("{host}=http://{host}:2380"));
+    let words = format!(
+        "--name {me} --initial-cluster {} \
+         --listen-peer-urls http://{ip}:2380 --initial-advertise-peer-urls http://{me}:2380 \
+         --listen-client-urls http://{ip}:2379 --advertise-client-urls http://{me}:2379",
+        Vec::from_iter(members).join(","),
+        me = plan.me,
+        ip = plan.listen_ip(),
+    );
+    let mut command = Command::new("etcd");
+    command.args(words.split_whitespace()).arg("--data-dir").arg(dir.path().join("etcd"));
+    command
+}
+
+fn controller_command(plan: &DrillPlan, dir: &TempDir) -> Command {
+    let etcd = plan.controllers.iter().map(|host| format!("http://{host}:2379"));
+    let mut command = plan.stripewell(&format!(
+        "controller --listen {}:{CONTROLLER_PORT} --etcd {} --nodes {}",
+        plan.listen_ip(),
+        Vec::from_iter(etcd).join(","),
+        usize::from(plan.nodes) * plan.servers.len(),
+    ));
+    command.arg("--members-file").arg(dir.path().join("members"));
+    command
+}
+
+/// The little of `status --json` that is needed here, and that earlier builds have too.
+#[derive(Deserialize)]
+struct DrillStatus {
+    health: Health,
+    summary: String,
+    repair: PendingLanes,
+    nodes: Vec<PlacedNode>,
+}
+
+#[derive(Deserialize)]
+struct PendingLanes {
+    moves: usize,
+    catching_up_lanes: usize,
+}
+
+#[derive(Deserialize)]
+struct PlacedNode {
+    host: String,
+    pod: u32,
+    living: bool,
+}
+
+struct Conductor<'a> {
+    plan: &'a DrillPlan,
+    cues: CueGiver,
+    controller: ProcessGroup,
+    record: &'a mut MachineRecord,
+}
+
+impl Conductor<'_> {
+    fn conduct(mut self) -> anyhow::Result<()> {
+        let _link_test = self.cues.give(CUE_LEAD, &[])?;
+
+        self.cues.give(Duration::ZERO, &[])?;
+        let start = Instant::now();
+        let mut formation = Act::default();
+        let is_formed = self.watch(&mut formation, Duration::ZERO, FORMATION_TIMEOUT, |_| true);
+        ensure!(is_formed, "the cluster did not form: {:?}", formation.summaries.last());
+        self.record.formed_seconds = start.elapsed().as_secs_f64();
+        eprintln!("formed after {:.1} s", self.record.formed_seconds);
+
+        self.cues.give(Duration::ZERO, &[])?;
+        let start = Instant::now();
+        let traffic = self.cues.give(TRAFFIC_LEAD, &[])?;
+        self.record.loaded_seconds = start.elapsed().as_secs_f64();
+        self.record.keys = loader::keys_each(self.plan) * self.plan.loaders.len();
+        eprintln!("loaded after {:.1} s", self.record.loaded_seconds);
+
+        self.follow_steps(traffic.unix_ms);
+        self.plan.faults.iter().try_for_each(|fault| self.inflict(fault))?;
+
+        let _end_of_traffic = self.cues.give(CUE_LEAD, &[])?;
+        let _end_of_cluster = self.cues.give(Duration::ZERO, &[])?;
+        Ok(())
+    }
+
+    /// The loaders keep to the steps by themselves, so these need no cues.
+    fn follow_steps(&mut self, mut from_unix_ms: u64) {
+        thread::sleep(until(from_unix_ms));
+        for step in &self.plan.steps {
+            let cpu_before = self.controller.cpu_seconds();
+            let to_unix_ms = from_unix_ms + step.length.as_millis() as u64;
+            thread::sleep(until(to_unix_ms));
+            self.record.acts.push(Act {
+                name: format!("{}x", step.factor),
+                from_unix_ms,
+                to_unix_ms,
+                rate: step.factor * self.plain_rate(),
+                controller_cpu_seconds: self.controller.cpu_seconds() - cpu_before,
+                ..Act::default()
+            });
+            from_unix_ms = to_unix_ms;
+        }
+    }
+
+    /// A fault that does not heal is recorded as such, and the drill goes on.
+    fn inflict(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        thread::sleep(CALM);
+        let rounds = match fault.kind {
+            FaultKind::Roll => self.rounds_of_roll(fault.rounds)?,
+            _ => vec![fault.servers.clone()],
+        };
+        let cpu_before = self.controller.cpu_seconds();
+        let mut act = Act { name: fault.name.clone(), rate: self.plain_rate(), ..Act::default() };
+        let is_planned = matches!(fault.kind, FaultKind::Restart | FaultKind::Roll);
+        let mut may_go_on = true;
+        for (round, victims) in rounds.iter().enumerate() {
+            may_go_on = may_go_on && (!is_planned || self.is_safe_to_stop(victims, &mut act)?);
+            // The other machines count the cues, so a round that is not safe still has one.
+            let cue = self.cues.give(CUE_LEAD, if may_go_on { victims } else { &[] })?;
+            act.victims.extend(cue.victims.iter().map(|&it| self.plan.servers[it].clone()));
+            if round == 0 {
+                act.from_unix_ms = cue.unix_ms;
+            }
+            cue.sleep_until_due();
+            if is_planned && may_go_on {
+                self.cues.wait_for_all()?;
+                may_go_on = self.is_safe_to_stop(victims, &mut act)?;
+            }
+        }
+
+        let at_least = match fault.kind {
+            FaultKind::Pause | FaultKind::Crash | FaultKind::Replace => ABSENCE + STATUS_LAG,
+            _ => STATUS_LAG,
+        };
+        // A cluster that has not yet noticed a death also calls itself protected.
+        let should_live = fault.kind != FaultKind::Death;
+        let victims = act.victims.clone();
+        self.watch(&mut act, at_least, fault.go_on_after.unwrap_or(HEALING_TIMEOUT), |status| {
+            let lives =
+                |host: &str| status.nodes.iter().any(|node| node.living && node.host == host);
+            victims.iter().all(|host| lives(host) == should_live)
+        });
+        act.to_unix_ms = unix_ms();
+        act.controller_cpu_seconds = self.controller.cpu_seconds() - cpu_before;
+        let seconds = (act.to_unix_ms - act.from_unix_ms) / 1000;
+        eprintln!("{} after {seconds} s: {:?}", act.name, act.summaries.last().map(|it| &it.1));
+        self.record.acts.push(act);
+        Ok(())
+    }
+
+    /// Notes what `status` says, until the cluster is protected and at rest. Returns whether it is.
+    fn watch(
+        &self,
+        act: &mut Act,
+        at_least: Duration,
+        at_most: Duration,
+        has_noticed: impl Fn(&DrillStatus) -> bool,
+    ) -> bool {
+        let start = Instant::now();
+        while start.elapsed() < at_most {
+            let status = self.status();
+            let now = unix_ms();
+            let summary = status.as_ref().map_or_else(ToString::to_string, |it| it.summary.clone());
+            if act.summaries.last().is_none_or(|(_, last)| *last != summary) {
+                act.summaries.push((now, summary));
+            }
+            match status {
+                Ok(status) if status.health == Health::Protected && has_noticed(&status) => {
+                    act.protected_unix_ms.get_or_insert(now);
+                    let is_at_rest = status.repair.moves + status.repair.catching_up_lanes == 0;
+                    if is_at_rest && start.elapsed() >= at_least {
+                        return true;
+                    }
+                }
+                _ => act.protected_unix_ms = None,
+            }
+            thread::sleep(STATUS_INTERVAL);
+        }
+        false
+    }
+
+    /// For each round, the next living server of every pod.
+    fn rounds_of_roll(&self, rounds: usize) -> anyhow::Result<Vec<Vec<usize>>> {
+        let mut pods = BTreeMap::<u32, BTreeSet<usize>>::new();
+        for node in self.status()?.nodes.iter().filter(|node| node.living) {
+            let server = self.plan.servers.iter().position(|name| *name == node.host);
+            pods.entry(node.pod).or_default().extend(server);
+        }
+        let victims =
+            |round| pods.values().filter_map(|it| it.iter().nth(round)).copied().collect();
+        Ok((0..rounds).map(victims).collect())
+    }
+
+    /// Waits as `deploy/rolling-restart.sh` does, before and after each restart.
+    fn is_safe_to_stop(&self, servers: &[usize], act: &mut Act) -> anyhow::Result<bool> {
+        let nodes = servers.iter().flat_map(|&server| {
+            let host = &self.plan.servers[server];
+            (0..self.plan.nodes).map(move |node| format!("{host}:{}", CLIENT_PORT + node))
+        });
+        let nodes = Vec::from_iter(nodes).join(",");
+        let words = format!("safe-to-stop {} --wait 30 {nodes}", self.plan.controller_flag());
+        let output = self.plan.stripewell(&words).output()?;
+        if !output.status.success() {
+            let reason = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into();
+            eprintln!("{} ends early: {reason}", act.name);
+            act.summaries.push((unix_ms(), reason));
+            act.name += " (cut short)";
+        }
+        Ok(output.status.success())
+    }
+
+    fn status(&self) -> anyhow::Result<DrillStatus> {
+        let words = format!("status --json {}", self.plan.controller_flag());
+        let output = self.plan.stripewell(&words).output()?;
+        serde_json::from_slice(&output.stdout)
+            .with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
+    fn plain_rate(&self) -> f64 {
+        (self.plan.rate * self.plan.servers.len()) as f64
+    }
+}

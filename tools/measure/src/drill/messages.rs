@@ -1,0 +1,149 @@
+//! Numbered messages, published through one node and heard through another while a drill runs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Context;
+use redis::{Connection, RedisResult};
+use serde::{Deserialize, Serialize};
+
+use super::plan::{CLIENT_PORT, DrillPlan};
+
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// Enough channels for their slots to lie on most servers.
+const CHANNELS: u64 = 512;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MessageCounts {
+    /// Messages whose `PUBLISH` was answered without an error.
+    pub published: usize,
+    pub heard: usize,
+    /// Published messages that a connection did not get, though it got an earlier and a later one.
+    pub missed: usize,
+    pub repeated: usize,
+}
+
+pub struct MessageCheck {
+    endpoints: Arc<Endpoints>,
+    publisher: JoinHandle<BTreeSet<u64>>,
+    subscriber: JoinHandle<Vec<Vec<u64>>>,
+}
+
+struct Endpoints {
+    servers: Vec<String>,
+    password: String,
+    channel_prefix: String,
+    should_end: AtomicBool,
+}
+
+impl MessageCheck {
+    pub fn start(plan: &DrillPlan, loader: usize) -> anyhow::Result<Self> {
+        let endpoints = Arc::new(Endpoints {
+            servers: plan.servers.clone(),
+            password: std::env::var("STRIPEWELL_PASSWORD").context("set STRIPEWELL_PASSWORD")?,
+            channel_prefix: format!("drill{loader}:"),
+            should_end: AtomicBool::new(false),
+        });
+        let first = loader * plan.servers.len() / plan.loaders.len();
+        let far = first + plan.servers.len() / 2;
+        let shared = endpoints.clone();
+        let publisher = thread::spawn(move || shared.publish(first));
+        let shared = endpoints.clone();
+        let subscriber = thread::spawn(move || shared.listen(far));
+        Ok(Self { endpoints, publisher, subscriber })
+    }
+
+    pub fn finish(self) -> MessageCounts {
+        self.endpoints.should_end.store(true, Ordering::Relaxed);
+        let published = self.publisher.join().expect("the publisher does not panic");
+        count(&published, &self.subscriber.join().expect("the subscriber does not panic"))
+    }
+}
+
+impl Endpoints {
+    /// Returns the numbers that were published without an error.
+    fn publish(&self, first_server: usize) -> BTreeSet<u64> {
+        let mut published = BTreeSet::new();
+        let mut number = 0;
+        self.with_each_server(first_server, |connection| {
+            while self.is_running() {
+                number += 1;
+                let channel = format!("{}{}", self.channel_prefix, number % CHANNELS);
+                redis::cmd("PUBLISH").arg(channel).arg(number).exec(connection)?;
+                published.insert(number);
+                thread::sleep(PUBLISH_INTERVAL);
+            }
+            Ok(())
+        });
+        published
+    }
+
+    /// Returns the numbers that each connection heard.
+    fn listen(&self, first_server: usize) -> Vec<Vec<u64>> {
+        let mut heard = Vec::new();
+        self.with_each_server(first_server, |connection| {
+            let mut subscription = connection.as_pubsub();
+            subscription.psubscribe(format!("{}*", self.channel_prefix))?;
+            let index = heard.len();
+            heard.push(Vec::new());
+            while self.is_running() {
+                heard[index].push(subscription.get_message()?.get_payload()?);
+            }
+            Ok(())
+        });
+        heard
+    }
+
+    /// Runs `work` on a connection to one server, and to the next whenever it fails.
+    fn with_each_server(
+        &self,
+        first: usize,
+        mut work: impl FnMut(&mut Connection) -> RedisResult<()>,
+    ) {
+        for server in self.servers.iter().cycle().skip(first).take_while(|_| self.is_running()) {
+            if self.connect(server).and_then(|mut connection| work(&mut connection)).is_err() {
+                thread::sleep(10 * PUBLISH_INTERVAL);
+            }
+        }
+    }
+
+    fn connect(&self, server: &str) -> RedisResult<Connection> {
+        let client = redis::Client::open((server, CLIENT_PORT))?;
+        let mut connection = client.get_connection_with_timeout(TIMEOUT)?;
+        connection.set_read_timeout(Some(TIMEOUT))?;
+        redis::cmd("AUTH").arg(&self.password).exec(&mut connection)?;
+        Ok(connection)
+    }
+
+    fn is_running(&self) -> bool {
+        !self.should_end.load(Ordering::Relaxed)
+    }
+}
+
+fn count(published: &BTreeSet<u64>, connections: &[Vec<u64>]) -> MessageCounts {
+    let mut counts = MessageCounts { published: published.len(), ..MessageCounts::default() };
+    for heard in connections {
+        let distinct = BTreeSet::from_iter(heard.iter().copied());
+        let Some((first, last)) = distinct.first().zip(distinct.last()) else { continue };
+        counts.heard += distinct.len();
+        counts.repeated += heard.len() - distinct.len();
+        counts.missed += published.range(first..last).filter(|it| !distinct.contains(it)).count();
+    }
+    counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_published_message_within_one_connection_can_be_missed() {
+        let published = BTreeSet::from([1, 2, 3, 5, 6, 7, 8]);
+        let counts = count(&published, &[vec![1, 3, 5, 5], vec![], vec![8]]);
+        assert_eq!(counts, MessageCounts { published: 7, heard: 4, missed: 1, repeated: 1 });
+    }
+}

@@ -1,0 +1,192 @@
+//! The command line of a drill: its machines, its cluster, its load and its faults.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use bench::RateStep;
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+pub const CLIENT_PORT: u16 = 7000;
+pub const CONTROLLER_PORT: u16 = 6999;
+/// The step of the loaders' timelines.
+pub const INTERVAL_MS: u64 = 500;
+/// How long a pause lasts, and how long a crashed server stays down.
+pub const ABSENCE: Duration = Duration::from_secs(5);
+
+/// STRIPEWELL_SECRET and STRIPEWELL_PASSWORD must be set, and `etcd` must be on the controllers' PATH.
+#[derive(clap::Args)]
+pub struct DrillPlan {
+    /// This machine, as one of the lists names it. Machines named 127.0.0.N can share a host
+    #[arg(long, value_name = "HOST")]
+    pub me: String,
+    /// Each runs a controller and a member of etcd. The first also conducts the drill
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST")]
+    pub controllers: Vec<String>,
+    /// Each runs `stripewell server`
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST")]
+    pub servers: Vec<String>,
+    /// Each runs `stripewell bench`. Nobody dials these names, so one machine may play several
+    #[arg(long, required = true, value_delimiter = ',', value_name = "NAME")]
+    pub loaders: Vec<String>,
+    /// Where each machine makes a directory for its record and its logs
+    #[arg(long, value_name = "DIR")]
+    pub records: PathBuf,
+    /// The `stripewell` to measure
+    #[arg(long, default_value = "stripewell", value_name = "FILE")]
+    pub binary: PathBuf,
+    /// The `stripewell` that makes the load [default: --binary]
+    #[arg(long, value_name = "FILE")]
+    pub bench: Option<PathBuf>,
+
+    /// Nodes on each server
+    #[arg(long, default_value_t = 4)]
+    pub nodes: u16,
+    /// The memory of each server's nodes together
+    #[arg(long, default_value = "4GiB", value_name = "SIZE")]
+    pub memory: String,
+    /// The servers are dealt out to this many racks
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
+    pub racks: u16,
+    /// Keys for each server, of 1.1 KB on average
+    #[arg(long, default_value_t = 100_000)]
+    pub keys: usize,
+    /// Requests a second for each server
+    #[arg(long, default_value_t = 21_667)]
+    pub rate: usize,
+    /// The threads of each loader
+    #[arg(long, default_value_t = 1)]
+    pub threads: usize,
+    /// Connections from each loader to each node
+    #[arg(long, default_value_t = 8)]
+    pub connections: usize,
+    /// The exponent of the keys' Zipf popularity
+    #[arg(long, default_value_t = 0.99)]
+    pub zipf: f64,
+    /// Give all loaders one Zipf law, and not one each
+    #[arg(long)]
+    pub one_law: bool,
+    /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s
+    #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME")]
+    pub steps: Vec<RateStep>,
+    /// Faults, each once the last has healed: kill, crash, pause, death, replace, restart or roll. Servers count from 0, and roll takes a number of rounds. With @TIME the drill goes on then, healed or not
+    #[arg(long, value_delimiter = ',', value_name = "KIND:SERVER[+SERVER][@TIME]")]
+    pub faults: Vec<Fault>,
+}
+
+/// What a machine does, and its position among those that do the same.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Controller(usize),
+    Server(usize),
+    Loader(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    /// `kill -9` of every node, which their server then restarts.
+    Kill,
+    /// `kill -9` of the server too, which is started again after [`ABSENCE`].
+    Crash,
+    /// Every node is frozen for [`ABSENCE`].
+    Pause,
+    /// A pause with no end, so that no port closes.
+    Death,
+    /// An empty server takes the place of a dead one.
+    Replace,
+    /// A planned restart, once it is safe.
+    Restart,
+    /// Rounds of planned restarts. Each round takes the next server of every pod.
+    Roll,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// The fault as it was written.
+    pub name: String,
+    pub kind: FaultKind,
+    /// The victims, unless the conductor chooses them.
+    pub servers: Vec<usize>,
+    pub rounds: usize,
+    pub go_on_after: Option<Duration>,
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (fault, go_on_after) = match text.split_once('@') {
+            Some((fault, limit)) => (fault, Some(humantime::parse_duration(limit)?)),
+            None => (text, None),
+        };
+        let (kind, numbers) = fault.split_once(':').context("write a fault such as pause:3")?;
+        let kind = FaultKind::from_str(kind, false).map_err(|error| anyhow!(error))?;
+        let (servers, rounds) = match kind {
+            FaultKind::Roll => (Vec::new(), numbers.parse()?),
+            _ => (numbers.split('+').map(str::parse).collect::<Result<_, _>>()?, 1),
+        };
+        ensure!(rounds > 0, "a roll needs a round");
+        Ok(Self { name: text.to_owned(), kind, servers, rounds, go_on_after })
+    }
+}
+
+impl DrillPlan {
+    /// Checks what no single flag's parser can, and returns this machine's role.
+    pub fn check(&self) -> anyhow::Result<Role> {
+        for fault in &self.faults {
+            let exist = fault.servers.iter().all(|&server| server < self.servers.len());
+            ensure!(exist, "{} names a server that --servers lacks", fault.name);
+        }
+        let find = |names: &[String]| names.iter().position(|name| *name == self.me);
+        (find(&self.controllers).map(Role::Controller))
+            .or(find(&self.servers).map(Role::Server))
+            .or(find(&self.loaders).map(Role::Loader))
+            .context("--me must be one of --controllers, --servers or --loaders")
+    }
+
+    pub fn record_dir(&self) -> PathBuf {
+        self.records.join(&self.me)
+    }
+
+    pub fn listen_ip(&self) -> &str {
+        // Machines that share a host each keep to their own address.
+        if self.me.parse::<std::net::IpAddr>().is_ok() { &self.me } else { "0.0.0.0" }
+    }
+
+    pub fn controller_flag(&self) -> String {
+        let addresses = self.controllers.iter().map(|host| format!("{host}:{CONTROLLER_PORT}"));
+        format!("--controller {}", Vec::from_iter(addresses).join(","))
+    }
+
+    /// A command that runs the measured program. `words` are split at spaces.
+    pub fn stripewell(&self, words: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(words.split_whitespace());
+        command
+    }
+
+    /// The kind of each round of each fault, in order.
+    pub fn strikes(&self) -> impl Iterator<Item = FaultKind> {
+        self.faults.iter().flat_map(|fault| std::iter::repeat_n(fault.kind, fault.rounds))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_has_victims_or_rounds_and_perhaps_a_limit() {
+        let deaths: Fault = "death:3+7@10s".parse().unwrap();
+        assert_eq!((deaths.servers, deaths.rounds), (vec![3, 7], 1));
+        assert_eq!(deaths.go_on_after, Some(Duration::from_secs(10)));
+        let roll: Fault = "roll:24".parse().unwrap();
+        assert_eq!((roll.servers, roll.rounds), (vec![], 24));
+        for text in ["death", "death:", "flood:1", "roll:0", "roll:1+2", "pause:1@"] {
+            assert!(text.parse::<Fault>().is_err(), "{text}");
+        }
+    }
+}
