@@ -1,28 +1,48 @@
 //! Sends nodes the map changes that they lack, and keepalives.
+//!
+//! The controller that has stored a change sends it at once. The others send it only to a node that stays behind,
+//! since a copy from each would fill the links just when a failover needs them (`journal/971`).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::timeouts::CONTROLLER_KEEPALIVE_INTERVAL;
-use cluster::{MapUpdate, NodeId, StripeId, ToNode};
+use cluster::timeouts::{CHANGE_DELIVERY_TIMEOUT, CONTROLLER_KEEPALIVE_INTERVAL, SNAPSHOT_DELIVERY_TIMEOUT};
+use cluster::{MapUpdate, NodeId, Stripe, StripeId, ToNode};
 
 use crate::sessions::MapRelation;
 use crate::{Controller, ControllerOutput, SessionId};
 
+/// What a controller has yet to do about a new map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Announcement {
+    /// Another controller has stored the map, and sends it.
+    LeftToWriter,
+    ToEveryNode,
+}
+
 impl Controller {
-    /// Sends a new map to every node at once.
+    /// Sends a new map to every node, unless the controller that has stored it does so.
     pub(crate) fn announce_map(&mut self) {
-        if std::mem::take(&mut self.is_map_unannounced) {
-            for node in self.nodes.records.keys().copied().collect::<Vec<_>>() {
-                self.bring_up_to_date(node);
-            }
+        let Some(announcement) = self.announcement.take() else { return };
+        let Some(map) = self.map().cloned() else { return };
+        for record in self.nodes.records.values_mut() {
+            let is_behind = record.reported_map != Some((map.cluster, map.version()));
+            record.session.iter_mut().for_each(|it| it.set_behind(is_behind, self.now));
         }
+        if announcement == Announcement::LeftToWriter {
+            return;
+        }
+        // Clients wait for the nodes whose stripes have changed. In a large cluster those are few.
+        let changed = map.stripes.iter().filter(|stripe| stripe.epoch == map.version());
+        let concerned = BTreeSet::from_iter(changed.flat_map(Stripe::nodes));
+        let everyone = Vec::from_iter(self.nodes.records.keys().copied());
+        concerned.into_iter().chain(everyone).for_each(|node| self.bring_up_to_date(node));
     }
 
     /// Answers a heartbeat with the changes that its node lacks, and with a keepalive if one is
     /// due.
     pub(crate) fn answer_heartbeat(&mut self, node: NodeId) {
-        if self.store.is_in_sync() {
+        if self.store.is_in_sync() && self.is_left_behind(node) {
             self.bring_up_to_date(node);
         }
         let node_session =
@@ -34,6 +54,24 @@ impl Controller {
             let keepalive = ToNode::Update(MapUpdate::Changes(Vec::new()));
             self.outputs.push_back(ControllerOutput::Send(node_session.session, keepalive));
         }
+    }
+
+    /// Whether a node lacks this controller's version, and nothing that it lacks seems to be on its way.
+    fn is_left_behind(&mut self, node: NodeId) -> bool {
+        let Some(map) = self.store.map() else { return false };
+        let Some(record) = self.nodes.records.get_mut(&node) else { return false };
+        let Some(node_session) = &mut record.session else { return false };
+        if record.reported_map == Some((map.cluster, map.version())) {
+            node_session.set_behind(false, self.now);
+            return false;
+        }
+        let timeout = match self.store.log().update_from(node_session.sent) {
+            Some(MapUpdate::Changes(_)) => CHANGE_DELIVERY_TIMEOUT,
+            Some(MapUpdate::Snapshot(_)) => SNAPSHOT_DELIVERY_TIMEOUT,
+            None => return false,
+        };
+        // The author has nobody else to wait for.
+        self.proposer.is_author() || !node_session.may_be_catching_up(timeout, self.now)
     }
 
     /// Tells a node which of these `stripes` it may free its dropped pages of.
@@ -88,7 +126,7 @@ impl Controller {
     /// Sends a node the changes that it lacks, if it is on this timeline. A dropped node gets them
     /// too, so that it restarts as a new node. A node that has yet to join does not, unless it is
     /// [shown the map](Self::show_map_to).
-    fn bring_up_to_date(&mut self, node: NodeId) {
+    pub(crate) fn bring_up_to_date(&mut self, node: NodeId) {
         let map = self.store.map().map(Arc::as_ref);
         let Some(record) = self.nodes.records.get_mut(&node) else { return };
         let may_follow = match record.map_relation(map) {

@@ -152,8 +152,14 @@ impl Controller {
         }
         let is_asked =
             |record: &NodeRecord| !hears_majority || self.voters.includes(&record.profile);
+        let asked = self.nodes.heard(self.now).filter(|(_, record)| is_asked(record));
+        let asked = Vec::from_iter(asked.map(|(node, _)| node));
+        // A node votes only on the version that it has, whose writer may have failed before it sent that.
+        if self.store.is_in_sync() {
+            asked.iter().for_each(|&node| self.bring_up_to_date(node));
+        }
         let Some(poll) = self.proposer.poll_mut() else { return };
-        for (node, _) in self.nodes.heard(self.now).filter(|(_, record)| is_asked(record)) {
+        for node in asked {
             if let Some(session) = self.nodes.route_to(node)
                 && let Some(proposal) = poll.ask(node, session, self.now)
             {
