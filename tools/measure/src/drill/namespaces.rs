@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use testkit::ChildProcess;
@@ -13,6 +13,8 @@ use crate::machine::CoreSet;
 use crate::thin_network::{Namespace, ThinNetwork};
 
 const CONTROLLERS: usize = 3;
+/// Once a machine has failed, the others get this long to notice, and to remove their files.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct NamespaceDrill {
@@ -70,13 +72,27 @@ impl NamespaceDrill {
         .chain(servers.iter().zip(&network.hosts).map(|(it, at)| start(it, at, &server_cores)))
         .collect::<anyhow::Result<Vec<_>>>()?;
 
-        while machines.iter_mut().any(|machine| machine.ended().is_none()) {
-            thread::sleep(Duration::from_millis(200));
-        }
-        machines.retain_mut(|machine| machine.ended().is_some_and(|status| !status.success()));
+        wait_for_end(&mut machines);
+        machines.retain_mut(has_failed);
         let reasons = machines.iter().map(ChildProcess::log);
         let causes = reasons.filter(|reason| !reason.contains("has left the drill")).take(3);
         ensure!(machines.is_empty(), "the drill failed: {}", String::from_iter(causes));
         DrillOutcome::read(&self.records)
+    }
+}
+
+fn has_failed(machine: &mut ChildProcess) -> bool {
+    machine.ended().is_some_and(|status| !status.success())
+}
+
+fn wait_for_end(machines: &mut [ChildProcess]) {
+    let mut all_well_at = Instant::now();
+    while machines.iter_mut().any(|machine| machine.ended().is_none()) {
+        if !machines.iter_mut().any(has_failed) {
+            all_well_at = Instant::now();
+        } else if all_well_at.elapsed() > CLEANUP_TIMEOUT {
+            return;
+        }
+        thread::sleep(Duration::from_millis(200));
     }
 }
