@@ -53,7 +53,9 @@ pub(crate) mod list {
         with_new_table(|| list.serialize(out))
     }
 
-    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<T, D::Error> {
         with_new_table(|| T::deserialize(input))
     }
 
@@ -111,7 +113,9 @@ pub(crate) mod number {
                 }
                 None => None,
             };
-            raw.ok_or_else(|| Error::custom("neither a new number nor the position of an earlier one"))
+            raw.ok_or_else(|| {
+                Error::custom("neither a new number nor the position of an earlier one")
+            })
         }
     }
 }

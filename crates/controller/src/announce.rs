@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::timeouts::{CHANGE_DELIVERY_TIMEOUT, CONTROLLER_KEEPALIVE_INTERVAL, SNAPSHOT_DELIVERY_TIMEOUT};
+use cluster::timeouts::{
+    CHANGE_DELIVERY_TIMEOUT, CONTROLLER_KEEPALIVE_INTERVAL, SNAPSHOT_DELIVERY_TIMEOUT,
+};
 use cluster::{MapUpdate, NodeId, Stripe, StripeId, ToNode};
 
 use crate::sessions::MapRelation;

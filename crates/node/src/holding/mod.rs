@@ -77,6 +77,8 @@ pub struct Holding {
     has_unscrubbed_files: bool,
     /// Whether the state directory had no room for the latest map.
     is_map_unsaved: bool,
+    /// The last map that this process has written whole.
+    whole_map: Option<state_dir::WholeMap>,
     /// Whether a lane has become whole, which the controllers should hear at once.
     heartbeat_due: bool,
     /// Whether a returning lane has begun, which is the one way for a lane to do so between two maps.
@@ -110,6 +112,7 @@ impl Holding {
             versions: VersionRange::SUPPORTED,
             has_unscrubbed_files: false,
             is_map_unsaved: false,
+            whole_map: None,
             heartbeat_due: false,
             has_new_lane: false,
         }

@@ -1,19 +1,22 @@
 //! The versions of the records that a node keeps beside its lanes (`journal/741`).
 //!
 //! ```text
-//! map      | protocol version: u16 | the map in that version |
-//! vote     | protocol version: u16 | the vote id and the vote in that version |
-//! tenancy  | the words of a Tenancy | its format: u16 |
+//! map          | protocol version: u16 | the map in that version |
+//! map-changes  | protocol version: u16 | the changes since that map, in that version |
+//! vote         | protocol version: u16 | the vote id and the vote in that version |
+//! tenancy      | the words of a Tenancy | its format: u16 |
 //! ```
 //!
 //! The state directory keeps a hash with each record, and takes a damaged record for a missing one. So a
 //! record that reaches this module and cannot be read was written by another build.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use cluster::stored::{self, UnusableMap};
-use cluster::{ClusterMap, ProtocolVersion, VersionRange, Vote, wire};
+use cluster::{ClusterMap, MapChange, ProtocolVersion, VersionRange, Vote, wire};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use stripe::{NodeRecord, StateDir};
 
 use super::tenancy::Tenancy;
@@ -39,6 +42,9 @@ pub fn check_records(path: &Path, versions: VersionRange) -> Result<(), Unusable
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Map) {
         stored::check_lane_format(&decode_map(&bytes, versions)?, keyspace::OLDEST_LANE_FORMAT)?;
     }
+    if let Some(bytes) = StateDir::peek(path, NodeRecord::MapChanges) {
+        decode_map_changes(&bytes, versions)?;
+    }
     if let Some(bytes) = StateDir::peek(path, NodeRecord::Vote) {
         decode_vote(&bytes, versions)?;
     }
@@ -61,6 +67,18 @@ pub(super) fn decode_map(
     Ok(stored::decode_map(map, version, versions)?)
 }
 
+/// Encodes the `changes` that lead to `map`.
+pub(super) fn encode_map_changes(changes: &[Arc<MapChange>], map: &ClusterMap) -> Vec<u8> {
+    encode(&changes, map.settings.cluster_version).expect("the cluster version only rises")
+}
+
+pub(super) fn decode_map_changes(
+    record: &[u8],
+    versions: VersionRange,
+) -> Result<Vec<MapChange>, UnusableRecord> {
+    decode(record, NodeRecord::MapChanges, versions)
+}
+
 /// Encodes a vote in the oldest of these `versions` that holds all of it. So the release before this one
 /// can read it for as long as the cluster may be rolled back.
 pub(super) fn encode_vote(vote_id: u64, vote: &Vote, versions: VersionRange) -> Vec<u8> {
@@ -74,9 +92,17 @@ pub(super) fn decode_vote(
     record: &[u8],
     versions: VersionRange,
 ) -> Result<(u64, Vote), UnusableRecord> {
+    decode(record, NodeRecord::Vote, versions)
+}
+
+fn decode<T: DeserializeOwned>(
+    record: &[u8],
+    kind: NodeRecord,
+    versions: VersionRange,
+) -> Result<T, UnusableRecord> {
     split_version(record)
-        .and_then(|(version, vote)| stored::decode(vote, version, versions).ok())
-        .ok_or(UnusableRecord::OtherBuild(NodeRecord::Vote))
+        .and_then(|(version, value)| stored::decode(value, version, versions).ok())
+        .ok_or(UnusableRecord::OtherBuild(kind))
 }
 
 fn encode(value: &impl Serialize, version: ProtocolVersion) -> Result<Vec<u8>, wire::NotInVersion> {

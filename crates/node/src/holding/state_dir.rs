@@ -1,8 +1,8 @@
 //! What a node finds in its state directory, and what it keeps there beside its lanes.
 
 use cluster::{
-    ClusterId, ClusterMap, LaneId, MapVersion, NodeId, NodeProfile, Stripe, StripeId, VersionRange,
-    Vote,
+    ClusterId, ClusterMap, LaneId, MapLog, MapUpdate, MapVersion, NodeId, NodeProfile, Stripe,
+    StripeId, VersionRange, Vote,
 };
 use stripe::{EmptyLane, Keeping, LaneLabel, StateDir};
 
@@ -10,6 +10,18 @@ use super::tenancy::Tenancy;
 use super::{Holding, reconcile, records};
 use crate::lanes::LaneTable;
 use crate::settings::RecoveredState;
+
+/// A map is written whole again once the changes since take over this part of its size.
+const WHOLE_MAP_OVER_CHANGES: usize = 4;
+
+/// A map that has been written whole.
+#[derive(Clone, Copy)]
+pub(super) struct WholeMap {
+    version: MapVersion,
+    size_bytes: usize,
+    /// Whether later changes have been saved beside it.
+    has_changes: bool,
+}
 
 impl Holding {
     /// Adopts the lanes found in a state directory as dormant, and creates all later lanes there.
@@ -88,7 +100,31 @@ impl Holding {
 
     /// Writes the map to the state directory, if there is one. A restarted node thus knows all that
     /// it had acted on, and can correct a store that has been emptied or set back meanwhile.
-    pub fn save_map(&mut self, map: &ClusterMap) {
+    ///
+    /// Every node follows every version, so in a large cluster it writes only the changes (`journal/971`).
+    pub fn save_latest_map(&mut self, maps: &MapLog) {
+        let Some(map) = maps.map() else { return };
+        if self.save_map_changes(maps, map) {
+            self.is_map_unsaved = false;
+        } else {
+            self.save_map(map);
+        }
+    }
+
+    /// Writes all the changes since the last whole map, if they are few. Returns whether it has.
+    fn save_map_changes(&mut self, maps: &MapLog, map: &ClusterMap) -> bool {
+        let (Some(dir), Some(whole)) = (&self.state_dir, &mut self.whole_map) else { return false };
+        let Some(MapUpdate::Changes(changes)) = maps.update_from(Some(whole.version)) else {
+            return false;
+        };
+        let record = records::encode_map_changes(&changes, map);
+        let are_few = record.len() * WHOLE_MAP_OVER_CHANGES <= whole.size_bytes;
+        let are_saved = are_few && dir.save_map_changes(&record).is_ok();
+        whole.has_changes |= are_saved;
+        are_saved
+    }
+
+    pub(super) fn save_map(&mut self, map: &ClusterMap) {
         // The map that was found stays as it was written. So the release that wrote it can have the
         // directory back until the cluster has moved on.
         if self.followed != Some(map.version()) {
@@ -98,7 +134,11 @@ impl Holding {
 
     fn write_map(&mut self, map: &ClusterMap) {
         let Some(dir) = &self.state_dir else { return };
-        self.is_map_unsaved = dir.save_map(&records::encode_map(map)).is_err();
+        let record = records::encode_map(map);
+        self.is_map_unsaved = dir.save_map(&record).is_err();
+        let whole =
+            WholeMap { version: map.version(), size_bytes: record.len(), has_changes: false };
+        self.whole_map = (!self.is_map_unsaved).then_some(whole);
     }
 
     pub fn save_vote(&mut self, vote_id: u64, vote: &Vote) {
@@ -131,7 +171,9 @@ impl Holding {
             );
         }
         (self.unkept_lanes, self.has_lost_files) = (unkept.len() as u64, has_lost_files);
-        if let Some(map) = map.filter(|_| has_looked && !StateDir::has_records(&listed)) {
+        let has_changes = self.whole_map.is_some_and(|it| it.has_changes);
+        let has_records = StateDir::has_records(&listed, has_changes);
+        if let Some(map) = map.filter(|_| has_looked && !has_records) {
             self.write_map(map);
             self.save_tenancy();
         }
@@ -168,7 +210,14 @@ impl Holding {
 
     /// The last map that any process has saved in the state directory.
     pub fn saved_map(&self) -> Option<ClusterMap> {
-        records::decode_map(&self.state_dir.as_ref()?.load_map()?, self.versions).ok()
+        let dir = self.state_dir.as_ref()?;
+        let mut map = records::decode_map(&dir.load_map()?, self.versions).ok()?;
+        if let Some(record) = dir.load_map_changes() {
+            let changes = records::decode_map_changes(&record, self.versions).ok()?;
+            // If the changes are those of an earlier whole map, the first is rejected.
+            _ = changes.iter().try_for_each(|change| map.apply(change));
+        }
+        Some(map)
     }
 
     /// Whether `map` gives this node's address later pages of some lane than the ones recovered. Such
