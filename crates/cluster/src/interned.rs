@@ -70,18 +70,21 @@ pub(crate) mod list {
 /// Marks one of those numbers: `#[serde(with = "interned::number")]`. Outside a list it is a plain integer, as
 /// release 0.1.0 stored it.
 pub(crate) mod number {
-    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::de::{EnumAccess, Error, VariantAccess, Visitor};
 
     use super::*;
 
-    const SPELLED_OUT: usize = 0;
+    /// To serde a number is an enum, with one variant for each position after this one.
+    const NEW: u32 = 0;
 
     pub fn serialize<T: Repeated, S: Serializer>(number: &T, out: S) -> Result<S::Ok, S::Error> {
         let raw = number.to_raw();
         match TABLE.with_borrow_mut(|table| Some(table.as_mut()?.insert_full(raw))) {
             None => raw.serialize(out),
-            Some((_, true)) => (SPELLED_OUT, raw).serialize(out),
-            Some((index, false)) => (index + 1).serialize(out),
+            Some((_, true)) => out.serialize_newtype_variant("Interned", NEW, "New", &raw),
+            Some((index, false)) => {
+                out.serialize_unit_variant("Interned", index as u32 + 1, "Earlier")
+            }
         }
     }
 
@@ -89,8 +92,7 @@ pub(crate) mod number {
         if TABLE.with_borrow(Option::is_none) {
             return u64::deserialize(input).map(T::from_raw);
         }
-        // Postcard's tuples have no length, so the second part can be left unread where there is none.
-        input.deserialize_tuple(2, NumberVisitor).map(T::from_raw)
+        input.deserialize_enum("Interned", &["New"], NumberVisitor).map(T::from_raw)
     }
 
     struct NumberVisitor;
@@ -102,20 +104,20 @@ pub(crate) mod number {
             out.write_str("a new number, or the position of an earlier one")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<u64, A::Error> {
-            let raw = match parts.next_element::<usize>()? {
-                Some(SPELLED_OUT) => parts.next_element()?.filter(|&raw| {
+        fn visit_enum<A: EnumAccess<'de>>(self, input: A) -> Result<u64, A::Error> {
+            let raw = match input.variant::<u32>()? {
+                (NEW, rest) => {
+                    let raw = rest.newtype_variant()?;
                     // A repeat would take no position, and shift all that follow.
-                    TABLE.with_borrow_mut(|table| table.as_mut().is_some_and(|it| it.insert(raw)))
-                }),
-                Some(position) => {
-                    TABLE.with_borrow(|table| table.as_ref()?.get_index(position - 1).copied())
+                    TABLE.with_borrow_mut(|table| table.as_mut()?.insert(raw).then_some(raw))
                 }
-                None => None,
+                (position, rest) => {
+                    rest.unit_variant()?;
+                    let index = position as usize - 1;
+                    TABLE.with_borrow(|table| table.as_ref()?.get_index(index).copied())
+                }
             };
-            raw.ok_or_else(|| {
-                Error::custom("neither a new number nor the position of an earlier one")
-            })
+            raw.ok_or_else(|| Error::custom("a repeated number, or an unknown position"))
         }
     }
 }

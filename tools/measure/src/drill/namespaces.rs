@@ -13,6 +13,7 @@ use crate::machine::CoreSet;
 use crate::thin_network::{Namespace, ThinNetwork};
 
 const CONTROLLERS: usize = 3;
+const CONTROLLER_CORES: usize = 2;
 /// Once a machine has failed, the others get this long to notice, and to remove their files.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -21,7 +22,7 @@ pub struct NamespaceDrill {
     /// How many servers there are
     #[arg(long, value_parser = clap::value_parser!(u8).range(8..=250))]
     pub hosts: u8,
-    /// How many loaders there are. Each has a core to itself, as each of three controllers has
+    /// How many loaders there are. Each has a core to itself, and three controllers share two
     #[arg(long, default_value_t = 2)]
     pub loaders: usize,
     /// The speed of each server's link, each way
@@ -39,7 +40,7 @@ impl NamespaceDrill {
     pub fn run(&self) -> anyhow::Result<DrillOutcome> {
         let hosts = usize::from(self.hosts);
         let cores = CoreSet::allowed()?.split(self.loaders);
-        let cores = cores.and_then(|(first, rest)| Some((first, rest.split(CONTROLLERS)?)));
+        let cores = cores.and_then(|(first, rest)| Some((first, rest.split(CONTROLLER_CORES)?)));
         let (loader_cores, (controller_cores, server_cores)) =
             cores.context("the loaders and the controllers leave no core for the servers")?;
 
