@@ -202,6 +202,7 @@ impl Conductor<'_> {
     ) -> bool {
         let start = Instant::now();
         while start.elapsed() < at_most {
+            let asked_at = Instant::now();
             let status = self.status();
             let now = unix_ms();
             let summary = status.as_ref().map_or_else(ToString::to_string, |it| it.summary.clone());
@@ -218,7 +219,8 @@ impl Conductor<'_> {
                 }
                 _ => act.protected_unix_ms = None,
             }
-            thread::sleep(STATUS_INTERVAL);
+            // The status of a thousand nodes is costly, and must leave the controller time for its work.
+            thread::sleep(STATUS_INTERVAL.max(4 * asked_at.elapsed()).min(STATUS_LAG));
         }
         false
     }

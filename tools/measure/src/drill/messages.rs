@@ -14,8 +14,6 @@ use super::plan::{CLIENT_PORT, DrillPlan};
 
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// Enough channels for their slots to lie on most servers.
-const CHANNELS: u64 = 512;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MessageCounts {
@@ -37,6 +35,7 @@ struct Endpoints {
     servers: Vec<String>,
     password: String,
     channel_prefix: String,
+    channels: u64,
     should_end: AtomicBool,
 }
 
@@ -46,6 +45,7 @@ impl MessageCheck {
             servers: plan.servers.clone(),
             password: std::env::var("STRIPEWELL_PASSWORD").context("set STRIPEWELL_PASSWORD")?,
             channel_prefix: format!("drill{loader}:"),
+            channels: plan.channels,
             should_end: AtomicBool::new(false),
         });
         let first = loader * plan.servers.len() / plan.loaders.len();
@@ -72,7 +72,7 @@ impl Endpoints {
         self.with_each_server(first_server, |connection| {
             while self.is_running() {
                 number += 1;
-                let channel = format!("{}{}", self.channel_prefix, number % CHANNELS);
+                let channel = format!("{}{}", self.channel_prefix, number % self.channels);
                 redis::cmd("PUBLISH").arg(channel).arg(number).exec(connection)?;
                 published.insert(number);
                 thread::sleep(PUBLISH_INTERVAL);

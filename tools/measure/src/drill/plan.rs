@@ -69,6 +69,9 @@ pub struct DrillPlan {
     /// Give all loaders one Zipf law, and not one each
     #[arg(long)]
     pub one_law: bool,
+    /// Each loader publishes 50 messages a second to this many channels. Every node that has one of their slots links to all other nodes
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u64).range(1..))]
+    pub channels: u64,
     /// Multiples of --rate to offer before the faults, such as 0.5x10s,2x15s
     #[arg(long, value_delimiter = ',', value_name = "FACTORxTIME")]
     pub steps: Vec<RateStep>,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::timeouts::FILL_DELAY;
-use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId, StripeId};
+use cluster::{ClusterMap, LaneId, MemberState, MonoTime, NodeId, Stripe, StripeId};
 
 #[derive(Default)]
 pub struct PostponedRepairs {
-    /// The stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
+    /// This node's stripes that [await a restart](ClusterMap::awaits_restart). Their heirs decode only on demand.
     restarting: BTreeSet<StripeId>,
     /// When each of this node's new parities may begin its fill. A parity is replaced on little evidence,
     /// and most such alarms are over within moments.
@@ -16,11 +16,14 @@ pub struct PostponedRepairs {
 
 impl PostponedRepairs {
     pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
-        let stripes = map.stripes_with_ids().map(|(id, _)| id);
-        self.restarting = stripes.filter(|&id| map.awaits_restart(id)).collect();
+        let is_held = |stripe: &Stripe| stripe.holders().any(|(_, it)| it.node == node);
+        let layered = map.stripes_with_ids().filter(|(_, it)| !it.layers.is_empty() && is_held(it));
+        let layered = Vec::from_iter(layered);
+        self.restarting =
+            layered.iter().map(|&(id, _)| id).filter(|&id| map.awaits_restart(id)).collect();
 
         let earlier = std::mem::take(&mut self.fills_begin_at);
-        for (id, stripe) in map.stripes_with_ids() {
+        for (id, stripe) in layered {
             let whole_count = stripe.placed().filter(|(_, holder)| holder.whole).count();
             let has_slack = whole_count > usize::from(stripe.code.k);
             for layer in stripe.layers.iter().filter(|it| it.place >= stripe.code.k && has_slack) {
