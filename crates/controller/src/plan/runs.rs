@@ -95,6 +95,9 @@ impl<Bin: Copy + Ord> Runs<Bin> {
     /// Whether `to` should have this cell's weight, rather than the cell's bin.
     fn helps(&self, index: usize, to: Bin) -> bool {
         let Cell { bin: from, weight, .. } = self.cells[index];
+        if self.level(Some(to), weight.into()) >= self.level(from, 0.0) {
+            return false;
+        }
         let half = f64::from(weight) / 2.0;
         let (high, low) = (self.level(from, -half), self.level(Some(to), half));
         let levels = || self.bins.keys().map(|&bin| self.level(Some(bin), 0.0));
@@ -102,7 +105,7 @@ impl<Bin: Copy + Ord> Runs<Bin> {
         let may_give = high >= self.mean_level
             || (self.is_all_assigned() && levels().all(|it| it <= self.level(from, 0.0)));
         let may_take = low <= self.mean_level || levels().all(|it| it >= self.level(Some(to), 0.0));
-        self.level(Some(to), weight.into()) < self.level(from, 0.0) && may_give && may_take
+        may_give && may_take
     }
 
     fn is_all_assigned(&self) -> bool {

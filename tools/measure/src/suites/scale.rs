@@ -10,7 +10,7 @@ use crate::figure::Figure;
 use crate::results::RunResult;
 
 /// At the usual exponent of 0.99, a loader's top key alone would fill a link.
-const DRILL: &str = "--memory 1GiB --keys 5000 --rate 217 --zipf 0.7 \
+const DRILL: &str = "--memory 1GiB --keys 2000 --rate 54 --zipf 0.7 --channels 2 \
     --steps 1x8s,2x6s,4x10s,1x5s,1x5s --faults death:3@60s,roll:24";
 /// A name for each act of the drill.
 const CASES: [&str; 7] = [CALM, FULL, SURGE, "just after the surge", AFTER, DEATH, ROLL];

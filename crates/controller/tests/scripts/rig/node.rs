@@ -52,6 +52,8 @@ pub struct FakeNode {
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
+    /// How many changes the node has been sent that it already had.
+    pub repeated_changes: usize,
     pub heartbeat_at: MonoTime,
     unfinished: Vec<(LaneId, MapVersion)>,
     /// The origins of the heirs that have been heard from.
@@ -83,6 +85,7 @@ impl FakeNode {
             tick_lateness: Duration::ZERO,
             rejection: None,
             whole_maps_received: 0,
+            repeated_changes: 0,
             heartbeat_at: MonoTime::default(),
             unfinished: Vec::new(),
             heard_heirs: BTreeSet::new(),
@@ -98,6 +101,10 @@ impl FakeNode {
         match message {
             ToNode::Update(update) => {
                 self.whole_maps_received += usize::from(matches!(update, MapUpdate::Snapshot(_)));
+                if let MapUpdate::Changes(changes) = &update {
+                    let known = changes.iter().filter(|it| Some(it.to) <= self.version());
+                    self.repeated_changes += known.count();
+                }
                 if self.log.apply(update) == Ok(true) {
                     self.follow_map();
                 }
