@@ -27,6 +27,31 @@ fn restarted_nodes_bring_the_map_back_to_a_store_that_was_emptied_while_all_were
     world.audit().unwrap();
 }
 
+/// The votes remember only the last change, so the others must come from the files.
+#[test]
+fn nodes_that_have_saved_only_the_changes_of_a_large_map_restore_them_to_the_store() {
+    let mut world = cluster("3+2", 5, |it| {
+        it.keeps_lanes = true;
+        it.controllers = 1;
+        it.layout.stripes = 32;
+    });
+    let earlier = world.map().version();
+    for _ in 0..3 {
+        world.repeat_admin_request(&AdminRequest::Scrub).unwrap();
+    }
+    let later = world.map().version();
+    world.wait(300);
+    assert!((0..5).all(|node| world.processes.state_dirs.has_map_changes(NodeAddress(node))));
+
+    let everyone = [world.nodes_except(&[]), vec![ActorId::Controller(0)]].concat();
+    world.end_all(&everyone, MachineState::Stopped);
+    world.inject(Fault::SetStoreBack(Some(earlier)));
+    world.start_all(&everyone);
+    world.wait(3000);
+    assert!(world.store.map().unwrap().history.includes(later));
+    world.assert_has_healed();
+}
+
 /// Only the nodes' votes then remember the last version.
 #[test]
 fn nodes_that_have_lost_their_maps_resume_on_the_version_that_the_store_has_forgotten() {
