@@ -24,7 +24,7 @@ use rustls::{
 /// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(super::tls::provider);
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(super::tls::cluster_provider);
 
 /// The key of one connection, which is also the only key that either end trusts.
 #[derive(Debug)]
@@ -171,6 +171,20 @@ mod tests {
 
     fn client(seed: u8) -> ClientConfig {
         Arc::unwrap_or_clone(key(seed).client().0)
+    }
+
+    #[tokio::test]
+    async fn the_keys_are_exchanged_by_x25519_at_the_first_try() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (config, name) = key(1).client();
+        let (_accepted, connected) = tokio::join!(
+            TlsAcceptor::from(key(1).server()).accept(near),
+            TlsConnector::from(config).connect(name, far)
+        );
+        let (_, session) = connected.unwrap().into_inner();
+        let group = session.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
+        assert_eq!(session.handshake_kind(), Some(rustls::HandshakeKind::Full));
     }
 
     #[tokio::test]
