@@ -255,8 +255,8 @@ impl Job for Repairs {
         self.scrub.tick(table);
     }
 
-    fn step(&mut self, table: &mut JobTable<'_>, _: TurnBudget) {
-        self.rebuilds.run(table, &mut self.scrub, table.options);
+    fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
+        self.rebuilds.run(table, &mut self.scrub, budget.load.usual_lateness);
     }
 
     fn deadline(&self, table: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {

@@ -105,8 +105,9 @@ impl RepairScheduler {
         &mut self,
         table: &mut JobTable<'_>,
         scrub: &mut ScrubScheduler,
-        options: TxnOptions,
+        lateness: Duration,
     ) {
+        let options = table.options;
         let now = options.now;
         if self.is_idle(scrub) {
             return;
@@ -116,7 +117,7 @@ impl RepairScheduler {
 
         self.hurrier.run(table, options);
         let in_flight = self.answer_rebuilds(table, now);
-        self.window.begin_turn(in_flight, now);
+        self.window.begin_turn(in_flight, lateness, now);
         let allowance = self.window.allowance(in_flight);
         let mut requested = self.request_repairs(table, allowance, options);
         requested += scrub.run(table, self.window.allowance(in_flight + requested));

@@ -1,53 +1,163 @@
-//! Turns a window of less than one span into a rate (`journal/881`).
+//! Keeps a transfer that needs only one span in flight just under the rate of its fullest link (`journal/960`).
 //!
 //! All k replies for a span arrive at once, and the spans of all a pod's heirs meet at its fullest link. So
-//! even one span for each heir can be a standing queue. With a smaller window the node asks for one span,
-//! and then *rests*: with a quarter of a span, for three times as long as that span took.
+//! even one span for each heir can be a standing queue, and the node *rests* between two spans.
+//!
+//! The span itself is the probe. It takes about as long as the quickest recent span, until some link on its way
+//! is full. Two slow spans in a row cut the rate. The rate then grows again, slowly at first, so that the link
+//! is full only for moments, and ever faster, since the next lane may have other sources.
 
 use std::time::Duration;
 
 use cluster::MonoTime;
 
-/// Waits for a core look like a queue, and can keep a window at its floor for seconds. So this bounds how
-/// late protection returns on a busy host (`journal/913`).
-const MAX_REST: Duration = Duration::from_millis(6);
+/// A transfer begins gently, since a failover's backlog should go first.
+const FIRST_REST: Duration = Duration::from_millis(12);
+/// All of a pod's heirs together build no queue with this rest.
+const MAX_REST: Duration = Duration::from_millis(40);
+/// The quickest span is that of the last one or two such periods. So a lasting change of the path becomes
+/// part of the usual time.
+const QUICKEST_PERIOD: Duration = Duration::from_millis(500);
+/// This long after a cut, the rate grows twice as fast as just after it.
+const RECOVERY_TIME: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, Default)]
-pub enum SpanPacer {
-    #[default]
+/// A span is slow if it takes this many times the quickest, and the caller's margin.
+const SLOW_FACTOR: f32 = 1.5;
+/// See [`SpanPacer::leeway`].
+const REST_PER_LEEWAY: u32 = 10;
+/// What a cut leaves of the rate, if its spans were only just slow and if they were very slow.
+const MILDEST_CUT: f32 = 0.88;
+const DEEPEST_CUT: f32 = 0.5;
+/// The share by which the rate grows in a second, just after a cut.
+const GROWTH_PER_S: f32 = 0.8;
+/// The share by which one span raises the rate before the first cut, and at most after it.
+const MAX_GROWTH_PER_SPAN: f32 = 0.06;
+
+pub struct SpanPacer {
+    phase: Phase,
+    /// How long to wait after each span.
+    rest: Duration,
+    /// When the rate was last cut, if it has been in this transfer.
+    cut_at: Option<MonoTime>,
+    /// How long the last span took, unless it led to a cut.
+    last_took: Duration,
+    /// The quickest span of this [`QUICKEST_PERIOD`], and of the last.
+    quickest: [Duration; 2],
+    period_began: MonoTime,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
     Ready,
-    Awaiting {
-        since: MonoTime,
-    },
-    Resting {
-        until: MonoTime,
-    },
+    Awaiting { since: MonoTime },
+    Resting { until: MonoTime },
 }
 
 impl SpanPacer {
-    /// Begins or ends a rest, if that is due. The window has room for this many `spans`.
-    pub fn handle_turn(&mut self, has_pages_in_flight: bool, spans: f32, now: MonoTime) {
-        if let Self::Awaiting { since } = *self
+    /// The pacer of a transfer that begins with rests.
+    pub fn resting() -> Self {
+        Self { rest: FIRST_REST, ..Self::at_full_speed() }
+    }
+
+    /// The pacer of a transfer that rests only once it has met a full link.
+    pub fn at_full_speed() -> Self {
+        Self {
+            phase: Phase::Ready,
+            rest: Duration::ZERO,
+            cut_at: None,
+            last_took: Duration::ZERO,
+            quickest: [Duration::MAX; 2],
+            period_began: MonoTime(0),
+        }
+    }
+
+    /// Begins or ends a rest, if that is due. With no link full, a span may be late by up to `margin`.
+    pub fn handle_turn(&mut self, has_pages_in_flight: bool, margin: Duration, now: MonoTime) {
+        if let Phase::Awaiting { since } = self.phase
             && !has_pages_in_flight
         {
-            let rest = (now - since).mul_f32((1.0 / spans - 1.0).max(0.0));
-            *self = Self::Resting { until: now + rest.min(MAX_REST) };
+            self.judge_span(now - since, margin, now);
+            self.phase = Phase::Resting { until: now + self.rest };
         }
-        if spans >= 1.0 || self.rest_ends().is_some_and(|until| until <= now) {
-            *self = Self::Ready;
-        }
-    }
-
-    pub fn handle_request(&mut self, now: MonoTime) {
-        if matches!(self, Self::Ready) {
-            *self = Self::Awaiting { since: now };
+        if self.rest_ends().is_some_and(|until| until <= now) {
+            self.phase = Phase::Ready;
         }
     }
 
-    pub fn rest_ends(self) -> Option<MonoTime> {
-        match self {
-            Self::Resting { until } => Some(until),
-            Self::Ready | Self::Awaiting { .. } => None,
+    /// Times what has just been asked for, if it `is_alone`. Spans that overlap wait for each other.
+    pub fn handle_request(&mut self, is_alone: bool, now: MonoTime) {
+        if !is_alone {
+            self.phase = Phase::Ready;
+        } else if matches!(self.phase, Phase::Ready) {
+            self.phase = Phase::Awaiting { since: now };
         }
+    }
+
+    /// Pings have found a `delay` that is over their target.
+    pub fn handle_standing_queue(&mut self, delay: Duration, now: MonoTime) {
+        self.scale_rate(MILDEST_CUT, self.quickest().min(delay));
+        self.cut_at = Some(now);
+        // A node that forgot its quickest span now would take the queue for the path, and crowd the others out.
+        self.period_began = now;
+    }
+
+    pub fn rest_ends(&self) -> Option<MonoTime> {
+        match self.phase {
+            Phase::Resting { until } => Some(until),
+            Phase::Ready | Phase::Awaiting { .. } => None,
+        }
+    }
+
+    /// How much more delay this node bears than one that does not rest. So on a shared link the fastest
+    /// node is the first to cut, as under Swift's flow scaling.
+    pub fn leeway(&self) -> Duration {
+        self.rest / REST_PER_LEEWAY
+    }
+
+    pub fn rests(&self) -> bool {
+        !self.rest.is_zero()
+    }
+
+    /// Whether one more cut would reach the longest rest.
+    pub fn is_at_floor(&self) -> bool {
+        self.rest >= MAX_REST.mul_f32(MILDEST_CUT)
+    }
+
+    fn judge_span(&mut self, took: Duration, margin: Duration, now: MonoTime) {
+        if now - self.period_began >= QUICKEST_PERIOD {
+            self.period_began = now;
+            self.quickest = [Duration::MAX, self.quickest[0]];
+        }
+        self.quickest[0] = self.quickest[0].min(took);
+        let limit = self.quickest().mul_f32(SLOW_FACTOR) + margin + self.leeway();
+        // One slow span is more often a source's long turn than a queue.
+        let lasting = took.min(self.last_took);
+        self.last_took = took;
+        if lasting > limit {
+            // The fourth root is mild because every node that shares the link cuts too.
+            let cut = MILDEST_CUT * limit.div_duration_f32(lasting).sqrt().sqrt();
+            self.scale_rate(cut.max(DEEPEST_CUT), limit);
+            self.cut_at = Some(now);
+            self.last_took = Duration::ZERO;
+        } else if took <= limit {
+            self.scale_rate(1.0 + self.growth_in(took + self.rest, now), took);
+        }
+    }
+
+    /// The share by which the rate grows in an `interval` that had no slow span.
+    fn growth_in(&self, interval: Duration, now: MonoTime) -> f32 {
+        let Some(cut_at) = self.cut_at else { return MAX_GROWTH_PER_SPAN };
+        let calm = (now - cut_at).div_duration_f32(RECOVERY_TIME);
+        (GROWTH_PER_S * (1.0 + calm * calm) * interval.as_secs_f32()).min(MAX_GROWTH_PER_SPAN)
+    }
+
+    /// Changes the rest so that spans which each take `span_time` come `factor` times as often.
+    fn scale_rate(&mut self, factor: f32, span_time: Duration) {
+        let interval = (span_time + self.rest).div_f32(factor);
+        self.rest = interval.saturating_sub(span_time).min(MAX_REST);
+    }
+
+    fn quickest(&self) -> Duration {
+        self.quickest[0].min(self.quickest[1])
     }
 }

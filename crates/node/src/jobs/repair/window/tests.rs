@@ -1,0 +1,247 @@
+//! Windows and pacers on a model of one link.
+
+use std::collections::VecDeque;
+
+use cluster::timeouts::HEARTBEAT_INTERVAL;
+
+use super::*;
+use crate::transport::RttEstimator;
+
+const MS: Duration = Duration::from_millis(1);
+
+const STEP: Duration = Duration::from_micros(50);
+
+/// A link that some nodes share, and that sends their pages in the order in which they were asked for.
+struct SharedLink {
+    pages_per_ms: f32,
+    /// How much idle time a shaper saves up, and then sends for at once.
+    burst: Duration,
+    /// The round trip while no background page is queued.
+    delay: Duration,
+    /// How late the nodes' timers are.
+    lateness: Duration,
+    /// Whether the nodes' spans arrive at random, so that pings now and then meet no queue.
+    is_bursty: bool,
+    is_urgent: bool,
+    clients_need_room: bool,
+    nodes: Vec<Heir>,
+    now: MonoTime,
+    /// When all that has been asked for will have been sent.
+    free_at: MonoTime,
+}
+
+struct Heir {
+    window: BackgroundWindow,
+    rtt: RttEstimator,
+    /// When each request's pages arrive, and how many they are.
+    requests: VecDeque<(MonoTime, u32)>,
+    /// When the ping's answer arrives, and how long it has then taken.
+    ping: Option<(MonoTime, Duration)>,
+}
+
+impl SharedLink {
+    fn new(pages_per_ms: f32, delay: Duration, nodes: usize) -> Self {
+        let mut link = Self {
+            pages_per_ms,
+            burst: Duration::ZERO,
+            delay,
+            lateness: Duration::ZERO,
+            is_bursty: false,
+            is_urgent: false,
+            clients_need_room: false,
+            nodes: Vec::new(),
+            now: MonoTime(0),
+            free_at: MonoTime(0),
+        };
+        (0..nodes).for_each(|_| link.add_node());
+        link
+    }
+
+    fn add_node(&mut self) {
+        let mut rtt = RttEstimator::default();
+        rtt.record(self.delay);
+        let window = BackgroundWindow::new(&Geometry::REAL);
+        self.nodes.push(Heir { window, rtt, requests: VecDeque::new(), ping: None });
+    }
+
+    /// Returns the share of the link that was used, and the longest round trip.
+    fn run(&mut self, time: Duration) -> (f32, Duration) {
+        let end = self.now + time;
+        let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
+        while self.now < end {
+            self.now = self.now + STEP;
+            for node in 0..self.nodes.len() {
+                let round_trip = self.delay + (self.free_at - self.now);
+                let sending = self.take_turn(node, round_trip);
+                if !sending.is_zero() {
+                    busy += sending;
+                    longest = longest.max(round_trip);
+                }
+            }
+            if self.now.0.is_multiple_of(HEARTBEAT_INTERVAL.as_micros() as u64) {
+                for Heir { window, rtt, .. } in &mut self.nodes {
+                    rtt.tick(false);
+                    window.tick(rtt.round_trip().unwrap(), true);
+                    if self.clients_need_room {
+                        rtt.cancel_rise();
+                    }
+                }
+            }
+        }
+        (busy.div_duration_f32(time), longest)
+    }
+
+    /// Returns how long the link takes for the pages that the node asks for.
+    fn take_turn(&mut self, node: usize, round_trip: Duration) -> Duration {
+        let (Heir { window, rtt, requests, ping }, now) = (&mut self.nodes[node], self.now);
+        if let Some((_, wait)) = ping.take_if(|(answered_at, _)| *answered_at <= now) {
+            rtt.record(wait);
+        }
+        requests.retain(|&(arrives_at, _)| now < arrives_at);
+        let in_flight = requests.iter().map(|&(_, pages)| pages).sum();
+        window.begin_turn(in_flight, self.lateness, now);
+        let allowance = window.allowance(in_flight);
+        let pages = allowance.spans() as u32 * allowance.span_pages;
+        let sending = MS.mul_f32(pages as f32 / self.pages_per_ms);
+        for _ in 0..allowance.spans() {
+            let saved_since = MonoTime(now.0.saturating_sub(self.burst.as_micros() as u64));
+            self.free_at = self.free_at.max(saved_since) + sending / allowance.spans() as u32;
+            requests.push_back((self.free_at.max(now) + self.delay, allowance.span_pages));
+            // With several spans in flight, a ping meets the queue at its usual length.
+            let is_behind_own = (in_flight > 0) && (round_trip > self.delay);
+            let wait = if is_behind_own { round_trip + sending } else { round_trip };
+            let is_lull = self.is_bursty && (now.0 / 1000 % 200 < 20);
+            let wait = if is_lull { self.delay } else { wait };
+            ping.get_or_insert((now + wait, wait));
+        }
+        if window.record_turn(allowance, pages, now) {
+            let delay = rtt.take_delay(Duration::ZERO, window.is_starved(now));
+            window.end_round(delay.into_iter(), self.is_urgent, now);
+        }
+        sending
+    }
+}
+
+#[test]
+fn a_hosts_heirs_fill_its_shaped_link_and_queue_under_half_a_span_each() {
+    // Six replies for each span, at 170 Mbit/s.
+    let (pages_per_ms, span_time) = (3.5, Duration::from_micros(4600));
+    for (nodes, burst) in [(2, 20 * MS), (4, 20 * MS), (2, Duration::ZERO), (4, Duration::ZERO)] {
+        let mut link = SharedLink { burst, ..SharedLink::new(pages_per_ms, MS / 3, nodes) };
+        link.run(2000 * MS);
+        let (used, longest) = link.run(20_000 * MS);
+        let is_short = longest < nodes as u32 * span_time / 2;
+        assert!(used > 0.99 && is_short, "{nodes}, {burst:?}: {used}, {longest:?}");
+    }
+}
+
+#[test]
+fn a_steady_delay_just_over_the_target_does_not_hold_a_repair_back_for_ever() {
+    for delay in [3 * MS, 4 * MS, 6 * MS] {
+        let mut link = SharedLink::new(100.0, MS, 2);
+        link.run(1000 * MS);
+        link.delay = delay;
+        link.run(4000 * MS);
+        let (used, _) = link.run(4000 * MS);
+        assert!(used > 0.99, "{delay:?}: {used}");
+    }
+}
+
+#[test]
+fn any_number_of_nodes_fill_a_link_and_together_queue_little_more_than_one() {
+    for (pages_per_ms, delay) in [(100.0, MS / 5), (100.0, 10 * MS), (1000.0, 2 * MS)] {
+        for nodes in [1, 2, 8] {
+            let mut link = SharedLink::new(pages_per_ms, delay, nodes);
+            link.run(2000 * MS);
+            let (used, longest) = link.run(5000 * MS);
+            // All the nodes' smallest spans may arrive together.
+            let bound = 3 * delay + MS + MS.mul_f32(16.0 * (nodes - 1) as f32 / pages_per_ms);
+            assert!(used > 0.99 && longest < bound, "{nodes}: {used}, {longest:?}");
+        }
+    }
+}
+
+/// One span for each would be a queue of 14 ms, which the target would then rise to.
+#[test]
+fn many_heirs_fill_a_thin_link_and_queue_about_half_a_span_each() {
+    let mut link = SharedLink { is_bursty: true, ..SharedLink::new(20.0, MS, 18) };
+    link.run(2000 * MS);
+    let (used, longest) = link.run(60_000 * MS);
+    assert!(used > 0.99 && longest < 9 * MS, "{used}, {longest:?}");
+}
+
+#[test]
+fn waits_for_a_core_are_not_taken_for_a_queue() {
+    let mut link = SharedLink::new(100.0, MS, 2);
+    link.run(1000 * MS);
+    link.delay = 12 * MS;
+    link.lateness = 4 * MS;
+    let (used, _) = link.run(2000 * MS);
+    assert!(used > 0.8, "{used}");
+}
+
+#[test]
+fn a_node_that_starts_late_gets_an_even_share() {
+    let mut link = SharedLink::new(100.0, MS, 1);
+    link.run(1000 * MS);
+    link.add_node();
+    link.run(10_000 * MS);
+    let [first, second] = [0, 1].map(|node| link.nodes[node].window.pages());
+    assert!(first.abs_diff(second) < first / 10, "{first}, {second}");
+}
+
+#[test]
+fn a_repair_yields_to_a_delay_of_others_making_but_not_for_long() {
+    for delay in [8 * MS, 40 * MS] {
+        let mut link = SharedLink::new(100.0, MS, 2);
+        link.run(1000 * MS);
+        link.delay = delay;
+        link.run(700 * MS);
+        let (used, _) = link.run(100 * MS);
+        assert!(used < 0.02, "{delay:?}: {used}");
+        link.run(10_000 * MS);
+        let (used, _) = link.run(120_000 * MS);
+        assert!(used > 0.75, "{delay:?}: {used}");
+
+        // The next repair, a minute later.
+        link.delay = MS;
+        for Heir { window, rtt, .. } in &mut link.nodes {
+            (0..600).for_each(|_| rtt.tick(true));
+            window.tick(MS, false);
+        }
+        link.run(1000 * MS);
+        let (_, longest) = link.run(1000 * MS);
+        assert!(longest < 4 * MS, "{longest:?}");
+    }
+}
+
+#[test]
+fn a_repair_yields_for_as_long_as_clients_are_refused_and_still_advances() {
+    let mut link = SharedLink::new(100.0, MS, 2);
+    link.delay = 30 * MS;
+    assert!(link.run(60_000 * MS).0 > 0.5);
+    link.clients_need_room = true;
+    link.run(2000 * MS);
+    let (used, _) = link.run(60_000 * MS);
+    assert!(used > 0.0 && used < 0.05, "{used}");
+}
+
+#[test]
+fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
+    let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
+    link.run(1000 * MS);
+    link.delay = 8 * MS;
+    let (used, _) = link.run(1000 * MS);
+    assert!(used > 0.99, "{used}");
+}
+
+#[test]
+fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
+    let mut window = BackgroundWindow::new(&Geometry::REAL);
+    window.pacer = SpanPacer::at_full_speed();
+    for round in 1..100 {
+        let delay = PathDelay { standing: MS / 5, target: MS };
+        window.end_round([delay].into_iter(), false, MonoTime(0) + round * 100 * MS);
+    }
+    assert_eq!(window.pages(), 16 * 64);
+}
