@@ -76,7 +76,10 @@ impl Controller {
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
         let candidates = self.join_candidates();
-        if !candidates.is_empty() {
+        // Clients may be waiting for the lanes that a restarted node has kept.
+        if candidates.keys().any(|node| !self.nodes.records[node].kept.is_empty()) {
+            self.plan_timer.plan_soon(self.batch_delay() / 8);
+        } else if !candidates.is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
         }
         if self.turnout != Turnout::Majority && self.timeline.is_unchallenged() {

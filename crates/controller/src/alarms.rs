@@ -43,7 +43,7 @@ impl Controller {
 
     pub(crate) fn handle_sign_of_life(&mut self, node: NodeId) {
         self.roll_calls.handle_heard(node, self.now);
-        if self.detector.stops_mut().handle_heard(node) {
+        if self.detector.stops_mut().handle_heard(node, self.now) {
             self.review_at = self.now;
         }
     }

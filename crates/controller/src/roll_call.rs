@@ -8,8 +8,8 @@
 //!   0 ms  Host H stops.
 //!   8 ms  A witness reports one of H's nodes. The controller calls H's nodes and the controls.
 //!   9 ms  The controls have answered, so this controller and the pod are running promptly.
-//!  30 ms  None of H's nodes has answered. The controller calls the witnesses.
-//!  31 ms  One of them still has heard nothing from H. That is a finding.
+//!  26 ms  None of H's nodes has answered. The controller calls the witnesses.
+//!  27 ms  One of them still has heard nothing from H. That is a finding.
 //! ```
 //!
 //! The last step shows that the controller is reading its sockets, and that more than its own path to H is down.
@@ -32,7 +32,7 @@ use crate::sessions::NodeSessions;
 
 /// How many other hosts are called beside the accused one.
 const CONTROL_HOSTS: usize = 8;
-/// A call waits this many times each delay that the pod has shown, beyond its least wait.
+/// A call waits this many times each delay that the pod has shown.
 const JITTER_FACTOR: u32 = 4;
 /// A node that uses this much of a core may be silent because of its own work.
 const BUSY_CPU_PERCENT: u8 = 50;
@@ -100,12 +100,13 @@ impl RollCall {
         if self.step != Step::AwaitingHost || slowest == Duration::MAX {
             return None;
         }
-        let least = if self.is_whole_host() {
-            HOST_ROLL_CALL_WAIT
+        let jitter = JITTER_FACTOR * self.usual_wait.max(slowest);
+        let wait = if self.is_whole_host() {
+            HOST_ROLL_CALL_WAIT.max(jitter)
         } else {
-            NODE_ROLL_CALL_WAIT + JITTER_FACTOR * self.longest_hiccup
+            NODE_ROLL_CALL_WAIT + JITTER_FACTOR * self.longest_hiccup + jitter
         };
-        Some(self.began + least + JITTER_FACTOR * self.usual_wait.max(slowest))
+        Some(self.began + wait)
     }
 
     /// Whether the `report` shows that a node which is still unheard has been as silent towards the witness.

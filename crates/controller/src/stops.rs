@@ -7,13 +7,15 @@
 //! - **The pod must be whole.** A rebuild's own queues make answers overdue, and each replacement would add to
 //!   them. So a stop never adds a layer to a place that has one. Up to m hosts may stop together.
 //! - **It must have a spare host** for each that stops. A stand-in or a vacancy would refuse writes.
+//! - **In a pod whose stops have lately been brief, owners wait for the usual timeout.** The next stop is probably
+//!   brief too, and to move its keys and bring them back costs several times as much as to wait (`journal/962`).
 //! - **A host that keeps stopping is *starved*.** `slowness` puts it on probation, so that it is not given its
 //!   lanes back between two stops.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cluster::timeouts::{OWNER_GRACE, STARVATION_WINDOW};
+use cluster::timeouts::{HOST_HICCUP_MEMORY, OWNER_GRACE, REPLACEMENT_TIMEOUT, STARVATION_WINDOW};
 use cluster::{ClusterMap, MemberState, MonoTime, NodeId, PodId};
 use probes::{RarePath, reach};
 
@@ -21,17 +23,27 @@ use crate::plan::AbsenceCause;
 use crate::roll_call::Finding;
 
 /// A host is starved if it stops this many times within [`STARVATION_WINDOW`].
-const STOPS_WHEN_STARVED: usize = 4;
+const STOPS_WHEN_STARVED: usize = 5;
+/// A pod is noisy after this many brief stops. One may be chance.
+const STOPS_WHEN_NOISY: usize = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Stops {
-    /// When each stopped node's data lanes are due to be replaced.
-    stopped: BTreeMap<NodeId, MonoTime>,
+    stopped: BTreeMap<NodeId, Stop>,
+    /// The stops of the last [`HOST_HICCUP_MEMORY`] that ended within the usual timeout. The nodes of one
+    /// finding have the same.
+    brief: BTreeSet<Stop>,
     /// The pods in which every place has a whole holder that is up, and no lane is moving.
     whole_pods: BTreeSet<PodId>,
     episodes: BTreeMap<PodId, Episode>,
     /// Each host's findings of the last [`STARVATION_WINDOW`], since one that was acted on.
     recent: BTreeMap<String, Vec<(MonoTime, Finding)>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Stop {
+    pod: PodId,
+    found_at: MonoTime,
 }
 
 /// The stops that began together in a pod that was whole.
@@ -62,7 +74,8 @@ impl Stops {
         let is_stopped = self.join_episode(finding.pod, map, now);
         if is_stopped {
             reach(RarePath::StopFoundByRollCall);
-            self.stopped.extend(finding.nodes.iter().map(|&node| (node, now + OWNER_GRACE)));
+            let stop = Stop { pod: finding.pod, found_at: now };
+            self.stopped.extend(finding.nodes.iter().map(|&node| (node, stop)));
         }
         if finding.is_whole_host && (is_stopped || keeps_stopping) {
             self.recent.entry(finding.host.clone()).or_default().push((now, finding));
@@ -71,11 +84,14 @@ impl Stops {
     }
 
     /// Any word from a node ends its stop. Returns whether it had one.
-    pub fn handle_heard(&mut self, node: NodeId) -> bool {
-        self.stopped.remove(&node).is_some()
+    pub fn handle_heard(&mut self, node: NodeId, now: MonoTime) -> bool {
+        let stop = self.stopped.remove(&node);
+        self.brief.extend(stop.filter(|it| now - it.found_at < REPLACEMENT_TIMEOUT));
+        stop.is_some()
     }
 
     pub fn forget_old_findings(&mut self, now: MonoTime) {
+        self.brief.retain(|stop| now - stop.found_at < HOST_HICCUP_MEMORY);
         self.recent.retain(|_, findings| {
             findings.retain(|&(at, _)| now - at < STARVATION_WINDOW);
             !findings.is_empty()
@@ -88,14 +104,17 @@ impl Stops {
 
     /// The stopped nodes, and how far each stop has come.
     pub fn absences(&self, now: MonoTime) -> impl Iterator<Item = (NodeId, AbsenceCause)> {
-        self.stopped.iter().map(move |(&node, &owners_due)| {
-            (node, if now < owners_due { AbsenceCause::JustStopped } else { AbsenceCause::Stopped })
+        self.stopped.iter().map(move |(&node, stop)| {
+            let brief_count = self.brief.iter().filter(|it| it.pod == stop.pod).count();
+            let has_grace =
+                (now < stop.found_at + OWNER_GRACE) || (brief_count >= STOPS_WHEN_NOISY);
+            (node, if has_grace { AbsenceCause::JustStopped } else { AbsenceCause::Stopped })
         })
     }
 
     /// When the next grace ends, after `now`.
     pub fn next_grace_end(&self, now: MonoTime) -> Option<MonoTime> {
-        self.stopped.values().copied().filter(|&due| due > now).min()
+        self.stopped.values().map(|stop| stop.found_at + OWNER_GRACE).filter(|&due| due > now).min()
     }
 
     /// The nodes of starved hosts, each with how long its last stop lasted at least.

@@ -75,6 +75,8 @@ impl Holding {
         let is_ours = self.recovered_cluster.is_none_or(|it| it == map.cluster);
         if is_ours && self.tenancy.is_continued_by(map) {
             reconcile::begin_all_missed_layers(self, lanes, map);
+            // If this map has dropped a member, the node may join only once it has reported the map.
+            self.heartbeat_due = true;
         }
     }
 

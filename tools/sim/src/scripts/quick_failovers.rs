@@ -138,6 +138,25 @@ fn a_short_stop_moves_no_data_lane_and_its_parities_come_back() {
 }
 
 #[test]
+fn after_two_brief_stops_a_pod_moves_no_key_early_until_it_has_been_calm_for_a_while() {
+    let mut world = usual_pod();
+    let host = world.mixed_host();
+    let data_lanes = world.lanes_on(&host, LaneKind::Data);
+    for ms in [90, 90, 300] {
+        world.stop(&host, ms);
+        world.time_to_lose(&host, LaneKind::Parity);
+        for _ in 0..150 {
+            world.wait(10);
+            assert_eq!(world.lanes_on(&host, LaneKind::Data), data_lanes);
+        }
+    }
+    world.wait(20_000);
+    world.stop(&host, 5000);
+    assert!(world.time_to_lose(&host, LaneKind::Data) < millis(140));
+    world.assert_heals();
+}
+
+#[test]
 fn an_owner_whose_clients_use_watch_keeps_its_lanes_for_the_usual_timeout() {
     let mut world = usual_pod();
     let (owner, key) = ([world.holder(0)], world.key_at(0));
@@ -352,4 +371,26 @@ fn a_killed_parity_is_replaced_early_and_not_filled_while_it_may_be_restarted() 
     world.wait(150);
     assert!(world.map().stripes[0].places[4].unwrap().has_returned());
     world.assert_has_healed();
+}
+
+#[test]
+fn the_nodes_of_a_killed_host_join_again_without_waiting_for_a_tick() {
+    let mut world = cluster("4+2", 7, |it| {
+        it.layout.nodes_per_host = 2;
+        it.network.latency = Duration::from_micros(125);
+        it.keeps_lanes = true;
+    });
+    world.wait(1000);
+    let host = world.host_of(world.holder(0));
+    world.end_all(&host, MachineState::Stopped);
+    world.wait(20);
+    for &node in &host {
+        let up_count = |it: &World| {
+            it.map().members.values().filter(|member| member.state == MemberState::Up).count()
+        };
+        let (began, up_before) = (world.network.now, up_count(&world));
+        world.start_all(&[node]);
+        world.wait_until(|it| up_count(it) > up_before);
+        assert!(world.network.now - began < millis(20), "{:?}", world.network.now - began);
+    }
 }
