@@ -383,11 +383,11 @@ fn the_nodes_of_a_killed_host_join_again_without_waiting_for_a_tick() {
     world.wait(1000);
     let host = world.host_of(world.holder(0));
     world.end_all(&host, MachineState::Stopped);
-    world.wait(20);
+    let up_count = |it: &World| {
+        it.map().members.values().filter(|member| member.state == MemberState::Up).count()
+    };
+    world.wait_until(|it| up_count(it) == 12);
     for &node in &host {
-        let up_count = |it: &World| {
-            it.map().members.values().filter(|member| member.state == MemberState::Up).count()
-        };
         let (began, up_before) = (world.network.now, up_count(&world));
         world.start_all(&[node]);
         world.wait_until(|it| up_count(it) > up_before);

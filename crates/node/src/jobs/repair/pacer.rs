@@ -11,8 +11,12 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 
-/// A transfer begins gently, since a failover's backlog should go first.
-const FIRST_REST: Duration = Duration::from_millis(12);
+/// The first rest is this many times the first span's time, up to a limit. That span waits behind a failover's
+/// backlog, if there is one, and the backlog should go first.
+const FIRST_REST_SPANS: u32 = 3;
+const MAX_FIRST_REST: Duration = Duration::from_millis(12);
+/// Pings alone lengthen the rest only this far. If the spans are not slow too, rests do not shorten the delay.
+const MAX_REST_FOR_PINGS: Duration = Duration::from_millis(6);
 /// All of a pod's heirs together build no queue with this rest.
 const MAX_REST: Duration = Duration::from_millis(40);
 /// The quickest span is that of the last one or two such periods. So a lasting change of the path becomes
@@ -37,6 +41,8 @@ pub struct SpanPacer {
     phase: Phase,
     /// How long to wait after each span.
     rest: Duration,
+    /// Whether the next span is to set the first rest.
+    is_first_span: bool,
     /// When the rate was last cut, if it has been in this transfer.
     cut_at: Option<MonoTime>,
     /// How long the last span took, unless it led to a cut.
@@ -56,7 +62,7 @@ enum Phase {
 impl SpanPacer {
     /// The pacer of a transfer that begins with rests.
     pub fn resting() -> Self {
-        Self { rest: FIRST_REST, ..Self::at_full_speed() }
+        Self { is_first_span: true, ..Self::at_full_speed() }
     }
 
     /// The pacer of a transfer that rests only once it has met a full link.
@@ -64,6 +70,7 @@ impl SpanPacer {
         Self {
             phase: Phase::Ready,
             rest: Duration::ZERO,
+            is_first_span: false,
             cut_at: None,
             last_took: Duration::ZERO,
             quickest: [Duration::MAX; 2],
@@ -95,7 +102,9 @@ impl SpanPacer {
 
     /// Pings have found a `delay` that is over their target.
     pub fn handle_standing_queue(&mut self, delay: Duration, now: MonoTime) {
-        self.scale_rate(MILDEST_CUT, self.quickest().min(delay));
+        if self.rest < MAX_REST_FOR_PINGS {
+            self.scale_rate(MILDEST_CUT, self.quickest().min(delay));
+        }
         self.cut_at = Some(now);
         // A node that forgot its quickest span now would take the queue for the path, and crowd the others out.
         self.period_began = now;
@@ -112,6 +121,12 @@ impl SpanPacer {
     /// node is the first to cut, as under Swift's flow scaling.
     pub fn leeway(&self) -> Duration {
         self.rest / REST_PER_LEEWAY
+    }
+
+    /// Whether nothing more may be asked for now. Scattered pages arrive one by one, and to replace each at
+    /// once would leave no moment for a rest.
+    pub fn holds_back(&self) -> bool {
+        (self.is_first_span || self.rests()) && !matches!(self.phase, Phase::Ready)
     }
 
     pub fn rests(&self) -> bool {
@@ -133,7 +148,9 @@ impl SpanPacer {
         // One slow span is more often a source's long turn than a queue.
         let lasting = took.min(self.last_took);
         self.last_took = took;
-        if lasting > limit {
+        if std::mem::take(&mut self.is_first_span) {
+            self.rest = (FIRST_REST_SPANS * took).min(MAX_FIRST_REST);
+        } else if lasting > limit {
             // The fourth root is mild because every node that shares the link cuts too.
             let cut = MILDEST_CUT * limit.div_duration_f32(lasting).sqrt().sqrt();
             self.scale_rate(cut.max(DEEPEST_CUT), limit);

@@ -122,7 +122,7 @@ impl BackgroundWindow {
     pub fn allowance(&self, in_flight: u32) -> SpanAllowance {
         let span_pages =
             (self.pages() / LANES_AT_ONCE).clamp(self.min_span_pages(), self.full_span_pages);
-        let room = if self.rest_ends().is_some() { 0 } else { self.pages() };
+        let room = if self.pacer.holds_back() { 0 } else { self.pages() };
         SpanAllowance { pages: room.saturating_sub(in_flight), span_pages }
     }
 

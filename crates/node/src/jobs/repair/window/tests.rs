@@ -231,8 +231,10 @@ fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
     let mut link = SharedLink { is_urgent: true, ..SharedLink::new(100.0, MS, 2) };
     link.run(1000 * MS);
     link.delay = 8 * MS;
+    // The link is idle while the window grows to the new round trip.
     let (used, _) = link.run(1000 * MS);
-    assert!(used > 0.99, "{used}");
+    assert!(used > 0.95, "{used}");
+    assert!(link.run(1000 * MS).0 > 0.99);
 }
 
 #[test]
