@@ -3,7 +3,7 @@
 //! All k replies for a span arrive at once, and the spans of all a pod's heirs meet at its fullest link. So
 //! even one span for each heir can be a standing queue, and the node *rests* between two spans.
 //!
-//! The span itself is the probe. It takes about as long as the quickest recent span, until some link on its way
+//! The span itself is the probe. It takes about as long as the quickest one so far, until some link on its way
 //! is full. Two slow spans in a row cut the rate. The rate then grows again, slowly at first, so that the link
 //! is full only for moments, and ever faster, since the next lane may have other sources.
 
@@ -14,14 +14,14 @@ use cluster::MonoTime;
 /// The first rest is this many times the first span's time, up to a limit. That span waits behind a failover's
 /// backlog, if there is one, and the backlog should go first.
 const FIRST_REST_SPANS: u32 = 3;
-const MAX_FIRST_REST: Duration = Duration::from_millis(12);
-/// Pings alone lengthen the rest only this far. If the spans are not slow too, rests do not shorten the delay.
-const MAX_REST_FOR_PINGS: Duration = Duration::from_millis(6);
+const MAX_FIRST_REST_PER_PAGE: Duration = Duration::from_micros(750);
+/// Spans that are slow even after rests this long are probably not slow for the node's own rate. Their sources
+/// may have long turns, or the path may have changed.
+const LONG_REST_PER_PAGE: Duration = Duration::from_micros(1750);
 /// All of a pod's heirs together build no queue with this rest.
-const MAX_REST: Duration = Duration::from_millis(40);
-/// The quickest span is that of the last one or two such periods. So a lasting change of the path becomes
-/// part of the usual time.
-const QUICKEST_PERIOD: Duration = Duration::from_millis(500);
+const MAX_REST_PER_PAGE: Duration = Duration::from_micros(2500);
+/// What the node has learnt to bear in that way fades over about this long.
+const PATIENCE_MEMORY: Duration = Duration::from_secs(3);
 /// This long after a cut, the rate grows twice as fast as just after it.
 const RECOVERY_TIME: Duration = Duration::from_millis(300);
 
@@ -38,6 +38,7 @@ const GROWTH_PER_S: f32 = 0.8;
 const MAX_GROWTH_PER_SPAN: f32 = 0.06;
 
 pub struct SpanPacer {
+    span_pages: u32,
     phase: Phase,
     /// How long to wait after each span.
     rest: Duration,
@@ -47,9 +48,10 @@ pub struct SpanPacer {
     cut_at: Option<MonoTime>,
     /// How long the last span took, unless it led to a cut.
     last_took: Duration,
-    /// The quickest span of this [`QUICKEST_PERIOD`], and of the last.
-    quickest: [Duration; 2],
-    period_began: MonoTime,
+    /// The quickest span of this transfer.
+    quickest: Duration,
+    /// How much of a span's time has outlasted long rests, and so is put down to others.
+    patience: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -61,20 +63,21 @@ enum Phase {
 
 impl SpanPacer {
     /// The pacer of a transfer that begins with rests.
-    pub fn resting() -> Self {
-        Self { is_first_span: true, ..Self::at_full_speed() }
+    pub fn resting(span_pages: u32) -> Self {
+        Self { is_first_span: true, ..Self::at_full_speed(span_pages) }
     }
 
     /// The pacer of a transfer that rests only once it has met a full link.
-    pub fn at_full_speed() -> Self {
+    pub fn at_full_speed(span_pages: u32) -> Self {
         Self {
+            span_pages,
             phase: Phase::Ready,
             rest: Duration::ZERO,
             is_first_span: false,
             cut_at: None,
             last_took: Duration::ZERO,
-            quickest: [Duration::MAX; 2],
-            period_began: MonoTime(0),
+            quickest: Duration::MAX,
+            patience: Duration::ZERO,
         }
     }
 
@@ -102,12 +105,8 @@ impl SpanPacer {
 
     /// Pings have found a `delay` that is over their target.
     pub fn handle_standing_queue(&mut self, delay: Duration, now: MonoTime) {
-        if self.rest < MAX_REST_FOR_PINGS {
-            self.scale_rate(MILDEST_CUT, self.quickest().min(delay));
-        }
+        self.scale_rate(MILDEST_CUT, self.quickest.min(delay));
         self.cut_at = Some(now);
-        // A node that forgot its quickest span now would take the queue for the path, and crowd the others out.
-        self.period_began = now;
     }
 
     pub fn rest_ends(&self) -> Option<MonoTime> {
@@ -133,24 +132,30 @@ impl SpanPacer {
         !self.rest.is_zero()
     }
 
+    /// About what share of the time a span is in flight.
+    pub fn duty_cycle(&self) -> f32 {
+        if self.rests() { self.last_took.div_duration_f32(self.last_took + self.rest) } else { 1.0 }
+    }
+
     /// Whether one more cut would reach the longest rest.
     pub fn is_at_floor(&self) -> bool {
-        self.rest >= MAX_REST.mul_f32(MILDEST_CUT)
+        self.rest >= (self.span_pages * MAX_REST_PER_PAGE).mul_f32(MILDEST_CUT)
     }
 
     fn judge_span(&mut self, took: Duration, margin: Duration, now: MonoTime) {
-        if now - self.period_began >= QUICKEST_PERIOD {
-            self.period_began = now;
-            self.quickest = [Duration::MAX, self.quickest[0]];
-        }
-        self.quickest[0] = self.quickest[0].min(took);
-        let limit = self.quickest().mul_f32(SLOW_FACTOR) + margin + self.leeway();
+        self.quickest = self.quickest.min(took);
+        let faded = (took + self.rest).div_duration_f32(PATIENCE_MEMORY).min(1.0);
+        self.patience = self.patience.mul_f32(1.0 - faded);
+        let limit = self.quickest.mul_f32(SLOW_FACTOR) + margin + self.leeway() + self.patience;
         // One slow span is more often a source's long turn than a queue.
         let lasting = took.min(self.last_took);
         self.last_took = took;
         if std::mem::take(&mut self.is_first_span) {
-            self.rest = (FIRST_REST_SPANS * took).min(MAX_FIRST_REST);
+            self.rest = (FIRST_REST_SPANS * took).min(self.span_pages * MAX_FIRST_REST_PER_PAGE);
         } else if lasting > limit {
+            if self.rest >= self.span_pages * LONG_REST_PER_PAGE {
+                self.patience += (lasting - limit) / 2;
+            }
             // The fourth root is mild because every node that shares the link cuts too.
             let cut = MILDEST_CUT * limit.div_duration_f32(lasting).sqrt().sqrt();
             self.scale_rate(cut.max(DEEPEST_CUT), limit);
@@ -171,10 +176,6 @@ impl SpanPacer {
     /// Changes the rest so that spans which each take `span_time` come `factor` times as often.
     fn scale_rate(&mut self, factor: f32, span_time: Duration) {
         let interval = (span_time + self.rest).div_f32(factor);
-        self.rest = interval.saturating_sub(span_time).min(MAX_REST);
-    }
-
-    fn quickest(&self) -> Duration {
-        self.quickest[0].min(self.quickest[1])
+        self.rest = interval.saturating_sub(span_time).min(self.span_pages * MAX_REST_PER_PAGE);
     }
 }

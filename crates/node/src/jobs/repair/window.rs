@@ -51,11 +51,7 @@ const MAX_ROUND_TARGETS: u32 = 8;
 const WAITING_SPANS: f32 = 16.0;
 /// How many times its target a delay may be while a stripe with no slack is being repaired.
 const URGENT_TOLERANCE: f32 = 3.0;
-/// With no link full, a span may be late by this much and this many calm round trips. It waits for the slowest
-/// of k event loops.
-const SPAN_MARGIN: Duration = Duration::from_micros(700);
-const SPAN_MARGIN_ROUND_TRIPS: u32 = 3;
-/// That margin is this many times as wide while a stripe with no slack is being repaired.
+/// A span's margin is this many times as wide while a stripe with no slack is being repaired.
 const URGENT_SPAN_TOLERANCE: f32 = 1.6;
 /// A timer is this late even on an idle host. Any more is a wait for a core.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -70,13 +66,15 @@ pub struct BackgroundWindow {
     pacer: SpanPacer,
     /// What a round trip to the median peer takes in calm.
     round_trip: Duration,
+    /// The highest target of the paths that answered in the last round.
+    highest_target: Duration,
     /// How much of a delay may be waits for a core, which no rest would shorten (`journal/913`).
     core_wait: Duration,
     /// Whether the last round was for a stripe with no slack.
     is_urgent: bool,
     round_began: MonoTime,
     round_pages: u32,
-    /// Since when every round has been near its target, or over it.
+    /// Since when every round has been near its target, or over it. Only one that is clearly under it ends that.
     tight_since: Option<MonoTime>,
     /// Whether the window has been full ever since the last tick.
     is_stuck: bool,
@@ -89,8 +87,9 @@ impl BackgroundWindow {
             full_span_pages,
             pages: full_span_pages.div_ceil(MIN_SPAN_DIVISOR) as f32,
             unit_pages: full_span_pages.div_ceil(UNIT_DIVISOR) as f32,
-            pacer: SpanPacer::resting(),
+            pacer: SpanPacer::resting(full_span_pages.div_ceil(MIN_SPAN_DIVISOR)),
             round_trip: Duration::ZERO,
+            highest_target: Duration::ZERO,
             core_wait: Duration::ZERO,
             is_urgent: false,
             round_began: MonoTime(0),
@@ -108,9 +107,10 @@ impl BackgroundWindow {
     /// `lateness` is how late the node's timers usually are.
     pub fn begin_turn(&mut self, in_flight: u32, lateness: Duration, now: MonoTime) {
         self.core_wait = CORE_WAITS_PER_ANSWER * lateness.saturating_sub(TIMER_RESOLUTION);
+        // A span waits for the slowest of k sources, and so is allowed a round trip more than a ping.
         let tolerance = if self.is_urgent { URGENT_SPAN_TOLERANCE } else { 1.0 };
-        let margin = (SPAN_MARGIN + SPAN_MARGIN_ROUND_TRIPS * self.round_trip).mul_f32(tolerance);
-        self.pacer.handle_turn(in_flight > 0, margin + self.core_wait, now);
+        let margin = (self.highest_target + self.round_trip).mul_f32(tolerance);
+        self.pacer.handle_turn(in_flight > 0, margin, now);
     }
 
     pub fn rest_ends(&self) -> Option<MonoTime> {
@@ -129,8 +129,8 @@ impl BackgroundWindow {
     /// Whether the delay is not of this node's making. A queue of its own would have drained by now.
     pub fn is_starved(&self, now: MonoTime) -> bool {
         let has_lasted = self.tight_since.is_some_and(|it| now - it >= STARVATION_TIME);
-        let small_pages = self.min_span_pages().max((SMALL_UNITS * self.unit_pages) as u32);
-        self.pacer.is_at_floor() || (has_lasted && self.pages() <= small_pages)
+        let mean_pages = self.pages.floor() * self.pacer.duty_cycle();
+        self.pacer.is_at_floor() || (has_lasted && mean_pages <= SMALL_UNITS * self.unit_pages)
     }
 
     /// Notes that a turn was given `allowance`, and asked for `pages`. Returns whether the round is over.
@@ -177,7 +177,13 @@ impl BackgroundWindow {
         };
         self.pages = pages.clamp(least_pages, most_pages);
         self.is_urgent = is_urgent;
-        let is_tight = ratio > PathDelay::TIGHT_SHARE * tolerance;
+        self.highest_target = target;
+        let share = if self.tight_since.is_some() {
+            PathDelay::ROOMY_SHARE
+        } else {
+            PathDelay::TIGHT_SHARE
+        };
+        let is_tight = ratio > share * tolerance;
         self.tight_since = is_tight.then(|| self.tight_since.unwrap_or(now));
         self.round_began = now;
         self.round_pages = 0;
@@ -193,14 +199,14 @@ impl BackgroundWindow {
             && self.pages < WAITING_SPANS * self.full_span_pages as f32
         {
             self.pages += self.min_span_pages() as f32;
-            self.pacer = SpanPacer::at_full_speed();
+            self.pacer = SpanPacer::at_full_speed(self.min_span_pages());
         }
         if !is_in_use {
             self.pages = (self.unit_pages * INITIAL_UNITS).max(self.min_span_pages() as f32);
             self.pacer = if self.holds_one_span() {
-                SpanPacer::resting()
+                SpanPacer::resting(self.min_span_pages())
             } else {
-                SpanPacer::at_full_speed()
+                SpanPacer::at_full_speed(self.min_span_pages())
             };
             self.is_stuck = false;
             self.tight_since = None;

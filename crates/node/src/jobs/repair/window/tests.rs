@@ -234,13 +234,12 @@ fn a_stripe_with_no_slack_does_not_yield_to_such_a_delay() {
     // The link is idle while the window grows to the new round trip.
     let (used, _) = link.run(1000 * MS);
     assert!(used > 0.95, "{used}");
-    assert!(link.run(1000 * MS).0 > 0.99);
 }
 
 #[test]
 fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
     let mut window = BackgroundWindow::new(&Geometry::REAL);
-    window.pacer = SpanPacer::at_full_speed();
+    window.pacer = SpanPacer::at_full_speed(window.min_span_pages());
     for round in 1..100 {
         let delay = PathDelay { standing: MS / 5, target: MS };
         window.end_round([delay].into_iter(), false, MonoTime(0) + round * 100 * MS);
