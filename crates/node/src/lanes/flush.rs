@@ -69,18 +69,16 @@ impl LaneTable {
     #[inline(never)]
     fn flush_dirty(&mut self, has_time: bool) {
         let LaneTable { held, resources, dirty, limits, events, .. } = self;
-        // Peers are always read, so what is put off waits in memory. Too much of it is applied at once.
-        let is_overfull =
-            dirty.iter().filter_map(|id| Some(held.get(id)?.pending_bytes())).sum::<usize>()
-                > limits.pending_delta_bytes;
         let (mut unfinished, mut budget_bytes) = (Vec::new(), APPLY_BUDGET_BYTES);
+        let mut waiting_bytes = 0;
         for id in dirty.drain(..) {
             // A lane that has gone since it was marked has had its last event.
             let Some(lane) = held.get_mut(&id) else { continue };
             let mut emit = |event| events.push_back((id, event));
             match lane.role_and_io(resources) {
                 (LaneRole::Parity(parity), mut io) => {
-                    if is_overfull {
+                    // Peers are always read, so what is put off waits in memory. Too much of it is applied at once.
+                    if waiting_bytes + parity.pending_bytes() > limits.pending_delta_bytes {
                         while parity.flush(&mut io).is_pending() {}
                     }
                     let pending_bytes = parity.pending_bytes();
@@ -90,6 +88,7 @@ impl LaneTable {
                     } else {
                         unfinished.push(id);
                     }
+                    waiting_bytes += parity.pending_bytes();
                 }
                 (LaneRole::Data(data), mut io) => data.flush(&mut io, &mut emit),
             }

@@ -20,6 +20,7 @@
 //! in the page, either as it was or with the delta added (`journal/851`).
 
 use probes::{RarePath, reach};
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Geometry;
 use crate::delta::{self, Extent, Plane};
@@ -35,12 +36,14 @@ pub struct Planes<'a> {
     pub stored_checksums: Option<&'a mut [u8]>,
 }
 
-/// How far a delta has been added. Invariant: `side` has the old bytes of the block that the file's word names.
+/// How far a delta has been added. Invariant: `sides[0]` has the old bytes of the block that `word` names.
 pub struct RedoCursor<'a> {
-    file: &'a mut [u8],
+    word: &'a mut u64,
+    /// The side that the word names, and the other.
+    sides: [&'a mut [u8]; 2],
+    /// The number of the first of those.
+    side: u32,
     delta_id: u32,
-    block_bytes: usize,
-    side: usize,
 }
 
 /// The cursor does not belong to the delta, or to the pages.
@@ -57,9 +60,18 @@ impl<'a> RedoCursor<'a> {
     /// Puts the cursor before a delta. That must come before the delta's commit.
     #[inline]
     pub fn begin(file: &'a mut [u8], delta_id: u32, geometry: &Geometry) -> Self {
-        let mut cursor = Self { file, delta_id, block_bytes: block_bytes(geometry), side: 0 };
+        let mut cursor = Self::at_side(file, 0, delta_id, geometry);
         cursor.publish(0);
         cursor
+    }
+
+    #[inline(always)]
+    fn at_side(file: &'a mut [u8], side: u32, delta_id: u32, geometry: &Geometry) -> Self {
+        let (start, sides) = file[..Self::file_bytes(geometry)].split_at_mut(SIDES_OFFSET);
+        let (word, _) = u64::mut_from_prefix(start).expect("a mapping is aligned");
+        let (first, second) = sides.split_at_mut(block_bytes(geometry));
+        let sides = if side == 0 { [first, second] } else { [second, first] };
+        Self { word, sides, side, delta_id }
     }
 
     /// Whether the cursor in `file` is of this delta.
@@ -72,14 +84,17 @@ impl<'a> RedoCursor<'a> {
     #[inline(always)]
     fn advance(&mut self, at: usize, old: &[u8]) {
         self.side ^= 1;
-        let start = SIDES_OFFSET + self.side * self.block_bytes;
-        delta::copy_short(&mut self.file[start..][..old.len()], old);
+        self.sides.swap(0, 1);
+        delta::copy_short(&mut self.sides[0][..old.len()], old);
         self.publish(at);
     }
 
     #[inline(always)]
     fn publish(&mut self, at: usize) {
-        publish_word(self.file, word_of((at << 1 | self.side) as u32, self.delta_id));
+        publish_word(
+            self.word.as_mut_bytes(),
+            word_of((at as u32) << 1 | self.side, self.delta_id),
+        );
     }
 }
 
@@ -136,7 +151,13 @@ pub fn finish(
         found.copy_from_slice(old);
     }
     reach(RarePath::TornDeltaFinished);
-    add_from(at, planes, factor, delta, Some(RedoCursor { file, delta_id, block_bytes, side }));
+    add_from(
+        at,
+        planes,
+        factor,
+        delta,
+        Some(RedoCursor::at_side(file, side as u32, delta_id, geometry)),
+    );
     Ok(())
 }
 
@@ -149,7 +170,7 @@ fn add_from(
     delta: &[u8],
     mut cursor: Option<RedoCursor<'_>>,
 ) {
-    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.block_bytes);
+    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.sides[0].len());
     for_each_block(
         delta,
         block_bytes,

@@ -32,7 +32,7 @@ pub struct LogSpace {
 
 impl LogSpace {
     /// Allocates `size` bytes, and returns their offset.
-    #[inline]
+    #[inline(always)]
     pub fn allocate(&mut self, size: usize) -> usize {
         let offset = self.next_fit(size);
         self.occupy(offset..offset + size);
@@ -57,7 +57,7 @@ impl LogSpace {
     }
 
     /// Marks bytes that start at the edge of a unit as used.
-    #[inline]
+    #[inline(always)]
     pub fn occupy(&mut self, bytes: Range<usize>) {
         let words = bytes.end.div_ceil(64 * UNIT_BYTES);
         if self.words.len() < words {
