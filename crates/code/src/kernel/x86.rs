@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Kernel, ManyRuns, scalar};
+use super::{Kernel, scalar};
 use crate::field;
 
 pub const GFNI: Kernel = Kernel {
@@ -27,41 +27,17 @@ static BIT_MATRICES: [u64; 256] = {
     matrices
 };
 
-/// A target and its source.
-struct OneRun<'a>(&'a mut [u8], &'a [u8]);
-
-impl ManyRuns for OneRun<'_> {
-    #[inline(always)]
-    fn run(self, mul_add: impl Fn(&mut [u8], &[u8])) {
-        mul_add(self.0, self.1);
-    }
-}
-
 #[target_feature(enable = "gfni,avx512f,avx512bw")]
 fn gfni(target: &mut [u8], factor: u8, source: &[u8]) {
-    gfni_many(factor, OneRun(target, source));
-}
-
-#[inline]
-#[target_feature(enable = "gfni,avx512f,avx512bw")]
-pub fn gfni_many(factor: u8, work: impl ManyRuns) {
-    // One instruction multiplies a vector, so the factor 1 needs no case of its own.
+    // A load of 64 bytes would often reach into the next cache line, and wait for that even under a mask.
+    if target.len() < 32 {
+        return avx2(target, factor, source);
+    }
+    if factor == 1 {
+        return add_by_64(target, source, |bytes| bytes);
+    }
     let matrix = _mm512_set1_epi64(BIT_MATRICES[usize::from(factor)] as i64);
-    let half_matrix = _mm512_castsi512_si256(matrix);
-    let times = |bytes| _mm512_gf2p8affine_epi64_epi8::<0>(bytes, matrix);
-    let add_32 = adder(|bytes| _mm256_gf2p8affine_epi64_epi8::<0>(bytes, half_matrix));
-    let add_long = |target: &mut [u8], source: &[u8]| add_by_64(target, source, times);
-    work.run(
-        #[inline(always)]
-        |target, source| {
-            // A load of 64 bytes would often reach into the next cache line, and wait for that even under a mask.
-            if target.len() < 32 {
-                add_by_32(target, source, &add_32)
-            } else {
-                add_long(target, source)
-            }
-        },
-    );
+    add_by_64(target, source, |bytes| _mm512_gf2p8affine_epi64_epi8::<0>(bytes, matrix));
 }
 
 /// Adds `times(source)` to `target`, 64 bytes at a time. The remainder takes one masked step.
@@ -91,49 +67,30 @@ fn add_by_64(target: &mut [u8], source: &[u8], times: impl Fn(__m512i) -> __m512
     }
 }
 
+/// Each length is covered by whole vectors, of which the last overlaps the one before. Both are loaded before
+/// either is stored, so the bytes that they share get the same sum twice.
 #[target_feature(enable = "avx2")]
 fn avx2(target: &mut [u8], factor: u8, source: &[u8]) {
-    avx2_many(factor, OneRun(target, source));
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-pub fn avx2_many(factor: u8, work: impl ManyRuns) {
     if factor == 1 {
-        let add = adder(|bytes| bytes);
-        return work.run(
-            #[inline(always)]
-            |target, source| add_by_32(target, source, &add),
-        );
+        return add_by_32(target, source, |bytes| bytes);
     }
     let [low, high] = scalar::NIBBLE_PRODUCTS[usize::from(factor)]
         .map(|table| _mm256_broadcastsi128_si256(from_bytes::<16, __m128i>(table)));
     let look_up =
         |table, bytes| _mm256_shuffle_epi8(table, _mm256_and_si256(bytes, _mm256_set1_epi8(0xf)));
-    let add = adder(|bytes| {
+    add_by_32(target, source, |bytes| {
         _mm256_xor_si256(look_up(low, bytes), look_up(high, _mm256_srli_epi16::<4>(bytes)))
     });
-    work.run(
-        #[inline(always)]
-        |target, source| add_by_32(target, source, &add),
-    );
 }
 
-/// A function that adds `times(term)` to a sum.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn adder(times: impl Fn(__m256i) -> __m256i) -> impl Fn([u8; 32], [u8; 32]) -> [u8; 32] {
-    move |sum, term| {
+fn add_by_32(target: &mut [u8], source: &[u8], times: impl Fn(__m256i) -> __m256i) {
+    let add = |sum: [u8; 32], term: [u8; 32]| -> [u8; 32] {
         let total = _mm256_xor_si256(from_bytes(sum), times(from_bytes(term)));
         // SAFETY: both types are 32 bytes of any value.
         unsafe { std::mem::transmute(total) }
-    }
-}
-
-/// Each length is covered by whole vectors, of which the last overlaps the one before. Both are loaded before
-/// either is stored, so the bytes that they share get the same sum twice.
-#[inline(always)]
-fn add_by_32(target: &mut [u8], source: &[u8], add: &impl Fn([u8; 32], [u8; 32]) -> [u8; 32]) {
+    };
     let (Some(&last_sum), Some(&last_term)) = (target.last_chunk(), source.last_chunk()) else {
         return match target.len() {
             16.. => add_ends::<16>(target, source, add),

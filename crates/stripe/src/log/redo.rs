@@ -113,7 +113,12 @@ fn word_of(place: u32, delta_id: u32) -> u64 {
 /// Adds `factor` times a delta to the planes, which must have room for it. A lane with no files needs no cursor.
 #[inline(never)]
 pub fn add(planes: Planes<'_>, factor: u8, delta: &[u8], cursor: Option<RedoCursor<'_>>) {
-    code::mul_add_many(factor, Blocks { first: 0, planes, delta, cursor });
+    // Each arm is compiled by itself, so no block asks again. An owner and a first parity only XOR.
+    match (factor, cursor) {
+        (1, Some(cursor)) => add_from(0, planes, 1, delta, Some(cursor)),
+        (_, Some(cursor)) => add_from(0, planes, factor, delta, Some(cursor)),
+        (_, None) => add_from(0, planes, factor, delta, None),
+    }
 }
 
 /// Finishes a delta that a killed process was adding. The cursor in `file` must be [of](RedoCursor::is_of) it.
@@ -146,46 +151,66 @@ pub fn finish(
         found.copy_from_slice(old);
     }
     reach(RarePath::TornDeltaFinished);
-    let cursor = Some(RedoCursor::at_side(file, side as u32, delta_id, geometry));
-    code::mul_add_many(factor, Blocks { first: at, planes, delta, cursor });
+    add_from(
+        at,
+        planes,
+        factor,
+        delta,
+        Some(RedoCursor::at_side(file, side as u32, delta_id, geometry)),
+    );
     Ok(())
 }
 
-/// The blocks that begin at index `first` of a delta or later, and what they are to be added to.
-struct Blocks<'a> {
+/// Adds the blocks that begin at index `first` of the delta, or later.
+#[inline(always)]
+fn add_from(
     first: usize,
-    planes: Planes<'a>,
-    delta: &'a [u8],
-    cursor: Option<RedoCursor<'a>>,
+    Planes { bytes, checksums, mut stored_checksums }: Planes<'_>,
+    factor: u8,
+    delta: &[u8],
+    mut cursor: Option<RedoCursor<'_>>,
+) {
+    let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.sides[0].len());
+    for_each_block(
+        delta,
+        block_bytes,
+        #[inline(always)]
+        |at, block| {
+            if at < first {
+                return;
+            }
+            let (start, length) = (block.offset as usize, block.bytes.len());
+            if block.plane == Plane::Bytes {
+                return add_block(
+                    &mut bytes[start..start + length],
+                    factor,
+                    block.bytes,
+                    &mut cursor,
+                    at,
+                );
+            }
+            let target = &mut checksums[start..start + length];
+            add_block(target, factor, block.bytes, &mut cursor, at);
+            if let Some(stored) = &mut stored_checksums {
+                delta::copy_short(&mut stored[start..start + length], target);
+            }
+        },
+    );
 }
 
-impl code::ManyRuns for Blocks<'_> {
-    #[inline(always)]
-    fn run(self, mul_add: impl Fn(&mut [u8], &[u8])) {
-        let Self { first, planes, delta, mut cursor } = self;
-        let Planes { bytes, checksums, mut stored_checksums } = planes;
-        let block_bytes = cursor.as_ref().map_or(usize::MAX, |it| it.sides[0].len());
-        for_each_block(
-            delta,
-            block_bytes,
-            #[inline(always)]
-            |at, block| {
-                if at < first {
-                    return;
-                }
-                let (start, length) = (block.offset as usize, block.bytes.len());
-                let plane = if block.plane == Plane::Bytes { &mut *bytes } else { &mut *checksums };
-                let target = &mut plane[start..start + length];
-                if let Some(cursor) = &mut cursor {
-                    cursor.advance(at, target);
-                }
-                mul_add(target, block.bytes);
-                if let (Plane::Checksums, Some(stored)) = (block.plane, &mut stored_checksums) {
-                    delta::copy_short(&mut stored[start..start + length], target);
-                }
-            },
-        );
+/// Takes the three steps for the block that begins `at` this index of its delta.
+#[inline(always)]
+fn add_block(
+    target: &mut [u8],
+    factor: u8,
+    block: &[u8],
+    cursor: &mut Option<RedoCursor<'_>>,
+    at: usize,
+) {
+    if let Some(cursor) = cursor {
+        cursor.advance(at, target);
     }
+    code::mul_add(target, factor, block);
 }
 
 /// Cuts the extents of a delta into blocks, and passes each with the index in the delta at which its bytes begin.
