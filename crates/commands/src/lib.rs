@@ -6,7 +6,8 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `late_write`, `unblocking`, `dry_run`, `dispatch`, `engine`, `acl_file`, `lookahead` and `manual`: the entry
+//! 1. `screening`, `late_write`, `unblocking`, `dry_run`, `lone_read`, `dispatch`,
+//!    `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner`: compiles and runs a script within a transaction.
@@ -37,6 +38,7 @@ mod groups;
 mod host;
 mod hot_keys;
 mod late_write;
+mod lone_read;
 mod long_double;
 mod lookahead;
 mod manual;
@@ -75,6 +77,7 @@ pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };
 pub use hot_keys::HotKeys;
+pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
 pub use manual::manual;
 pub use pubsub::{

@@ -97,6 +97,14 @@ impl RequestStats {
         self.uncommitted_lookups.misses += misses;
     }
 
+    /// A command has read one key, outside any transaction.
+    #[inline]
+    pub fn record_lone_read(&mut self, command: CommandId, is_miss: bool) {
+        self.of(command).calls += 1;
+        self.lookups.keys += 1;
+        self.lookups.misses += u64::from(is_miss);
+    }
+
     #[inline]
     pub fn roll_back(&mut self) {
         self.uncommitted_lookups = KeyLookups::default();

@@ -40,6 +40,20 @@ static FORMS: [(u8, u8); 256] = {
     forms
 };
 
+/// Like [`FORMS`], but a number's form and a digit's are the bytes that they take after the name.
+static STORED_FORMS: [(u8, u8); 256] = {
+    let (mut forms, mut index) = (FORMS, 0);
+    while index < forms.len() {
+        forms[index].1 = match forms[index].1 {
+            NUMBER => 1,
+            b'0'.. => 0,
+            form => form,
+        };
+        index += 1;
+    }
+    forms
+};
+
 /// Each number that can be stored, in three digits. Values are lent from here.
 static DECIMALS: [[u8; 3]; LEAST_NUMBER + 256] = {
     let (mut decimals, mut number) = ([[0; 3]; LEAST_NUMBER + 256], 0);
@@ -109,6 +123,54 @@ pub fn placed_pairs(mut run: &[u8]) -> impl Iterator<Item = (Range<usize>, Pair<
         let pair = read_pair(&mut run)?;
         Some((start..length - run.len(), pair))
     })
+}
+
+/// The pair with this name and its place in the run, or else how many pairs the run has.
+///
+/// Most pairs are passed over by their first byte and the end of their name, and are never decoded.
+#[inline]
+pub fn find_pair<'a>(run: &'a [u8], name: &[u8]) -> Result<(Range<usize>, Pair<'a>), usize> {
+    // The names in one collection often share a length and a prefix, but seldom their last bytes.
+    let tail_of = |name: &[u8]| match name.last_chunk() {
+        Some(&tail) => u32::from_le_bytes(tail),
+        None => name.last().map_or(0, |&last| last.into()),
+    };
+    let (tail, mut start, mut count) = (tail_of(name), 0, 0);
+    while start < run.len() {
+        let (place, end) = measure_pair(run, start);
+        if place.len() == name.len() {
+            let found = &run[place.start..place.start + name.len()];
+            if tail_of(found) == tail && found == name {
+                return Ok((start..end, read_pair(&mut &run[start..]).expect("a pair is there")));
+            }
+        }
+        start = end;
+        count += 1;
+    }
+    Err(count)
+}
+
+/// How many pairs a run has.
+pub fn count_pairs(run: &[u8]) -> usize {
+    let after = |&start: &usize| (start < run.len()).then(|| measure_pair(run, start).1);
+    std::iter::successors(Some(0), after).count() - 1
+}
+
+/// Where the name is of the pair that begins at `start`, and where that pair ends.
+#[inline(always)]
+fn measure_pair(run: &[u8], start: usize) -> (Range<usize>, usize) {
+    let (name_form, value_form) = STORED_FORMS[usize::from(run[start])];
+    let mut at = start + 1;
+    let mut length = |form: u8, long_form| {
+        if form != long_form {
+            return usize::from(form);
+        }
+        let (length, rest) = read_number(&run[at..]);
+        at = run.len() - rest.len();
+        length as usize
+    };
+    let (name_bytes, value_bytes) = (length(name_form, LONG_NAME), length(value_form, LONG_VALUE));
+    (at..at + name_bytes, at + name_bytes + value_bytes)
 }
 
 #[inline(always)]

@@ -20,6 +20,7 @@ mod keys;
 mod kill;
 mod lcs;
 mod lists;
+mod lone_reads;
 mod object;
 mod pause;
 mod pubsub;

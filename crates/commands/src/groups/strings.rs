@@ -5,12 +5,13 @@ use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, fail, wrong_arity};
+use crate::groups::lone_reads;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::typed_keyspace::check_value_length;
 
 pub const COMMANDS: &[CommandSpec] = &[
-    data("get", 2, &[Read, Fast], get, "Returns a string."),
+    data("get", 2, &[Read, Fast], get, "Returns a string.").or_alone(lone_reads::get),
     data("mget", -2, &[Read, Fast], mget, "Returns several strings.")
         .keys(KeySpec::Every(1))
         .tips(&["request_policy:multi_shard"]),

@@ -1,17 +1,22 @@
 //! How a command is declared.
 
 use cluster::HashSlot;
-use keyspace::{KeyUse, MAX_KEY_BYTES};
-use resp::{RequestArgs, parse_integer};
+use keyspace::{KeyUse, MAX_KEY_BYTES, WholeValue};
+use resp::{ReplyWriter, RequestArgs, parse_integer};
 
 use super::{CommandTxn, RequestContext};
 use crate::arg::ArgExt;
 use crate::category::{Category, CategorySet};
 use crate::failure::{CROSS_SLOT, CommandResult, exceed, fail};
+use crate::meter::RequestMeter;
 use crate::slot::slot_of;
 use crate::statistics::CommandId;
 
 pub type DataFn = fn(&mut CommandTxn<'_, '_>, RequestArgs<'_>) -> CommandResult;
+/// Answers from what the command's one key holds. It returns `None` for any error, which the command's
+/// handler then gives.
+type LoneReadFn =
+    fn(Option<WholeValue<'_>>, RequestArgs<'_>, &mut ReplyWriter<'_>, &RequestMeter) -> Option<()>;
 type NodeFn = fn(&mut RequestContext<'_>, RequestArgs<'_>) -> CommandResult;
 
 /// The declaration of one command. Dispatch, `COMMAND` and the manual all come from it.
@@ -28,6 +33,8 @@ pub struct CommandSpec {
     /// If the command sets its key to one of its words, the index of that word.
     stored_word: Option<u8>,
     pub handler: CommandHandler,
+    /// How the command is answered with no transaction, if it can be.
+    pub lone_read: Option<LoneReadFn>,
     /// The subcommands. If there are any, the request's second word picks one.
     pub subcommands: &'static [CommandSpec],
     pub summary: &'static str,
@@ -190,6 +197,7 @@ const fn declare(
             destination: None,
             stored_word: None,
             handler,
+            lone_read: None,
             subcommands: &[],
             summary,
             difference: None,
@@ -234,6 +242,10 @@ impl CommandSpec {
             None if self.categories.contains(Category::Keyspace) => KeyUse::Trailer,
             None => KeyUse::Value,
         }
+    }
+
+    pub const fn or_alone(self, answer: LoneReadFn) -> Self {
+        Self { lone_read: Some(answer), ..self }
     }
 
     pub const fn keyless(self) -> Self {

@@ -13,8 +13,8 @@ use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
-use crate::packed::{pairs, placed_pairs};
-use crate::pairs::{Pair, compare_keys, is_same_name};
+use crate::packed::{count_pairs, find_pair, pairs, placed_pairs};
+use crate::pairs::{Pair, compare_keys};
 
 /// About what it takes to pass one member to the caller.
 const VISIT_NS: usize = 50;
@@ -94,7 +94,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     /// The number of members.
     pub fn len(&self) -> usize {
         match &self.content {
-            Content::Packed(_, run) => self.counted.get().unwrap_or_else(|| pairs(run).count()),
+            Content::Packed(_, run) => self.counted.get().unwrap_or_else(|| count_pairs(run)),
             Content::Large(large, _) => large.len(),
         }
     }
@@ -259,14 +259,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             Content::Packed(kind, run) => {
                 let found = match self.searches.replace(self.searches.get() + 1) {
                     ..SCANS_BEFORE_SORTING => {
-                        let mut count = 0;
-                        let found = placed_pairs(run)
-                            .inspect(|_| count += 1)
-                            .find(|(_, pair)| is_same_name(pair.key, name));
-                        if found.is_none() {
-                            self.counted.set(Some(count));
-                        }
-                        found
+                        find_pair(run, name).map_err(|count| self.counted.set(Some(count))).ok()
                     }
                     _ => self.find_sorted(run, name),
                 };

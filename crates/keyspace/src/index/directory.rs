@@ -38,13 +38,13 @@ impl IndexBlockId {
     }
 
     /// The offset of the pointer to this block. `word` reads four bytes of the lane.
-    #[inline]
+    #[inline(always)]
     pub(super) fn pointer(
         self,
-        word: &impl Fn(u32) -> Result<u32, TxnAbort>,
+        mut word: impl FnMut(u32) -> Result<u32, TxnAbort>,
     ) -> Result<u32, TxnAbort> {
         let root = |it: Self| ROOTS_OFFSET + 4 * (it.level as u32 * ROOTS_PER_LEVEL + it.number);
-        let within = |block_pointer, rank: u32| Ok(word(block_pointer)?.wrapping_add(4 * rank));
+        let mut within = |block_pointer, rank: u32| Ok(word(block_pointer)?.wrapping_add(4 * rank));
         let Some((parent, rank)) = self.parent() else { return Ok(root(self)) };
         let to_parent = match parent.parent() {
             None => root(parent),
@@ -63,7 +63,7 @@ impl IndexBlockId {
 impl Heap<'_> {
     /// The offset of the pointer to `index_block`.
     pub fn pointer_to(&self, index_block: IndexBlockId) -> Result<u32, TxnAbort> {
-        index_block.pointer(&|at| self.word(at))
+        index_block.pointer(|at| self.word(at))
     }
 
     pub fn start_of(&self, index_block: IndexBlockId) -> Result<u32, TxnAbort> {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use cluster::MonoTime;
 use commands::TxnBody;
-use keyspace::{FreeMap, KeyAccess, TxnAbort};
+use keyspace::{FreeMap, KeyAccess, LoneRead, LookupKey, TxnAbort, WholeValue};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{LaneTxn, Position};
 
 use super::data::DataLane;
 use super::io::NodeLaneIo;
-use super::memory::{LaneMemory, to_abort};
+use super::memory::{LaneMemory, ReadLane, to_abort};
 use super::txn::{LookBack, ReplyGate, TxnBuffers, TxnDenial, TxnOptions, TxnOutcome};
 
 /// A look back undoes and redoes all of a lane's unsaved writes, so a token bucket limits each lane
@@ -73,6 +73,28 @@ impl LaneHandle<'_> {
             Err(TxnDenial::NeedsFloor) => self.read_at_floor(arrived, options, work).map(|()| None),
             Err(denial) => Err(denial),
         }
+    }
+
+    /// Like [`Self::serve`], for a request that only needs to be shown what one key holds. Returns `None`, and
+    /// changes nothing, if the request needs a transaction after all.
+    #[inline(always)]
+    pub fn serve_lone_read(
+        &mut self,
+        key: LookupKey<'_>,
+        options: TxnOptions,
+        answer: impl FnOnce(Option<WholeValue<'_>>) -> Option<()>,
+    ) -> Option<Option<ReplyGate>> {
+        let (unix_ms, superblock) = (self.data.unix_ms(options), self.data.superblock);
+        let read = LoneRead::new(key, &superblock);
+        let position = self.data.latest_write_seen_by(&[read.access()]);
+        if position > self.data.owner.stable() && self.wants_look_back(options.look_back) {
+            return None;
+        }
+        let TxnBuffers { delta, compressor, .. } = &mut *self.buffers;
+        let (head, reader) = self.data.owner.begin_reading(LoneRead::HEAD_BYTES, delta)?;
+        answer(read.run(head, &mut ReadLane(reader), unix_ms, compressor)?)?;
+        reach(RarePath::ReadAlone);
+        Some(self.gate_after(TxnOutcome { position, wrote: false }))
     }
 
     /// Runs background work on the lane's keys, all or nothing. It needs no lease, so no client may be shown
@@ -208,12 +230,8 @@ impl LaneHandle<'_> {
         options: TxnOptions,
         work: TxnBody<'_>,
     ) -> Result<TxnOutcome, TxnDenial> {
+        let is_wanted = self.wants_look_back(options.look_back);
         let Self { data, io, buffers } = self;
-        let is_wanted = match options.look_back {
-            LookBack::Never => false,
-            LookBack::IfStalled => data.owner.is_stalled(io) || data.owner.is_follower_full(),
-            LookBack::Always => true,
-        };
         let is_possible = is_wanted
             && only_reads(&buffers.accesses)
             && !data.unsaved.has_barrier_above(data.owner.stable())
@@ -240,19 +258,34 @@ impl LaneHandle<'_> {
         self.attempt::<false>(unix_ms, options.may_be_late, work)
     }
 
-    /// A read waits for the unsaved writes that it saw. [read-waits]
+    #[inline]
+    fn wants_look_back(&self, look_back: LookBack) -> bool {
+        let owner = &self.data.owner;
+        match look_back {
+            LookBack::Never => false,
+            LookBack::IfStalled => owner.is_stalled(&self.io) || owner.is_follower_full(),
+            LookBack::Always => true,
+        }
+    }
+
+    /// The latest unsaved write that the last transaction saw.
     #[inline]
     pub(super) fn latest_write_seen(&self) -> Position {
-        let DataLane { owner, unsaved, .. } = &*self.data;
-        if owner.shown() < owner.position() && follows_rule(Rule::ReadWaits) {
-            unsaved.seen_by(&self.buffers.accesses)
-        } else {
-            Position::default()
-        }
+        self.data.latest_write_seen_by(&self.buffers.accesses)
     }
 }
 
 impl DataLane {
+    /// A read waits for the unsaved writes that it saw. [read-waits]
+    #[inline(always)]
+    fn latest_write_seen_by(&self, accesses: &[KeyAccess]) -> Position {
+        if self.owner.shown() < self.owner.position() && follows_rule(Rule::ReadWaits) {
+            self.unsaved.seen_by(accesses)
+        } else {
+            Position::default()
+        }
+    }
+
     /// Charges the lane for one more look back, or returns when it can afford one.
     fn pay_for_look_back(&mut self, now: MonoTime) -> Result<(), MonoTime> {
         let debt = self.look_back_paid_at - now;

@@ -7,6 +7,7 @@ use resp::{ReplyWriter, RequestArgs, parse_integer};
 use super::{SCAN_NOTE, contains, count, random_members, remove, reply_for_each, scan};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW, fail, wrong_arity};
+use crate::groups::lone_reads;
 use crate::long_double::LongDouble;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
@@ -21,10 +22,10 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("hincrby", 4, &[Write, Grows, Fast], hincrby, "Adds an integer to a field."),
     data("hincrbyfloat", 4, &[Write, Grows, Fast], hincrbyfloat,
         "Adds a floating-point number to a field."),
-    data("hget", 3, &[Read, Fast], hget, "Returns a field's value."),
+    data("hget", 3, &[Read, Fast], hget, "Returns a field's value.").or_alone(lone_reads::hget),
     data("hmget", -3, &[Read, Fast], hmget, "Returns several fields' values."),
     data("hexists", 3, &[Read, Fast], |txn, args| contains(txn, args, Hash),
-        "Tells whether a field exists."),
+        "Tells whether a field exists.").or_alone(lone_reads::hexists),
     data("hstrlen", 3, &[Read, Fast], hstrlen, "Returns the length of a field's value."),
     data("hlen", 2, &[Read, Fast], |txn, args| count(txn, args, Hash), "Counts the fields."),
     data("hkeys", 2, &[Read], |txn, args| list(txn, args, |field| field.name), "Returns the fields."),

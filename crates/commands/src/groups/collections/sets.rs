@@ -9,6 +9,7 @@ use super::{
     remove_read, reply_for_each, scan,
 };
 use crate::failure::CommandResult;
+use crate::groups::lone_reads;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 
@@ -21,7 +22,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("spop", -2, &[Write, Fast], spop, "Removes random members, and returns them."),
     data("scard", 2, &[Read, Fast], |txn, args| count(txn, args, Set), "Counts the members."),
     data("sismember", 3, &[Read, Fast], |txn, args| contains(txn, args, Set),
-        "Tells whether a set has a member."),
+        "Tells whether a set has a member.").or_alone(lone_reads::sismember),
     data("smismember", -3, &[Read, Fast], smismember, "Tells which of several members a set has."),
     data("smembers", 2, &[Read], smembers, "Returns the members.")
         .with_difference("A small set of integers is not sorted."),

@@ -13,6 +13,7 @@ use crate::blocked::Awaited;
 use crate::category::Category::Blocking;
 use crate::failure::{CommandResult, NOT_FLOAT, SYNTAX, fail, wrong_arity};
 use crate::groups::blocking::{BLOCKING_NOTE, parse_seconds, pop_or_wait};
+use crate::groups::lone_reads;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::score::{parse_score, write_score};
@@ -42,7 +43,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("bzmpop", -5, &[Write], bzmpop, "`ZMPOP`, which waits for a member.")
         .keys(KeySpec::AfterTimeout).category(Blocking),
     data("zcard", 2, &[Read, Fast], |txn, args| count(txn, args, SortedSet), "Counts the members."),
-    data("zscore", 3, &[Read, Fast], zscore, "Returns a member's score."),
+    data("zscore", 3, &[Read, Fast], zscore, "Returns a member's score.").or_alone(lone_reads::zscore),
     data("zmscore", -3, &[Read, Fast], zmscore, "Returns several members' scores."),
     data("zrank", -3, &[Read, Fast], |txn, args| rank(txn, args, Direction::Ascending),
         "Returns a member's rank from the lowest.").with_difference(RANK_NOTE),

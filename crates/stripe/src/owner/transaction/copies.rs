@@ -95,6 +95,14 @@ impl PageCopies {
         self.forget();
     }
 
+    /// Forgets every copy, and lends all the room for them.
+    #[inline]
+    pub fn lend_room(&mut self, geometry: &Geometry) -> &mut [u8] {
+        self.reset(geometry);
+        // SAFETY: the room is within the arena, and the exclusive borrow has ended every loan.
+        unsafe { std::slice::from_raw_parts_mut(self.address(0), self.capacity_bytes) }
+    }
+
     /// Makes every later [`Self::find`] fail. What has been lent stays as it is, until the next reset.
     #[inline]
     pub fn close(&self) {

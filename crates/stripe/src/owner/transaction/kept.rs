@@ -45,10 +45,21 @@ impl KeptPages {
         page[offset as usize & (page_bytes - 1)..].get(..length as usize)
     }
 
+    /// The lane's first bytes, if they lie within its first page.
+    #[inline]
+    pub fn head(&self, length: u32, geometry: &Geometry) -> Option<&[u8]> {
+        self.bytes.get(..length as usize).filter(|it| it.len() <= geometry.page_bytes())
+    }
+
+    /// Whether a page is not kept yet, and there is room for it.
+    pub fn would_keep(&self, page: u32) -> bool {
+        let is_in_turn = (page == 0) == (self.count == 0);
+        is_in_turn && self.count < MAX_PAGES && self.index_of(page).is_none()
+    }
+
     /// Keeps a page, unless there is no room for it.
     pub fn keep(&mut self, page: u32, bytes: &[u8]) {
-        let is_in_turn = (page == 0) == (self.count == 0);
-        if is_in_turn && self.count < MAX_PAGES && self.index_of(page).is_none() {
+        if self.would_keep(page) {
             self.pages[self.count] = page;
             self.count += 1;
             self.bytes.extend_from_slice(bytes);

@@ -11,6 +11,7 @@
 mod copies;
 mod in_place;
 mod kept;
+mod reader;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
@@ -20,6 +21,7 @@ use probes::{RarePath, reach};
 use self::copies::PageCopies;
 use self::in_place::TouchedPages;
 pub use self::kept::KeptPages;
+pub use self::reader::LaneReader;
 use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
 use crate::pages::checksum_range;
@@ -475,13 +477,18 @@ impl TxnLane<'_> {
             return Ok(None);
         }
         let skipped = offset as usize & (geometry.page_bytes() - 1);
-        let run = copies.add(pages, |page, target| {
-            let checksum = self.owner.copy_verified(page, target)?;
-            if self.undone_bytes > 0 {
-                self.undo_in_copy(page, target);
-            }
-            Some(checksum)
-        });
+        let source = self.owner.pages.source(self.owner.place);
+        let run = copies.add(
+            pages,
+            #[inline(always)]
+            |page, target| {
+                let checksum = self.owner.copy_verified(&source, page, target)?;
+                if self.undone_bytes > 0 {
+                    self.undo_in_copy(page, target);
+                }
+                Some(checksum)
+            },
+        );
         let run = run.map_err(|page| self.report_corrupt(page))?;
         Ok(Some(&run[skipped..][..length as usize]))
     }

@@ -1,0 +1,117 @@
+//! Writing to a page's copy, and taking the delta of that write, in one pass.
+
+#![allow(unsafe_code)]
+
+use std::mem::MaybeUninit;
+
+use crate::delta::CHUNK_BYTES;
+
+/// Overwrites `copy` with `new` up to the first chunk in which the two are equal, and appends their XOR to `out`.
+/// Returns how many bytes that was.
+#[inline(always)]
+pub fn overwrite_while_different(copy: &mut [u8], new: &[u8], out: &mut Vec<u8>) -> usize {
+    assert_eq!(copy.len(), new.len());
+    out.reserve(new.len());
+    let room = &mut out.spare_capacity_mut()[..new.len()];
+    let whole_bytes = new.len() - new.len() % CHUNK_BYTES;
+    let mut done = if whole_bytes > 0 { overwrite_chunks(copy, new, room) } else { 0 };
+    if done == whole_bytes && overwrite_short(&mut copy[done..], &new[done..], &mut room[done..]) {
+        done = new.len();
+    }
+    // SAFETY: both functions have initialized as much of the room as they have overwritten of the copy.
+    unsafe { out.set_len(out.len() + done) };
+    done
+}
+
+#[inline]
+fn overwrite_chunks(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn with_avx2(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> usize {
+            use std::arch::x86_64::{_mm256_testz_si256, _mm256_xor_si256};
+            overwrite_chunks_by(copy, new, room, |old, new| {
+                let xor = _mm256_xor_si256(zerocopy::transmute!(old), zerocopy::transmute!(new));
+                (_mm256_testz_si256(xor, xor) == 0).then_some(zerocopy::transmute!(xor))
+            })
+        }
+        // SAFETY: the processor has the instructions.
+        return unsafe { with_avx2(copy, new, room) };
+    }
+    overwrite_chunks_by(copy, new, room, |old, new| (old != new).then(|| xor(old, new)))
+}
+
+type Chunk = [u8; CHUNK_BYTES];
+
+/// `difference` gives the XOR of two chunks, unless they are equal.
+#[inline(always)]
+fn overwrite_chunks_by(
+    copy: &mut [u8],
+    new: &[u8],
+    room: &mut [MaybeUninit<u8>],
+    difference: impl Fn(Chunk, Chunk) -> Option<Chunk>,
+) -> usize {
+    let pairs = copy.as_chunks_mut().0.iter_mut().zip(new.as_chunks().0);
+    let mut done = 0;
+    for ((copy, new), room) in pairs.zip(room.as_chunks_mut::<CHUNK_BYTES>().0) {
+        let Some(difference) = difference(*copy, *new) else { break };
+        room.write_copy_of_slice(&difference);
+        *copy = *new;
+        done += CHUNK_BYTES;
+    }
+    done
+}
+
+/// Overwrites less than a chunk, fills `room` with the XOR, and returns whether anything has changed.
+#[inline(always)]
+fn overwrite_short(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> bool {
+    /// The first and the last `N` bytes may overlap, so both are read before either is written.
+    #[inline(always)]
+    fn by_ends<const N: usize>(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> bool {
+        let last = new.len() - N;
+        let piece = |bytes: &[u8], at: usize| *bytes[at..].first_chunk::<N>().expect("it is within");
+        let (low, high) = (xor(piece(copy, 0), piece(new, 0)), xor(piece(copy, last), piece(new, last)));
+        copy[..N].copy_from_slice(&new[..N]);
+        copy[last..][..N].copy_from_slice(&new[last..]);
+        room[..N].write_copy_of_slice(&low);
+        room[last..][..N].write_copy_of_slice(&high);
+        (low != [0; N]) | (high != [0; N])
+    }
+    match new.len() {
+        0 => false,
+        1 => by_ends::<1>(copy, new, room),
+        2..4 => by_ends::<2>(copy, new, room),
+        4..8 => by_ends::<4>(copy, new, room),
+        8..16 => by_ends::<8>(copy, new, room),
+        16..=32 => by_ends::<16>(copy, new, room),
+        _ => unreachable!("less than a chunk is left"),
+    }
+}
+
+#[inline(always)]
+fn xor<const N: usize>(one: [u8; N], other: [u8; N]) -> [u8; N] {
+    std::array::from_fn(|index| one[index] ^ other[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::delta;
+
+    #[test]
+    fn it_stops_where_a_plain_comparison_does_and_leaves_the_rest_alone() {
+        for length in 0..140 {
+            for (changed, step) in (0..=length).flat_map(|it| [(it, 1), (it, 31), (it, 70)]) {
+                let old = Vec::from_iter((0..length).map(|at| at as u8));
+                let mut new = old.clone();
+                new[..changed].iter_mut().rev().step_by(step).for_each(|byte| *byte ^= 0x5a);
+                let (mut copy, mut out) = (old.clone(), vec![7]);
+                let done = overwrite_while_different(&mut copy, &new, &mut out);
+                let first = delta::next_change(&old, &new, 0).filter(|it| it.start == 0);
+                assert_eq!(done, first.map_or(0, |it| it.end));
+                assert_eq!(copy, [&new[..done], &old[done..]].concat());
+                assert!(out[1..].iter().copied().eq((0..done).map(|at| old[at] ^ new[at])));
+            }
+        }
+    }
+}
