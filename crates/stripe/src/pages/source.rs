@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use super::checksum::checksum_from;
 use super::{LanePages, PageChecksum};
-use crate::{hash, prefetch};
+use crate::{PageHints, PrefetchQueue, hash};
+
+/// Enough for a bucket.
+const MAX_STEP_BYTES: usize = 96;
 
 /// The two planes of a data lane, looked up once for all the pages of a request.
 #[derive(Clone, Copy)]
@@ -40,12 +43,19 @@ impl PageSource<'_> {
         (checksum_from(hash, self.place, page, self.hash_of_zeros), stored)
     }
 
-    /// Prefetches some pages and their checksums. They need not exist.
+    /// Notes the pages that a range lies on in `hints`. Their checksums are queued, and as much of the range as a
+    /// look-up needs for its next step. A range outside the lane is ignored.
     #[inline(always)]
-    pub fn prefetch(&self, pages: Range<u32>) {
-        for page in pages {
-            prefetch::prefetch_item(self.checksums, page as usize);
-            prefetch::prefetch_page(self.bytes, (page as usize) << self.page_shift);
+    pub fn hint(&self, range: Range<u32>, queue: &mut PrefetchQueue, hints: &mut PageHints) {
+        let (start, end) = (range.start as usize, range.end as usize);
+        let (first, last) = (start >> self.page_shift, end.saturating_sub(1) >> self.page_shift);
+        if let Some(pages) = self.bytes.get(first << self.page_shift..(last + 1) << self.page_shift)
+            && let Some(beginning) = self.bytes.get(start..end.min(start + MAX_STEP_BYTES))
+            && let Some(checksum) = self.checksums.get(first)
+        {
+            queue.push(beginning);
+            queue.push(checksum);
+            hints.push(pages);
         }
     }
 }
