@@ -38,7 +38,10 @@ impl Run {
 ///
 /// A read lends one slice, so its pages must lie side by side. A page may therefore be in several runs.
 ///
-/// Invariants: all copies of a page are equal. The runs lie in the first `used_bytes` of the arena. Their
+/// The arena fills from its end. A record is read from its end too, so the run of its trailer can most often just
+/// grow to take in its value.
+///
+/// Invariants: all copies of a page are equal. The runs lie in the last `used_bytes` of the arena. Their
 /// bytes may have been lent out, and so change only through `&mut self`. No reference to the rest exists.
 pub struct PageCopies {
     arena: Box<[Cell<u8>]>,
@@ -137,8 +140,7 @@ impl PageCopies {
     /// The copy of some bytes, if the run that was last used for their first page has them all.
     #[inline(always)]
     pub fn find_quickly(&self, offset: u32, length: u32) -> Option<&[u8]> {
-        let run = self.live_runs().get(usize::from(self.hint(offset).get()))?;
-        let start = run.get().locate(offset, length)?;
+        let start = self.locate_quickly(offset, length)?;
         // SAFETY: the bytes lie in a run.
         Some(unsafe { self.lend(start, length as usize) })
     }
@@ -149,6 +151,14 @@ impl PageCopies {
         let start = self.locate(offset, length)?;
         // SAFETY: the bytes lie in a run.
         Some(unsafe { self.lend(start, length as usize) })
+    }
+
+    /// Like [`Self::find`], for a write. That must end with [`Self::write_twins`].
+    #[inline(always)]
+    pub fn find_mut(&mut self, offset: u32, length: u32) -> Option<&mut [u8]> {
+        let start = self.locate(offset, length)?;
+        // SAFETY: the bytes lie in a run, and the exclusive borrow has ended every loan.
+        Some(unsafe { std::slice::from_raw_parts_mut(self.address(start), length as usize) })
     }
 
     /// The copy of a page, and the checksum that the page had before the transaction.
@@ -175,12 +185,17 @@ impl PageCopies {
         mut copy: impl FnMut(u32, &mut [u8]) -> Option<u32>,
     ) -> Result<&[u8], u32> {
         assert!(!pages.is_empty() && self.has_room_for(pages.len()));
-        let (start, page_bytes) = (self.used_bytes.get(), 1 << self.page_shift);
-        let length = pages.len() << self.page_shift;
+        let (index, missing, end) = match self.run_to_extend(&pages) {
+            Some((index, held)) => (index, pages.start..held.start, held.end),
+            None => (self.run_count.get(), pages.clone(), pages.end),
+        };
         // The room is taken first, so that it is ours even if `copy` were to add a run too.
-        self.used_bytes.set(start + length);
+        self.used_bytes.update(|used| used + (missing.len() << self.page_shift));
+        let (start, page_bytes) =
+            (self.capacity_bytes - self.used_bytes.get(), 1 << self.page_shift);
+        let length = ((end - pages.start) as usize) << self.page_shift;
         let mut new_pages = 0;
-        for page in pages.clone() {
+        for page in missing {
             let at = start + (page - pages.start) as usize * page_bytes;
             // SAFETY: the page is within the arena, and in no run yet, so nothing else refers to it.
             let target = unsafe { std::slice::from_raw_parts_mut(self.address(at), page_bytes) };
@@ -196,7 +211,7 @@ impl PageCopies {
             };
             self.checksums[at >> self.page_shift].set(checksum);
         }
-        let (index, offset) = (self.run_count.get(), pages.start << self.page_shift);
+        let offset = pages.start << self.page_shift;
         self.runs[index].set(Run { offset, length: length as u32, start: start as u32 });
         self.run_count.set(index + 1);
         self.distinct_pages.set(self.distinct_pages.get() + new_pages);
@@ -208,9 +223,27 @@ impl PageCopies {
         Ok(unsafe { self.lend(start, length) })
     }
 
-    /// Changes every copy of some bytes.
-    #[inline]
-    pub fn write(&mut self, offset: u32, new: &[u8]) {
+    /// The newest run's index and pages, if `pages` begin before it and end within it, and it has room to grow.
+    #[inline(always)]
+    fn run_to_extend(&self, pages: &Range<u32>) -> Option<(usize, Range<u32>)> {
+        let run = self.live_runs().last()?.get();
+        let held = run.offset >> self.page_shift..(run.offset + run.length) >> self.page_shift;
+        // A copy that failed has left its room behind.
+        let is_lowest = run.start as usize + self.used_bytes.get() == self.capacity_bytes;
+        (is_lowest && pages.start < held.start && held.contains(&(pages.end - 1)))
+            .then(|| (self.run_count.get() - 1, held))
+    }
+
+    /// Repeats a write in every copy of its bytes, if any page has more than one.
+    #[inline(always)]
+    pub fn write_twins(&mut self, offset: u32, new: &[u8]) {
+        if self.used_bytes.get() != self.distinct_pages.get() << self.page_shift {
+            self.write(offset, new);
+        }
+    }
+
+    #[inline(never)]
+    fn write(&mut self, offset: u32, new: &[u8]) {
         let end = offset + new.len() as u32;
         for run in self.runs[..self.run_count.get()].iter().map(Cell::get) {
             let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
@@ -225,10 +258,20 @@ impl PageCopies {
     }
 
     #[inline(always)]
+    fn locate_quickly(&self, offset: u32, length: u32) -> Option<usize> {
+        self.live_runs().get(usize::from(self.hint(offset).get()))?.get().locate(offset, length)
+    }
+
+    #[inline(always)]
     fn locate(&self, offset: u32, length: u32) -> Option<usize> {
         if self.filter.get() >> ((offset >> self.page_shift) % 64) & 1 == 0 {
             return None;
         }
+        self.locate_quickly(offset, length).or_else(|| self.search(offset, length))
+    }
+
+    #[inline(never)]
+    fn search(&self, offset: u32, length: u32) -> Option<usize> {
         let mut runs = self.live_runs().iter().enumerate().rev();
         let (index, start) =
             runs.find_map(|(index, run)| Some((index, run.get().locate(offset, length)?)))?;
@@ -270,37 +313,38 @@ mod tests {
     const GEOMETRY: Geometry = Geometry { copied_pages: 200, ..Geometry::MINIATURE };
 
     proptest! {
-        #[test]
-        fn overlapping_runs_show_every_write_and_copy_no_page_twice(
-            steps in prop::collection::vec((0..8000_u32, 1..200_u32, any::<Option<u8>>()), 1..40),
-        ) {
-            let lane = Vec::from_iter((0..9000_u32).map(|at| (at % 251) as u8));
-            let (mut model, mut copied) = (lane.clone(), Vec::new());
-            let mut copies = PageCopies::default();
-            copies.reset(&GEOMETRY);
-            for (offset, length, fill) in steps {
-                let range = offset as usize..(offset + length) as usize;
-                if copies.find(offset, length).is_none() {
-                    let copy = |page: u32, target: &mut [u8]| {
-                        assert!(!copied.contains(&page));
-                        copied.push(page);
-                        target.copy_from_slice(&lane[64 * page as usize..][..64]);
-                        Some(page + 7)
-                    };
-                    copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
+            #[test]
+            fn overlapping_runs_show_every_write_and_copy_no_page_twice(
+                steps in prop::collection::vec((0..8000_u32, 1..200_u32, any::<Option<u8>>()), 1..40),
+            ) {
+                let lane = Vec::from_iter((0..9000_u32).map(|at| (at % 251) as u8));
+                let (mut model, mut copied) = (lane.clone(), Vec::new());
+                let mut copies = PageCopies::default();
+                copies.reset(&GEOMETRY);
+                for (offset, length, fill) in steps {
+                    let range = offset as usize..(offset + length) as usize;
+                    if copies.find(offset, length).is_none() {
+                        let copy = |page: u32, target: &mut [u8]| {
+                            assert!(!copied.contains(&page));
+                            copied.push(page);
+                            target.copy_from_slice(&lane[64 * page as usize..][..64]);
+                            Some(page + 7)
+                        };
+                        copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
+                    }
+                    if let Some(fill) = fill {
+                        model[range.clone()].fill(fill);
+                        copies.find_mut(offset, length).unwrap().fill(fill);
+    copies.write_twins(offset, &model[range.clone()]);
+                    }
+                    prop_assert_eq!(copies.find(offset, length), Some(&model[range.clone()]));
+                    prop_assert_eq!(copies.find_quickly(offset, length), Some(&model[range]));
+                    for &page in &copied {
+                        let expected = (&model[64 * page as usize..][..64], page + 7);
+                        prop_assert_eq!(copies.find_page(page), Some(expected));
+                    }
+                    prop_assert_eq!(copies.page_count(), copied.len());
                 }
-                if let Some(fill) = fill {
-                    model[range.clone()].fill(fill);
-                    copies.write(offset, &model[range.clone()]);
-                }
-                prop_assert_eq!(copies.find(offset, length), Some(&model[range.clone()]));
-                prop_assert_eq!(copies.find_quickly(offset, length), Some(&model[range]));
-                for &page in &copied {
-                    let expected = (&model[64 * page as usize..][..64], page + 7);
-                    prop_assert_eq!(copies.find_page(page), Some(expected));
-                }
-                prop_assert_eq!(copies.page_count(), copied.len());
             }
         }
-    }
 }

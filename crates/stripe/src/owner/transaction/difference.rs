@@ -29,10 +29,15 @@ fn overwrite_chunks(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -
     if is_x86_feature_detected!("avx2") {
         #[target_feature(enable = "avx2")]
         fn with_avx2(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> usize {
-            use std::arch::x86_64::{_mm256_testz_si256, _mm256_xor_si256};
+            use std::arch::x86_64::{__m256i, _mm256_testz_si256, _mm256_xor_si256};
+            use std::mem::transmute;
             overwrite_chunks_by(copy, new, room, |old, new| {
-                let xor = _mm256_xor_si256(zerocopy::transmute!(old), zerocopy::transmute!(new));
-                (_mm256_testz_si256(xor, xor) == 0).then_some(zerocopy::transmute!(xor))
+                // SAFETY: both types are 32 bytes of any value.
+                let [old, new] = unsafe { transmute::<[Chunk; 2], [__m256i; 2]>([old, new]) };
+                let xor = _mm256_xor_si256(old, new);
+                // SAFETY: likewise.
+                (_mm256_testz_si256(xor, xor) == 0)
+                    .then_some(unsafe { transmute::<__m256i, Chunk>(xor) })
             })
         }
         // SAFETY: the processor has the instructions.
@@ -69,8 +74,10 @@ fn overwrite_short(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) ->
     #[inline(always)]
     fn by_ends<const N: usize>(copy: &mut [u8], new: &[u8], room: &mut [MaybeUninit<u8>]) -> bool {
         let last = new.len() - N;
-        let piece = |bytes: &[u8], at: usize| *bytes[at..].first_chunk::<N>().expect("it is within");
-        let (low, high) = (xor(piece(copy, 0), piece(new, 0)), xor(piece(copy, last), piece(new, last)));
+        let piece =
+            |bytes: &[u8], at: usize| *bytes[at..].first_chunk::<N>().expect("it is within");
+        let (low, high) =
+            (xor(piece(copy, 0), piece(new, 0)), xor(piece(copy, last), piece(new, last)));
         copy[..N].copy_from_slice(&new[..N]);
         copy[last..][..N].copy_from_slice(&new[last..]);
         room[..N].write_copy_of_slice(&low);

@@ -9,6 +9,7 @@
 //! copies goes on [`in_place`], which takes no memory for its pages (`journal/850`).
 
 mod copies;
+mod difference;
 mod in_place;
 mod kept;
 mod reader;
@@ -456,7 +457,7 @@ impl TxnLane<'_> {
     }
 
     /// Makes a verified copy of some bytes, or returns `None` if the transaction must go on in place.
-    #[inline(always)]
+    #[inline(never)]
     fn add_copy<'c>(
         &self,
         copies: &'c PageCopies,
@@ -516,27 +517,32 @@ impl TxnLane<'_> {
             return Ok(false);
         }
         let length = new.len() as u32;
-        let old = match copies.find_quickly(offset, length).or_else(|| copies.find(offset, length))
+        if length == 0 {
+            return Ok(true);
+        }
+        if copies.find(offset, length).is_none() && self.add_copy(copies, offset, length)?.is_none()
         {
-            Some(old) => old,
-            None => match self.add_copy(copies, offset, length)? {
-                Some(old) => old,
-                None => return Ok(false),
-            },
-        };
+            return Ok(false);
+        }
+        let copy = copies.find_mut(offset, length).expect("the bytes have a copy");
         let Changes { delta, written, .. } = &mut *self.changes;
         let mut done = 0;
-        while let Some(changed) = delta::next_change(old, new, done) {
-            let at = offset + changed.start as u32;
-            done = changed.end;
-            for page in geometry.pages_of(at, changed.len() as u32) {
-                if !written.contains(&page) {
+        while done < new.len() {
+            let at = offset + done as u32;
+            let changed = delta.push_by(Plane::Bytes, at, |out| {
+                difference::overwrite_while_different(&mut copy[done..], &new[done..], out);
+            });
+            for page in geometry.pages_of(at, changed as u32) {
+                if !written.iter().rev().any(|&it| it == page) {
                     written.push(page);
                 }
             }
-            delta.push_difference(Plane::Bytes, at, &old[changed.clone()], &new[changed]);
+            done += changed;
+            if done < new.len() {
+                done += delta::unchanged_bytes(&copy[done..], &new[done..]);
+            }
         }
-        copies.write(offset, new);
+        copies.write_twins(offset, new);
         Ok(true)
     }
 
