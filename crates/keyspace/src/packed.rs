@@ -216,4 +216,23 @@ mod tests {
             assert!(pairs(&run).map(|it| (it.key, it.value)).eq(written));
         }
     }
+
+    #[test]
+    fn a_search_passes_over_pairs_of_every_form() {
+        let values = ["", "7", "42", "265", "text", "twelve bytes", &"long".repeat(40)];
+        let mut run = Vec::new();
+        for length in (1..20).chain([127, 128]) {
+            for (letter, value) in (b'a'..).zip(values) {
+                // The names of one length differ only in their first byte.
+                let key = [vec![letter], vec![b'.'; length - 1]].concat();
+                write_pair(Pair { key: &key, value: value.as_bytes() }, &mut run);
+            }
+        }
+        for (place, pair) in placed_pairs(&run) {
+            let (found_place, found) = find_pair(&run, pair.key).unwrap();
+            assert_eq!((found_place, found.value), (place, pair.value));
+        }
+        assert_eq!(find_pair(&run, b"").unwrap_err(), pairs(&run).count());
+        assert_eq!([count_pairs(&run), count_pairs(&[])], [pairs(&run).count(), 0]);
+    }
 }

@@ -13,6 +13,7 @@ mod fixture;
 mod garbage;
 mod host;
 mod limits;
+mod lone_reads;
 mod lookahead;
 mod meter;
 mod replication;
