@@ -97,7 +97,7 @@ impl Lookahead {
                 slot: slot_of(key),
                 hash: SeededHash::of(key, seed),
                 is_write,
-                key_use: command.likely_use(key, args),
+                key_use: command.key_use,
                 request_offset,
             };
             let only_key = match command.keys {

@@ -18,14 +18,14 @@ pub const COMMANDS: &[CommandSpec] = &[
         set,
         "Sets a string, perhaps on a condition or with an expiry.",
     )
-    .stores(2)
+    .overwrites()
     .with_difference("Also takes Valkey's `IFEQ old`, for compare-and-set."),
     data("setnx", 3, &[Write, Grows, Fast], setnx, "Sets a string, if the key does not exist.")
-        .stores(2),
+        .overwrites(),
     data("setex", 4, &[Write, Grows, Fast], setex, "Sets a string that lasts some seconds.")
-        .stores(3),
+        .overwrites(),
     data("psetex", 4, &[Write, Grows, Fast], psetex, "Sets a string that lasts some milliseconds.")
-        .stores(3),
+        .overwrites(),
     data("getset", 3, &[Write, Grows, Fast], getset, "Sets a string and returns the old one."),
     data(
         "getex",

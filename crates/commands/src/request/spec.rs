@@ -30,8 +30,8 @@ pub struct CommandSpec {
     pub keys: KeySpec,
     /// If the command writes only one of its keys and reads the others, which one, counted from 0.
     pub destination: Option<u8>,
-    /// If the command sets its key to one of its words, the index of that word.
-    stored_word: Option<u8>,
+    /// What the command is likely to need of its keys. Only prefetching depends on this.
+    pub key_use: KeyUse,
     pub handler: CommandHandler,
     /// How the command is answered with no transaction, if it can be.
     pub lone_read: Option<LoneReadFn>,
@@ -195,7 +195,7 @@ const fn declare(
             flags: 0,
             keys: KeySpec::None,
             destination: None,
-            stored_word: None,
+            key_use: KeyUse::Value,
             handler,
             lone_read: None,
             subcommands: &[],
@@ -221,8 +221,9 @@ impl CommandSpec {
         Self { destination: Some(index), ..self }
     }
 
-    pub const fn stores(self, word: u8) -> Self {
-        Self { stored_word: Some(word), ..self }
+    /// Marks a command that seldom reads the old values of its keys.
+    pub const fn overwrites(self) -> Self {
+        Self { key_use: KeyUse::Trailer, ..self }
     }
 
     /// Whether a request of so many `words` may write.
@@ -231,17 +232,6 @@ impl CommandSpec {
         let only_reads = self.has_flag(CommandFlag::WritesByOption)
             && words == usize::from(self.arity.unsigned_abs());
         self.has_flag(CommandFlag::Write) && !only_reads
-    }
-
-    /// What a request is likely to do with its `key`. Only prefetching depends on this.
-    #[inline]
-    pub fn likely_use(&self, key: &[u8], args: RequestArgs<'_>) -> KeyUse {
-        match self.stored_word.map(usize::from) {
-            // An expiry is a word before the value, or an option and a time after it.
-            Some(word) => KeyUse::replace(key, &args[word], word > 2 || args.len() > word + 2),
-            None if self.categories.contains(Category::Keyspace) => KeyUse::Trailer,
-            None => KeyUse::Value,
-        }
     }
 
     pub const fn or_alone(self, answer: LoneReadFn) -> Self {
@@ -265,7 +255,9 @@ impl CommandSpec {
     }
 
     pub const fn category(self, category: Category) -> Self {
-        Self { categories: self.categories.with(category), ..self }
+        let key_use =
+            if matches!(category, Category::Keyspace) { KeyUse::Trailer } else { self.key_use };
+        Self { categories: self.categories.with(category), key_use, ..self }
     }
 
     /// Marks a command that can harm or spy on other clients.

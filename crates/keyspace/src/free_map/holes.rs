@@ -88,18 +88,6 @@ impl HoleSet {
         self.chunks.get((at / CHUNK_BYTES) as usize)
     }
 
-    /// The memory that every search for a hole by its size reads.
-    #[inline]
-    pub fn size_index(&self) -> &[impl Sized] {
-        self.by_size.index()
-    }
-
-    /// The memory that a search for a hole of `size` then reads.
-    #[inline]
-    pub fn listings_near(&self, size: u32) -> &[u64] {
-        self.by_size.block_near(u64::from(size) << 32)
-    }
-
     /// The highest hole that ends at or below `ceiling`.
     pub fn below(&self, ceiling: u32) -> Option<ByteRange> {
         let (chunk, edge) = HoleEdge::at(ceiling, true);

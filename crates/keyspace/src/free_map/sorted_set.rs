@@ -60,18 +60,6 @@ impl SortedSet {
         blocks.flat_map(move |block| &block.numbers()[block.rank(least)..]).copied()
     }
 
-    /// The memory that every search reads.
-    #[inline]
-    pub fn index(&self) -> &[impl Sized] {
-        &self.blocks
-    }
-
-    /// The memory that a search for `number` then reads.
-    #[inline]
-    pub fn block_near(&self, number: u64) -> &[u64] {
-        self.blocks.get(self.block_of(number)).map_or(&[], |block| &block.numbers[..])
-    }
-
     /// Adds a number that is not in the set.
     pub fn insert(&mut self, number: u64) {
         let index = self.block_of(number);
