@@ -4,10 +4,8 @@ use std::ops::Range;
 
 use super::checksum::checksum_from;
 use super::{LanePages, PageChecksum};
-use crate::{PageHints, PrefetchQueue, hash};
-
-/// Enough for a bucket.
-const MAX_STEP_BYTES: usize = 96;
+use crate::prefetch::prefetch;
+use crate::{PageHints, hash};
 
 /// The two planes of a data lane, looked up once for all the pages of a request.
 #[derive(Clone, Copy)]
@@ -31,6 +29,15 @@ impl LanePages {
             place,
         }
     }
+
+    /// Prefetches the file's copy of the checksum of the page at `offset`, which only a write needs.
+    #[inline]
+    pub fn prefetch_stored_checksum(&self, offset: u32) {
+        if let Some(file) = self.checksums.file() {
+            let page = (offset >> self.geometry.page_shift) as usize;
+            prefetch(file.bytes().as_ptr().addr() + page * size_of::<PageChecksum>());
+        }
+    }
 }
 
 impl PageSource<'_> {
@@ -43,19 +50,15 @@ impl PageSource<'_> {
         (checksum_from(hash, self.place, page, self.hash_of_zeros), stored)
     }
 
-    /// Notes the pages that a range lies on in `hints`. Their checksums are queued, and as much of the range as a
-    /// look-up needs for its next step. A range outside the lane is ignored.
+    /// Notes the pages that a range lies on in `hints`. Prefetches their first checksum, and as much of the range
+    /// as a look-up needs for its next step. The range may lie outside the lane.
     #[inline(always)]
-    pub fn hint(&self, range: Range<u32>, queue: &mut PrefetchQueue, hints: &mut PageHints) {
-        let (start, end) = (range.start as usize, range.end as usize);
-        let (first, last) = (start >> self.page_shift, end.saturating_sub(1) >> self.page_shift);
-        if let Some(pages) = self.bytes.get(first << self.page_shift..(last + 1) << self.page_shift)
-            && let Some(beginning) = self.bytes.get(start..end.min(start + MAX_STEP_BYTES))
-            && let Some(checksum) = self.checksums.get(first)
-        {
-            queue.push(beginning);
-            queue.push(checksum);
-            hints.push(pages);
-        }
+    pub fn hint(&self, range: Range<u32>, hints: &mut PageHints) {
+        let (start, last) = (range.start as usize, range.end.saturating_sub(1) as usize);
+        let (base, page_mask) = (self.bytes.as_ptr().addr(), (1 << self.page_shift) - 1);
+        prefetch(base + start);
+        prefetch(base + last);
+        prefetch(self.checksums.as_ptr().wrapping_add(start >> self.page_shift).addr());
+        hints.push(base + (start & !page_mask)..base + (last | page_mask));
     }
 }

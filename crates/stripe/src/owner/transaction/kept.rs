@@ -37,8 +37,12 @@ impl KeptPages {
     }
 
     /// Some bytes that lie within one kept page.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, offset: u32, length: u32, geometry: &Geometry) -> Option<&[u8]> {
+        let (start, end) = (offset as usize, offset as usize + length as usize);
+        if end <= geometry.page_bytes() {
+            return self.bytes.get(start..end);
+        }
         let (index, page_bytes) =
             (self.index_of(offset >> geometry.page_shift)?, geometry.page_bytes());
         let page = &self.bytes[index * page_bytes..][..page_bytes];

@@ -27,7 +27,7 @@ use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
 use crate::pages::checksum_range;
 use crate::region::Need;
-use crate::{LaneIo, Position, PrefetchQueue};
+use crate::{LaneIo, PageHints, Position};
 
 /// A lane keeps pages once it has had this many transactions since its last tick, so the quiet lanes of a node
 /// take no memory for them.
@@ -266,19 +266,14 @@ impl<'t> LaneTxn<'t> {
         is_beyond
     }
 
-    /// Prefetches what a write of these bytes needs, in one batch with whatever `queue_more` adds.
+    /// Prefetches what a write of these bytes needs. The processor finds the rest of a long one by itself.
     #[inline]
-    pub fn prefetch(
-        &mut self,
-        offset: u32,
-        length: u32,
-        queue_more: impl FnOnce(&mut PrefetchQueue),
-    ) {
-        let TxnLane { owner, io, .. } = self.lane_mut();
-        let prefetches = &mut io.shared_buffers().prefetch_queue;
-        queue_more(prefetches);
-        owner.prefetch_pages_to_write(offset..offset + length, prefetches);
-        prefetches.issue();
+    pub fn prefetch(&mut self, offset: u32, length: u32) {
+        const MAX_PREFETCHED_BYTES: u32 = 4 << 10;
+        let (owner, mut pages) = (&*self.lane_mut().owner, PageHints::default());
+        owner.prefetch_to_write(offset);
+        owner.page_source().hint(offset..offset + length.min(MAX_PREFETCHED_BYTES), &mut pages);
+        pages.issue();
     }
 
     /// Overwrites the bytes at `offset`, and adds the difference to the delta.
