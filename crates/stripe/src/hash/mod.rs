@@ -18,16 +18,34 @@ pub fn xxh3(bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot(bytes)
 }
 
-/// Copies `source`, and returns the hash of the copy, even if `source` changes meanwhile.
-#[inline]
-pub fn copy_and_hash(target: &mut [u8], source: &[u8]) -> u64 {
+/// Copies whole pages, and shows `accept` the index and the hash of each copy, even if `source` changes meanwhile.
+/// Stops at the first that is not accepted, whose index is the error.
+#[inline(always)]
+pub fn copy_and_hash(
+    target: &mut [u8],
+    source: &[u8],
+    page_bytes: usize,
+    mut accept: impl FnMut(usize, u64) -> bool,
+) -> Result<(), usize> {
+    assert_eq!(target.len(), source.len());
     #[cfg(target_arch = "x86_64")]
-    if let Some(hash) = x86::copy_and_hash(target, source) {
-        return hash;
+    if let Some(outcome) = x86::copy_and_hash(target, source, page_bytes, &mut accept) {
+        return outcome;
     }
+    copy_then_hash(target, source, page_bytes, &mut accept)
+}
+
+#[inline(never)]
+fn copy_then_hash(
+    target: &mut [u8],
+    source: &[u8],
+    page_bytes: usize,
+    accept: &mut impl FnMut(usize, u64) -> bool,
+) -> Result<(), usize> {
     target.copy_from_slice(source);
     // The compiler must not hash the source in the copy's place.
-    xxh3(std::hint::black_box(target))
+    let mut pages = std::hint::black_box(target).chunks(page_bytes).enumerate();
+    pages.position(|(index, page)| !accept(index, xxh3(page))).map_or(Ok(()), Err)
 }
 
 #[cfg(test)]
@@ -44,8 +62,15 @@ mod tests {
         let bytes = noise(5000);
         for length in 0..bytes.len() {
             let (source, mut copy) = (&bytes[bytes.len() - length..], vec![0; length]);
-            let hashes = [xxh3(source), copy_and_hash(&mut copy, source)];
-            assert_eq!(hashes, [XxHash3_64::oneshot(source); 2], "{length}");
+            assert_eq!(xxh3(source), XxHash3_64::oneshot(source), "{length}");
+            let mut hashes = Vec::new();
+            let page_bytes = if length % 1024 == 0 { 1024 } else { length };
+            let note = |_, hash| {
+                hashes.push(hash);
+                true
+            };
+            assert_eq!(copy_and_hash(&mut copy, source, page_bytes, note), Ok(()));
+            assert!(source.chunks(page_bytes).map(XxHash3_64::oneshot).eq(hashes), "{length}");
             assert_eq!(copy, source);
         }
     }

@@ -47,17 +47,39 @@ pub fn hash(bytes: &[u8]) -> Option<u64> {
     }
 }
 
-/// Copies one block and returns its hash, if a kernel here can take it. Otherwise does nothing.
-#[inline]
-pub fn copy_and_hash(target: &mut [u8], source: &[u8]) -> Option<u64> {
-    let (target, source) = (target.try_into().ok()?, source.try_into().ok()?);
-    if is_x86_feature_detected!("avx512f") {
+/// [`super::copy_and_hash`], if a kernel here can take the pages. Otherwise it does nothing.
+#[inline(always)]
+pub fn copy_and_hash(
+    target: &mut [u8],
+    source: &[u8],
+    page_bytes: usize,
+    accept: &mut impl FnMut(usize, u64) -> bool,
+) -> Option<Result<(), usize>> {
+    let (target, source) = (target.as_chunks_mut().0, source.as_chunks().0);
+    if page_bytes != BLOCK_BYTES {
+        None
+    } else if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has the instructions.
-        Some(unsafe { avx512::copy_and_hash(target, source) })
-    } else {
+        Some(unsafe { avx512::copy_and_hash(target, source, accept) })
+    } else if is_x86_feature_detected!("avx2") {
         // SAFETY: likewise.
-        is_x86_feature_detected!("avx2").then(|| unsafe { avx2::copy_and_hash(target, source) })
+        Some(unsafe { avx2::copy_and_hash(target, source, accept) })
+    } else {
+        None
     }
+}
+
+/// Repeats `$body` for each line of a block.
+macro_rules! each_line {
+    ($index:ident, $body:block) => {
+        each_line!($index, $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+    };
+    ($index:ident, $body:block, $($line:literal)*) => {
+        $(
+            let $index: usize = $line;
+            $body
+        )*
+    };
 }
 
 /// Writes the two kernels of one instruction set, from the operations on a `Line` that its module has.
@@ -107,16 +129,26 @@ macro_rules! kernels {
         }
 
         #[target_feature(enable = $feature)]
-        pub fn copy_and_hash(target: &mut Block, source: &Block) -> u64 {
-            let (targets, sources) = (target.as_chunks_mut().0, source.as_chunks().0);
-            let mut sums = first_sums();
-            for (index, (target, source)) in targets.iter_mut().zip(sources).enumerate() {
-                let line = hide_origin(load(source));
-                store(target, line);
-                let is_last = index + 1 == BLOCK_BYTES / LINE_BYTES;
-                sums = absorb(sums, line, key(if is_last { LAST_LINE_KEY } else { 8 * index }));
+        pub fn copy_and_hash(
+            targets: &mut [Block],
+            sources: &[Block],
+            accept: &mut impl FnMut(usize, u64) -> bool,
+        ) -> Result<(), usize> {
+            for (page, (target, source)) in targets.iter_mut().zip(sources).enumerate() {
+                let (targets, sources) = (target.as_chunks_mut().0, source.as_chunks().0);
+                let mut sums = first_sums();
+                // The compiler would not unroll a loop, and would then fetch each key by its index.
+                each_line!(index, {
+                    let line = hide_origin(load(&sources[index]));
+                    store(&mut targets[index], line);
+                    let is_last = index + 1 == BLOCK_BYTES / LINE_BYTES;
+                    sums = absorb(sums, line, key(if is_last { LAST_LINE_KEY } else { 8 * index }));
+                });
+                if !accept(page, finish(sums, BLOCK_BYTES)) {
+                    return Err(page);
+                }
             }
-            finish(sums, BLOCK_BYTES)
+            Ok(())
         }
     };
 }
@@ -268,9 +300,10 @@ mod tests {
             // SAFETY: the processor has the instructions.
             assert_eq!(unsafe { avx2::hash(source) }, XxHash3_64::oneshot(source));
         }
-        let (source, mut copy) = (bytes[7..].first_chunk().unwrap(), [0; BLOCK_BYTES]);
+        let (sources, mut copies) = (bytes[7..].as_chunks().0, [[0; BLOCK_BYTES]; 4]);
+        let is_right = &mut |page: usize, hash| hash == XxHash3_64::oneshot(&sources[page]);
         // SAFETY: likewise.
-        assert_eq!(unsafe { avx2::copy_and_hash(&mut copy, source) }, XxHash3_64::oneshot(source));
-        assert_eq!(&copy, source);
+        assert_eq!(unsafe { avx2::copy_and_hash(&mut copies, sources, is_right) }, Ok(()));
+        assert_eq!(copies, sources);
     }
 }

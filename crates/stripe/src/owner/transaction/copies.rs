@@ -176,13 +176,13 @@ impl PageCopies {
         self.used_bytes.get() + (pages << self.page_shift) <= self.capacity_bytes
     }
 
-    /// Adds a run, for which there must be room, and returns its bytes. `copy` fills in each page that has no
-    /// copy yet, and returns its checksum. If `copy` fails, that page's number is the error.
+    /// Adds a run, for which there must be room, and returns its bytes. `copy` fills in the pages from some
+    /// page on that have no copy yet, and their checksums. If it fails, it names a page, which is then the error.
     #[inline(always)]
     pub fn add(
         &self,
         pages: Range<u32>,
-        mut copy: impl FnMut(u32, &mut [u8]) -> Option<u32>,
+        mut copy: impl FnMut(u32, &mut [u8], &[Cell<u32>]) -> Result<(), u32>,
     ) -> Result<&[u8], u32> {
         assert!(!pages.is_empty() && self.has_room_for(pages.len()));
         let (index, missing, end) = match self.run_to_extend(&pages) {
@@ -191,25 +191,29 @@ impl PageCopies {
         };
         // The room is taken first, so that it is ours even if `copy` were to add a run too.
         self.used_bytes.update(|used| used + (missing.len() << self.page_shift));
-        let (start, page_bytes) =
-            (self.capacity_bytes - self.used_bytes.get(), 1 << self.page_shift);
+        let start = self.capacity_bytes - self.used_bytes.get();
         let length = ((end - pages.start) as usize) << self.page_shift;
-        let mut new_pages = 0;
-        for page in missing {
-            let at = start + (page - pages.start) as usize * page_bytes;
-            // SAFETY: the page is within the arena, and in no run yet, so nothing else refers to it.
-            let target = unsafe { std::slice::from_raw_parts_mut(self.address(at), page_bytes) };
-            let checksum = match self.find_page(page) {
-                Some((earlier, checksum)) => {
-                    target.copy_from_slice(earlier);
-                    checksum
-                }
-                None => {
-                    new_pages += 1;
-                    copy(page, target).ok_or(page)?
-                }
+        let (mut page, mut new_pages) = (missing.start, 0);
+        while page < missing.end {
+            // The filter has no bit for most pages, and those are all copied at once.
+            let unknown_pages = self.filter.get().rotate_right(page).trailing_zeros();
+            let count = unknown_pages.clamp(1, missing.end - page) as usize;
+            let at = start + (((page - pages.start) as usize) << self.page_shift);
+            // SAFETY: the pages are within the arena, and in no run yet, so nothing else refers to them.
+            let target = unsafe {
+                std::slice::from_raw_parts_mut(self.address(at), count << self.page_shift)
             };
-            self.checksums[at >> self.page_shift].set(checksum);
+            let checksums = &self.checksums[at >> self.page_shift..][..count];
+            if unknown_pages == 0
+                && let Some((earlier, checksum)) = self.find_page(page)
+            {
+                target.copy_from_slice(earlier);
+                checksums[0].set(checksum);
+            } else {
+                copy(page, target, checksums)?;
+                new_pages += count;
+            }
+            page += count as u32;
         }
         let offset = pages.start << self.page_shift;
         self.runs[index].set(Run { offset, length: length as u32, start: start as u32 });
@@ -324,13 +328,16 @@ mod tests {
                 for (offset, length, fill) in steps {
                     let range = offset as usize..(offset + length) as usize;
                     if copies.find(offset, length).is_none() {
-                        let copy = |page: u32, target: &mut [u8]| {
+                        let copy = |first: u32, target: &mut [u8], checksums: &[Cell<u32>]| {
+                        for (page, checksum) in (first..).zip(checksums) {
                             assert!(!copied.contains(&page));
                             copied.push(page);
-                            target.copy_from_slice(&lane[64 * page as usize..][..64]);
-                            Some(page + 7)
-                        };
-                        copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
+                            checksum.set(page + 7);
+                        }
+                        target.copy_from_slice(&lane[64 * first as usize..][..target.len()]);
+                        Ok(())
+                    };
+                    copies.add(GEOMETRY.pages_of(offset, length), copy).unwrap();
                     }
                     if let Some(fill) = fill {
                         model[range.clone()].fill(fill);

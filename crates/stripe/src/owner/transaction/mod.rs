@@ -17,7 +17,7 @@ mod reader;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 
-use probes::{RarePath, reach};
+use probes::{RarePath, Rule, follows_rule, reach};
 
 use self::copies::PageCopies;
 use self::in_place::TouchedPages;
@@ -473,20 +473,39 @@ impl TxnLane<'_> {
             return Ok(None);
         }
         let skipped = offset as usize & (geometry.page_bytes() - 1);
-        let source = self.owner.pages.source(self.owner.place);
         let run = copies.add(
             pages,
             #[inline(always)]
-            |page, target| {
-                let checksum = self.owner.copy_verified(&source, page, target)?;
-                if self.undone_bytes > 0 {
-                    self.undo_in_copy(page, target);
-                }
-                Some(checksum)
-            },
+            |first, target, checksums| self.copy_verified(first, target, checksums),
         );
         let run = run.map_err(|page| self.report_corrupt(page))?;
         Ok(Some(&run[skipped..][..length as usize]))
+    }
+
+    /// Fills `target` with the pages from `first` on, and `checksums` with those that they match. A page that matches
+    /// none is the error. [check-pages]
+    #[inline(always)]
+    fn copy_verified(
+        &self,
+        first: u32,
+        target: &mut [u8],
+        checksums: &[Cell<u32>],
+    ) -> Result<(), u32> {
+        self.owner.page_source().copy_pages(first, target, move |page, found, stored| {
+            let is_sound = found == stored || !follows_rule(Rule::CheckPages);
+            checksums[(page - first) as usize].set(if is_sound { stored } else { found });
+            is_sound || self.is_cached_with(page, found)
+        })?;
+        if self.undone_bytes > 0 {
+            self.undo_in_copy(first, target);
+        }
+        Ok(())
+    }
+
+    /// The checksum of a page that is only cached is kept outside the lane.
+    #[cold]
+    fn is_cached_with(&self, page: u32, checksum: u32) -> bool {
+        self.owner.cached.get(&page) == Some(&checksum.to_le_bytes())
     }
 
     /// Takes the unsaved deltas out of a new copy, for a look back.

@@ -51,7 +51,7 @@ impl Owner {
                 return None;
             }
             None => {
-                copy_verified(&source, 0..head_pages, head_room, geometry)?;
+                copy_verified(&source, 0, head_room)?;
                 &head_room[..head_bytes as usize]
             }
         };
@@ -103,27 +103,16 @@ impl LaneReader<'_> {
         }
         let bytes = self.geometry.bytes_of(self.held.end - pages.start) as usize;
         let start = self.window.len().checked_sub(bytes)?;
-        let missing = pages.start..self.held.start;
-        copy_verified(&self.source, missing, &mut self.window[start..], self.geometry)?;
+        let missing_bytes = self.geometry.bytes_of(self.held.start - pages.start) as usize;
+        copy_verified(&self.source, pages.start, &mut self.window[start..start + missing_bytes])?;
         self.held.start = pages.start;
         Some(())
     }
 }
 
-/// Copies some pages to the start of `target`, and fails if one does not match its checksum. [check-pages]
+/// Fills `target` with the pages from `first` on, and fails if one does not match its checksum. [check-pages]
 #[inline(always)]
-fn copy_verified(
-    source: &PageSource<'_>,
-    pages: Range<u32>,
-    mut target: &mut [u8],
-    geometry: &Geometry,
-) -> Option<()> {
-    for page in pages {
-        let (found, stored) =
-            source.copy_page(page, target.split_off_mut(..geometry.page_bytes())?);
-        if found != stored && follows_rule(Rule::CheckPages) {
-            return None;
-        }
-    }
-    Some(())
+fn copy_verified(source: &PageSource<'_>, first: u32, target: &mut [u8]) -> Option<()> {
+    let is_sound = |_, found, stored| found == stored || !follows_rule(Rule::CheckPages);
+    source.copy_pages(first, target, is_sound).ok()
 }
