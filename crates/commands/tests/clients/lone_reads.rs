@@ -103,6 +103,7 @@ fn a_client_that_has_not_logged_in_or_has_rules_reads_nothing_alone() {
     for login in ["PING", "AUTH guest guest"] {
         test.ask(login);
         assert_eq!(read_alone(&mut test, &encode("GET key")), None);
+        assert!(test.exchange(0, &encode("GET key")).starts_with(b"-NO"));
     }
     test.ask("AUTH secret");
     assert_eq!(read_alone(&mut test, &encode("GET key")).unwrap(), b"$5\r\nvalue\r\n");
