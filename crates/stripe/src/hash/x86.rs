@@ -109,8 +109,36 @@ macro_rules! kernels {
             merge(zerocopy::transmute!(keyed), length)
         }
 
+        /// The hash of one block. Each line is loaded once, and shown to `visit`.
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn hash_block(block: &Block, mut visit: impl FnMut(usize, Line)) -> u64 {
+            // Each line is added with its words swapped, so it is enough to swap their sum.
+            let (mut products, mut lines) = (first_sums(), load(&[0; LINE_BYTES]));
+            // The compiler would not unroll a loop, and would then fetch each key by its index.
+            each_line!(index, {
+                let line = hide_origin(load(&block.as_chunks().0[index]));
+                visit(index, line);
+                let is_last = index + 1 == BLOCK_BYTES / LINE_BYTES;
+                let keyed = xor(line, key(if is_last { LAST_LINE_KEY } else { 8 * index }));
+                // Left to itself, the compiler puts off every addition, and runs out of registers.
+                products = hide_origin(add(products, multiply_halves(keyed)));
+                lines = hide_origin(add(lines, line));
+            });
+            finish(add(products, swap_words(lines)), BLOCK_BYTES)
+        }
+
+        #[inline]
+        #[target_feature(enable = $feature)]
+        fn absorb(sums: Line, line: Line, key: Line) -> Line {
+            add(sums, add(multiply_halves(xor(line, key)), swap_words(line)))
+        }
+
         #[target_feature(enable = $feature)]
         pub fn hash(bytes: &[u8]) -> u64 {
+            if let Ok(block) = bytes.try_into() {
+                return hash_block(block, |_, _| {});
+            }
             let (blocks, rest) = bytes[..bytes.len() - 1].as_chunks::<BLOCK_BYTES>();
             let mut sums = first_sums();
             for block in blocks {
@@ -135,16 +163,9 @@ macro_rules! kernels {
             accept: &mut impl FnMut(usize, u64) -> bool,
         ) -> Result<(), usize> {
             for (page, (target, source)) in targets.iter_mut().zip(sources).enumerate() {
-                let (targets, sources) = (target.as_chunks_mut().0, source.as_chunks().0);
-                let mut sums = first_sums();
-                // The compiler would not unroll a loop, and would then fetch each key by its index.
-                each_line!(index, {
-                    let line = hide_origin(load(&sources[index]));
-                    store(&mut targets[index], line);
-                    let is_last = index + 1 == BLOCK_BYTES / LINE_BYTES;
-                    sums = absorb(sums, line, key(if is_last { LAST_LINE_KEY } else { 8 * index }));
-                });
-                if !accept(page, finish(sums, BLOCK_BYTES)) {
+                let targets = target.as_chunks_mut().0;
+                let hash = hash_block(source, |index, line| store(&mut targets[index], line));
+                if !accept(page, hash) {
                     return Err(page);
                 }
             }
@@ -184,7 +205,7 @@ mod avx512 {
         unsafe { _mm512_storeu_si512(bytes.as_mut_ptr().cast(), line) }
     }
 
-    /// Keeps the compiler from loading the line a second time, when its memory may have changed.
+    /// Makes the compiler have the line in registers now. So it cannot load it again, from memory that may have changed.
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn hide_origin(mut line: Line) -> Line {
@@ -201,10 +222,20 @@ mod avx512 {
 
     #[inline]
     #[target_feature(enable = "avx512f")]
-    fn absorb(sums: Line, line: Line, key: Line) -> Line {
-        let keyed = xor(line, key);
-        let product = _mm512_mul_epu32(keyed, _mm512_srli_epi64::<32>(keyed));
-        _mm512_add_epi64(sums, _mm512_add_epi64(product, _mm512_shuffle_epi32::<0x4e>(line)))
+    fn add(a: Line, b: Line) -> Line {
+        _mm512_add_epi64(a, b)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn multiply_halves(line: Line) -> Line {
+        _mm512_mul_epu32(line, _mm512_srli_epi64::<32>(line))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn swap_words(line: Line) -> Line {
+        _mm512_shuffle_epi32::<0x4e>(line)
     }
 
     #[inline]
@@ -236,7 +267,7 @@ mod avx2 {
         unsafe { bytes.as_mut_ptr().cast::<Line>().write_unaligned(line) }
     }
 
-    /// Keeps the compiler from loading the line a second time, when its memory may have changed.
+    /// Makes the compiler have the line in registers now. So it cannot load it again, from memory that may have changed.
     #[inline]
     #[target_feature(enable = "avx2")]
     fn hide_origin([mut low, mut high]: Line) -> Line {
@@ -260,14 +291,21 @@ mod avx2 {
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn absorb(sums: Line, line: Line, key: Line) -> Line {
-        let keyed = xor(line, key);
-        let half = |it: usize| {
-            let product = _mm256_mul_epu32(keyed[it], _mm256_srli_epi64::<32>(keyed[it]));
-            let swapped = _mm256_shuffle_epi32::<0x4e>(line[it]);
-            _mm256_add_epi64(sums[it], _mm256_add_epi64(product, swapped))
-        };
+    fn add(a: Line, b: Line) -> Line {
+        [_mm256_add_epi64(a[0], b[0]), _mm256_add_epi64(a[1], b[1])]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn multiply_halves(line: Line) -> Line {
+        let half = |it: usize| _mm256_mul_epu32(line[it], _mm256_srli_epi64::<32>(line[it]));
         [half(0), half(1)]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn swap_words(line: Line) -> Line {
+        [_mm256_shuffle_epi32::<0x4e>(line[0]), _mm256_shuffle_epi32::<0x4e>(line[1])]
     }
 
     #[inline]
