@@ -109,7 +109,7 @@ impl HashTable<'_> {
                     counted.keys += 1;
                     counted.compression.count(Some(meta), 1);
                     counted.expiring_keys += u32::from(meta.has_any_expiry());
-                    counted.expiring_bytes += meta.expiring_bytes();
+                    counted.expiring_bytes += meta.expiring_bytes(meta.size());
                     counted.raw_bytes += meta.raw_bytes();
                     counted.record_bytes += span.size();
                     return Ok(());

@@ -31,6 +31,32 @@ struct ChunkEdges(SmallVec<[HoleEdge; 28]>);
 
 const _: () = assert!(size_of::<ChunkEdges>() == 64);
 
+impl ChunkEdges {
+    /// Adds edges that will be next to each other.
+    #[inline]
+    fn insert<const N: usize>(&mut self, added: [HoleEdge; N]) {
+        let edges = &mut self.0;
+        if edges.len() + N > edges.capacity() {
+            edges.reserve_exact(EDGE_LIST_GROWTH);
+        }
+        edges.insert_from_slice(edges.partition_point(|&other| other < added[0]), &added);
+    }
+
+    /// Removes edges that are next to each other.
+    #[inline]
+    fn remove<const N: usize>(&mut self, removed: [HoleEdge; N]) {
+        let edges = &mut self.0[..];
+        let rank = edges.partition_point(|&other| other < removed[0]);
+        assert!(edges[rank..].first_chunk() == Some(&removed), "the hole is in the set");
+        edges.copy_within(rank + N.., rank);
+        let length = edges.len() - N;
+        self.0.truncate(length);
+        if self.0.capacity() > length + 3 * EDGE_LIST_GROWTH {
+            self.0.grow(length + EDGE_LIST_GROWTH);
+        }
+    }
+}
+
 /// The start or the end of a hole: an offset within a chunk, followed by a bit that is set for a
 /// start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,15 +129,15 @@ impl HoleSet {
     }
 
     pub fn insert(&mut self, hole: ByteRange, is_listed: bool) {
-        for (chunk, edge) in HoleEdge::both_of(hole) {
-            if self.chunks.len() <= chunk {
-                self.chunks.resize_with(chunk + 1, ChunkEdges::default);
-            }
-            let edges = &mut self.chunks[chunk].0;
-            if edges.len() == edges.capacity() {
-                edges.reserve_exact(EDGE_LIST_GROWTH);
-            }
-            edges.insert(edges.partition_point(|&other| other < edge), edge);
+        let [(first, start), (last, end)] = HoleEdge::both_of(hole);
+        if self.chunks.len() <= last {
+            self.chunks.resize_with(last + 1, ChunkEdges::default);
+        }
+        if first == last {
+            self.chunks[first].insert([start, end]);
+        } else {
+            self.chunks[first].insert([start]);
+            self.chunks[last].insert([end]);
         }
         if is_listed {
             self.by_size.insert(size_key(hole));
@@ -121,12 +147,12 @@ impl HoleSet {
 
     /// Returns whether the hole was listed.
     pub fn remove(&mut self, hole: ByteRange) -> bool {
-        for (chunk, edge) in HoleEdge::both_of(hole) {
-            let edges = &mut self.chunks[chunk].0;
-            edges.remove(edges.binary_search(&edge).expect("the hole is in the set"));
-            if edges.capacity() > edges.len() + 3 * EDGE_LIST_GROWTH {
-                edges.grow(edges.len() + EDGE_LIST_GROWTH);
-            }
+        let [(first, start), (last, end)] = HoleEdge::both_of(hole);
+        if first == last {
+            self.chunks[first].remove([start, end]);
+        } else {
+            self.chunks[first].remove([start]);
+            self.chunks[last].remove([end]);
         }
         self.bytes -= hole.size();
         hole.size() >= MIN_LISTED_BYTES && self.by_size.remove(size_key(hole))

@@ -14,22 +14,23 @@ use crate::memory::TxnAbort;
 pub const OVERLOOKED_RATIO: u32 = 100;
 
 impl RecordMeta {
+    /// Whether the key of a record of this `size` may be bulky.
     #[inline]
-    pub fn may_be_bulky(self) -> bool {
-        self.has_any_expiry() && (self.kind.is_large() || self.size() >= BULKY_BYTES)
+    pub fn may_be_bulky(self, size: u32) -> bool {
+        self.has_any_expiry() && (self.kind.is_large() || size >= BULKY_BYTES)
     }
 
-    /// What the record adds to the header's `expiring_bytes`.
+    /// What a record of this `size` adds to the header's `expiring_bytes`.
     #[inline]
-    pub fn expiring_bytes(self) -> u32 {
-        if self.has_any_expiry() && self.size() < BULKY_BYTES { self.size() } else { 0 }
+    pub fn expiring_bytes(self, size: u32) -> u32 {
+        if self.has_any_expiry() && size < BULKY_BYTES { size } else { 0 }
     }
 }
 
 impl HashTable<'_> {
     /// What the list should say of `record`.
     pub fn as_bulky(&self, record: HeapRecord) -> Result<Option<BulkyKey>, TxnAbort> {
-        if !record.meta.may_be_bulky() {
+        if !record.meta.may_be_bulky(record.span.size()) {
             return Ok(None);
         }
         let (bytes, due_ms) = (self.key_bytes(record)?, self.due_ms(record)?);
