@@ -102,7 +102,12 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     /// The member with this name.
     #[inline]
     pub fn get(&self, name: &[u8]) -> Result<Option<Member<'a>>, M::Error> {
-        Ok(self.live(self.find(name)?))
+        match &self.content {
+            Content::Packed(..) => Ok(self.find(name)?.member),
+            Content::Large(large, memory) => {
+                Ok(large.get(*memory, name)?.filter(|it| large.is_live(it)))
+            }
+        }
     }
 
     /// Shows the member with each of `names`, in their order.

@@ -55,6 +55,12 @@ impl NameKeys {
         if key.len() - HASH_BYTES > MAX_REHASHED_BYTES { key } else { &key[HASH_BYTES..] }
     }
 
+    /// The same, from the two parts.
+    #[inline]
+    pub fn stored_key_of(hash: NameHash, name: &[u8]) -> std::borrow::Cow<'_, [u8]> {
+        if name.len() > MAX_REHASHED_BYTES { [&hash, name].concat().into() } else { name.into() }
+    }
+
     #[inline]
     pub fn name_in(entry: Pair<'_>) -> &[u8] {
         if entry.key.len() > MAX_REHASHED_BYTES { &entry.key[HASH_BYTES..] } else { entry.key }

@@ -92,6 +92,18 @@ impl LargeCollection {
         self.anchor.weight_keys(self.names)
     }
 
+    /// The member with this name, even if it has expired. A change needs [`Self::find`] instead.
+    pub fn get<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        name: &[u8],
+    ) -> Result<Option<Member<'m>>, TxnAbort> {
+        let hash = self.names.hash_of(name);
+        let entry =
+            self.anchor.by_name.find_stored(memory, &hash, &NameKeys::stored_key_of(hash, name))?;
+        Ok(entry.map(|entry| self.member_by_name(entry)))
+    }
+
     pub fn find<'m>(
         &self,
         memory: &'m dyn TxnMemory,

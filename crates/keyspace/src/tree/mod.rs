@@ -258,6 +258,26 @@ impl Tree {
         Ok(())
     }
 
+    /// The entry that is stored with `stored_key`, among those whose keys begin with `prefix`. Comparing a leaf's
+    /// stored keys in turn costs less than working out the keys for a bisection.
+    #[inline]
+    pub fn find_stored<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        prefix: &[u8; 4],
+        stored_key: &[u8],
+    ) -> Result<Option<Pair<'m>>, TxnAbort> {
+        let mut from = Some(&prefix[..]);
+        while let Some(key) = from {
+            let (leaf, next_key) = self.leaf_for(memory, key, |_, _| {})?;
+            if let Ok((_, entry)) = crate::packed::find_pair(leaf.contents(memory)?, stored_key) {
+                return Ok(Some(entry));
+            }
+            from = next_key.filter(|next| next.starts_with(prefix));
+        }
+        Ok(None)
+    }
+
     /// The leaf in which `key` belongs, and the least key that belongs in a later one, if any. An
     /// empty tree has one leaf, of no length.
     #[inline]
