@@ -36,6 +36,12 @@ impl Node {
         self.clients.prefetch_conns(conns, prefetches);
     }
 
+    /// The clients that the next `count` actions write to, for prefetching.
+    #[inline]
+    pub fn clients_to_write(&self, count: usize) -> impl Iterator<Item = ConnId> + Clone {
+        self.actions.clients_to_write(count)
+    }
+
     /// Charges the ledger for what the driver holds: its table of sockets, its threads' buffers, and the TLS
     /// sessions with peers.
     pub fn handle_driver_bytes(&mut self, bytes: usize) {

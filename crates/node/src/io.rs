@@ -86,6 +86,14 @@ impl ActionQueue {
         self.queue.push_back(action);
     }
 
+    /// The clients that the next `count` actions write to.
+    pub fn clients_to_write(&self, count: usize) -> impl Iterator<Item = ConnId> + Clone {
+        self.queue.iter().take(count).filter_map(|action| match *action {
+            IoAction::Write(conn) if conn.kind() == ConnKind::Client => Some(conn),
+            _ => None,
+        })
+    }
+
     pub fn pop(&mut self) -> Option<IoAction> {
         self.queue.pop_front()
     }

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use auth::{Credentials, HandshakeError, PortLimits};
 use cluster::timeouts::{
     CLIENT_READ_SLICE, CLIENT_WRITE_SLICE, CLUSTER_READ_SLICE, HEARTBEAT_INTERVAL,
@@ -208,7 +209,11 @@ impl SocketTable {
         while let Some(token) = self.writable.pop() {
             self.write(token, until, node);
         }
-        while let Some(action) = node.poll_action() {
+        for nth in 0.. {
+            let Some(action) = node.poll_action() else { break };
+            if nth % PREFETCHED_CLIENTS == 0 {
+                self.prefetch_writes(node);
+            }
             match action {
                 IoAction::Dial { .. } if self.has_left_cluster => {}
                 IoAction::Dial { conn, kind, address } => {
@@ -339,6 +344,27 @@ impl SocketTable {
                 break;
             }
         }
+    }
+
+    /// Fetches what the next few writes need. The kernel's work for a crowd has pushed it out of the cache since
+    /// their requests were read.
+    #[inline]
+    fn prefetch_writes(&mut self, node: &Node) {
+        let Self { tokens, connections, prefetches, .. } = self;
+        let ids = node.clients_to_write(PREFETCHED_CLIENTS);
+        if ids.clone().next().is_none() {
+            return;
+        }
+        let tokens = ArrayVec::<_, PREFETCHED_CLIENTS>::from_iter(
+            ids.filter_map(|id| tokens.get(&id).copied()),
+        );
+        prefetch_clients(tokens.iter().copied(), connections, prefetches, node);
+        for token in &tokens {
+            if let Some(channel) = connections.get_mut(token).and_then(|it| it.channel.home()) {
+                channel.prefetch(prefetches);
+            }
+        }
+        prefetches.issue();
     }
 
     /// Fetches the table's entries for the sockets that have events, all at once.
