@@ -147,6 +147,7 @@ pub fn find_pair<'a>(run: &'a [u8], name: &[u8]) -> Result<(Range<usize>, Pair<'
         start = end;
         count += 1;
     }
+    assert!(start == run.len(), "a run is well formed");
     Err(count)
 }
 
