@@ -30,13 +30,19 @@ for i = 1, 300 do
   redis.call('HSET', 'hash:' .. i, 'a', i, 'b', 'text')
   redis.call('SADD', 'set:' .. i, i, i + 1)
   redis.call('ZADD', 'zset:' .. i, i / 7, 'a', -i, 'b')
+        redis.call('RPUSH', '{list}' .. i, i, 'b', 'a')
+        redis.call('XADD', 'stream:' .. i, i .. '-1', 'f', i)
 end
 for i = 1, 20000 do
   redis.call('HSET', 'large:hash', 'field:' .. i, i)
   redis.call('ZADD', 'large:zset', i % 100, 'member:' .. i)
+        redis.call('LPUSH', '{list}large', 'job:' .. i)
+        redis.call('XADD', 'large:stream', '7-' .. i, 'event', i)
   redis.call('PFADD', i % 40 == 0 and '{hll}sparse' or '{hll}dense', i)
 end
-redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
+redis.call('XGROUP', 'CREATE', 'large:stream', 'g', 0)
+    redis.call('XREADGROUP', 'GROUP', 'g', 'first', 'COUNT', 700, 'STREAMS', 'large:stream', '>')
+    redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
 redis.pcall('HPEXPIREAT', 'hash:1', 4102444800000, 'FIELDS', 1, 'a')";
 
 /// A single Valkey with the keys of [`FILL`].
@@ -86,6 +92,21 @@ fn read_cluster(target: &ClusterTarget) -> Result<Contents> {
 
 fn read_key(key: &str, mut ask: impl FnMut(&Cmd) -> Result<Value>) -> Result<(Vec<String>, Value)> {
     let kind: String = redis::from_redis_value(ask(redis::cmd("TYPE").arg(key))?)?;
+    let expiry = ask(redis::cmd("PEXPIRETIME").arg(key))?;
+    let mut shown = |command, words: &[&str]| {
+        ask(redis::cmd(command).arg(key).arg(words)).map(|it| format!("{it:?}"))
+    };
+    match &*kind {
+        "list" => return Ok((vec![shown("LRANGE", &["0", "-1"])?], expiry)),
+        // Only some streams have this group.
+        "stream" => {
+            return Ok((
+                vec![shown("XRANGE", &["-", "+"])?, shown("XPENDING", &["g"]).unwrap_or_default()],
+                expiry,
+            ));
+        }
+        _ => {}
+    }
     let (command, words, width): (_, &[&str], _) = match &*kind {
         "hash" => ("HGETALL", &[], 2),
         "set" => ("SMEMBERS", &[], 1),
@@ -103,7 +124,7 @@ fn read_key(key: &str, mut ask: impl FnMut(&Cmd) -> Result<Value>) -> Result<(Ve
         Vec::from_iter(items.chunks(width).map(|it| Vec::from_iter(it.iter().map(text)).join("=")));
     members.sort();
     members.push(kind);
-    Ok((members, ask(redis::cmd("PEXPIRETIME").arg(key))?))
+    Ok((members, expiry))
 }
 
 fn check_same(expected: &Contents, found: &Contents) -> Result<()> {
@@ -253,7 +274,12 @@ fn every_type_crosses_from_redis_and_from_valkey_and_what_changes_goes_back() ->
         let writes = "MSET one 1 two 2 three 3, DEL string:1 string:2 one, INCRBYFLOAT two 0.1, SPOP set:1, \
                       EXPIRE hash:2 1000000, RENAME three {three}:new, ZINCRBY large:zset 0.3 member:5, \
                       PFADD {hll}sparse a b, PFCOUNT {hll}sparse, PFMERGE {hll}sum {hll}sparse {hll}dense, \
-                      SETRANGE large:string 5 x, GETEX expiring:1 PERSIST, PUBLISH channel text";
+                      SETRANGE large:string 5 x, GETEX expiring:1 PERSIST, PUBLISH channel text, \
+                      BLPOP {list}1 0, BLMOVE {list}large {list}2 RIGHT LEFT 0, LREM {list}large 1 job:9000, \
+                      BLMPOP 0 1 {list}3 RIGHT COUNT 2, BZPOPMIN zset:1 0, XADD stream:1 * f v, \
+                      XREADGROUP GROUP g second COUNT 9 STREAMS large:stream >, XACK large:stream g 7-2, \
+                      XDEL large:stream 7-3, XAUTOCLAIM large:stream g third 0 - COUNT 5, \
+                      XADD large:stream MAXLEN ~ 15000 LIMIT 450 * event last";
         writes.split(", ").try_for_each(|words| source.call(0, words).map(drop))?;
         let old = ClusterTarget::at(vec![source.address(0)]);
         let before = contents_of_server(&old)?;
@@ -270,7 +296,8 @@ fn every_type_crosses_from_redis_and_from_valkey_and_what_changes_goes_back() ->
         }
         write_all(
             &cluster,
-            "DEL string:3, HDEL large:hash field:1, ZADD large:zset 5 new, PEXPIREAT set:2 4102444800000, HSET hash:1 c 1, SET new key",
+            "DEL string:3, HDEL large:hash field:1, ZADD large:zset 5 new, PEXPIREAT set:2 4102444800000, HSET hash:1 c 1, SET new key, \
+             RPOP {list}large 300, XREADGROUP GROUP g second COUNT 3 STREAMS large:stream >, XDEL stream:2 2-1",
         )?;
         let after = contents_of_cluster(&cluster.target())?;
         ensure!(after != before);
@@ -287,12 +314,13 @@ fn every_type_crosses_from_redis_and_from_valkey_and_what_changes_goes_back() ->
     Ok(())
 }
 
-/// Runs commands that are separated by commas, and have their key as their second word.
+/// Runs commands that are separated by commas, and have their key as their second word, or after `STREAMS`.
 fn write_all(cluster: &TestCluster, commands: &str) -> Result<()> {
     let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
     for command in commands.split(", ") {
         let words = Vec::from_iter(command.split(' '));
-        let slot = Slot(commands::slot_of(words[1].as_bytes()).0);
+        let key = words[words.iter().position(|word| *word == "STREAMS").unwrap_or(0) + 1];
+        let slot = Slot(commands::slot_of(key.as_bytes()).0);
         wait_for(command, TEST_TIMEOUT, || {
             Ok(client.ask(slot, redis::cmd(words[0]).arg(&words[1..]))?)
         })?;

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use testkit::program::wait_to_print;
-use testkit::{ClusterPlan, TestCluster};
+use testkit::{ClusterClient, ClusterPlan, Slot, TEST_TIMEOUT, TestCluster, wait_for};
 
 use super::{await_rest, contents_of, kill_all, released_plan, start_with, stop_all};
 use crate::backup_load::{RecordedLoad, TypedKeys};
@@ -102,6 +102,41 @@ fn a_cluster_with_no_state_directories_crosses_by_a_backup() {
         oracle.disconnect();
         oracle.churn()
     });
+}
+
+#[test]
+fn a_backup_with_a_list_and_a_stream_is_restored_by_this_build_and_refused_by_the_release()
+-> Result<()> {
+    let (_dir, url) = backup_dir();
+    let ask = |cluster: &TestCluster, script: &str| {
+        let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+        let slot = Slot(commands::slot_of(b"a").0);
+        wait_for(script, TEST_TIMEOUT, || {
+            Ok(client.ask(slot, redis::cmd("EVAL").arg(script).arg(1).arg("a"))?)
+        })
+    };
+    let cluster = start(with_backup(plan(3, (2, 1), &[]), &url));
+    // The release could read this first checkpoint, and must not fall back on it.
+    cluster.run(&["backup"])?;
+    ask(
+        &cluster,
+        "redis.call('DEL', '{a}list', '{a}stream') for i = 1, 400 do redis.call('RPUSH', '{a}list', string.rep(i, 9)) \
+         redis.call('XADD', '{a}stream', i, 'f', i) end redis.call('XGROUP', 'CREATE', '{a}stream', 'g', 0) \
+         redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'COUNT', 300, 'STREAMS', '{a}stream', '>')",
+    )?;
+    cluster.run(&["backup"])?;
+
+    let restored = start(plan(5, (3, 2), &[]));
+    restored.run(&["restore", "--from", &url])?;
+    let read = "return {redis.call('LRANGE', '{a}list', 0, -1), redis.call('XINFO', 'STREAM', '{a}stream', 'FULL', 'COUNT', 0)}";
+    ensure!(ask(&restored, read)? == ask(&cluster, read)?, "the restored keys differ");
+
+    let Some(released) = released_plan() else { return Ok(()) };
+    let old = start(ClusterPlan { nodes: 3, k: 2, m: 1, ..released });
+    let error =
+        old.run(&["restore", "--from", &url]).err().context("the release has restored it")?;
+    ensure!(format!("{error:#}").contains("valid lane"), "{error:#}");
+    Ok(())
 }
 
 fn move_store_aside(dir: &Path) -> Result<()> {
