@@ -11,6 +11,9 @@ use std::ops::Range;
 
 use crate::pairs::{read_number, write_number};
 
+/// The most that the length of an element takes.
+pub const MAX_LENGTH_BYTES: usize = 3;
+
 /// One end of a list or a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {

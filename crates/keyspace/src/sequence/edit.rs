@@ -24,8 +24,12 @@ const PACKED_BYTES: usize = 2048;
 /// raises that limit by this much, until it has doubled.
 const PACKED_BYTES_PER_ELEMENT: usize = 16;
 
-/// The gap at one end takes at most one part in this many of a sequence.
-const GAP_RATIO: usize = 24;
+/// A gap takes at most one part in this many of a sequence. Making one rewrites a leaf, so it should last.
+const GAP_RATIO: usize = 12;
+
+/// A pop leaves no more than this part of that, in case a push follows at the same end. Giving the bytes
+/// back instead is cheap.
+const POPPED_GAP_RATIO: usize = 4;
 
 /// About what it takes to free one leaf.
 const FREE_NS: usize = 200;
@@ -109,13 +113,14 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         }
         self.edit_trees(|anchor, heap, meter| {
             while let removed @ 1.. = anchor.by_name.len() - kept {
-                charge_step(heap, LEAF_NS + FREE_NS * removed.min(64), meter)?;
-                let (ranks, most_gap) = (ranks.start..ranks.start + removed, most_gap(anchor));
+                charge_step(heap, LEAF_NS + FREE_NS * removed.min(4096), meter)?;
+                let (ranks, most_gap) =
+                    (ranks.start..ranks.start + removed, most_gap(anchor) / POPPED_GAP_RATIO);
                 anchor.raw_bytes -= anchor.by_name.remove_some(heap, ranks, most_gap)? as u32;
             }
             // The far end may keep a gap that suited a much longer sequence.
             let far_end = if ranks.start == 0 { End::Back } else { End::Front };
-            let most_gap = 2 * most_gap(anchor);
+            let most_gap = most_gap(anchor) * 5 / 4;
             Ok(anchor.by_name.tighten(heap, far_end, most_gap)?)
         })?;
         self.pack_if_small()
@@ -186,6 +191,26 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
         assert_eq!(state.last().map(|it| usize::from(*it)), Some(state.len()));
         let (before, old) = self.value_parts()?;
         self.splice_record(before.len()..before.len() + old.len(), state, self.len)
+    }
+
+    /// Adds an element at the back of a stream, and replaces its state. The record is counted as changed only once.
+    pub(crate) fn push_with_state(&mut self, element: &[u8], state: &[u8]) -> Result<(), M::Error> {
+        let stays_packed = self.stays_packed(checked_bytes(&[element])?, 1)?;
+        let (before, old) = self.value_parts()?;
+        let place = before.len()..before.len() + old.len();
+        if stays_packed {
+            let mut bytes = Vec::with_capacity(stored_bytes(element) + state.len());
+            write_element(&mut bytes, element);
+            bytes.extend_from_slice(state);
+            return self.splice_record(place, &bytes, self.len + 1);
+        }
+        match self.record.filter(|_| place.len() == state.len()) {
+            Some(record) => {
+                self.space.memory.write(record.value().start + place.start as u32, state)?
+            }
+            None => self.set_state(state)?,
+        }
+        self.push(End::Back, &[element])
     }
 
     fn replace_chunk(&mut self, rank: usize, run: &[u8], count: usize) -> Result<(), M::Error> {

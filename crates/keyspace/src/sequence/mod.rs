@@ -18,7 +18,7 @@ use std::ops::{ControlFlow, Range};
 
 pub(crate) use self::side_table::SideEdits;
 use crate::block::{ByteRange, HeapRecord};
-use crate::elements::{elements, place_of};
+use crate::elements::{MAX_LENGTH_BYTES, elements, place_of};
 use crate::entry::{ValueKind, is_full_piece};
 use crate::key::LookupKey;
 use crate::large::Anchor;
@@ -26,6 +26,7 @@ use crate::member::Direction;
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
+use crate::pairs::read_number;
 
 /// About what it takes to find a leaf and to go over it, besides its bytes.
 const LEAF_NS: usize = 1_000;
@@ -205,7 +206,23 @@ impl<'a, M: WorkMeter> Sequence<'a, '_, M> {
             return Ok(Chunk { ranks: 0..self.len, run: self.packed_run()? });
         };
         let leaf = anchor.by_name.leaf_at(self.memory(), rank)?;
-        Ok(Chunk { ranks: leaf.ranks(), run: leaf.run(self.memory())? })
+        Ok(Chunk { ranks: leaf.ranks(), run: leaf.run(self.memory(), usize::MAX)? })
+    }
+
+    /// The ranks of the chunk that holds `rank`, and the start of its first element: `bytes` or more, if it has them.
+    pub(crate) fn start_of_chunk(
+        &self,
+        rank: usize,
+        bytes: usize,
+    ) -> Result<(Range<usize>, &[u8]), TxnAbort> {
+        let (ranks, run) = match &self.anchor {
+            None => (0..self.len, self.packed_run()?),
+            Some((anchor, _)) => {
+                let leaf = anchor.by_name.leaf_at(self.memory(), rank)?;
+                (leaf.ranks(), leaf.run(self.memory(), MAX_LENGTH_BYTES + bytes)?)
+            }
+        };
+        Ok((ranks, read_number(run).1))
     }
 
     #[inline]

@@ -11,6 +11,9 @@ use std::fmt;
 use crate::packed::{pairs, write_pair};
 use crate::pairs::{Pair, read_number, write_number};
 
+/// The most that an id takes as it is stored.
+pub(super) const MAX_ID_BYTES: usize = 20;
+
 /// The name of a stream's entry. Entries are in the order of their ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId {
@@ -98,7 +101,7 @@ pub(super) fn encode_entry<'f>(
     fields: impl Iterator<Item = (&'f [u8], &'f [u8])> + Clone,
 ) -> Vec<u8> {
     let bytes: usize = fields.clone().map(|(name, value)| name.len() + value.len() + 7).sum();
-    let mut element = Vec::with_capacity(bytes + 20);
+    let mut element = Vec::with_capacity(bytes + MAX_ID_BYTES);
     id.write_to(&mut element);
     fields.for_each(|(key, value)| write_pair(Pair { key, value }, &mut element));
     element

@@ -218,14 +218,20 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
         consumer: &Consumer,
     ) -> Result<usize, M::Error> {
         let ranks = self.pending_ranks(group, Some(consumer), StreamId::MIN..=StreamId::MAX)?;
+        let of_group = self.pending_ranks(group, None, StreamId::MIN..=StreamId::MAX)?;
+        // The entries of a group's only busy consumer are two whole ranges, which need not be read.
+        let has_all = ranks.len() == of_group.len();
         let mut edits = SideEdits::default();
-        for entry in self.entries.side_entries(ranks.clone())? {
+        for entry in self.entries.side_entries(if has_all { 0..0 } else { ranks.clone() })? {
             self.entries.meter().charge_memory(128)?;
             edits.remove(SideKey::pending(group.number, owned_id(entry)).0);
         }
         edits.remove(name_key(group.number, &consumer.name));
         edits.remove(number_key(group.number, consumer.number));
         self.entries.remove_side(ranks.clone())?;
+        if has_all {
+            self.entries.remove_side(of_group)?;
+        }
         self.entries.edit_side(edits).map(|()| ranks.len())
     }
 

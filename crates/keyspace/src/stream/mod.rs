@@ -8,13 +8,13 @@ mod value;
 
 use std::ops::{ControlFlow, Range};
 
-use self::entry::encode_entry;
 pub use self::entry::{EntryView, StreamId, StreamState};
+use self::entry::{MAX_ID_BYTES, encode_entry};
 pub use self::groups::{Consumer, Group, GroupChanges, PendingEntry};
 pub use self::value::{
     ConsumerTimes, ConsumerValue, Delivery, GroupPosition, GroupValue, StreamEntry, StreamValue,
 };
-use crate::elements::{End, elements};
+use crate::elements::elements;
 use crate::entry::{MAX_ELEMENT_BYTES, ValueKind};
 use crate::key::LookupKey;
 use crate::member::Direction;
@@ -93,8 +93,12 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
             return Err(ValueError::ElementTooLong.into());
         }
         let entries_added = self.state.entries_added.saturating_add(1);
-        self.set_state(StreamState { last_id: id, entries_added, ..self.state })?;
-        self.entries.push(End::Back, &[&element])
+        self.state = StreamState { last_id: id, entries_added, ..self.state };
+        // A sequence can be given a tree only once it has a state.
+        if !self.exists() {
+            self.set_state(self.state)?;
+        }
+        self.entries.push_with_state(&element, &self.state.encode())
     }
 
     /// Removes the first `count` entries.
@@ -163,27 +167,50 @@ impl<M: WorkMeter> Stream<'_, '_, M> {
         })
     }
 
-    /// The rank that `id` has or would have, and its entry. The tree knows no ids, so this bisects the
-    /// leaves. It looks at the last one first, where a reader that keeps up finds its place.
+    /// The rank that `id` has or would have, and its entry.
     fn search(&self, id: StreamId) -> Result<(usize, Option<EntryView<'_>>), M::Error> {
-        let mut candidates = match id {
-            StreamId::MIN => 0..0,
-            _ if id > self.state.last_id => self.len()..self.len(),
-            _ => 0..self.len(),
-        };
-        let mut probe = candidates.end.saturating_sub(1);
-        while !candidates.is_empty() {
-            self.entries.meter().charge(PROBE_NS)?;
-            let chunk = self.entries.chunk_at(probe)?;
-            let mut entries = chunk.ranks.clone().zip(elements(chunk.run).map(EntryView::decode));
-            match entries.find(|(_, entry)| entry.id >= id) {
-                Some((rank, entry)) if entry.id == id => return Ok((rank, Some(entry))),
-                Some((rank, _)) if rank > chunk.ranks.start => return Ok((rank, None)),
-                Some(_) => candidates.end = chunk.ranks.start,
-                None => candidates.start = chunk.ranks.end,
-            }
-            probe = candidates.start.midpoint(candidates.end);
+        if id > self.state.last_id {
+            return Ok((self.len(), None));
         }
-        Ok((candidates.start, None))
+        if id == StreamId::MIN || self.is_empty() {
+            return Ok((0, None));
+        }
+        let chunk = self.entries.chunk_at(self.rank_near(id)?)?;
+        self.meter().charge(PROBE_NS + chunk.run.len())?;
+        let mut entries = chunk.ranks.clone().zip(elements(chunk.run).map(EntryView::decode));
+        let found = entries.find(|(_, entry)| entry.id >= id);
+        Ok(found.map_or((chunk.ranks.end, None), |(rank, entry)| {
+            (rank, Some(entry).filter(|it| it.id == id))
+        }))
+    }
+
+    /// A rank in the last leaf whose first id is at most `id`, or else in the first leaf.
+    ///
+    /// The tree knows no ids, so this probes the starts of leaves. A reader that keeps up finds its place in
+    /// the last one. Otherwise ids are mostly times, from which a place can be guessed. Every third probe
+    /// bisects, in case they are not.
+    fn rank_near(&self, id: StreamId) -> Result<usize, M::Error> {
+        let probe = |rank| {
+            self.meter().charge(PROBE_NS)?;
+            let (ranks, start) = self.entries.start_of_chunk(rank, MAX_ID_BYTES)?;
+            Ok::<_, M::Error>((ranks, EntryView::decode(start).id))
+        };
+        let mut above = probe(self.len() - 1)?;
+        if above.1 <= id {
+            return Ok(above.0.start);
+        }
+        let mut below = probe(0)?;
+        for step in 1.. {
+            let between = below.0.end..above.0.start;
+            if between.is_empty() || below.1 >= id {
+                break;
+            }
+            let distance = |to: StreamId| (u128::from(to) - u128::from(below.1)) as f64;
+            let share = if step % 3 == 0 { 0.5 } else { distance(id) / distance(above.1) };
+            let guess = below.0.start + (share * (between.end - below.0.start) as f64) as usize;
+            let probed = probe(guess.clamp(between.start, between.end - 1))?;
+            if probed.1 <= id { below = probed } else { above = probed }
+        }
+        Ok(below.0.start)
     }
 }

@@ -127,6 +127,17 @@ fn lists_behave_as_vectors_and_a_removal_needs_no_room() {
 }
 
 #[test]
+fn a_long_range_goes_without_its_branches_being_written() {
+    let mut lane = Lane::default();
+    let elements = Vec::from_iter((0..20_000_u32).map(|it| it.to_le_bytes().repeat(300)));
+    lane.run(|keys| keys.list("a", &Unmetered)?.push(End::Back, &slices(&elements)));
+    lane.run(|keys| keys.list("a", &Unmetered)?.keep(9000..12_000));
+    assert!(lane.cost.changed_bytes < 30_000, "{:?}", lane.cost);
+    lane.check();
+    assert!(lane.value("a") == Some(Value::List(elements[9000..12_000].to_vec())));
+}
+
+#[test]
 fn a_new_owner_finds_every_leaf_of_many_branches_that_share_one_label() {
     let mut lane = Lane::default();
     lane.run(|keys| {

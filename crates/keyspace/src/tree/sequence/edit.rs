@@ -4,8 +4,9 @@
 
 use std::ops::Range;
 
+use super::Path;
 use super::leaf::{
-    Gaps, HEADER_BYTES, Leaf, MAX_ELEMENTS, MAX_RUN_BYTES, MIDDLE_LABEL, fits_leaf, gap_at, key_of,
+    Gaps, Leaf, MAX_ELEMENTS, MAX_RUN_BYTES, MIDDLE_LABEL, fits_leaf, gap_at, key_of,
 };
 use crate::elements::{End, elements, place_of, pushed_run, stored_bytes};
 use crate::heap::Heap;
@@ -46,7 +47,8 @@ impl Tree {
             NodeRef { entries: (leaf.count() + count) as u32, ..leaf.node }
         } else {
             let old = leaf.run(heap.memory)?;
-            let bytes = &if end == End::Front { [&added, old] } else { [old, &added] }.concat();
+            let bytes =
+                &if end == End::Front { [&added[..], old] } else { [old, &added[..]] }.concat();
             let run = LeafRun { bytes, count: leaf.count() + count };
             self.overwrite_leaf(heap, leaf, gap_at(end, useful_gap(run, most_gap)), run)?
         };
@@ -71,19 +73,19 @@ impl Tree {
     fn add_end_leaf(
         &mut self,
         heap: &mut Heap<'_>,
-        (path, full): (Vec<PathStep>, Leaf),
+        (path, full): (Path, Leaf),
         end: End,
         pushed: &[&[u8]],
         most_gap: usize,
     ) -> Result<usize, TxnAbort> {
-        let sealed =
-            if full.gaps[end as usize] > 0 { self.close_gaps(heap, full)? } else { full.node };
+        let sealed = self.cut_off(heap, full, end, full.gaps[end as usize])?;
         let label = if end == End::Front { full.label - 2 } else { full.label + 2 };
         let new = self.new_end_leaf(heap, (end, label), pushed, most_gap)?;
         let [first, second] = if end == End::Front { [new, sealed] } else { [sealed, new] };
         let children = vec![Child::without_key(first), child(label.max(full.label), second)];
         let replacement = Replacement::of(path.last(), children);
-        self.replace_node(heap, path, full.node, replacement).map(|()| new.entries as usize)
+        self.replace_node(heap, path.into_vec(), full.node, replacement)
+            .map(|()| new.entries as usize)
     }
 
     /// Closes the gap at `end`, if it has more than `most_gap`.
@@ -102,13 +104,8 @@ impl Tree {
             return Ok(());
         }
         let (path, _) = self.path_to_rank(heap.memory, rank)?;
-        let node = self.close_gaps(heap, leaf)?;
+        let node = self.cut_off(heap, leaf, end, leaf.gaps[end as usize])?;
         self.update_references(heap, &path, leaf.node, node)
-    }
-
-    fn close_gaps(&mut self, heap: &mut Heap<'_>, leaf: Leaf) -> Result<NodeRef, TxnAbort> {
-        let bytes = &leaf.run(heap.memory)?.to_vec();
-        self.overwrite_leaf(heap, leaf, NO_GAPS, LeafRun { bytes, count: leaf.count() })
     }
 
     fn overwrite_leaf(
@@ -121,7 +118,7 @@ impl Tree {
         self.write_sequence_leaf(heap, old.node, (old.label, gaps), run)?.ok_or(TxnAbort::Full)
     }
 
-    /// Removes the first of `ranks`, and as many more as share its leaf, or fill the next leaves of its branch.
+    /// Removes the first of `ranks`, and as many more as share its leaf, or fill whole nodes beside it.
     /// Returns their raw bytes.
     pub fn remove_some(
         &mut self,
@@ -132,7 +129,7 @@ impl Tree {
         let (path, found) = self.path_to_rank(heap.memory, ranks.start)?;
         let own = found.ranks();
         if ranks.start == own.start && own.end <= ranks.end {
-            return self.remove_whole_leaves(heap, path, found.node, ranks);
+            return self.remove_whole_leaves(heap, path, ranks);
         }
         let leaf = Leaf::read(heap.memory, found.node)?;
         let (old, removed) = (leaf.run(heap.memory)?, ranks.start..ranks.end.min(own.end));
@@ -142,66 +139,16 @@ impl Tree {
             Range { start: 0, .. } => Some(End::Front),
             Range { end, .. } => (end == self.len()).then_some(End::Back),
         };
-        if let Some(end) = end
-            && let gap = leaf.gaps[end as usize] + place.len()
-            && gap <= most_gap
-        {
-            leaf.write_gap(heap, end, gap)?;
-            let node = NodeRef { entries: count as u32, ..leaf.node };
+        if let Some(end) = end {
+            let node = match leaf.gaps[end as usize] + place.len() {
+                gap if gap <= most_gap => leaf.write_gap(heap, end, gap).map(|()| leaf.node)?,
+                gap => self.cut_off(heap, leaf, end, gap)?,
+            };
+            let node = NodeRef { entries: count as u32, ..node };
             return self.update_references(heap, &path, leaf.node, node).map(|()| raw_bytes);
         }
         let bytes = &[&old[..place.start], &old[place.end..]].concat();
         self.store_run(heap, path, leaf, LeafRun { bytes, count }).map(|()| raw_bytes)
-    }
-
-    /// Removes `first`, and the later leaves of its branch that lie within `ranks`. Only a leaf at an end of
-    /// the tree is read, for its gap.
-    fn remove_whole_leaves(
-        &mut self,
-        heap: &mut Heap<'_>,
-        path: Vec<PathStep>,
-        first: NodeRef,
-        ranks: Range<usize>,
-    ) -> Result<usize, TxnAbort> {
-        let leaves = leaves_within(heap, path.last(), first, ranks.len())?;
-        let (mut rank, mut raw_bytes) = (ranks.start, 0);
-        for &node in &leaves {
-            let count = node.entries as usize;
-            raw_bytes += if rank == 0 || rank + count == self.len() {
-                Leaf::read(heap.memory, node)?.raw_bytes()
-            } else {
-                node.length() - HEADER_BYTES - count
-            };
-            rank += count;
-        }
-        self.unlink_leaves(heap, path, &leaves).map(|()| raw_bytes)
-    }
-
-    /// Removes, unread, the leaves of one branch that begin at the first of `ranks` and lie within them. This
-    /// works on a tree of either form. Returns whether there was any.
-    pub fn remove_leaves_within(
-        &mut self,
-        heap: &mut Heap<'_>,
-        ranks: Range<usize>,
-    ) -> Result<bool, TxnAbort> {
-        let (path, found) = self.path_to_rank(heap.memory, ranks.start)?;
-        if found.ranks().start < ranks.start || ranks.end < found.ranks().end {
-            return Ok(false);
-        }
-        let leaves = leaves_within(heap, path.last(), found.node, ranks.len())?;
-        self.unlink_leaves(heap, path, &leaves).map(|()| true)
-    }
-
-    fn unlink_leaves(
-        &mut self,
-        heap: &mut Heap<'_>,
-        path: Vec<PathStep>,
-        leaves: &[NodeRef],
-    ) -> Result<(), TxnAbort> {
-        leaves.iter().for_each(|&leaf| self.free_node(heap, leaf));
-        let index = path.last().map_or(0, |step| step.index);
-        let nothing = Replacement { indexes: index..index + leaves.len(), children: Vec::new() };
-        self.replace_node(heap, path, leaves[0], nothing)
     }
 
     /// Gives the leaf that holds `rank` another run.
@@ -214,7 +161,7 @@ impl Tree {
     ) -> Result<(), TxnAbort> {
         let (path, found) = self.path_to_rank(heap.memory, rank)?;
         if count == 0 {
-            return self.remove_node(heap, path, found.node);
+            return self.remove_node(heap, path.into_vec(), found.node);
         }
         let leaf = Leaf::read(heap.memory, found.node)?;
         self.store_run(heap, path, leaf, LeafRun { bytes, count })
@@ -223,7 +170,7 @@ impl Tree {
     fn store_run(
         &mut self,
         heap: &mut Heap<'_>,
-        path: Vec<PathStep>,
+        path: Path,
         old: Leaf,
         run: LeafRun<'_>,
     ) -> Result<(), TxnAbort> {
@@ -231,7 +178,7 @@ impl Tree {
             return heap.memory.write(old.run_offsets().start, run.bytes);
         }
         if let Some(merged) = self.merge_run(heap, path.last(), old, run)? {
-            return self.replace_node(heap, path, old.node, merged);
+            return self.replace_node(heap, path.into_vec(), old.node, merged);
         }
         let (mut children, mut uncut, mut replaced) = (Vec::new(), vec![run], old.node);
         while let Some(piece) = uncut.pop() {
@@ -244,7 +191,7 @@ impl Tree {
             children.push(child(old.label + 1, node.ok_or(TxnAbort::Full)?));
         }
         let replacement = Replacement::of(path.last(), children);
-        self.replace_node(heap, path, old.node, replacement)
+        self.replace_node(heap, path.into_vec(), old.node, replacement)
     }
 
     /// If `old` has shrunk to `run`, and a neighbour is small too, writes both as one leaf.
@@ -280,23 +227,6 @@ impl Tree {
 
 fn child(separator: u64, node: NodeRef) -> Child<'static> {
     Child { least_key: key_of(separator).to_vec().into(), node }
-}
-
-/// `first`, and as many of the next leaves of its branch as have at most `count` entries with it.
-fn leaves_within(
-    heap: &Heap<'_>,
-    step: Option<&PathStep>,
-    first: NodeRef,
-    mut count: usize,
-) -> Result<Vec<NodeRef>, TxnAbort> {
-    let Some(step) = step else { return Ok(vec![first]) };
-    let branch = Branch::new(step.branch.contents(heap.memory)?);
-    let take = |index| {
-        let node = branch.node(index);
-        count = count.checked_sub(node.entries as usize)?;
-        Some(node)
-    };
-    Ok((step.index..branch.len()).map_while(take).collect())
 }
 
 /// How many of `pushed` fit into a leaf that has these bytes and elements.

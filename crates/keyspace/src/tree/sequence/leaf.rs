@@ -4,11 +4,12 @@
 //! | label: 6 | front gap's length: 2 | back gap's length: 2 | front gap | run of elements | back gap |
 //! ```
 //!
-//! A push writes into a gap, and a pop widens one. So neither moves a byte, and its delta is hardly more
-//! than its element. Only the first leaf has a front gap, and only the last one a back gap.
+//! A push writes into a gap, and a pop widens one or shortens the block. So neither moves an element, and
+//! its delta is small. Only the first leaf has a front gap, and only the last one a back gap.
 
 use std::ops::Range;
 
+use crate::block::{ByteRange, NODE_TRAILER_BYTES, NodeMeta};
 use crate::elements::End;
 use crate::heap::Heap;
 use crate::memory::{TxnAbort, TxnMemory};
@@ -94,7 +95,51 @@ fn gap_field(bytes: usize) -> [u8; 2] {
     u16::try_from(bytes).expect("no gap is longer than a leaf").to_le_bytes()
 }
 
+fn header(label: u64, gaps: Gaps) -> [u8; HEADER_BYTES] {
+    let mut bytes = [0; HEADER_BYTES];
+    bytes[..LABEL_BYTES].copy_from_slice(&key_of(label));
+    bytes[LABEL_BYTES..].copy_from_slice(gaps.map(gap_field).as_flattened());
+    bytes
+}
+
 impl Tree {
+    /// Gives `bytes` at one end of a leaf back to the heap: its whole gap there, and perhaps some elements.
+    /// No other element moves. The reference keeps its number of entries.
+    pub(super) fn cut_off(
+        &mut self,
+        heap: &mut Heap<'_>,
+        mut leaf: Leaf,
+        end: End,
+        bytes: usize,
+    ) -> Result<NodeRef, TxnAbort> {
+        if bytes == 0 {
+            return Ok(leaf.node);
+        }
+        let (old, size) = (leaf.node.span(), bytes as u32);
+        leaf.gaps[end as usize] = 0;
+        leaf.node.lengths -= size << 8;
+        let freed = match end {
+            End::Front => ByteRange::starting_at(old.start, size),
+            End::Back => ByteRange::ending_at(old.end, size),
+        };
+        if end == End::Front {
+            leaf.node.start = freed.end;
+        }
+        let span = leaf.node.span();
+        let trailer = NodeMeta { tree: self.id, size: span.size(), is_leaf: true }.encode();
+        heap.memory.write(span.start, &header(leaf.label, leaf.gaps))?;
+        heap.memory.write(span.end - NODE_TRAILER_BYTES, &trailer)?;
+        self.release(heap, freed);
+        Ok(leaf.node)
+    }
+
+    /// Frees some of the tree's bytes, which may be part of a block or several blocks.
+    pub(super) fn release(&mut self, heap: &mut Heap<'_>, freed: ByteRange) {
+        self.block_bytes -= freed.size();
+        heap.header.record_bytes -= freed.size();
+        heap.release(freed);
+    }
+
     /// Writes a leaf in place of `old`. Without an `old`, this returns `None` if there is no room.
     pub(super) fn write_sequence_leaf(
         &mut self,
@@ -105,8 +150,7 @@ impl Tree {
     ) -> Result<Option<NodeRef>, TxnAbort> {
         let length = HEADER_BYTES + gaps[0] + run.bytes.len() + gaps[1];
         let mut bytes = Vec::with_capacity(length);
-        bytes.extend_from_slice(&key_of(label));
-        bytes.extend_from_slice(gaps.map(gap_field).as_flattened());
+        bytes.extend_from_slice(&header(label, gaps));
         bytes.resize(HEADER_BYTES + gaps[0], 0);
         bytes.extend_from_slice(run.bytes);
         bytes.resize(length, 0);

@@ -8,8 +8,11 @@
 
 mod edit;
 mod leaf;
+mod trim;
 
 use std::ops::{ControlFlow, RangeInclusive};
+
+use smallvec::SmallVec;
 
 use self::leaf::{Leaf, fits_leaf, key_of, label_of};
 use super::branch::Branch;
@@ -20,13 +23,20 @@ use crate::elements::elements;
 use crate::heap::Heap;
 use crate::memory::{TxnAbort, TxnMemory};
 
+/// Most edits change no branch, and so need not allocate their path.
+type Path = SmallVec<[PathStep; 4]>;
 type NodeVisitor<'a> = &'a mut dyn FnMut(NodeRef) -> ControlFlow<()>;
 
 impl FoundLeaf {
-    /// The elements of a sequence tree's leaf.
+    /// The elements of a sequence tree's leaf, or their first `most_bytes`.
     #[inline]
-    pub fn run<'m>(&self, memory: &'m dyn TxnMemory) -> Result<&'m [u8], TxnAbort> {
-        Leaf::read(memory, self.node)?.run(memory)
+    pub fn run<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        most_bytes: usize,
+    ) -> Result<&'m [u8], TxnAbort> {
+        let offsets = Leaf::read(memory, self.node)?.run_offsets();
+        memory.read(offsets.start, offsets.len().min(most_bytes) as u32)
     }
 }
 
@@ -46,8 +56,8 @@ impl Tree {
         &self,
         memory: &dyn TxnMemory,
         rank: usize,
-    ) -> Result<(Vec<PathStep>, FoundLeaf), TxnAbort> {
-        let mut path = Vec::with_capacity(self.height.into());
+    ) -> Result<(Path, FoundLeaf), TxnAbort> {
+        let mut path = Path::new();
         let leaf = self.descend(memory, rank, |step| path.push(step))?;
         Ok((path, leaf))
     }

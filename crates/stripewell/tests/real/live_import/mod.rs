@@ -113,8 +113,10 @@ fn read_key(key: &str, mut ask: impl FnMut(&Cmd) -> Result<Value>) -> Result<(Ve
         "zset" => ("ZRANGE", &["0", "-1", "WITHSCORES"], 2),
         _ => ("MGET", &[], 1),
     };
-    let items: Vec<Option<String>> =
+    let items: Vec<Option<Vec<u8>>> =
         redis::from_redis_value(ask(redis::cmd(command).arg(key).arg(words))?)?;
+    let items =
+        Vec::from_iter(items.iter().map(|it| it.as_ref().map(|it| it.escape_ascii().to_string())));
     // Releases write scores with different numbers of digits.
     let text = |item: &Option<String>| match item.as_ref().and_then(|it| it.parse::<f64>().ok()) {
         Some(score) if kind == "zset" => score.to_string(),
