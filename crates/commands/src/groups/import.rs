@@ -14,6 +14,7 @@
 use std::ops::RangeInclusive;
 
 use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
+use keyspace::ValuePiece;
 use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
 use resp::{ParseProgress, RequestArgs, RequestParser};
@@ -39,6 +40,11 @@ const MARK_EXPIRY_MS: u64 = 1;
 const BATCH_TIME_US: u64 = 8_000;
 /// Nor does one that has read this much.
 const BATCH_REPLY_BYTES: usize = 256 << 10;
+/// A request reads one list or stream for this long, and until that takes one part in this many of the memory
+/// that a request may have, with about so much for each member besides its bytes.
+const SEQUENCE_TIME_US: u64 = 5_000;
+const SEQUENCE_MEMORY_RATIO: usize = 16;
+const SEQUENCE_MEMBER_BYTES: usize = 128;
 const KEYS_PER_SCAN: usize = 512;
 const COMMAND_LIMITS: resp::ParseLimits =
     resp::ParseLimits { bytes: MAX_REQUEST_BYTES as u32, words: u32::MAX };
@@ -249,7 +255,7 @@ fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
     for (key, cursor) in words.pairs() {
         // The source may have keys that no lane could hold.
         let piece = match key.len() {
-            ..=keyspace::MAX_KEY_BYTES => txn.keys.read_piece(key, number(cursor)?)?,
+            ..=keyspace::MAX_KEY_BYTES => read_piece(txn, key, number(cursor)?)?,
             _ => None,
         };
         let piece = piece.map(|it| (it.expires_at_ms, it.next_cursor, rdb::dump(&it.value)));
@@ -271,6 +277,23 @@ fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
         txn.reply.bulk(payload);
     }
     Ok(())
+}
+
+/// The pieces of a list or a stream are found by rank, so a pop between two of them would hide an element
+/// that stays. As many of them as a request has time for are therefore read as one.
+fn read_piece(txn: &mut CommandTxn, key: &[u8], cursor: u64) -> CommandResult<Option<ValuePiece>> {
+    let Some(mut piece) = txn.keys.read_piece(key, cursor)? else { return Ok(None) };
+    let (mut bytes, ends_us) = (0, txn.meter.elapsed_us() + SEQUENCE_TIME_US);
+    while let Some(cursor) = piece.next_cursor.filter(|_| piece.value.is_sequence())
+        && bytes < txn.meter.max_bytes() / SEQUENCE_MEMORY_RATIO
+        && txn.meter.elapsed_us() < ends_us
+    {
+        let next = txn.keys.read_piece(key, cursor)?.expect("the key has just been read");
+        bytes += next.value.raw_bytes() + next.value.member_count() * SEQUENCE_MEMBER_BYTES;
+        piece.value.append(next.value);
+        piece.next_cursor = next.next_cursor;
+    }
+    Ok(Some(piece))
 }
 
 /// `TRACK basis` begins an empty log. `TRACK basis former` renames the basis of the log that has the former one.

@@ -83,8 +83,11 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
             while let removed @ 1.. = tree.len() - kept {
                 charge_step(heap, 16 * LEAF_NS, meter)?;
                 let ranks = ranks.start..ranks.start + removed;
-                if !tree.remove_leaves_within(heap, ranks.clone())? {
-                    let mut own = tree.leaf_at(heap.memory, ranks.start)?.ranks();
+                let mut own = tree.leaf_at(heap.memory, ranks.start)?.ranks();
+                // A leaf that is left in part goes last, or it would be merged with each of the others in turn.
+                let whole =
+                    if own.start == ranks.start { ranks.clone() } else { own.end..ranks.end };
+                if whole.is_empty() || !tree.remove_leaves_within(heap, whole)? {
                     let keep = |_: Pair<'_>| own.next().is_some_and(|it| !ranks.contains(&it));
                     tree.retain_in_leaf(heap, ranks.start, keep, &PlainKeys)?;
                 }

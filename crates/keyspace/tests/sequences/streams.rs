@@ -108,3 +108,21 @@ fn a_stream_is_read_and_copied_as_it_was_written() {
         }
     }
 }
+
+#[test]
+fn a_group_with_many_pending_entries_goes_without_its_leaves_being_written() {
+    let mut lane = Lane::default();
+    let group = lane.run(|keys| {
+        let mut stream = keys.stream("s", &Unmetered)?;
+        let group = stream.create_group(b"g", GroupPosition::default())?;
+        let consumer = stream.create_consumer(&group, b"c", ConsumerTimes::default())?;
+        let mut changes = GroupChanges::new(&group);
+        for id in 1..50_000 {
+            changes.deliver(id.into(), None, &consumer, Delivery::default());
+        }
+        stream.apply(changes).map(|()| group)
+    });
+    lane.run(|keys| keys.stream("s", &Unmetered)?.remove_group(&group));
+    assert!(lane.cost.changed_bytes < 30_000, "{:?}", lane.cost);
+    lane.check();
+}
