@@ -43,13 +43,24 @@ pub struct CatalogSummary {
     pub requests: usize,
 }
 
+/// The slots whose manifests a node lists, where each listing has a price.
+#[derive(Clone)]
+pub struct ListedSlots {
+    /// The node's log.
+    pub log: LogName,
+    /// These are always listed.
+    pub sample: Vec<SlotSpan>,
+    /// These are listed too if another log ranks highest in the sample, since a rival writes every lane.
+    pub others: Vec<SlotSpan>,
+}
+
 impl CatalogSummary {
     /// Lists a cluster's manifests, or `only` those of some lanes. A cluster's lanes never change their slots,
     /// so no other manifest has any of theirs.
     pub(crate) fn read(
         store: &dyn ObjectStore,
         cluster: ClusterId,
-        only: Option<&[SlotSpan]>,
+        only: Option<&ListedSlots>,
     ) -> Result<Self, StoreError> {
         let folder = names::manifests_folder(cluster);
         let list = |slots: &SlotSpan| {
@@ -58,7 +69,14 @@ impl CatalogSummary {
             store.list_between(&folder, &first..&end)
         };
         let listings = match only {
-            Some(spans) => spans.iter().map(list).collect::<Result<_, _>>()?,
+            Some(ListedSlots { log, sample, others }) => {
+                let mut listings: Vec<_> = sample.iter().map(list).collect::<Result<_, _>>()?;
+                if rank_checkpoints(&listings.concat()).last().is_some_and(|(it, _)| it.log != *log)
+                {
+                    listings.extend(others.iter().map(list).collect::<Result<Vec<_>, _>>()?);
+                }
+                listings
+            }
             None => vec![store.list_all(folder.clone())?],
         };
         let requests = listings.iter().map(|it| it.len() / OBJECTS_PER_LISTING + 1).sum();

@@ -40,7 +40,9 @@ mod store;
 mod task;
 mod verify;
 
-pub use catalog::{Catalog, CatalogSummary, ChosenCheckpoint, OBJECTS_PER_LISTING, clusters};
+pub use catalog::{
+    Catalog, CatalogSummary, ChosenCheckpoint, ListedSlots, OBJECTS_PER_LISTING, clusters,
+};
 pub use doubts::{DateDoubt, DoubtChange};
 pub use error::{BackupError, ObjectFlaw, STORE_FAILED, SlotsError};
 pub use import::{StagedKeys, StagingWriter};

@@ -83,7 +83,7 @@ pub struct StoreSurvey {
     /// The numbers of some segments that the node has stored.
     pub segments: Range<u64>,
     /// The slots whose checkpoints are to be listed, unless all are.
-    pub only_slots: Option<Vec<crate::SlotSpan>>,
+    pub only_slots: Option<crate::ListedSlots>,
 }
 
 /// What a [`StoreSurvey`] has found.
@@ -180,7 +180,7 @@ impl StoreSurvey {
         let found =
             BTreeSet::from_iter(mark.log.segments_among(&listed).iter().map(|it| it.0.number));
         let missing_segment = self.segments.clone().rfind(|it| !found.contains(it));
-        let catalog = CatalogSummary::read(store, cluster, self.only_slots.as_deref())?;
+        let catalog = CatalogSummary::read(store, cluster, self.only_slots.as_ref())?;
         Ok(SurveyFindings { marks, lacks_object, missing_segment, catalog })
     }
 }

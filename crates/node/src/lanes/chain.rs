@@ -124,6 +124,8 @@ impl LaneBackup {
     pub fn outrank(&mut self, generation: u64, owner: &mut Owner) {
         self.generation = generation.saturating_add(1);
         self.forget(owner);
+        // The listing that showed that checkpoint showed none above it, so no other is needed.
+        self.standing = RankStanding::Highest;
     }
 
     /// Raises [`Self::leased`] to `moment`, or else to an earlier moment that was still awaited, as far

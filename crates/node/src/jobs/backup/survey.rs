@@ -17,8 +17,8 @@
 use std::collections::BTreeSet;
 
 use backup::{
-    CatalogSummary, CheckpointName, Mark, OBJECTS_PER_LISTING, SlotSpan, StoreSurvey, StoreTask,
-    SurveyFindings,
+    CatalogSummary, CheckpointName, ListedSlots, LogName, Mark, OBJECTS_PER_LISTING, SlotSpan,
+    StoreSurvey, StoreTask, SurveyFindings,
 };
 use cluster::{ClusterMap, LaneId, MapVersion, MonoTime, NodeId};
 use probes::{RarePath, reach};
@@ -189,7 +189,7 @@ impl StoreSurveyor {
         self.surveys += 1;
         let must_list_all = std::mem::take(&mut self.is_alerted) || round > self.round;
         let turn = (!must_list_all).then_some(self.surveys);
-        let only_slots = is_thrifty.then(|| slots_to_list(table, turn));
+        let only_slots = is_thrifty.then(|| slots_to_list(table, context.target.log, turn));
         for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup().leased.is_some()) {
             if data.backup().standing == RankStanding::Unknown {
                 data.backup_mut().0.standing = RankStanding::Listing;
@@ -336,17 +336,21 @@ impl StoreSurveyor {
     }
 }
 
-/// The slots of the node's data lanes, in as few listings as will do. One takes in a short gap for nothing.
-/// With a `turn`, only one is included of the lanes that are known to rank highest.
-fn slots_to_list(table: &LaneTable, turn: Option<usize>) -> Vec<SlotSpan> {
-    const FREE_GAP_SLOTS: u16 = 100;
+/// The slots of the node's data lanes. With a `turn`, the sample has only one of those that are known to rank highest.
+fn slots_to_list(table: &LaneTable, log: LogName, turn: Option<usize>) -> ListedSlots {
     let lane_count = table.data_lanes().count();
-    let listed = table.data_lanes().enumerate().filter(|(index, (_, data))| {
-        data.backup().standing != RankStanding::Highest
-            || turn.is_none_or(|turn| turn % lane_count == *index)
-    });
-    let mut lanes =
-        Vec::from_iter(listed.map(|(_, (_, data))| SlotSpan::from(data.superblock().slots())));
+    let (mut sample, mut others) = (Vec::new(), Vec::new());
+    for (index, (_, data)) in table.data_lanes().enumerate() {
+        let is_sampled = data.backup().standing != RankStanding::Highest
+            || turn.is_none_or(|turn| turn % lane_count == index);
+        if is_sampled { &mut sample } else { &mut others }.push(data.superblock().slots().into());
+    }
+    ListedSlots { log, sample: runs_of(sample), others: runs_of(others) }
+}
+
+/// The slots of some lanes, in as few listings as will do. One takes in a short gap for nothing.
+fn runs_of(mut lanes: Vec<SlotSpan>) -> Vec<SlotSpan> {
+    const FREE_GAP_SLOTS: u16 = 100;
     lanes.sort_unstable_by_key(|slots| slots.first);
     let runs = lanes.chunk_by(|one, next| next.first <= one.last + FREE_GAP_SLOTS);
     runs.map(|run| SlotSpan { first: run[0].first, last: run[run.len() - 1].last }).collect()
