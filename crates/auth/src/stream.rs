@@ -151,7 +151,33 @@ pub async fn connect_as_client(
 }
 
 async fn dial(address: &str, credentials: &Credentials) -> anyhow::Result<(Vec<u8>, BoxedStream)> {
-    let socket = TcpStream::connect(address).await?;
+    secure(TcpStream::connect(address).await?, address, credentials).await
+}
+
+/// The same as [`connect_as_client`], over a socket that is connected already.
+pub async fn secure_as_client(
+    socket: TcpStream,
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<BoxedStream> {
+    let secured = with_handshake_timeout(secure(socket, address, credentials)).await;
+    Ok(secured.with_context(|| format!("cannot talk to the node at {address}"))?.1)
+}
+
+/// Speaks TLS to a client as a node's client port does, if there is a certificate.
+pub async fn accept_client(
+    socket: TcpStream,
+    credentials: &Credentials,
+) -> io::Result<BoxedStream> {
+    let Some(tls) = credentials.tls() else { return Ok(Box::new(socket)) };
+    Ok(Box::new(TlsAcceptor::from(tls.server_for_clients()).accept(socket).await?))
+}
+
+async fn secure(
+    socket: TcpStream,
+    address: &str,
+    credentials: &Credentials,
+) -> anyhow::Result<(Vec<u8>, BoxedStream)> {
     socket.set_nodelay(true)?;
     let Some(tls) = credentials.tls() else { return Ok((Vec::new(), Box::new(socket))) };
     let (config, name) = tls.client(address)?;

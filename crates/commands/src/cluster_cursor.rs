@@ -7,6 +7,9 @@
 //! `STATE` is a checksum, and then a bit for each later lane that has been read ahead of its turn. The
 //! checksum covers the cluster's id. A cursor that has been altered, or is from another cluster, therefore
 //! starts again at its slot, as in Valkey. That may repeat keys, and cannot miss any.
+//!
+//! A gateway's `SCAN` must fit its cursor in a number. It uses a *plain* cursor, whose state is `p`: nothing is
+//! read ahead for that, and its position is taken on trust.
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 use cluster::{ClusterId, HashSlot};
@@ -16,6 +19,8 @@ use crate::slot::{slot_of, tag_of};
 
 /// The cursor that begins a scan, and that ends it.
 pub const START_AND_END: &[u8] = b"0";
+
+const PLAIN_STATE: &str = "p";
 
 /// Longer than the state of any cursor that a node gives out, which has at most a bit for each slot.
 const MAX_STATE_CHARACTERS: usize = 4096;
@@ -30,12 +35,34 @@ pub struct ClusterCursor {
     /// A bit for each lane after that of `slot`, which is set if the whole lane has been read. The last
     /// byte is never zero.
     lanes_ahead: Vec<u8>,
+    is_plain: bool,
+}
+
+/// Plain cursors as numbers: the slot in the high half, and the position in the low. A scan begins at zero.
+pub mod plain_cursor {
+    use super::{ClusterCursor, ClusterId, HashSlot};
+
+    /// The cursor for `CLUSTERSCAN`. The number must name a slot.
+    pub fn encode(number: u64) -> String {
+        let start = ClusterCursor::at(HashSlot((number >> 32) as u16));
+        ClusterCursor { position: number as u32, is_plain: true, ..start }.encode(ClusterId(0))
+    }
+
+    /// The number of a cursor that `CLUSTERSCAN` has returned.
+    pub fn decode(word: &[u8]) -> Option<u64> {
+        let cursor = ClusterCursor::parse(word, ClusterId(0))?;
+        Some((u64::from(cursor.slot.0) << 32) | u64::from(cursor.position))
+    }
 }
 
 impl ClusterCursor {
     /// The cursor that has read nothing of `slot`, or of any later one.
     pub fn at(slot: HashSlot) -> Self {
-        Self { slot, position: 0, lanes_ahead: Vec::new() }
+        Self { slot, position: 0, lanes_ahead: Vec::new(), is_plain: false }
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.is_plain
     }
 
     /// Reads a client's cursor, unless it has the wrong form.
@@ -44,6 +71,13 @@ impl ClusterCursor {
         let (state, tag, position) = (parts.next()?, parts.next()?, parts.next()?);
         let position: u64 = str::from_utf8(position).ok()?.trim_ascii_start().parse().ok()?;
         let slot = slot_of(tag);
+        if state == PLAIN_STATE.as_bytes() {
+            return Some(Self {
+                position: position.try_into().ok()?,
+                is_plain: true,
+                ..Self::at(slot)
+            });
+        }
         Some(Self::verify(state, slot, position, cluster).unwrap_or(Self::at(slot)))
     }
 
@@ -54,14 +88,19 @@ impl ClusterCursor {
         }
         let state = BASE64.decode(state).ok()?;
         let (checksum, lanes_ahead) = state.split_first_chunk()?;
-        let cursor =
-            Self { slot, position: position.try_into().ok()?, lanes_ahead: lanes_ahead.to_vec() };
+        let cursor = Self {
+            slot,
+            position: position.try_into().ok()?,
+            lanes_ahead: lanes_ahead.to_vec(),
+            is_plain: false,
+        };
         (cursor.checksum(cluster) == *checksum).then_some(cursor)
     }
 
     pub fn encode(&self, cluster: ClusterId) -> String {
         let state = match *self == Self::at(self.slot) {
             true => "0".to_owned(),
+            false if self.is_plain => PLAIN_STATE.to_owned(),
             false => BASE64.encode([&self.checksum(cluster), &self.lanes_ahead[..]].concat()),
         };
         format!("{state}-{{{}}}-{}", tag_of(self.slot), self.position)
@@ -94,7 +133,8 @@ impl ClusterCursor {
 
     /// The cursor at the start of the next unread lane, whose first slot is `slot`.
     pub fn at_next_lane(&self, slot: HashSlot) -> Self {
-        let (mut next, skipped) = (Self::at(slot), self.distance_to_unread());
+        let mut next = Self { is_plain: self.is_plain, ..Self::at(slot) };
+        let skipped = self.distance_to_unread();
         for distance in (skipped..8 * self.lanes_ahead.len()).filter(|&it| self.has_read_ahead(it))
         {
             next.note_read_ahead(distance - skipped);

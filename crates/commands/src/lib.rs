@@ -6,7 +6,7 @@
 //!
 //! The modules form layers. Each uses only those that come later in this list:
 //!
-//! 1. `screening`, `late_write`, `unblocking`, `dry_run`, `lone_read`, `dispatch`,
+//! 1. `screening`, `route`, `late_write`, `unblocking`, `dry_run`, `lone_read`, `dispatch`,
 //!    `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
@@ -47,6 +47,7 @@ mod observers;
 mod pubsub;
 mod random;
 mod request;
+mod route;
 mod scan_progress;
 mod score;
 mod screening;
@@ -69,6 +70,7 @@ mod watch;
 pub use acl::{IMPORT_USER, UserTable};
 pub use acl_file::AclFileError;
 pub use client_id::ClientId;
+pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
@@ -84,7 +86,8 @@ pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use route::{Route, route};
 pub use screening::ScreeningResult;
-pub use settings::{CommandSettings, MAX_REQUEST_BYTES, RequestLimits};
+pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};
 pub use slot::slot_of;
 pub use tracking::{InvalidationTracker, NULL_INVALIDATION};

@@ -117,7 +117,7 @@ impl ClusterScan<'_> {
             if query.has_seen_enough(scan) {
                 return Ok(());
             }
-            let slot = cursor.slot;
+            let (slot, is_plain) = (cursor.slot, cursor.is_plain());
             let (cursor_lane, _) = locate(map(context), slot);
             let is_first_read = scan.cluster_scan.next_lane == 0;
             if is_first_read {
@@ -128,7 +128,7 @@ impl ClusterScan<'_> {
                 // once to a later request, which waits for that lane or reports its error.
                 let has_read = match next_own_lane(context, scan) {
                     Some(lane) if lane == cursor_lane => self.read_in_turn(context, scan).is_ok(),
-                    Some(lane) => self.read_ahead(context, scan, lane),
+                    Some(lane) => !is_plain && self.read_ahead(context, scan, lane),
                     None => false,
                 };
                 if !has_read {

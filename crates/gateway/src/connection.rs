@@ -1,0 +1,210 @@
+//! Commands about the client's own connection. A node cannot answer them, since it sees only the gateway's links.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use resp::{RequestArgs, RespVersion};
+
+use crate::budget::Account;
+use crate::caller::{Caller, Part, Via};
+use crate::frames;
+use crate::link::{Identity, LinkFailure};
+use crate::nodes::{NO_NODE, Nodes};
+
+pub const NO_AUTH: &str = "NOAUTH Authentication required.";
+const EXPOSED: &str = "DENIED this gateway listens beyond loopback, and its cluster needs no password. Give the \
+                       cluster a password, or the gateway --tls-client-ca or --insecure";
+const BAD_NAME: &str = "ERR Client names cannot contain spaces, newlines or special characters.";
+
+/// Who a client is.
+pub struct Connection {
+    nodes: Rc<Nodes>,
+    account: Rc<Account>,
+    has_hung_up: Rc<Cell<bool>>,
+    id: u64,
+    name: Option<Vec<u8>>,
+    /// There is none until the client has logged in, or has been found not to need to.
+    pub caller: Option<Caller>,
+}
+
+impl Connection {
+    pub fn new(nodes: Rc<Nodes>, account: Rc<Account>, has_hung_up: Rc<Cell<bool>>) -> Self {
+        let id = nodes.gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
+        Self { nodes, account, has_hung_up, id, name: None, caller: None }
+    }
+
+    fn identity(&self) -> Identity {
+        self.caller.as_ref().map(|caller| caller.pool.identity.clone()).unwrap_or_default()
+    }
+
+    pub fn protocol(&self) -> RespVersion {
+        self.caller.as_ref().map_or(RespVersion::Resp2, |caller| caller.pool.identity.protocol())
+    }
+
+    pub fn reset(&mut self) {
+        self.name = None;
+        self.caller = None;
+    }
+
+    /// Lets the client in with no password, if the cluster does. Otherwise returns the error for the client.
+    pub async fn log_in_anonymously(&mut self) -> Result<(), Bytes> {
+        match self.nodes.admits_anyone().await {
+            Ok(true) => self.log_in(Identity::default()).await,
+            Ok(false) => Err(frames::error(NO_AUTH)),
+            Err(_) => Err(frames::error(NO_NODE)),
+        }
+    }
+
+    /// After an error the client is still who it was.
+    async fn log_in(&mut self, identity: Identity) -> Result<(), Bytes> {
+        let explain = |failure| match failure {
+            LinkFailure::LoginRefused(error) => error,
+            LinkFailure::NotSent | LinkFailure::Lost => frames::error(NO_NODE),
+        };
+        let pool = self.nodes.log_in(identity).await.map_err(explain)?;
+        // The cluster may rely on being out of reach, or on certificates. The gateway must not be a way around either.
+        let gateway = &self.nodes.gateway;
+        let is_exposed =
+            gateway.credentials.borrow().require_password(gateway.args.listen, true).is_err();
+        if is_exposed && self.nodes.admits_anyone().await.map_err(explain)? {
+            return Err(frames::error(EXPOSED));
+        }
+        self.caller = Some(Caller::new(
+            self.nodes.clone(),
+            pool,
+            self.account.clone(),
+            self.has_hung_up.clone(),
+        ));
+        Ok(())
+    }
+
+    pub async fn auth(&mut self, args: RequestArgs<'_>) -> Bytes {
+        if args.len() > 3 {
+            return frames::error("ERR syntax error");
+        }
+        let login = args.skip(1).iter().map(Vec::from).collect();
+        self.log_in(Identity { login, ..self.identity() }).await.err().unwrap_or(frames::OK)
+    }
+
+    pub async fn hello(&mut self, args: RequestArgs<'_>) -> Bytes {
+        let (mut identity, mut name) = (self.identity(), self.name.clone());
+        match args.get(1).map(resp::parse_integer) {
+            None => {}
+            Some(Some(version @ (2 | 3))) => identity.uses_resp3 = version == 3,
+            Some(Some(_)) => return frames::error("NOPROTO unsupported protocol version"),
+            Some(None) => {
+                return frames::error("ERR Protocol version is not an integer or out of range");
+            }
+        }
+        let mut options = args.skip(args.len().min(2));
+        while let Some(option) = options.get(0) {
+            options = match &*option.to_ascii_lowercase() {
+                b"auth" if options.len() >= 3 => {
+                    identity.login = vec![options[1].to_vec(), options[2].to_vec()];
+                    options.skip(3)
+                }
+                b"setname" if options.len() >= 2 => match parse_name(&options[1]) {
+                    Ok(given) => {
+                        name = given;
+                        options.skip(2)
+                    }
+                    Err(error) => return error,
+                },
+                _ => {
+                    return frames::error(&format!(
+                        "ERR Syntax error in HELLO option '{}'",
+                        option.escape_ascii()
+                    ));
+                }
+            };
+        }
+        if let Err(error) = self.log_in(identity).await {
+            return error;
+        }
+        self.name = name;
+        frames::reply(self.protocol(), |reply| {
+            reply.map(7);
+            for (field, text) in [("server", "redis"), ("version", commands::REDIS_VERSION)] {
+                reply.bulk(field);
+                reply.bulk(text);
+            }
+            for (field, number) in [
+                ("proto", if self.protocol() == RespVersion::Resp3 { 3 } else { 2 }),
+                ("id", self.id),
+            ] {
+                reply.bulk(field);
+                reply.integer(number.cast_signed());
+            }
+            ["mode", "standalone", "role", "master", "modules"]
+                .into_iter()
+                .for_each(|word| reply.bulk(word));
+            reply.array(0);
+        })
+    }
+
+    /// Runs the subcommand of `CLIENT` that has this full `name`.
+    pub fn client(&mut self, name: &str, args: RequestArgs<'_>) -> Bytes {
+        match name {
+            "client|id" => frames::integer(self.id.cast_signed()),
+            "client|getname" => {
+                frames::reply(self.protocol(), |reply| reply.optional_bulk(self.name.as_deref()))
+            }
+            "client|setname" => {
+                parse_name(&args[2]).map(|name| self.name = name).err().unwrap_or(frames::OK)
+            }
+            "client|setinfo" | "client|no-evict" => frames::OK,
+            "client|info" => {
+                let name = self.name.as_deref().unwrap_or_default().escape_ascii();
+                frames::reply(self.protocol(), |reply| {
+                    reply.verbatim(&format!("id={} name={name} db=0\n", self.id))
+                })
+            }
+            _ => unsupported(name),
+        }
+    }
+}
+
+/// An empty name removes the name.
+fn parse_name(name: &[u8]) -> Result<Option<Vec<u8>>, Bytes> {
+    const MAX_NAME_BYTES: usize = 1024;
+    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+        return Err(frames::error(BAD_NAME));
+    }
+    Ok((!name.is_empty()).then(|| name.to_vec()))
+}
+
+pub fn unsupported(name: &str) -> Bytes {
+    let name = name.replace('|', " ").to_uppercase();
+    frames::error(&format!(
+        "ERR {name} does not work through a gateway: use a cluster client, or ask a node"
+    ))
+}
+
+/// One node's `INFO`, made to look like a single server's, so that no client switches to cluster mode.
+pub async fn info(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
+    let reply = caller.call(Part::new(None, frames::request_of(args), true), Via::Shared).await;
+    let Some(text) = frames::parse(&reply).as_bytes() else { return reply };
+    let mut text = String::from_utf8_lossy(text)
+        .replace("cluster_enabled:1", "cluster_enabled:0")
+        .replace("_mode:cluster", "_mode:standalone");
+    let is_wanted = |section: &[u8]| {
+        ["gateway", "all", "everything", "default"]
+            .iter()
+            .any(|it| section.eq_ignore_ascii_case(it.as_bytes()))
+    };
+    if args.len() == 1 || args.skip(1).iter().any(is_wanted) {
+        let budget = &caller.nodes.gateway.budget;
+        text += if text.is_empty() { "" } else { "\r\n" };
+        text += &format!(
+            "# Gateway\r\ngateway_clients:{}\r\ngateway_buffer_bytes:{}\r\ngateway_buffer_limit:{}\r\n\
+             gateway_evicted_clients:{}\r\n",
+            budget.clients(),
+            budget.used_bytes(),
+            budget.limit_bytes,
+            budget.evictions()
+        );
+    }
+    frames::reply(caller.pool.identity.protocol(), |reply| reply.verbatim(&text))
+}

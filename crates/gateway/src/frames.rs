@@ -1,0 +1,126 @@
+//! Requests and replies as bytes. Most replies are passed on unread, so only their ends need to be found.
+
+use bytes::Bytes;
+use resp::{
+    BadReply, ReplyWriter, RequestArgs, RespReply, RespVersion, encode_request, parse_integer,
+};
+
+pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
+
+/// Finds the end of a reply that arrives in parts, and looks at each byte once at most.
+#[derive(Default)]
+pub struct ReplyFramer {
+    offset: usize,
+    /// How many items are missing besides the one at `offset`.
+    later_items: usize,
+}
+
+impl ReplyFramer {
+    /// The length of the first reply in `input`, once that is complete. Until then, `input` may only grow.
+    pub fn next(&mut self, input: &[u8]) -> Result<Option<usize>, BadReply> {
+        loop {
+            let rest = &input[self.offset..];
+            let Some(line_end) = memchr::memchr(b'\n', rest) else { return Ok(None) };
+            let number =
+                || rest.get(1..line_end.saturating_sub(1)).and_then(parse_integer).ok_or(BadReply);
+            let count = || Ok(usize::try_from(number()?).unwrap_or(0));
+            let (body_bytes, items) = match rest[0] {
+                b'$' | b'=' => (usize::try_from(number()?).map_or(0, |length| length + 2), 0),
+                b'*' | b'~' | b'>' => (0, count()?),
+                b'%' => (0, count()?.saturating_mul(2)),
+                b'+' | b'-' | b':' | b',' | b'#' | b'_' | b'(' => (0, 0),
+                _ => return Err(BadReply),
+            };
+            if rest.len() - line_end <= body_bytes {
+                return Ok(None);
+            }
+            self.offset += line_end + 1 + body_bytes;
+            match self.later_items.saturating_add(items).checked_sub(1) {
+                Some(later_items) => self.later_items = later_items,
+                None => return Ok(Some(std::mem::take(self).offset)),
+            }
+        }
+    }
+}
+
+/// The items of a whole reply, if it is an array.
+pub fn items(reply: &Bytes) -> Option<Vec<Bytes>> {
+    if !reply.starts_with(b"*") || reply.starts_with(b"*-") {
+        return None;
+    }
+    let (mut rest, mut items) = (reply.slice(memchr::memchr(b'\n', reply)? + 1..), Vec::new());
+    while !rest.is_empty() {
+        let length = ReplyFramer::default().next(&rest).ok()??;
+        items.push(rest.split_to(length));
+    }
+    Some(items)
+}
+
+pub fn array(items: &[Bytes]) -> Bytes {
+    reply(RespVersion::Resp2, |reply| {
+        reply.array(items.len());
+        items.iter().for_each(|item| reply.raw(item));
+    })
+}
+
+/// A whole reply, read. One that is nested too deeply reads as a null.
+pub fn parse(reply: &[u8]) -> RespReply<'_> {
+    RespReply::parse(reply).ok().flatten().map_or(RespReply::Null, |(reply, _)| reply)
+}
+
+/// The text of a reply, if it is an error.
+pub fn error_in(reply: &[u8]) -> Option<&[u8]> {
+    reply.strip_prefix(b"-")?.strip_suffix(b"\r\n")
+}
+
+pub fn is_error(reply: &Bytes) -> bool {
+    reply.starts_with(b"-")
+}
+
+pub fn reply(protocol: RespVersion, write: impl FnOnce(&mut ReplyWriter)) -> Bytes {
+    let mut bytes = Vec::new();
+    write(&mut ReplyWriter::new(&mut bytes, protocol));
+    bytes.into()
+}
+
+pub fn error(text: &str) -> Bytes {
+    reply(RespVersion::Resp2, |reply| reply.error(text))
+}
+
+pub fn integer(number: i64) -> Bytes {
+    reply(RespVersion::Resp2, |reply| reply.integer(number))
+}
+
+pub fn request<W: AsRef<[u8]>>(words: &[W]) -> Bytes {
+    let mut bytes = Vec::new();
+    encode_request(&mut bytes, words);
+    bytes.into()
+}
+
+pub fn request_of(args: RequestArgs<'_>) -> Bytes {
+    request(&Vec::from_iter(args.iter()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_ends_at_the_same_byte_however_it_arrives() {
+        let replies: [&[u8]; 5] = [
+            b"+OK\r\n",
+            b"$-1\r\n",
+            b"$4\r\n\r\n\r\n\r\n",
+            b"*0\r\n",
+            b"*3\r\n%1\r\n$0\r\n\r\n_\r\n*-1\r\n~2\r\n:1\r\n,2.5\r\n",
+        ];
+        for reply in replies {
+            let (mut framer, input) = (ReplyFramer::default(), [reply, b":7\r\n"].concat());
+            assert!((0..reply.len()).all(|length| framer.next(&input[..length]) == Ok(None)));
+            assert_eq!(framer.next(&input), Ok(Some(reply.len())));
+            assert_eq!(framer.next(reply), Ok(Some(reply.len())));
+        }
+        assert_eq!(items(&Bytes::from_static(replies[4])).map(|items| items.len()), Some(3));
+        assert_eq!(ReplyFramer::default().next(b"HTTP/1.1 400\r\n"), Err(BadReply));
+    }
+}

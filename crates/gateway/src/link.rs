@@ -1,0 +1,342 @@
+//! One connection to a node. Many clients may share it, and then their requests go out in one write.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use auth::{BoxedStream, Credentials};
+use bytes::{Buf, Bytes, BytesMut};
+use resp::RespVersion;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use crate::budget::{Account, Holding};
+use crate::frames::{self, ReplyFramer};
+
+const READ_BYTES: usize = 16 << 10;
+/// A larger buffer for requests is not kept once it is empty.
+const KEPT_OUTPUT_BYTES: usize = 64 << 10;
+/// How often a link looks at how long its node has been silent.
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// A link ends if the node's kernel acknowledges nothing for this long.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whom a link logs in as. Only clients with the same identity share a link, so each has exactly its own rights.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Identity {
+    /// The arguments of `AUTH`, if any.
+    pub login: Vec<Vec<u8>>,
+    pub uses_resp3: bool,
+}
+
+impl Identity {
+    pub fn protocol(&self) -> RespVersion {
+        if self.uses_resp3 { RespVersion::Resp3 } else { RespVersion::Resp2 }
+    }
+
+    /// The requests with which a link begins. `HELLO` fails unless the link is logged in.
+    fn greeting(&self) -> Vec<Bytes> {
+        let auth = frames::request(&[&[b"AUTH".to_vec()], &self.login[..]].concat());
+        let hello = frames::request(&[
+            "HELLO",
+            if self.uses_resp3 { "3" } else { "2" },
+            "SETNAME",
+            "gateway",
+        ]);
+        (!self.login.is_empty()).then_some(auth).into_iter().chain([hello]).collect()
+    }
+}
+
+/// Why some requests have no replies.
+#[derive(Clone)]
+pub enum LinkFailure {
+    /// No byte of them has left.
+    NotSent,
+    /// The node may have run them, or may yet.
+    Lost,
+    /// The node gave this error to the login, and nothing else was sent.
+    LoginRefused(Bytes),
+}
+
+/// The replies to some requests, or to the first of them.
+pub struct Replies {
+    pub replies: Vec<Bytes>,
+    pub failure: Option<LinkFailure>,
+}
+
+/// Dropping a link closes it.
+pub struct Link {
+    state: Rc<LinkState>,
+    task: AbortHandle,
+}
+
+/// What a link is opened with.
+pub struct LinkPlan {
+    pub address: Rc<str>,
+    pub identity: Identity,
+    pub credentials: Credentials,
+    /// Takes all that the node sends, in place of those who wait.
+    pub subscriber: Option<mpsc::Sender<Bytes>>,
+    /// Is told for how long the node has left requests unanswered, and returns whether to give up on it.
+    pub on_silence: Box<dyn Fn(Duration) -> bool>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    unsent: RefCell<Vec<u8>>,
+    waiting: RefCell<VecDeque<Waiter>>,
+    /// How many of the last of those are in `unsent`.
+    unsent_waiters: Cell<usize>,
+    has_unsent: Notify,
+    /// Since when somebody has waited without the node sending a byte.
+    silent_since: Cell<Option<Instant>>,
+    has_waiters: Notify,
+    is_closed: Cell<bool>,
+}
+
+struct Waiter {
+    missing: usize,
+    replies: Vec<Bytes>,
+    account: Option<Rc<Account>>,
+    done: oneshot::Sender<Replies>,
+}
+
+impl Link {
+    /// It connects in the background, and takes requests at once.
+    pub fn open(plan: LinkPlan) -> Self {
+        let state = Rc::<LinkState>::default();
+        let task = tokio::task::spawn_local(state.clone().run(plan)).abort_handle();
+        Self { state, task }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.is_closed.get()
+    }
+
+    /// For how long the node has left requests unanswered.
+    pub fn silence(&self, now: Instant) -> Duration {
+        self.state
+            .silent_since
+            .get()
+            .map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
+    }
+
+    /// Sends `requests`, with nobody else's among them, and waits for so many replies. Those count as the `account`'s.
+    pub fn send<'r, R: Iterator<Item = &'r [u8]>>(
+        &self,
+        requests: R,
+        reply_count: usize,
+        account: Option<&Rc<Account>>,
+    ) -> PendingReplies {
+        let ((done, replies), state) = (oneshot::channel(), &self.state);
+        if self.is_closed() {
+            _ = done.send(Replies { replies: Vec::new(), failure: Some(LinkFailure::NotSent) });
+            return PendingReplies(replies);
+        }
+        self.send_unawaited(requests);
+        let waiter = Waiter {
+            missing: reply_count,
+            replies: Vec::with_capacity(reply_count),
+            account: account.cloned(),
+            done,
+        };
+        state.waiting.borrow_mut().push_back(waiter);
+        state.unsent_waiters.update(|count| count + 1);
+        if state.silent_since.get().is_none() {
+            state.silent_since.set(Some(Instant::now()));
+            state.has_waiters.notify_one();
+        }
+        PendingReplies(replies)
+    }
+
+    /// Sends a subscriber's requests.
+    pub fn send_unawaited<'r>(&self, requests: impl Iterator<Item = &'r [u8]>) {
+        let mut unsent = self.state.unsent.borrow_mut();
+        requests.for_each(|request| unsent.extend_from_slice(request));
+        self.state.has_unsent.notify_one();
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Replies that are on their way.
+pub struct PendingReplies(oneshot::Receiver<Replies>);
+
+impl PendingReplies {
+    pub async fn receive(self) -> Replies {
+        self.0.await.unwrap_or(Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) })
+    }
+}
+
+impl LinkState {
+    async fn run(self: Rc<Self>, plan: LinkPlan) {
+        let refusal = tokio::select! {
+            refusal = self.converse(&plan) => refusal,
+            () = self.watch_silence(&plan) => None,
+        };
+        self.is_closed.set(true);
+        let waiting = self.waiting.take();
+        let sent_waiters = waiting.len() - self.unsent_waiters.get();
+        for (index, Waiter { replies, done, .. }) in waiting.into_iter().enumerate() {
+            let failure = match &refusal {
+                _ if index < sent_waiters => LinkFailure::Lost,
+                Some(error) => LinkFailure::LoginRefused(error.clone()),
+                None => LinkFailure::NotSent,
+            };
+            _ = done.send(Replies { replies, failure: Some(failure) });
+        }
+    }
+
+    /// Runs until the connection fails. Returns the node's error, if it has refused the login.
+    async fn converse(&self, plan: &LinkPlan) -> Option<Bytes> {
+        let socket = tokio::net::TcpStream::connect(&*plan.address);
+        let socket = tokio::time::timeout(auth::HANDSHAKE_TIMEOUT, socket).await.ok()?.ok()?;
+        let options = socket2::SockRef::from(&socket);
+        // With a reset, the kernel stops sending what the gateway has given up on.
+        options.set_linger(Some(Duration::ZERO)).ok()?;
+        options.set_tcp_user_timeout(Some(UNREACHABLE_TIMEOUT)).ok()?;
+        let keepalive = socket2::TcpKeepalive::new()
+            .with_time(UNREACHABLE_TIMEOUT)
+            .with_interval(Duration::from_secs(1));
+        options.set_tcp_keepalive(&keepalive).ok()?;
+        let stream = auth::secure_as_client(socket, &plan.address, &plan.credentials).await;
+        let stream = stream.inspect_err(|error| tracing::debug!("{error:#}")).ok()?;
+
+        let (reader, mut writer) = tokio::io::split(stream);
+        let mut reader =
+            ReplyReader { stream: reader, input: BytesMut::new(), framer: ReplyFramer::default() };
+        let greeting = plan.identity.greeting();
+        write(&mut writer, &greeting.concat()).await?;
+        for _ in &greeting {
+            let reply = reader.next(|_| true).await?;
+            if frames::is_error(&reply) {
+                return Some(reply);
+            }
+        }
+        tokio::select! {
+            biased;
+            _ = self.write_requests(writer) => None,
+            _ = self.read_replies(reader, plan.subscriber.as_ref()) => None,
+        }
+    }
+
+    async fn write_requests(&self, mut writer: WriteHalf<BoxedStream>) -> Option<()> {
+        let mut output = Vec::new();
+        loop {
+            self.has_unsent.notified().await;
+            std::mem::swap(&mut output, &mut *self.unsent.borrow_mut());
+            self.unsent_waiters.set(0);
+            write(&mut writer, &output).await?;
+            output.clear();
+            output.shrink_to(KEPT_OUTPUT_BYTES);
+        }
+    }
+
+    async fn read_replies(
+        &self,
+        mut reader: ReplyReader,
+        subscriber: Option<&mpsc::Sender<Bytes>>,
+    ) -> Option<()> {
+        loop {
+            let reply = reader.next(|partial_bytes| self.handle_progress(partial_bytes)).await?;
+            match subscriber {
+                Some(subscriber) => subscriber.send(reply).await.ok()?,
+                None => self.handle_reply(reply)?,
+            }
+        }
+    }
+
+    /// Returns whether to read on. A reply that is too large to hold can only be escaped by closing the link.
+    fn handle_progress(&self, partial_bytes: usize) -> bool {
+        self.silent_since.update(|since| since.map(|_| Instant::now()));
+        let waiting = self.waiting.borrow();
+        let Some(account) = waiting
+            .front()
+            .and_then(|it| it.account.as_ref())
+            .filter(|_| partial_bytes > 2 * READ_BYTES)
+        else {
+            return true;
+        };
+        account.set(Holding::PartialReply, partial_bytes);
+        !account.is_evicted() || partial_bytes <= commands::MAX_REQUEST_BYTES
+    }
+
+    /// A reply to a request that was never sent ends the link.
+    fn handle_reply(&self, reply: Bytes) -> Option<()> {
+        let mut waiting = self.waiting.borrow_mut();
+        let is_any_sent = waiting.len() > self.unsent_waiters.get();
+        let waiter = waiting.front_mut().filter(|_| is_any_sent)?;
+        if let Some(account) = &waiter.account {
+            account.set(Holding::PartialReply, 0);
+            account.add(Holding::Replies, if account.is_evicted() { 0 } else { reply.len() });
+        }
+        let is_wanted = waiter.account.as_ref().is_none_or(|account| !account.is_evicted());
+        waiter.replies.extend(is_wanted.then_some(reply));
+        waiter.missing -= 1;
+        if let Some(Waiter { replies, done, .. }) =
+            waiting.pop_front_if(|waiter| waiter.missing == 0)
+        {
+            _ = done.send(Replies { replies, failure: (!is_wanted).then_some(LinkFailure::Lost) });
+        }
+        if waiting.is_empty() {
+            self.silent_since.set(None);
+        }
+        Some(())
+    }
+
+    async fn watch_silence(&self, plan: &LinkPlan) {
+        loop {
+            match self.silent_since.get() {
+                Some(since) if (plan.on_silence)(since.elapsed()) => return,
+                Some(_) => {}
+                None => self.has_waiters.notified().await,
+            }
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    }
+}
+
+struct ReplyReader {
+    stream: ReadHalf<BoxedStream>,
+    input: BytesMut,
+    framer: ReplyFramer,
+}
+
+impl ReplyReader {
+    /// The next reply. After each read, `on_read` is told how much is buffered, and may end the link.
+    async fn next(&mut self, on_read: impl Fn(usize) -> bool) -> Option<Bytes> {
+        loop {
+            match self.framer.next(&self.input).ok()? {
+                // A short reply that a slow client holds must not keep the whole buffer alive.
+                Some(length @ ..READ_BYTES) => {
+                    let reply = Bytes::copy_from_slice(&self.input[..length]);
+                    self.input.advance(length);
+                    return Some(reply);
+                }
+                // Nor must the link keep a buffer that a long reply has grown.
+                Some(length) => {
+                    let reply = self.input.split_to(length).freeze();
+                    self.input = BytesMut::from(&self.input[..]);
+                    return Some(reply);
+                }
+                None => self.input.reserve(READ_BYTES),
+            }
+            let count = self.stream.read_buf(&mut self.input).await.ok()?;
+            if count == 0 || !on_read(self.input.len()) {
+                return None;
+            }
+        }
+    }
+}
+
+async fn write(writer: &mut WriteHalf<BoxedStream>, bytes: &[u8]) -> Option<()> {
+    writer.write_all(bytes).await.ok()?;
+    writer.flush().await.ok()
+}

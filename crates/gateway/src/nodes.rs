@@ -1,0 +1,329 @@
+//! What one thread knows of the cluster: who owns each slot, and the links to those nodes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, HashMap};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::HashSlot;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::Gateway;
+use crate::frames;
+use crate::link::{Identity, Link, LinkFailure, LinkPlan, Replies};
+
+pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
+
+/// A node holds a request in a failover, or for a lock, and so all that follow it on its link. After this long,
+/// other clients' requests take another link.
+const HELD_LINK_TIME: Duration = Duration::from_millis(10);
+const MAX_LINKS_PER_NODE: usize = 32;
+/// A node that is silent for this long may have been replaced, so the map is read again.
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(100);
+/// A node that has given its slots away answers what it was sent well within this.
+const FORMER_OWNERS_SILENCE: Duration = Duration::from_millis(300);
+/// The least time between two readings of the map, and that for a mere suspicion.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+const SUSPICIOUS_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that takes longer over a question that any could answer is passed over. It delays its answer to a wrong
+/// password by half a second.
+const ANY_NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many nodes are asked such a question, besides those that the gateway was started with.
+const ASKED_NODES: usize = 3;
+/// A login counts as checked for this long, so a password that is withdrawn works for that much longer.
+const LOGIN_LIFETIME: Duration = Duration::from_secs(1);
+
+/// A node's address for clients.
+pub type Address = Rc<str>;
+
+pub struct Nodes {
+    pub gateway: Arc<Gateway>,
+    owners: RefCell<Vec<Option<Address>>>,
+    /// The nodes that had slots when the map was last read.
+    masters: RefCell<Vec<Address>>,
+    /// Rises whenever a slot is seen to have another owner.
+    moves: Cell<u64>,
+    /// When the last reading of the map began. It is locked during one.
+    refreshed_at: Mutex<Option<Instant>>,
+    pools: RefCell<HashMap<Identity, Rc<LinkPool>>>,
+    /// When a node last refused a link that had no password.
+    needed_password_at: Cell<Option<Instant>>,
+    turn: Cell<usize>,
+}
+
+/// The shared links of one identity.
+pub struct LinkPool {
+    pub identity: Identity,
+    links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
+    /// When a node last accepted the identity on a new link. It is locked while one is asked.
+    checked_at: Mutex<Option<Instant>>,
+}
+
+impl Nodes {
+    pub fn new(gateway: Arc<Gateway>) -> Self {
+        Self {
+            gateway,
+            owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
+            masters: RefCell::default(),
+            moves: Cell::default(),
+            refreshed_at: Mutex::default(),
+            pools: RefCell::default(),
+            needed_password_at: Cell::default(),
+            turn: Cell::new(runtime::process::seed() as u32 as usize),
+        }
+    }
+
+    pub fn owner(&self, slot: HashSlot) -> Option<Address> {
+        self.owners.borrow()[usize::from(slot.0)].clone()
+    }
+
+    pub fn handle_move(&self, slot: HashSlot, owner: Address) {
+        self.owners.borrow_mut()[usize::from(slot.0)] = Some(owner);
+        self.moves.update(|moves| moves + 1);
+    }
+
+    /// Whether the map has shown `node` as an owner.
+    pub fn is_known(&self, node: &Address) -> bool {
+        self.masters.borrow().binary_search(node).is_ok()
+    }
+
+    pub fn moves(&self) -> u64 {
+        self.moves.get()
+    }
+
+    pub fn masters(&self) -> Vec<Address> {
+        self.masters.borrow().clone()
+    }
+
+    /// Another node at each call, for a request that any can answer.
+    pub fn any_node(&self) -> Address {
+        let (masters, turn) = (self.masters.borrow(), self.turn.replace(self.turn.get() + 1));
+        let seeds = &self.gateway.args.at;
+        if masters.is_empty() {
+            seeds[turn % seeds.len()].as_str().into()
+        } else {
+            masters[turn % masters.len()].clone()
+        }
+    }
+
+    /// The links of `identity`, once a node has accepted it. Otherwise, the error for the client.
+    pub async fn log_in(self: &Rc<Self>, identity: Identity) -> Result<Rc<LinkPool>, LinkFailure> {
+        let pool = self.pool_of(identity);
+        let mut checked_at = pool.checked_at.lock().await;
+        if checked_at.is_none_or(|at| at.elapsed() > LOGIN_LIFETIME) {
+            // An open link stays logged in whatever becomes of its password, so this takes a new one.
+            self.ask_any(&["PING"], |address| self.open_link(address, &pool, None).into()).await?;
+            *checked_at = Some(Instant::now());
+        }
+        drop(checked_at);
+        if self.masters.borrow().is_empty() {
+            self.refresh(&pool).await;
+        }
+        Ok(pool)
+    }
+
+    /// Whether the nodes need no password.
+    pub async fn admits_anyone(self: &Rc<Self>) -> Result<bool, LinkFailure> {
+        if self.needed_password_at.get().is_some_and(|at| at.elapsed() < LOGIN_LIFETIME) {
+            return Ok(false);
+        }
+        match self.log_in(Identity::default()).await {
+            Err(LinkFailure::LoginRefused(_)) => self.needed_password_at.set(Some(Instant::now())),
+            outcome => return outcome.map(|_| true),
+        }
+        Ok(false)
+    }
+
+    fn pool_of(&self, identity: Identity) -> Rc<LinkPool> {
+        let mut pools = self.pools.borrow_mut();
+        if !pools.contains_key(&identity) {
+            let is_recent = |pool: &LinkPool| {
+                pool.checked_at
+                    .try_lock()
+                    .is_ok_and(|at| at.is_some_and(|at| at.elapsed() < LOGIN_LIFETIME))
+            };
+            pools.retain(|_, pool| Rc::strong_count(pool) > 1 || is_recent(pool));
+        }
+        let pool = pools.entry(identity).or_insert_with_key(|identity| {
+            Rc::new(LinkPool {
+                identity: identity.clone(),
+                links: RefCell::default(),
+                checked_at: Mutex::default(),
+            })
+        });
+        pool.clone()
+    }
+
+    /// The first link to `address` that is not held up. Keeping to one lets more requests share each write.
+    pub fn shared_link(
+        self: &Rc<Self>,
+        address: &Address,
+        pool: &Rc<LinkPool>,
+        now: Instant,
+    ) -> Rc<Link> {
+        let mut all_links = pool.links.borrow_mut();
+        let links = all_links.entry(address.clone()).or_default();
+        links.retain(|link| !link.is_closed());
+        let free = links.iter().find(|link| link.silence(now) < HELD_LINK_TIME);
+        let least_held = || {
+            links
+                .iter()
+                .min_by_key(|link| link.silence(now))
+                .filter(|_| links.len() >= MAX_LINKS_PER_NODE)
+        };
+        match free.or_else(least_held).cloned() {
+            Some(link) => link,
+            None => links.push_mut(self.open_link(address, pool, None).into()).clone(),
+        }
+    }
+
+    /// A link that is the caller's alone.
+    pub fn open_link(
+        self: &Rc<Self>,
+        address: &Address,
+        pool: &Rc<LinkPool>,
+        subscriber: Option<mpsc::Sender<Bytes>>,
+    ) -> Link {
+        let (nodes, own_pool, node) = (Rc::downgrade(self), Rc::downgrade(pool), address.clone());
+        Link::open(LinkPlan {
+            address: address.clone(),
+            identity: pool.identity.clone(),
+            credentials: self.gateway.credentials.borrow().clone(),
+            subscriber,
+            on_silence: Box::new(move |silence| {
+                let (Some(nodes), Some(pool)) = (Weak::upgrade(&nodes), own_pool.upgrade()) else {
+                    return true;
+                };
+                nodes.handle_silence(&node, silence, &pool)
+            }),
+        })
+    }
+
+    /// A request may rightly take any time. So the gateway gives up on a silent node only once the cluster has.
+    fn handle_silence(
+        self: &Rc<Self>,
+        node: &Address,
+        silence: Duration,
+        pool: &Rc<LinkPool>,
+    ) -> bool {
+        let masters = self.masters.borrow();
+        // A node may go by another address in the map than the one that the gateway was started with.
+        let is_seed = self.gateway.args.at.iter().any(|seed| **seed == **node);
+        if masters.is_empty() || silence < SUSPICIOUS_SILENCE {
+            return false;
+        }
+        // A blocked client's node is silent for as long as it waits, so the suspicion fades.
+        self.refresh_in_background(pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
+        let patience = if is_seed { ANY_NODE_TIMEOUT } else { FORMER_OWNERS_SILENCE };
+        silence > patience && !self.is_known(node)
+    }
+
+    /// Reads the map, unless that is being done, or has been within `interval`.
+    pub fn refresh_in_background(self: &Rc<Self>, pool: &Rc<LinkPool>, interval: Duration) {
+        let is_due = |at: &Option<Instant>| at.is_none_or(|at| at.elapsed() >= interval);
+        if self.refreshed_at.try_lock().is_ok_and(|at| is_due(&at)) {
+            let (nodes, pool, asked_at) = (self.clone(), pool.clone(), Instant::now());
+            tokio::task::spawn_local(async move { nodes.refresh_since(&pool, asked_at).await });
+        }
+    }
+
+    /// Returns once a reading of the map has ended that began after this call. Many callers share one.
+    pub async fn refresh(self: &Rc<Self>, pool: &Rc<LinkPool>) {
+        self.refresh_since(pool, Instant::now()).await;
+    }
+
+    async fn refresh_since(self: &Rc<Self>, pool: &Rc<LinkPool>, asked_at: Instant) {
+        let mut refreshed_at = self.refreshed_at.lock().await;
+        if *refreshed_at >= Some(asked_at) {
+            return;
+        }
+        if let Some(earliest) =
+            refreshed_at.map(|at| at + REFRESH_INTERVAL).filter(|at| *at > Instant::now())
+        {
+            sleep_until(earliest).await;
+        }
+        *refreshed_at = Some(Instant::now());
+        let reply = self
+            .ask_any(&["CLUSTER", "SLOTS"], |address| {
+                self.shared_link(address, pool, Instant::now())
+            })
+            .await;
+        let Some(owners) = reply.ok().and_then(|reply| parse_owners(&reply)) else { return };
+        let mut runs = owners.clone();
+        runs.dedup();
+        self.masters.replace(BTreeSet::from_iter(runs.into_iter().flatten()).into_iter().collect());
+        if self.owners.replace(owners) != *self.owners.borrow() {
+            self.moves.update(|moves| moves + 1);
+        }
+    }
+
+    /// Asks one node after another, until one answers or refuses the login. Nodes that are silent come last.
+    async fn ask_any(
+        &self,
+        words: &[&str],
+        link_to: impl Fn(&Address) -> Rc<Link>,
+    ) -> Result<Bytes, LinkFailure> {
+        let (request, known) =
+            (frames::request(words), self.masters.borrow().len().min(ASKED_NODES));
+        let seeds = self.gateway.args.at.iter().map(|seed| Address::from(seed.as_str()));
+        let mut candidates = Vec::from_iter((0..known).map(|_| self.any_node()).chain(seeds));
+        candidates.sort_by_cached_key(|address| self.is_silent(address));
+        for address in candidates {
+            let link = link_to(&address);
+            match timeout(
+                ANY_NODE_TIMEOUT,
+                link.send([&request[..]].into_iter(), 1, None).receive(),
+            )
+            .await
+            {
+                Ok(Replies { mut replies, failure: None }) => return Ok(replies.remove(0)),
+                Ok(Replies { failure: Some(LinkFailure::LoginRefused(error)), .. })
+                    if is_about_login(&error) =>
+                {
+                    return Err(LinkFailure::LoginRefused(error));
+                }
+                _ => {}
+            }
+        }
+        Err(LinkFailure::NotSent)
+    }
+
+    fn is_silent(&self, address: &Address) -> bool {
+        let (pools, now) = (self.pools.borrow(), Instant::now());
+        pools.values().any(|pool| {
+            let links = pool.links.borrow();
+            links
+                .get(address)
+                .into_iter()
+                .flatten()
+                .any(|link| link.silence(now) >= SUSPICIOUS_SILENCE)
+        })
+    }
+}
+
+/// Whether a node's refusal of a new link is one that every node would give. It may only be full.
+pub fn is_about_login(error: &[u8]) -> bool {
+    [&b"-NOAUTH"[..], b"-WRONGPASS", b"-ERR AUTH"].iter().any(|code| error.starts_with(code))
+}
+
+/// A node's address, from the parts that Redis gives. It writes IPv6 addresses without their brackets.
+pub fn join_address(host: &str, port: impl std::fmt::Display) -> Address {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }.into()
+}
+
+/// The owner of each slot, from a reply to `CLUSTER SLOTS` that has some.
+fn parse_owners(reply: &[u8]) -> Option<Vec<Option<Address>>> {
+    let (reply, mut owners) = (frames::parse(reply), vec![None; HashSlot::COUNT.into()]);
+    for range in reply.as_array().filter(|ranges| !ranges.is_empty())? {
+        let [first, last, owner, ..] = range.as_array()? else { return None };
+        let [host, port, ..] = owner.as_array()? else { return None };
+        let owner = join_address(str::from_utf8(host.as_bytes()?).ok()?, port.as_integer()?);
+        let [first, last] = [first, last].map(|slot| usize::try_from(slot.as_integer()?).ok());
+        owners.get_mut(first?..=last?)?.fill(Some(owner));
+    }
+    Some(owners)
+}

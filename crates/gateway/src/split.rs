@@ -1,0 +1,98 @@
+//! Commands whose keys are in several slots. Each slot's keys get a command of their own, and the replies are
+//! joined. Every key's part is atomic, and the whole is not.
+
+use bytes::Bytes;
+use commands::{Route, slot_of};
+use resp::RequestArgs;
+use rustc_hash::FxHashMap;
+
+use crate::caller::Part;
+use crate::frames::{self, error_in};
+
+/// How the replies to a command's parts make its own.
+pub enum Joining {
+    /// It has one part.
+    Whole,
+    Sum,
+    AllOk,
+    /// For each key in turn, the part that has its value.
+    Values(Vec<usize>),
+}
+
+/// Adds the parts of a command to `parts`. One that cannot be divided is left to a node, which refuses it.
+pub fn split(
+    route: &Route,
+    args: RequestArgs<'_>,
+    request: Bytes,
+    may_split: bool,
+    parts: &mut Vec<Part>,
+) -> Joining {
+    let (words_per_key, joining) = match route.name {
+        _ if !(route.crosses_slots && may_split) => (0, Joining::Whole),
+        "del" | "unlink" | "exists" | "touch" => (1, Joining::Sum),
+        "mget" => (1, Joining::Values(Vec::new())),
+        "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),
+        _ => (0, Joining::Whole),
+    };
+    if let Joining::Whole = joining {
+        parts.push(Part::new(route.slot, request, route.is_repeatable));
+        return joining;
+    }
+    let (mut commands, mut index_of_slot, mut order) =
+        (Vec::new(), FxHashMap::default(), Vec::new());
+    for first in (1..args.len()).step_by(words_per_key) {
+        let index = *index_of_slot.entry(slot_of(&args[first])).or_insert_with_key(|&slot| {
+            commands.push((slot, vec![&args[0]]));
+            commands.len() - 1
+        });
+        commands[index].1.extend(args.slice(first..first + words_per_key).iter());
+        order.push(index);
+    }
+    parts.extend(
+        commands.iter().map(|(slot, words)| {
+            Part::new(Some(*slot), frames::request(words), route.is_repeatable)
+        }),
+    );
+    if let Joining::Values(_) = joining { Joining::Values(order) } else { joining }
+}
+
+impl Joining {
+    pub fn join(&self, parts: &mut [Part]) -> Bytes {
+        if let Self::Whole = self {
+            return std::mem::take(&mut parts[0].reply);
+        }
+        if let Some(error) = first_error(parts) {
+            return error;
+        }
+        match self {
+            Self::Whole | Self::AllOk => frames::OK,
+            Self::Sum => frames::integer(
+                parts.iter().filter_map(|part| frames::parse(&part.reply).as_integer()).sum(),
+            ),
+            Self::Values(order) => {
+                let values_of =
+                    |part: &Part| frames::items(&part.reply).unwrap_or_default().into_iter();
+                let mut values = Vec::from_iter(parts.iter().map(values_of));
+                frames::array(&Vec::from_iter(
+                    order.iter().filter_map(|&index| values[index].next()),
+                ))
+            }
+        }
+    }
+}
+
+/// The error for a request of which some parts have failed. A refusal says that nothing was changed, so it stands
+/// only if no part has written.
+pub fn first_error(parts: &[Part]) -> Option<Bytes> {
+    let failed = parts.iter().find(|part| frames::is_error(&part.reply))?;
+    let may_have_written = |part: &Part| {
+        !part.is_repeatable && error_in(&part.reply).is_none_or(|it| it.starts_with(b"UNCERTAIN"))
+    };
+    if !parts.iter().any(may_have_written) {
+        return Some(failed.reply.clone());
+    }
+    let cause = String::from_utf8_lossy(error_in(&failed.reply)?);
+    Some(frames::error(&format!(
+        "UNCERTAIN some of the keys may have been written, and others got: {cause}"
+    )))
+}

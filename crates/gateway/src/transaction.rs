@@ -1,0 +1,213 @@
+//! `MULTI`, `EXEC` and `WATCH`.
+//!
+//! Commands are queued here, since their node is not known before their keys are. A transaction on one slot then
+//! goes to its owner whole. One on several slots becomes a transaction for each, which is what the libraries that
+//! wrap every pipeline in `MULTI` need. A watched transaction is never divided: its client counts on all or nothing.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use cluster::HashSlot;
+use commands::Route;
+use resp::RequestArgs;
+use rustc_hash::FxHashMap;
+
+use crate::budget::Holding;
+use crate::caller::{Caller, Part, Via};
+use crate::frames;
+use crate::link::Link;
+use crate::nodes::Address;
+use crate::split::{Joining, first_error, split};
+
+const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
+const WATCHED_CROSS_SLOT: &str =
+    "CROSSSLOT a transaction that uses WATCH must keep to one slot: give its keys one hash tag";
+const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
+/// About what a queued command takes, besides its bytes.
+const COMMAND_OVERHEAD_BYTES: usize = 160;
+
+#[derive(Default)]
+pub struct Transaction {
+    queue: Option<Queue>,
+    watch: Option<Watch>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each command, and which of `parts` are its own.
+    commands: Vec<(Joining, Range<usize>)>,
+    parts: Vec<Part>,
+    /// Whether a command was refused, so that `EXEC` must run none.
+    is_dirty: bool,
+}
+
+/// The watches are the node's, on a link that only this client uses.
+struct Watch {
+    slot: Option<HashSlot>,
+    link: (Address, Rc<Link>),
+    /// Whether a later `WATCH` could not be added to them, as when their slot has moved.
+    is_broken: bool,
+}
+
+impl Transaction {
+    pub fn is_open(&self) -> bool {
+        self.queue.is_some()
+    }
+
+    pub fn begin(&mut self) -> Bytes {
+        if self.is_open() {
+            return frames::error("ERR MULTI calls can not be nested");
+        }
+        self.queue = Some(Queue::default());
+        frames::OK
+    }
+
+    pub fn mark_dirty(&mut self) {
+        if let Some(queue) = &mut self.queue {
+            queue.is_dirty = true;
+        }
+    }
+
+    pub fn enqueue(&mut self, caller: &Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
+        let queue = self.queue.as_mut().expect("the transaction is open");
+        // A missing script would fail after the commands before it have run, when it is too late to send its body.
+        let request = frames::request_of(args);
+        let request = caller.with_script_body(&request).unwrap_or(request);
+        let (first, length) = (queue.parts.len(), request.len());
+        let joining =
+            split(route, args, request, !caller.nodes.gateway.args.one_slot, &mut queue.parts);
+        queue.commands.push((joining, first..queue.parts.len()));
+        caller
+            .account
+            .add(Holding::Queue, length + (queue.parts.len() - first) * COMMAND_OVERHEAD_BYTES);
+        Bytes::from_static(b"+QUEUED\r\n")
+    }
+
+    pub async fn watch(
+        &mut self,
+        caller: &mut Caller,
+        route: &Route,
+        args: RequestArgs<'_>,
+    ) -> Bytes {
+        if self.is_open() {
+            return frames::error("ERR WATCH inside MULTI is not allowed");
+        }
+        let part = Part::new(route.slot, frames::request_of(args), true);
+        let Some(watch) = &mut self.watch else {
+            let reply = caller.call(part, Via::Own).await;
+            let link = caller.take_own_link().filter(|_| !frames::is_error(&reply));
+            self.watch = link.map(|link| Watch { slot: route.slot, link, is_broken: false });
+            return reply;
+        };
+        if route.crosses_slots || route.slot != watch.slot {
+            watch.is_broken = true;
+            return frames::error(WATCHED_CROSS_SLOT);
+        }
+        watch.is_broken |= frames::is_error(&caller.call_over(&watch.link.1, part).await);
+        frames::OK
+    }
+
+    pub async fn unwatch(&mut self, caller: &mut Caller) -> Bytes {
+        if let Some(Watch { link, .. }) = self.watch.take() {
+            let unwatch = Part::new(None, frames::request(&["UNWATCH"]), true);
+            if !frames::is_error(&caller.call_over(&link.1, unwatch).await) {
+                caller.restore_own_link(link);
+            }
+        }
+        frames::OK
+    }
+
+    pub async fn discard(&mut self, caller: &mut Caller) -> Bytes {
+        if self.queue.take().is_none() {
+            return frames::error("ERR DISCARD without MULTI");
+        }
+        caller.account.set(Holding::Queue, 0);
+        self.unwatch(caller).await
+    }
+
+    pub async fn execute(&mut self, caller: &mut Caller) -> Bytes {
+        let Some(queue) = self.queue.take() else { return frames::error("ERR EXEC without MULTI") };
+        let reply = queue.execute(caller, self.watch.take()).await;
+        caller.account.set(Holding::Queue, 0);
+        reply
+    }
+}
+
+impl Queue {
+    async fn execute(mut self, caller: &mut Caller, watch: Option<Watch>) -> Bytes {
+        if self.is_dirty {
+            return frames::error(ABORTED);
+        }
+        let groups = self.group_by_slot();
+        let transaction_of = |(slot, indexes): &(Option<HashSlot>, Vec<usize>)| {
+            Part::transaction(
+                *slot,
+                &Vec::from_iter(indexes.iter().map(|&index| &self.parts[index])),
+            )
+        };
+        let mut transactions = Vec::from_iter(groups.iter().map(transaction_of));
+        match watch {
+            Some(watch)
+                if groups.len() > 1 || groups[0].0.is_some_and(|slot| Some(slot) != watch.slot) =>
+            {
+                return frames::error(WATCHED_CROSS_SLOT);
+            }
+            Some(watch) => return watch.execute(caller, transactions.remove(0)).await,
+            None if groups.len() == 1 => {
+                return caller.call(transactions.remove(0), Via::Shared).await;
+            }
+            None if caller.nodes.gateway.args.one_slot => return frames::error(CROSS_SLOT),
+            None => caller.call_all(&mut transactions, Via::Shared).await,
+        }
+        if let Some(error) = first_error(&transactions) {
+            return error;
+        }
+        for ((_, indexes), transaction) in groups.iter().zip(&transactions) {
+            for (&index, reply) in
+                indexes.iter().zip(frames::items(&transaction.reply).unwrap_or_default())
+            {
+                self.parts[index].reply = reply;
+            }
+        }
+        let replies = self
+            .commands
+            .iter()
+            .map(|(joining, range)| joining.join(&mut self.parts[range.clone()]));
+        frames::array(&Vec::from_iter(replies))
+    }
+
+    /// The parts of each slot, of which there is at least one. A command with no keys goes with the one before
+    /// it, so that a message follows the write that it tells of.
+    fn group_by_slot(&self) -> Vec<(Option<HashSlot>, Vec<usize>)> {
+        let mut slot = self.parts.iter().find_map(|part| part.slot);
+        let (mut groups, mut group_of) =
+            (vec![(slot, Vec::new())], FxHashMap::from_iter([(slot, 0)]));
+        for (index, part) in self.parts.iter().enumerate() {
+            slot = part.slot.or(slot);
+            let group = *group_of.entry(slot).or_insert_with(|| {
+                groups.push((slot, Vec::new()));
+                groups.len() - 1
+            });
+            groups[group].1.push(index);
+        }
+        groups
+    }
+}
+
+impl Watch {
+    /// Any other link would lack the watch. So a transaction that cannot run on this one fails as if a watched key
+    /// had changed, and its client starts again from `WATCH`.
+    async fn execute(self, caller: &mut Caller, transaction: Part) -> Bytes {
+        let broken = frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array());
+        if self.is_broken {
+            return broken;
+        }
+        let reply = caller.call_over(&self.link.1, transaction).await;
+        if !frames::is_error(&reply) {
+            caller.restore_own_link(self.link);
+        }
+        let is_refusal = reply.starts_with(b"-TRYAGAIN") || reply.starts_with(b"-CLUSTERDOWN");
+        if is_refusal { broken } else { reply }
+    }
+}
