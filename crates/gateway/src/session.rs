@@ -93,6 +93,8 @@ impl Session {
             return false;
         }
         let log_in = async {
+            // If no password is needed, the first request may be as long as any. An error is met again by that request.
+            _ = self.commands.connection.log_in_anonymously().await;
             while self.commands.connection.caller.is_none() && !self.is_closing {
                 self.step().await?;
             }
@@ -294,6 +296,7 @@ impl Session {
                 self.subscriber = None;
                 self.commands.transaction = Transaction::default();
                 self.commands.connection.reset();
+                _ = self.commands.connection.log_in_anonymously().await;
                 self.account.set(Holding::Queue, 0);
                 Bytes::from_static(b"+RESET\r\n")
             }

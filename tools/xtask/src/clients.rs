@@ -12,6 +12,7 @@ const HOME: &str = "target/clients";
 /// Each folder of `clients/`, and how it is installed.
 const INSTALLERS: &[(&str, Installer)] = &[
     ("python", pinned::pip),
+    ("web", pinned::pip),
     ("go", go_client),
     ("node", pinned::npm),
     ("java", pinned::maven),

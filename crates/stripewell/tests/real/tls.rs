@@ -46,7 +46,7 @@ impl TestCertificates {
         self.dir.path().join(file).display().to_string()
     }
 
-    fn flags(&self) -> String {
+    pub fn flags(&self) -> String {
         ["ca", "cert", "key"].map(|file| format!("--tls-{file} {}", self.path(file))).join(" ")
     }
 
@@ -58,7 +58,7 @@ impl TestCertificates {
         self.cluster_with(&[])
     }
 
-    fn cluster_with(&self, node_flags: &[&str]) -> Result<TestCluster> {
+    pub fn cluster_with(&self, node_flags: &[&str]) -> Result<TestCluster> {
         let node_flags = node_flags.iter().map(|flag| (*flag).to_owned()).collect();
         let variable = |file: &str| format!("STRIPEWELL_TLS_{}", file.to_uppercase());
         let mut env =

@@ -1,0 +1,145 @@
+//! What a gateway's clients see while nodes fail.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread;
+
+use anyhow::bail;
+use testkit::{ClusterPlan, ProcessId};
+
+use super::*;
+use crate::fixture::{await_repair, lose};
+use crate::program::BINARY;
+
+const CLIENTS: usize = 4;
+const KEYS_PER_CLIENT: usize = 12;
+const REFUSALS: [&str; 4] = ["-TRYAGAIN", "-CLUSTERDOWN", "-NOREPLICAS", "-OVERLOADED"];
+
+/// What the only client of a counter knows of it.
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    least: u64,
+    /// How many increments got no answer, and have not been seen.
+    uncertain: u64,
+}
+
+impl Counter {
+    fn judge(&mut self, is_increment: bool, reply: &str) -> Result<()> {
+        let least = self.least + u64::from(is_increment);
+        match reply.replace("Null", "0").parse::<u64>() {
+            Ok(value) => {
+                ensure!(
+                    (least..=least + self.uncertain).contains(&value),
+                    "{value} follows {}",
+                    self.least
+                );
+                *self = Self { least: value, uncertain: self.uncertain - (value - least) };
+            }
+            Err(_) if is_increment && reply.starts_with("-UNCERTAIN") => self.uncertain += 1,
+            Err(_) if REFUSALS.iter().any(|code| reply.starts_with(code)) => {}
+            Err(_) => bail!("a client got {reply}"),
+        }
+        Ok(())
+    }
+}
+
+/// Pipelines two increments and a read of each of its keys, and counts the rounds that had no error.
+fn count(
+    mut client: RawClient,
+    number: usize,
+    clean_rounds: &AtomicU64,
+    must_stop: &AtomicBool,
+) -> Result<()> {
+    let steps = || {
+        (0..KEYS_PER_CLIENT).flat_map(|key| ["INCR", "INCR", "GET"].map(|command| (command, key)))
+    };
+    let round = String::from_iter(
+        steps().map(|(command, key)| format!("{command} counter:{number}:{key}\r\n")),
+    );
+    let mut counters = [Counter::default(); KEYS_PER_CLIENT];
+    while !must_stop.load(Relaxed) {
+        client.stream.write_all(round.as_bytes())?;
+        let mut is_clean = true;
+        for (command, key) in steps() {
+            let reply = client.reply()?;
+            counters[key].judge(command == "INCR", &reply)?;
+            is_clean &= !reply.starts_with('-');
+        }
+        clean_rounds.fetch_add(is_clean.into(), Relaxed);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_increment_through_a_gateway_is_lost_or_doubled_while_nodes_die_pause_and_return() -> Result<()>
+{
+    let mut cluster = TestCluster::start(ClusterPlan::new(BINARY))?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (rounds, must_stop) = ([const { AtomicU64::new(0) }; CLIENTS], AtomicBool::new(false));
+    let await_service = || {
+        let goals = rounds.each_ref().map(|rounds| rounds.load(Relaxed) + 20);
+        wait_for("every client to be served", TEST_TIMEOUT, || {
+            ensure!(rounds.iter().zip(goals).all(|(rounds, goal)| rounds.load(Relaxed) >= goal));
+            Ok(())
+        })
+    };
+    let mut break_nodes = || {
+        await_service()?;
+        lose(&mut cluster, 0)?;
+        await_service()?;
+        cluster.pause(ProcessId::Node(1));
+        await_repair(&cluster, 1)?;
+        await_service()?;
+        cluster.resume(ProcessId::Node(1));
+        cluster.restart(ProcessId::Node(0))?;
+        lose(&mut cluster, 2)?;
+        await_service()
+    };
+    thread::scope(|scope| {
+        let (gateway, must_stop) = (&gateway, &must_stop);
+        let start = |(number, rounds)| {
+            scope.spawn(move || count(gateway.client()?, number, rounds, must_stop))
+        };
+        let clients = Vec::from_iter(rounds.iter().enumerate().map(start));
+        let outcome = break_nodes();
+        must_stop.store(true, Relaxed);
+        clients
+            .into_iter()
+            .try_for_each(|client| client.join().expect("no client panics"))
+            .and(outcome)
+    })
+}
+
+/// A node that owns every slot, and hangs up on each `INCR` and on the first `GET`. It counts the increments.
+fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 2]) -> Result<()> {
+    let (port, mut requests) = (socket.local_addr()?.port(), RawClient::over(socket.try_clone()?));
+    loop {
+        let request = String::from_utf8(requests.exchange(b"")?)?;
+        let reply = match request.lines().nth(2) {
+            Some("INCR") => bail!("this is increment {}", seen[0].fetch_add(1, Relaxed)),
+            Some("GET") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first read"),
+            Some("CLUSTER") => {
+                format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{port}\r\n")
+            }
+            _ => "+OK\r\n".to_owned(),
+        };
+        socket.write_all(reply.as_bytes())?;
+    }
+}
+
+#[test]
+fn a_gateway_repeats_a_read_that_got_no_answer_and_never_a_write() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (node, dir) = (std::net::TcpListener::bind("127.0.0.1:0")?, tempfile::tempdir()?);
+    let gateway = TestGateway::at(&node.local_addr()?.to_string(), dir.path(), "")?;
+    thread::spawn(move || {
+        for socket in node.incoming().flatten() {
+            thread::spawn(|| serve_as_unreliable_node(socket, &SEEN));
+        }
+    });
+    let mut client = gateway.client()?;
+    assert_eq!(client.call(&["GET", "key"])?, "OK");
+    ensure!(client.call(&["INCR", "key"])?.starts_with("-UNCERTAIN"));
+    assert_eq!(SEEN.each_ref().map(|count| count.load(Relaxed)), [1, 2]);
+    Ok(())
+}
