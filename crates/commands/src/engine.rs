@@ -90,6 +90,8 @@ impl CommandEngine {
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
         let Some(session) = self.shared.sessions.remove(&client) else { return };
+        let observers = &mut self.shared.observers;
+        observers.long.locks.release(client, &mut observers.watches);
         self.shared.observers.tracker.disable(client);
         self.shared.end_wait(client);
         self.shared.observers.pubsub.subscriptions.remove_client(client);

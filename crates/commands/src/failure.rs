@@ -2,7 +2,10 @@
 
 use std::borrow::Cow;
 
-use keyspace::{MAX_ELEMENT_BYTES, MAX_MEMBER_BYTES, MAX_VALUE_BYTES, TxnAbort, ValueError};
+use keyspace::{
+    MAX_ELEMENT_BYTES, MAX_MEMBER_BYTES, MAX_STRING_BYTES, MAX_VALUE_BYTES, TxnAbort, ValueError,
+};
+use rdb::RdbError;
 
 use crate::host::HostError;
 
@@ -32,6 +35,9 @@ pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const OVERFLOW: &str = "ERR increment or decrement would overflow";
 pub const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
+pub const BAD_PAYLOAD: &str = "ERR Bad data format";
+pub const PAYLOAD_TOO_LARGE: &str = "ERR DUMP and RESTORE take at most 16 MiB; \
+                                     copy a larger collection in parts, with HSCAN, SSCAN or ZSCAN";
 pub const NOT_FORMED: &str = "CLUSTERDOWN The cluster has not formed yet";
 
 /// Fails with an error for the client.
@@ -50,10 +56,6 @@ pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
 }
 
 impl CommandFailure {
-    pub fn value_too_large() -> Self {
-        Self::LimitExceeded(format!("ERR a value may take at most {MAX_VALUE_BYTES} bytes").into())
-    }
-
     /// The failure for a transaction on `slot` that the host did not run.
     pub fn from_host_error(stop: HostError, slot: cluster::HashSlot) -> Self {
         match stop {
@@ -93,7 +95,23 @@ impl From<ValueError> for CommandFailure {
                 format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into(),
             ),
             ValueError::ElementTooLong => Self::LimitExceeded(format!("ERR a list's element or a stream's entry may take at most {MAX_ELEMENT_BYTES} bytes").into()),
-ValueError::ValueTooLong => Self::value_too_large(),
+ValueError::ValueTooLong => Self::LimitExceeded(format!("ERR a field's value may take at most {MAX_VALUE_BYTES} bytes").into()),
+            ValueError::StringTooLong => Self::LimitExceeded(format!("ERR a string may take at most {MAX_STRING_BYTES} bytes").into()),
+        }
+    }
+}
+
+impl From<RdbError> for CommandFailure {
+    fn from(error: RdbError) -> Self {
+        match error {
+            RdbError::WrongChecksum | RdbError::UnknownVersion(_) => {
+                "ERR DUMP payload version or checksum are wrong".into()
+            }
+            RdbError::UnsupportedType(name) => {
+                format!("ERR the payload holds a {name}, which Stripewell cannot store").into()
+            }
+            RdbError::StringTooLong(_) => Self::LimitExceeded(PAYLOAD_TOO_LARGE.into()),
+            _ => BAD_PAYLOAD.into(),
         }
     }
 }

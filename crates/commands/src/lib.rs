@@ -10,9 +10,9 @@
 //!    `engine`, `acl_file`, `lookahead` and `manual`: the entry
 //!    points.
 //! 2. `groups`: the commands themselves, and the table of them all.
-//! 3. `script_runner`: compiles and runs a script within a transaction.
+//! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `acl`, `typed_keyspace`, `observers`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//! 5. `acl`, `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
@@ -37,9 +37,12 @@ mod glob;
 mod groups;
 mod host;
 mod hot_keys;
+mod key_locks;
 mod late_write;
 mod lone_read;
 mod long_double;
+mod long_plan;
+mod long_request;
 mod lookahead;
 mod manual;
 mod meter;

@@ -40,9 +40,6 @@ const COMMIT_NS_PER_KEY_ACCESS: usize = 150;
 /// Each follower applies a delta in one turn, which no meter times, and a state directory's log copies
 /// it twice more. This is as little as will always rewrite the longest value.
 const MAX_CHANGED_BYTES: usize = 3 << 20;
-/// A lone `RESTORE` cannot be split by its client, and its work is done before its transaction. This
-/// is more than its time allows, so a follower's turn stays within bounds too (journal 262).
-const MAX_RESTORED_BYTES: usize = 8 << 20;
 /// Two kinds of request can run out of time through no fault of their own, and so are retried, each
 /// time in a new turn. The first has seen a gap this long between two readings: no step takes that
 /// long, but a hypervisor's pause may be counted as the thread's CPU time. The second is a large
@@ -65,7 +62,8 @@ const TOO_MANY_WORDS: &str =
     "ERR a command may have at most 100,000 arguments; nothing was changed";
 const OUT_OF_TIME: &str = "ERR the request needed over 25 ms of CPU time, and was rolled back";
 const TOO_MANY_CHANGES: &str = "ERR a request may change at most 3 MiB; nothing was changed";
-const TOO_MUCH_RESTORED: &str = "ERR a RESTORE may change at most 8 MiB; nothing was changed";
+const TOO_LARGE_IN_SLICES: &str = "ERR a request on large values may hold at most a twentieth of its node's \
+                                   memory, and 400 MiB; nothing was changed";
 const TOO_LARGE: &str = "ERR a request may hold at most 64 MiB of changes, reply or scratch space, \
                          and less on a node with under 4 GiB; nothing was changed";
 
@@ -91,7 +89,8 @@ pub struct RequestMeter {
     retries: Cell<u8>,
     deserves_retry: Cell<bool>,
     trial: Cell<Trial>,
-    is_lone_restore: Cell<bool>,
+    /// Whether the request may yield with a plan to go on in slices.
+    may_slice: Cell<bool>,
     /// Both clocks, at most [`CPU_READING_LIFETIME_US`] before the request first read the
     /// stopwatch.
     baseline: Cell<Option<MeterReading>>,
@@ -129,7 +128,7 @@ impl RequestMeter {
             retries: Cell::new(0),
             deserves_retry: Cell::new(false),
             trial: Cell::new(Trial::None),
-            is_lone_restore: Cell::new(false),
+            may_slice: Cell::new(false),
             baseline: Cell::new(None),
             latest: Cell::default(),
         }
@@ -141,6 +140,7 @@ impl RequestMeter {
         self.retries.set(retries);
         self.deserves_retry.set(false);
         self.trial.set(Trial::None);
+        self.may_slice.set(false);
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         self.begin_transaction();
         self.commands.set(0);
@@ -158,12 +158,31 @@ impl RequestMeter {
         self.trial.get() == Trial::Failed
     }
 
-    /// Runs `work` with the limit on changes of a `RESTORE` that is a request by itself.
-    pub fn with_room_to_restore<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.is_lone_restore.set(true);
-        let outcome = work();
-        self.is_lone_restore.set(false);
-        outcome
+    pub fn allow_slices(&self) {
+        self.may_slice.set(true);
+    }
+
+    pub fn may_slice(&self) -> bool {
+        self.may_slice.get()
+    }
+
+    /// Whether the running command is a request by itself, and should do this much work in slices.
+    #[inline]
+    pub fn calls_for_slices(&self, work_ns: usize) -> bool {
+        work_ns > self.limits.unsliced_work_ns && self.may_slice() && self.commands.get() == 1
+    }
+
+    /// How many members one step of a request in slices handles.
+    pub fn step_members(&self) -> usize {
+        self.limits.step_members
+    }
+
+    /// Fails if a request that runs in slices has grown to this size.
+    pub fn check_long_size(&self, bytes: usize) -> CommandResult {
+        if bytes > self.limits.long_bytes {
+            return Err(CommandFailure::LimitExceeded(TOO_LARGE_IN_SLICES.into()));
+        }
+        Ok(())
     }
 
     /// How many attempts the request has lost for lack of time, this one included.
@@ -256,11 +275,7 @@ impl RequestMeter {
     pub fn reserve_for_commit(&self, size: TransactionSize) -> CommandResult {
         self.check_size(size.changed_bytes)?;
         if size.changed_bytes > MAX_CHANGED_BYTES {
-            if !self.is_lone_restore.get() {
-                return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
-            } else if size.changed_bytes > MAX_RESTORED_BYTES {
-                return Err(CommandFailure::LimitExceeded(TOO_MUCH_RESTORED.into()));
-            }
+            return Err(CommandFailure::LimitExceeded(TOO_MANY_CHANGES.into()));
         }
         if size.changed_bytes >= LARGE_WRITE_BYTES {
             self.deserves_retry.set(true);

@@ -2,6 +2,8 @@
 
 use crate::blocked::BlockedClients;
 use crate::change_log::ChangeLogs;
+use crate::failure::{CommandFailure, CommandResult};
+use crate::long_plan::LongRequestState;
 use crate::pubsub::PubSubState;
 use crate::statistics::RequestStats;
 use crate::tracking::InvalidationTracker;
@@ -16,16 +18,20 @@ pub struct TxnObservers {
     pub pubsub: PubSubState,
     pub stats: RequestStats,
     pub changes: ChangeLogs,
+    pub long: LongRequestState,
 }
 
 impl TxnObservers {
-    /// The running transaction wrote `key`.
+    /// The running transaction wrote `key`. It must be rolled back if a long request has locked that.
     #[inline]
-    pub fn record_write(&mut self, key: &[u8]) {
-        self.watches.record_write(key);
+    pub fn record_write(&mut self, key: &[u8]) -> CommandResult {
+        if self.watches.record_write(key).is_some_and(|hash| !self.long.locks.admit_write(hash)) {
+            return Err(CommandFailure::Yield);
+        }
         self.tracker.record_write(key);
         self.changes.record_write(key);
         self.pubsub.record_write(key);
+        Ok(())
     }
 
     #[inline]

@@ -1,7 +1,8 @@
 //! What a session remembers of a command that goes over many keys, while the command waits or yields.
 
+use std::any::Any;
+
 use cluster::{HashSlot, LaneId, StripeId};
-use keyspace::{StagedCollection, Value};
 use resp::{OwnedArgs, ReplyWriter};
 
 use crate::cluster_cursor::ClusterCursor;
@@ -19,14 +20,16 @@ pub struct ScanProgress {
     /// How many keys of `batch` have been matched against the pattern.
     pub matched: usize,
     pub visited: usize,
-    /// Whether the first stage is over: `RANDOMKEY`'s try at each lane, `RESTORE`'s look at its payload,
+    /// Whether the first stage is over: `RANDOMKEY`'s try at each lane,
     /// the parsing of `CLUSTERSCAN`'s cursor, or the choice of slots for `CLUSTER SLOT-STATS`.
     pub is_past_first_stage: bool,
     /// The keys that were found, or whatever else the command counts.
     pub count: usize,
     /// The reply so far, without its header.
     pub found: Vec<u8>,
-    pub restore: Option<StagedRestore>,
+    /// A request that runs in slices, whose type only a higher layer knows, and the memory that it holds.
+    pub long_request: Option<Box<dyn Any + Send>>,
+    pub long_request_bytes: usize,
     pub cluster_scan: ClusterScanProgress,
     /// The slots whose keys `CLUSTER SLOT-STATS` is counting, in order.
     pub slot_counts: Vec<SlotKeyCount>,
@@ -47,20 +50,10 @@ pub struct ClusterScanProgress {
     pub next_lane: usize,
 }
 
-/// The collection of a large `RESTORE`, and the pieces that have yet to be added to it, the next one last.
-pub struct StagedRestore {
-    pub collection: StagedCollection,
-    pub pieces: Vec<Value>,
-    /// The memory of the pieces, as they were at first.
-    pub piece_bytes: usize,
-    pub members: usize,
-}
-
 impl ScanProgress {
     pub fn held_bytes(&self) -> usize {
-        let staged = self.restore.as_ref().map(|it| it.piece_bytes + it.collection.held_bytes());
         let count_bytes = self.slot_counts.capacity() * size_of::<SlotKeyCount>();
-        self.batch.held_bytes() + self.found.capacity() + count_bytes + staged.unwrap_or(0)
+        self.batch.held_bytes() + self.found.capacity() + count_bytes + self.long_request_bytes
     }
 
     pub fn set_batch(&mut self, keys: OwnedArgs) {

@@ -8,6 +8,8 @@ pub const REDIS_VERSION: &str = "7.0.15";
 /// The longest request. It is far above the longest value, so that a client that sends too large
 /// a value gets an error and keeps its connection.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// The longest payload of `DUMP`, which leaves a request room for the other words of `RESTORE`.
+pub const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 
 /// What the commands need to know of their process.
 #[derive(Clone)]
@@ -28,6 +30,12 @@ pub struct RequestLimits {
     /// The most memory that a request may hold in each of its delta, its reply and its temporary
     /// buffers.
     pub(crate) bytes: usize,
+    /// The most memory that a request which runs in slices may hold, with its reply.
+    pub(crate) long_bytes: usize,
+    /// A command that is expected to take longer than this runs in slices, if it can.
+    pub(crate) unsliced_work_ns: usize,
+    /// How many members such a command handles in one step.
+    pub(crate) step_members: usize,
     /// How much work may be charged between two readings of the clock.
     pub(crate) unchecked_work_ns: usize,
     /// The most memory that all requests together may leave in the tables of `CLIENT TRACKING`.
@@ -36,17 +44,31 @@ pub struct RequestLimits {
 
 impl RequestLimits {
     /// For a node with no bound on its memory.
-    pub const MAX: Self =
-        Self { bytes: 64 << 20, unchecked_work_ns: 32_000, tracking_bytes: 64 << 20 };
+    pub const MAX: Self = Self {
+        bytes: 64 << 20,
+        long_bytes: 400 << 20,
+        unsliced_work_ns: 3_000_000,
+        step_members: 1024,
+        unchecked_work_ns: 32_000,
+        tracking_bytes: 64 << 20,
+    };
 
     /// For the simulator, whose requests are small and must read the clock at every charge.
-    pub const MINIATURE: Self = Self { unchecked_work_ns: 0, tracking_bytes: 1200, ..Self::MAX };
+    pub const MINIATURE: Self = Self {
+        unsliced_work_ns: 20_000,
+        step_members: 32,
+        unchecked_work_ns: 0,
+        tracking_bytes: 1200,
+        ..Self::MAX
+    };
 
     /// For a node with this much memory. A write takes several times its size while it is being
     /// saved, and there must always be enough to rewrite the longest value.
     pub fn for_memory(memory_bytes: u64) -> Self {
         let bytes = ((memory_bytes / 64) as usize).clamp(3 * MAX_VALUE_BYTES, Self::MAX.bytes);
         let tracking_bytes = ((memory_bytes / 64) as usize).min(Self::MAX.tracking_bytes);
-        Self { bytes, tracking_bytes, ..Self::MAX }
+        // The node closes its largest clients once they all hold a sixteenth.
+        let long_bytes = ((memory_bytes / 20) as usize).min(Self::MAX.long_bytes);
+        Self { bytes, long_bytes, tracking_bytes, ..Self::MAX }
     }
 }

@@ -100,7 +100,12 @@ impl WatchTable {
         }
     }
 
-    fn end(&mut self, hash: u64) {
+    /// Keeps the key with this hash in the table until [`Self::end`], though no client watches it.
+    pub fn pin(&mut self, hash: u64) {
+        self.keys.entry(hash).or_default().watchers += 1;
+    }
+
+    pub fn end(&mut self, hash: u64) {
         let Entry::Occupied(mut watched) = self.keys.entry(hash) else {
             unreachable!("a watch ends once")
         };
@@ -143,13 +148,15 @@ impl WatchTable {
         self.keys[&watch.hash].writes != watch.writes
     }
 
-    /// The running transaction wrote `key`.
+    /// The running transaction wrote `key`. Returns the key's hash, if it is in the table.
     #[inline]
-    pub fn record_write(&mut self, key: &[u8]) {
-        if !self.keys.is_empty() {
-            let hash = self.hasher.hash(key);
-            self.uncommitted.extend(self.keys.contains_key(&hash).then_some(hash));
+    pub fn record_write(&mut self, key: &[u8]) -> Option<u64> {
+        if self.keys.is_empty() {
+            return None;
         }
+        let hash = Some(self.hasher.hash(key)).filter(|hash| self.keys.contains_key(hash));
+        self.uncommitted.extend(hash);
+        hash
     }
 
     #[inline]

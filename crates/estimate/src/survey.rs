@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressFinish};
-use keyspace::{HashField, MAX_VALUE_BYTES, StreamEntry, StreamId, StreamValue, Value};
+use keyspace::{HashField, MAX_STRING_BYTES, StreamEntry, StreamId, StreamValue, Value};
 use resp::RespReply;
 use runtime::resp_stream::{Command, command};
 use tokio::time::{Instant, sleep_until};
@@ -255,7 +255,7 @@ async fn read_field_expiries(
 fn reads_of(sample: &SampledKey) -> Option<[Command; 2]> {
     let members = format!("0 COUNT {SAMPLED_MEMBERS}");
     let (length, content, range) = match &*sample.kind {
-        "string" => ("STRLEN", "GETRANGE", format!("0 {MAX_VALUE_BYTES}")),
+        "string" => ("STRLEN", "GETRANGE", format!("0 {MAX_STRING_BYTES}")),
         "hash" => ("HLEN", "HSCAN", members),
         "set" => ("SCARD", "SSCAN", members),
         "zset" => ("ZCARD", "ZSCAN", members),

@@ -2,7 +2,11 @@
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 1024;
-/// The longest value.
+/// The length of the key of a [draft](crate::DraftKey), which no client can name.
+pub const DRAFT_KEY_BYTES: usize = MAX_KEY_BYTES + 1;
+/// The longest string.
+pub const MAX_STRING_BYTES: usize = 8 << 20;
+/// The longest value of a field, and the longest string that one record holds.
 pub const MAX_VALUE_BYTES: usize = 1024 * 1024;
 
 /// The longest element of a list, or entry of a stream as it is stored.
@@ -34,6 +38,11 @@ pub enum ValueKind {
 }
 
 impl ValueKind {
+    /// Whether this is a hash, a set or a sorted set, whose parts have names.
+    pub fn has_members(self) -> bool {
+        matches!(self, Self::Hash | Self::Set | Self::SortedSet)
+    }
+
     /// Whether the value's parts are known by their places, and not by their names.
     pub fn is_sequence(self) -> bool {
         matches!(self, Self::List | Self::Stream)

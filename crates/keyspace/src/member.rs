@@ -54,6 +54,7 @@ impl<'a> Member<'a> {
         let member = Self { name, ..Self::default() };
         match kind.value_kind() {
             _ if kind == RecordKind::Hash => Self { value: payload, ..member },
+            _ if kind == RecordKind::LongString => Self { value: payload, ..member },
             ValueKind::Hash if is_bare_value(payload) => Self { value: payload, ..member },
             ValueKind::Hash => {
                 let (expiry, value) = read_number(payload);

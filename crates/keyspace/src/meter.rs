@@ -13,6 +13,8 @@ pub enum ValueError {
     NameTooLong,
     /// A value is over [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). Nothing has changed.
     ValueTooLong,
+    /// A string is over [`MAX_STRING_BYTES`](crate::MAX_STRING_BYTES). Nothing has changed.
+    StringTooLong,
     /// An element is over [`MAX_ELEMENT_BYTES`](crate::MAX_ELEMENT_BYTES). Nothing has changed.
     ElementTooLong,
 }

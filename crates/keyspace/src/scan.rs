@@ -41,7 +41,7 @@ impl HashTable<'_> {
             let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
-            for record in records.iter().filter(|record| record.meta.kind.is_key()) {
+            for record in records.iter().filter(|record| record.meta.is_clients_key()) {
                 if record.meta.has_expired(self.now_ms) {
                     expired.push(self.heap.bytes(record.key())?.to_vec());
                     continue;
@@ -73,7 +73,7 @@ impl HashTable<'_> {
     }
 
     fn is_live_key(&self, record: &HeapRecord) -> bool {
-        record.meta.kind.is_key() && !record.meta.has_expired(self.now_ms)
+        record.meta.is_clients_key() && !record.meta.has_expired(self.now_ms)
     }
 
     pub fn records_in(&self, bucket: u32) -> Result<Vec<HeapRecord>, TxnAbort> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::block::{ByteRange, RecordKind};
-use crate::entry::MAX_VALUE_BYTES;
+use crate::entry::{MAX_STRING_BYTES, MAX_VALUE_BYTES};
 use crate::key::LookupKey;
 use crate::meter::ValueError;
 use crate::operations::Keyspace;
@@ -28,8 +28,13 @@ impl Keyspace<'_> {
         let Some(record) = self.find_record(key.into())? else {
             return Ok(None);
         };
-        if record.meta.kind != RecordKind::String {
-            return Err(ValueError::WrongKind);
+        match record.meta.kind {
+            RecordKind::String => {}
+            RecordKind::LongString => {
+                let (bytes, whole_length) = self.read_long_string(record, range)?;
+                return Ok(Some(StringPart { bytes, whole_length }));
+            }
+            _ => return Err(ValueError::WrongKind),
         }
         let whole_length = record.meta.written_value_bytes() as usize;
         let range = clamp(range, whole_length);
@@ -53,12 +58,22 @@ impl Keyspace<'_> {
     ) -> Result<usize, ValueError> {
         let (key, end) = (key.into(), offset.saturating_add(bytes.len()));
         let old_length = self.read_part(key, 0..0)?.map(|part| part.whole_length);
-        if end > MAX_VALUE_BYTES {
-            return Err(ValueError::ValueTooLong);
+        if end > MAX_STRING_BYTES {
+            return Err(ValueError::StringTooLong);
         }
         let mut padded = vec![0; offset.saturating_sub(old_length.unwrap_or(0))];
         padded.extend_from_slice(bytes);
         let written = match old_length {
+            Some(length) if length > MAX_VALUE_BYTES => {
+                self.write_long_string(key, offset.min(length), &padded)
+            }
+            _ if end > MAX_VALUE_BYTES => {
+                let old = self.get(key)?;
+                let head = old.map_or(&[][..], |old| &old.value[..offset.min(old.value.len())]);
+                let expires_at_ms = old.and_then(|old| old.expires_at_ms);
+                let whole = [head, &padded].concat();
+                self.put_long_string(key, &whole, expires_at_ms)
+            }
             Some(length) => self.splice(key, clamp(offset..end, length), &padded),
             None => self.put_record(key, RecordKind::String, &padded, None),
         };

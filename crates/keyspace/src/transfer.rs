@@ -1,6 +1,6 @@
 //! Giving one key's value to another.
 
-use crate::block::RecordMeta;
+use crate::block::{HeapRecord, RecordMeta};
 use crate::key::LookupKey;
 use crate::memory::TxnAbort;
 use crate::meter::WorkMeter;
@@ -16,17 +16,29 @@ impl Keyspace<'_> {
     ) -> Result<bool, TxnAbort> {
         let (from, to) = (from.into(), to.into());
         let Some(record) = self.find_record(from)? else { return Ok(false) };
-        let value = self.value_of(record)?.to_vec();
-        if !record.meta.kind.is_large() {
-            // The new record can then reuse the space of the old.
-            self.remove(from)?;
-            return self.put_like(to, record.meta, &value).map(|()| true);
+        if record.meta.kind.is_large() {
+            return self.move_record(from, record, to, record.meta).map(|()| true);
         }
-        // The lane must not be left without a key, or the collection would be freed with all else.
-        self.put_like(to, record.meta, &value)?;
+        let value = self.value_of(record)?.to_vec();
+        // The new record can then reuse the space of the old.
+        self.remove(from)?;
+        self.put_like(to, record.meta, &value).map(|()| true)
+    }
+
+    /// Gives the value of the `record` of `from` to `to`, with the kind and the expiry of `meta`.
+    pub(crate) fn move_record(
+        &mut self,
+        from: LookupKey<'_>,
+        record: HeapRecord,
+        to: LookupKey<'_>,
+        meta: RecordMeta,
+    ) -> Result<(), TxnAbort> {
+        let value = self.value_of(record)?.to_vec();
+        // The lane must not be left without a key, or a large collection would be freed with all else.
+        self.put_like(to, meta, &value)?;
         self.with_table(|table| {
             let (hash, found) = table.look_up(from)?;
-            table.delete_record(hash, found.expect("the key has just been read")).map(|()| true)
+            table.delete_record(hash, found.expect("the key has just been read"))
         })
     }
 
@@ -40,7 +52,7 @@ impl Keyspace<'_> {
     ) -> Result<bool, M::Error> {
         let (from, to) = (from.into(), to.into());
         let Some(record) = self.find_record(from)? else { return Ok(false) };
-        if record.meta.kind.is_large() && record.meta.kind.value_kind().is_sequence() {
+        if record.meta.kind.is_large() && !record.meta.kind.value_kind().has_members() {
             self.remove(to)?;
             let mut cursor = Some(0);
             while let Some(start) = cursor {

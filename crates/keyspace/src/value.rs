@@ -7,8 +7,8 @@
 use crate::collection::{MAX_MEMBER_BYTES, MemberUpdate};
 use crate::elements::End;
 use crate::entry::{
-    KeyEntry, MAX_ELEMENT_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, PIECE_BYTES, PIECE_MEMBERS,
-    ValueKind, is_full_piece,
+    KeyEntry, MAX_ELEMENT_BYTES, MAX_KEY_BYTES, MAX_STRING_BYTES, MAX_VALUE_BYTES, PIECE_BYTES,
+    PIECE_MEMBERS, ValueKind, is_full_piece,
 };
 use crate::key::LookupKey;
 use crate::member::{Member, score_bytes};
@@ -73,6 +73,18 @@ impl Value {
             value.append(piece);
         }
         Ok(Some(value))
+    }
+
+    /// The value's type.
+    pub fn kind(&self) -> ValueKind {
+        match self {
+            Self::String(_) => ValueKind::String,
+            Self::Hash(_) => ValueKind::Hash,
+            Self::Set(_) => ValueKind::Set,
+            Self::SortedSet(_) => ValueKind::SortedSet,
+            Self::List(_) => ValueKind::List,
+            Self::Stream(_) => ValueKind::Stream,
+        }
     }
 
     /// Adds the members of a later piece.
@@ -143,7 +155,6 @@ impl Value {
     /// Why no lane can hold the value under this key, if none can. It is worded to follow "keys".
     pub fn exceeded_limit(&self, key: &[u8]) -> Option<&'static str> {
         let longest_value = match self {
-            Self::String(bytes) => bytes.len(),
             Self::Hash(fields) => fields.iter().map(|it| it.value.len()).max().unwrap_or(0),
             _ => 0,
         };
@@ -155,8 +166,10 @@ impl Value {
         let is_long = |name: &[u8]| name.len() > MAX_MEMBER_BYTES;
         if key.len() > MAX_KEY_BYTES {
             Some("with a name of over 1 KiB")
+        } else if matches!(self, Self::String(bytes) if bytes.len() > MAX_STRING_BYTES) {
+            Some("with a string of over 8 MiB")
         } else if longest_value > MAX_VALUE_BYTES {
-            Some("with a string or a field's value of over 1 MiB")
+            Some("with a field's value of over 1 MiB")
         } else if has_long_element {
             Some("with a list's element or a stream's entry of over 1 MiB")
         } else if matches!(self, Self::Stream(stream) if stream.names().any(is_long)) {
@@ -276,8 +289,12 @@ impl Keyspace<'_> {
     ) -> Result<(), M::Error> {
         let key = key.into();
         match piece {
+            Value::String(value) if value.len() > MAX_STRING_BYTES => {
+                return Err(ValueError::StringTooLong.into());
+            }
             Value::String(value) if value.len() > MAX_VALUE_BYTES => {
-                return Err(ValueError::ValueTooLong.into());
+                meter.charge(value.len())?;
+                return Ok(self.put_long_string(key, value, expires_at_ms)?);
             }
             Value::String(value) => {
                 meter.charge(value.len())?;

@@ -17,7 +17,8 @@ const SAMPLED_KEYS: usize = 50_000;
 const MIN_SAMPLED_KEYS: usize = 500;
 const KEYS_PER_STEP: usize = 250;
 /// A key that takes more than this is not dumped, which would stall the master.
-const MAX_DUMPED_BYTES: i64 = 8 << 20;
+/// The longest string that can be held may take twice its length there.
+const MAX_DUMPED_BYTES: i64 = 16 << 20;
 /// A node's failover, and a worker's new connection, take well under this many seconds.
 const RESUME_SECONDS: u64 = 10;
 /// A cautious guess at how fast one shard is copied.
@@ -281,7 +282,7 @@ fn measure(name: &[u8], payload: Option<&[u8]>) -> Result<u64, String> {
 fn judge_large(kind: &str) -> Result<u64, String> {
     // Each type that Stripewell has comes with the command that counts its members.
     let counter = match kind {
-        "string" => return Err("with a string or a field's value of over 1 MiB".to_owned()),
+        "string" => return Err("with a string of over 8 MiB".to_owned()),
         "none" | "hash" | "set" | "zset" => return Ok(0),
         "list" => "llen",
         "stream" => "xlen",

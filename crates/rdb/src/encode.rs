@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use keyspace::{HashField, Value};
+use keyspace::{HashField, Member, Value};
 
 use crate::format::{self, Dialect};
 use crate::output::{write_length, write_string};
@@ -36,9 +36,8 @@ pub fn write_value(out: &mut impl Write, value: &Value, dialect: Dialect) -> io:
         }
         Value::SortedSet(members) => {
             write_length(out, members.len() as u64)?;
-            members.iter().try_for_each(|(member, score)| {
-                write_string(out, member)?;
-                out.write_all(&score.to_le_bytes())
+            members.iter().try_for_each(|&(ref name, score)| {
+                write_member(out, Member { name, score, ..Member::default() }, format::SORTED_SET)
             })
         }
     }
@@ -54,11 +53,22 @@ fn write_hash(out: &mut impl Write, fields: &[HashField], code: u8) -> io::Resul
         if code == format::REDIS_EXPIRING_HASH {
             write_length(out, expires_at_ms.map_or(0, |at_ms| at_ms - earliest_ms + 1))?;
         }
-        write_string(out, name)?;
-        write_string(out, value)?;
-        if code == format::VALKEY_EXPIRING_HASH {
-            out.write_all(&expires_at_ms.map_or(-1, u64::cast_signed).to_le_bytes())?;
-        }
+        write_member(out, Member { name, value, score: 0.0, expires_at_ms: *expires_at_ms }, code)?;
     }
     Ok(())
+}
+
+/// Writes a member of a collection of the type `code`. Redis's expiry of a field must come before this.
+#[inline]
+pub fn write_member(out: &mut impl Write, member: Member<'_>, code: u8) -> io::Result<()> {
+    write_string(out, member.name)?;
+    match code {
+        format::SORTED_SET => out.write_all(&member.score.to_le_bytes()),
+        format::HASH | format::REDIS_EXPIRING_HASH => write_string(out, member.value),
+        format::VALKEY_EXPIRING_HASH => {
+            write_string(out, member.value)?;
+            out.write_all(&member.expires_at_ms.map_or(-1, u64::cast_signed).to_le_bytes())
+        }
+        _ => Ok(()),
+    }
 }

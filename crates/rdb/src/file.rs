@@ -8,7 +8,7 @@
 
 use std::io::{self, BufRead, Write};
 
-use keyspace::{MAX_VALUE_BYTES, Value};
+use keyspace::Value;
 
 use crate::checksum::Checksummed;
 use crate::decode::ValueDecoder;
@@ -69,7 +69,7 @@ impl<R: BufRead> FileReader<R> {
     /// Reads the file's header.
     pub fn new(source: R) -> RdbResult<Self> {
         let mut input = Input::new(Checksummed::new(source), MAX_STRING_BYTES)
-            .keeping_at_most(MAX_VALUE_BYTES + 1);
+            .keeping_at_most(keyspace::MAX_STRING_BYTES + 1);
         let header: [u8; 9] = input.array()?;
         let digits = header.strip_prefix(b"REDIS").or(header.strip_prefix(b"VALKEY"));
         let version = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());

@@ -45,6 +45,12 @@ impl<R: Read> Input<R> {
         Self { source, max_string_bytes, expandable_bytes: usize::MAX, kept_bytes: usize::MAX }
     }
 
+    /// Goes on with another source, within what is left of the limits.
+    pub fn with_source<S>(self, source: S) -> Input<S> {
+        let Self { max_string_bytes, expandable_bytes, kept_bytes, .. } = self;
+        Input { source, max_string_bytes, expandable_bytes, kept_bytes }
+    }
+
     /// Bounds the time that expanding takes, which the length of the input hardly does.
     pub fn expanding_to_at_most(self, expandable_bytes: usize) -> Self {
         Self { expandable_bytes, ..self }

@@ -35,4 +35,4 @@ pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
 pub use keyspace::{HashField, StreamEntry, StreamValue, Value};
-pub use payload::{PayloadReader, dump, dump_for};
+pub use payload::{PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for};

@@ -4,14 +4,15 @@
 //! | type | value | version: 2 | CRC-64 of all before: 8 |
 //! ```
 
-use keyspace::Value;
+use keyspace::{Member, Value, ValueKind};
 
 use crate::checksum::CRC_64;
 use crate::decode::ValueDecoder;
-use crate::encode::{type_code, write_value};
+use crate::encode::{type_code, write_member, write_value};
 use crate::error::{RdbError, RdbResult};
-use crate::format::{Dialect, Encoding};
+use crate::format::{self, Dialect, Encoding};
 use crate::input::Input;
+use crate::output::write_length;
 use crate::stream_encode::revision_for;
 
 /// A payload that any Redis since 5.0 and any Valkey accepts, unless the value is a hash with fields
@@ -32,9 +33,71 @@ pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
     };
     let mut payload = vec![type_code(value, dialect)];
     write_value(&mut payload, value, dialect).expect("writing to a vector cannot fail");
-    payload.extend(version.to_le_bytes());
-    payload.extend(CRC_64.checksum(&payload).to_le_bytes());
+    seal(&mut payload, 0, version);
     payload
+}
+
+/// Ends the payload that begins at `start`.
+fn seal(out: &mut Vec<u8>, start: usize, version: u16) {
+    out.extend(version.to_le_bytes());
+    out.extend(CRC_64.checksum(&out[start..]).to_le_bytes());
+}
+
+/// Writes what [`dump`] would, one member at a time. It is for a list, a hash, a set or a sorted set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PayloadWriter {
+    type_code: u8,
+}
+
+impl PayloadWriter {
+    /// How much [`Self::finish`] adds.
+    pub const TRAILER_BYTES: usize = 10;
+
+    /// A writer for a value of this kind.
+    pub fn new(kind: ValueKind, has_expiring_fields: bool) -> Self {
+        let type_code = match kind {
+            ValueKind::Hash if has_expiring_fields => format::VALKEY_EXPIRING_HASH,
+            ValueKind::Hash => format::HASH,
+            ValueKind::Set => format::SET,
+            ValueKind::SortedSet => format::SORTED_SET,
+            ValueKind::List => format::LIST,
+            ValueKind::String | ValueKind::Stream => panic!("{kind:?} is no run of members"),
+        };
+        Self { type_code }
+    }
+
+    /// What comes before so many members.
+    pub fn header(self, count: usize) -> Vec<u8> {
+        let mut header = vec![self.type_code];
+        write_length(&mut header, count as u64).expect("writing to a vector cannot fail");
+        header
+    }
+
+    /// Appends a member. A list's element is a name.
+    pub fn write(self, out: &mut Vec<u8>, member: Member<'_>) {
+        write_member(out, member, self.type_code).expect("writing to a vector cannot fail");
+    }
+
+    /// Ends the payload that begins at `start` of `out`.
+    pub fn finish(self, out: &mut Vec<u8>, start: usize) {
+        let is_valkeys = self.type_code == format::VALKEY_EXPIRING_HASH;
+        seal(out, start, if is_valkeys { Dialect::Valkey } else { Dialect::Common }.version());
+    }
+}
+
+/// A [`PayloadReader`] that does not borrow its payload.
+pub struct SuspendedReader {
+    reader: PayloadReader<'static>,
+    unread_bytes: usize,
+}
+
+impl SuspendedReader {
+    /// Goes on with the same `payload`.
+    pub fn resume(self, payload: &[u8]) -> PayloadReader<'_> {
+        let end = payload.len() - PayloadWriter::TRAILER_BYTES;
+        let PayloadReader { input, decoder } = self.reader;
+        PayloadReader { input: input.with_source(&payload[end - self.unread_bytes..end]), decoder }
+    }
 }
 
 /// Reads the value in a payload.
@@ -61,6 +124,14 @@ impl<'a> PayloadReader<'a> {
     /// A whole string, or the next members of a collection.
     pub fn next_piece(&mut self) -> RdbResult<Option<Value>> {
         self.decoder.next_piece(&mut self.input)
+    }
+
+    /// Lets go of the payload, to go on later.
+    pub fn suspend(self) -> SuspendedReader {
+        let unread_bytes = self.input.source.len();
+        let reader =
+            PayloadReader { input: self.input.with_source(&[][..]), decoder: self.decoder };
+        SuspendedReader { reader, unread_bytes }
     }
 
     /// All that is left of the value. An empty collection is `None`.

@@ -2,47 +2,45 @@
 
 use std::collections::BTreeSet;
 
-use keyspace::{StagedCollection, Value};
-use rdb::{PayloadReader, RdbError};
+use keyspace::{Direction, Value, ValueKind};
+use rdb::{PayloadReader, PayloadWriter};
 use resp::RequestArgs;
 
-use super::scan::resume;
 use crate::arg::ArgExt;
-use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
+use crate::failure::{BAD_PAYLOAD, CommandResult, PAYLOAD_TOO_LARGE, SYNTAX, exceed, fail};
+use crate::long_plan::{
+    LongPlan, MemberInput, MemberOutput, PayloadPieces, PieceInput, ReplyShape, STORE_MEMBER_NS,
+    Source, StoreAnswer, StoreTarget, byte_work_ns,
+};
 use crate::meter::RequestMeter;
 use crate::request::CommandFlag::{Grows, Read, Write};
-use crate::request::{CommandSpec, CommandTxn, RequestContext, data};
-use crate::scan_progress::{ScanCursor, StagedRestore};
-use crate::typed_keyspace::TypedKeyspace;
+use crate::request::{CommandSpec, CommandTxn, data};
+use crate::settings::MAX_PAYLOAD_BYTES;
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("dump", 2, &[Read], dump, "Returns a value in Redis's format.").with_difference(
         "The bytes differ from Redis's, but every Redis since 5.0 restores them. A hash with fields \
-         that expire takes Valkey 9. At most 4 MiB and 100,000 members.",
+         that expire takes Valkey 9. At most 16 MiB, which is the longest request.",
     ),
     data("restore", -4, &[Write, Grows], restore, "Makes a key from what `DUMP` returned.")
         .dangerous()
         .with_difference(
-            "Takes the payloads of Redis up to 8.12 and Valkey up to 9.2, within the limits of `DUMP`, if \
-             the value takes at most 8 MiB as it is stored, and can be copied in a request's time. In a script \
-             or a transaction, it may change 3 MiB and has time for only a few thousand members. \
-             `IDLETIME` and `FREQ` have no effect.",
+            "Takes the payloads of Redis up to 8.12 and Valkey up to 9.2. `IDLETIME` and `FREQ` have no effect.",
         ),
     data("restore-asking", -4, &[Write, Grows], restore, "What Redis's `MIGRATE` sends.").dangerous(),
 ];
 
-/// These bound the work that cannot be interrupted: a payload's checksum, and freeing its members.
-const MAX_BYTES: usize = 4 << 20;
-const MAX_MEMBERS: usize = 100_000;
-const TOO_LARGE: &str = "ERR DUMP and RESTORE take at most 4 MiB and 100,000 members; \
-                         copy a larger collection in parts, with HSCAN, SSCAN or ZSCAN";
-const BAD_FORMAT: &str = "ERR Bad data format";
+/// This bounds the time to free the members of a value that is handled in one turn.
+const MAX_UNSLICED_MEMBERS: usize = 100_000;
+const TOO_MANY_MEMBERS: &str = "ERR in a script or a transaction, DUMP and RESTORE take at most 100,000 members, \
+                                and DUMP never takes more of a stream";
 /// About what it takes to look a member up among the others, besides comparing its bytes.
 const LOOKUP_NS: usize = 300;
-/// About what a decoded member takes, besides its bytes.
-const DECODED_MEMBER_BYTES: usize = 64;
 
 fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
+    if let Some(source) = txn.keys.source_for_slices(&args[1], LOOKUP_NS)? {
+        dump_in_slices(txn, source)?;
+    }
     let mut cursor = Some(0);
     let value = collect(txn.meter, || {
         let Some(start) = cursor else { return Ok(None) };
@@ -51,19 +49,61 @@ fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         Ok(Some(piece.value))
     })?;
     let payload = value.as_ref().map(rdb::dump);
-    if payload.as_ref().is_some_and(|payload| payload.len() > MAX_BYTES) {
-        return exceed(TOO_LARGE);
+    if payload.as_ref().is_some_and(|payload| payload.len() > MAX_PAYLOAD_BYTES) {
+        return exceed(PAYLOAD_TOO_LARGE);
     }
     txn.reply.optional_bulk(payload.as_deref());
     Ok(())
 }
 
+/// Returns only for a stream, whose payload is no run of members.
+fn dump_in_slices(txn: &mut CommandTxn, source: Source) -> CommandResult {
+    let (key, kind) = (&source.key.clone(), source.kind);
+    let has_expiring_fields =
+        kind == ValueKind::Hash && txn.keys.collection(key, kind)?.has_expiring_fields();
+    let input = match kind {
+        ValueKind::Stream => return Ok(()),
+        ValueKind::List => MemberInput::Ranks {
+            ranks: Vec::from_iter(Some(0..source.length)),
+            source,
+            direction: Direction::Ascending,
+        },
+        _ => source.into_input(),
+    };
+    let shape = ReplyShape::Payload(PayloadWriter::new(kind, has_expiring_fields));
+    txn.keys.go_on_in_slices(key, LongPlan::Members(input, MemberOutput::Reply(shape)))
+}
+
 fn restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let expires_at_ms = check_restore(txn, args)?;
-    let value = decode(&args[3], txn.meter)?;
-    finish_restore(txn, &args[1], expires_at_ms, |keys, at_ms| {
-        keys.put_value(&args[1], &value, at_ms)
-    })
+    let (key, payload, expires_at_ms) = (&args[1], &args[3], check_restore(txn, args)?);
+    txn.meter.charge(payload.len())?;
+    let mut reader = PayloadReader::new(payload, MAX_PAYLOAD_BYTES)?;
+    let (mut pieces, mut size) = (Vec::new(), ValueSize::default());
+    while let Some(piece) = reader.next_piece()? {
+        size.add(&piece, txn.meter)?;
+        let kind = pieces.push_mut(piece).kind();
+        let work_ns = size.members * STORE_MEMBER_NS + byte_work_ns(size.bytes);
+        if kind != ValueKind::String && txn.meter.calls_for_slices(work_ns) {
+            pieces.reverse();
+            let pieces = PayloadPieces { read: pieces, reader: Some(reader.suspend()) };
+            let expires_at_ms = expires_at_ms.map(i64::cast_unsigned);
+            let target =
+                StoreTarget { key: key.to_vec(), kind, expires_at_ms, answer: StoreAnswer::Ok };
+            let plan = match kind.has_members() {
+                true => {
+                    LongPlan::Members(MemberInput::Payload(pieces), MemberOutput::Store(target))
+                }
+                false => LongPlan::Pieces(PieceInput::Payload(pieces), target),
+            };
+            return txn.keys.go_on_in_slices(key, plan);
+        }
+    }
+    let value = join_distinct(pieces, txn.meter)?;
+    txn.reply.ok();
+    if expires_at_ms.is_some_and(|at_ms| at_ms < txn.now_ms()) {
+        return txn.keys.remove(key).map(drop);
+    }
+    txn.keys.put_value(key, &value, expires_at_ms.map(i64::cast_unsigned))
 }
 
 /// Checks all but the payload, and returns when the key is to expire.
@@ -80,109 +120,16 @@ fn check_restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult<Optio
     })
 }
 
-fn finish_restore(
-    txn: &mut CommandTxn,
-    key: &[u8],
-    expires_at_ms: Option<i64>,
-    put: impl FnOnce(&mut TypedKeyspace, Option<u64>) -> CommandResult,
-) -> CommandResult {
-    txn.reply.ok();
-    if expires_at_ms.is_some_and(|at_ms| at_ms < txn.now_ms()) {
-        return txn.keys.remove(key).map(drop);
-    }
-    put(&mut txn.keys, expires_at_ms.map(i64::cast_unsigned))
-}
-
-/// Whether a write is a `RESTORE` that may have too many members to sort in one turn.
-#[inline]
-pub fn is_large_restore(command: &CommandSpec, args: RequestArgs) -> bool {
-    command.arity == -4
-        && args[3].len() >= 2 * StagedCollection::MIN_MEMBERS
-        && command.name.starts_with("restore")
-}
-
-/// Builds the collection outside the lane, yielding as it goes, and then copies it in with one transaction.
-#[cold]
-pub fn restore_in_steps(
-    context: &mut RequestContext,
-    command: &CommandSpec,
-    args: RequestArgs,
-) -> CommandResult {
-    let slot = command.slot(args)?;
-    resume(context, ScanCursor::default(), |context, scan| {
-        if !scan.is_past_first_stage {
-            context.transact(slot, |txn| check_restore(txn, args).map(drop))?;
-            let seed = context.host.map().ok_or(NOT_FORMED)?.seed;
-            scan.restore = stage(&args[3], seed, context.meter)?;
-            scan.is_past_first_stage = true;
-            context.meter.yield_if_due()?;
-        }
-        let Some(StagedRestore { collection, pieces, members, .. }) = &mut scan.restore else {
-            return context.transact(slot, |txn| txn.run(command, args));
-        };
-        while !pieces.is_empty() {
-            context.meter.yield_if_due()?;
-            collection.add(&pieces.pop().expect("there is one more"))?;
-            if pieces.is_empty() {
-                // The transaction gets a turn of its own.
-                return Err(CommandFailure::Yield);
-            }
-        }
-        if !collection.has_members(*members) {
-            return fail(BAD_FORMAT);
-        }
-        context.transact(slot, |txn| {
-            txn.announcing(command, args, |txn| {
-                let expires_at_ms = check_restore(txn, args)?;
-                finish_restore(txn, &args[1], expires_at_ms, |keys, at_ms| {
-                    keys.put_staged(&args[1], collection, at_ms)
-                })
-            })
-        })
-    })
-}
-
-/// Decodes a payload into pieces, unless it has so few members that one transaction will do.
-fn stage(payload: &[u8], seed: u64, meter: &RequestMeter) -> CommandResult<Option<StagedRestore>> {
-    let (mut reader, mut size, mut pieces) = (open(payload, meter)?, ValueSize::default(), vec![]);
-    while let Some(piece) = reader.next_piece().map_err(explain)? {
-        // A sequence needs no sorting, so writing it takes no longer than copying it would.
-        if piece.is_sequence() {
-            return Ok(None);
-        }
-        size.add(&piece, meter)?;
-        pieces.push(piece);
-    }
-    let (members, piece_bytes) = (size.members, size.bytes + size.members * DECODED_MEMBER_BYTES);
-    if members < StagedCollection::MIN_MEMBERS {
-        return Ok(None);
-    }
-    meter.check_size(piece_bytes)?;
-    pieces.reverse();
-    Ok(Some(StagedRestore {
-        collection: StagedCollection::new(seed),
-        pieces,
-        piece_bytes,
-        members,
-    }))
-}
-
-fn open<'p>(payload: &'p [u8], meter: &RequestMeter) -> CommandResult<PayloadReader<'p>> {
-    if payload.len() > MAX_BYTES {
-        return exceed(TOO_LARGE);
-    }
-    meter.charge(payload.len())?;
-    PayloadReader::new(payload, MAX_BYTES).map_err(explain)
-}
-
-fn decode(payload: &[u8], meter: &RequestMeter) -> CommandResult<Value> {
-    let mut reader = open(payload, meter)?;
-    let value = collect(meter, || reader.next_piece().map_err(explain))?.ok_or(BAD_FORMAT)?;
+/// Joins the pieces of a value, which may have no member twice.
+fn join_distinct(pieces: Vec<Value>, meter: &RequestMeter) -> CommandResult<Value> {
+    let mut pieces = pieces.into_iter();
+    let mut value = pieces.next().ok_or(BAD_PAYLOAD)?;
+    pieces.for_each(|piece| value.append(piece));
     let mut seen = BTreeSet::new();
     for name in value.member_names() {
         meter.charge(LOOKUP_NS + name.len())?;
         if !seen.insert(name) {
-            return fail(BAD_FORMAT);
+            return fail(BAD_PAYLOAD);
         }
     }
     Ok(value)
@@ -211,23 +158,13 @@ impl ValueSize {
     fn add(&mut self, piece: &Value, meter: &RequestMeter) -> CommandResult {
         self.bytes += piece.raw_bytes();
         self.members += piece.member_count();
-        if self.bytes > MAX_BYTES || self.members > MAX_MEMBERS {
-            return exceed(TOO_LARGE);
+        if self.bytes > MAX_PAYLOAD_BYTES {
+            return exceed(PAYLOAD_TOO_LARGE);
+        }
+        if self.members > MAX_UNSLICED_MEMBERS {
+            return exceed(TOO_MANY_MEMBERS);
         }
         meter.charge(piece.raw_bytes() + piece.member_count() * LOOKUP_NS)
-    }
-}
-
-fn explain(error: RdbError) -> CommandFailure {
-    match error {
-        RdbError::WrongChecksum | RdbError::UnknownVersion(_) => {
-            "ERR DUMP payload version or checksum are wrong".into()
-        }
-        RdbError::UnsupportedType(name) => {
-            format!("ERR the payload holds a {name}, which Stripewell cannot store").into()
-        }
-        RdbError::StringTooLong(_) => CommandFailure::LimitExceeded(TOO_LARGE.into()),
-        _ => BAD_FORMAT.into(),
     }
 }
 

@@ -1,10 +1,13 @@
 //! Commands on keys of any kind.
 
-use keyspace::ValueKind;
+use keyspace::{KeyEntry, MAX_VALUE_BYTES, ValueKind};
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::long_plan::{
+    LongPlan, MemberOutput, PieceInput, STORE_MEMBER_NS, StoreAnswer, StoreTarget,
+};
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 
@@ -33,10 +36,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("rename", 3, &[Write], rename, "Renames a key.").keys(KeySpec::Two),
     data("renamenx", 3, &[Write], renamenx, "Renames a key, if the new name is free.")
         .keys(KeySpec::Two),
-    data("copy", -3, &[Write, Grows], copy, "Copies a key.")
-        .keys(KeySpec::Two)
-        .destination(1)
-        .with_difference("A collection must be small enough to write in one request."),
+    data("copy", -3, &[Write, Grows], copy, "Copies a key.").keys(KeySpec::Two).destination(1),
 ];
 
 const NO_SUCH_KEY: &str = "ERR no such key";
@@ -91,8 +91,30 @@ fn copy(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         return fail("ERR source and destination objects are the same");
     }
     let allowed = replaces || !txn.keys.exists(to)?;
-    txn.reply.integer((allowed && txn.keys.copy(from, to)?).into());
+    let has_copied = allowed && copy_value(txn, from, to)?;
+    txn.reply.integer(has_copied.into());
     Ok(())
+}
+
+/// Returns whether `from` exists.
+fn copy_value(txn: &mut CommandTxn, from: &[u8], to: &[u8]) -> CommandResult<bool> {
+    if let Some(source) = txn.keys.source_for_slices(from, STORE_MEMBER_NS)? {
+        let (kind, expires_at_ms) = (source.kind, txn.keys.expiry(from)?.flatten());
+        let target =
+            StoreTarget { key: to.to_vec(), kind, expires_at_ms, answer: StoreAnswer::Number(1) };
+        let plan = match kind.has_members() {
+            true => LongPlan::Members(source.into_input(), MemberOutput::Store(target)),
+            false => LongPlan::Pieces(PieceInput::Key { source, cursor: Some(0) }, target),
+        };
+        return txn.keys.go_on_in_slices(from, plan);
+    }
+    match txn.keys.get(from)? {
+        Some(KeyEntry { value, expires_at_ms, .. }) if value.len() > MAX_VALUE_BYTES => {
+            let value = value.to_vec();
+            txn.keys.put_string(to, &value, expires_at_ms).map(|()| true)
+        }
+        _ => txn.keys.copy(from, to),
+    }
 }
 
 /// Returns whether `REPLACE` was given.

@@ -81,7 +81,7 @@ fn config_get(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         ("maxmemory", max_memory(context).to_string()),
         ("maxmemory-policy", "noeviction".to_owned()),
         (KEY_EVENTS, key_event_flags.unwrap_or_default().to_string()),
-        ("proto-max-bulk-len", keyspace::MAX_VALUE_BYTES.to_string()),
+        ("proto-max-bulk-len", keyspace::MAX_STRING_BYTES.to_string()),
         ("save", String::new()),
         ("slowlog-log-slower-than", slowlog::THRESHOLD_US.to_string()),
         ("slowlog-max-len", slowlog::MAX_ENTRIES.to_string()),

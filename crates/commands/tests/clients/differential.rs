@@ -3,6 +3,7 @@
 
 mod collections;
 mod hyperloglog;
+mod long_requests;
 mod pubsub;
 mod sequences;
 

@@ -1,6 +1,6 @@
 //! Payloads that `RESTORE` must refuse. Those of real servers are in `differential`.
 
-use keyspace::{HashField, MAX_VALUE_BYTES, Value};
+use keyspace::{HashField, MAX_STRING_BYTES, Value};
 
 use crate::clocks;
 use crate::fixture::{TestClients, assert_contains};
@@ -32,9 +32,9 @@ fn a_hostile_payload_gets_an_error_and_changes_nothing() {
         (sealed(b"\x04\x02\x01f\x01v\x01f\x01w", 9), "Bad data format"),
         (sealed(b"\x05\x01\x01m\0\0\0\0\0\0\xf8\x7f", 9), "Bad data format"),
         (sealed(b"\x07\x01\x01v", 9), "holds a module's value"),
-        (sealed(b"\0\xc3\x02\x80\x7f\xff\xff\xff\0v", 9), "at most 4 MiB"),
-        (rdb::dump(&Value::Hash((0..100_001).map(field).collect())), "100,000 members"),
-        (rdb::dump(&Value::String(vec![0; MAX_VALUE_BYTES + 1])), "at most 1048576 bytes"),
+        (sealed(b"\0\xc3\x02\x80\x7f\xff\xff\xff\0v", 9), "at most 16 MiB"),
+        (rdb::dump(&Value::Hash((0..100_001).chain([7]).map(field).collect())), "Bad data format"),
+        (rdb::dump(&Value::String(vec![0; MAX_STRING_BYTES + 1])), "at most 8388608 bytes"),
     ] {
         assert_contains(clients.send(&[b"restore", &b"k"[..], b"0", &payload, b"replace"]), error);
         assert_eq!(clients.ask("get k"), "old");
@@ -96,7 +96,7 @@ fn a_restore_by_itself_may_change_more_than_other_requests() {
     let mut clients = TestClients::new();
     assert_eq!(restore(&mut clients, &scores(100_000)), "OK");
     assert_eq!(clients.ask("zcard k"), "100000");
-    assert_contains(clients.ask("copy k {k}copy"), "at most 3 MiB");
+    assert_contains(clients.ask("multi; copy k {k}copy; exec"), "at most 3 MiB");
 
     let field =
         |it: u8| HashField { name: vec![it], value: vec![it; 1_000_000], expires_at_ms: None };
@@ -108,10 +108,8 @@ fn a_restore_by_itself_may_change_more_than_other_requests() {
     clients.check_lanes();
 }
 
-/// Most of the request's time is set aside for the commit, so a slower machine has too little for the copy.
 #[test]
-#[should_panic(expected = "needed over 25 ms")]
-fn known_bug_restore_takes_whatever_dump_gives() {
+fn restore_takes_whatever_dump_gives() {
     let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
     let member = |it: usize| (format!("{it:024}").into(), it as f64);
     let value = Value::SortedSet((0..100_000).map(member).collect());
@@ -120,6 +118,19 @@ fn known_bug_restore_takes_whatever_dump_gives() {
     clocks::set_steps(200, 200);
     assert!(restore(&mut clients, &scores(20_000)) == "OK");
     assert_eq!(restore(&mut clients, &value), "OK");
+
+    let members = |count| Value::SortedSet((0..count).map(member).collect());
+    let list = Value::List((0..600_000).map(|it| member(it).0).collect());
+    for value in [Value::String(vec![7; MAX_STRING_BYTES]), list, members(508_000)] {
+        assert_eq!(restore(&mut clients, &value), "OK");
+        let reply = clients.exchange(0, b"dump k\r\n");
+        let payload = resp::RespReply::parse(&reply).unwrap().unwrap().0.as_bytes().unwrap();
+        assert_eq!(payload.len(), rdb::dump(&value).len());
+        assert_eq!(clients.send(&[b"restore", &b"k"[..], b"0", payload, b"replace"]), "OK");
+    }
+    clients.send(&["zadd", "k", "0", &"m".repeat(20_000)]);
+    assert_contains(clients.ask("dump k"), "at most 16 MiB");
+    clients.check_lanes();
 }
 
 #[test]

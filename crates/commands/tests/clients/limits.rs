@@ -9,7 +9,7 @@ use crate::host::SETTINGS;
 #[test]
 fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
     let mut clients = TestClients::new();
-    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(keyspace::MAX_STRING_BYTES));
     assert_eq!(clients.send(&["set", &key, &value]), "OK");
     assert_contains(clients.send(&["get", &format!("{key}k")]), "at most 1024 bytes");
 
@@ -19,10 +19,11 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
         &["append", &key, "v"],
         &["setrange", &key, "9223372036854775807", "v"],
         &["mset", "{k}1", "v", "{k}2", &larger],
-        &["hset", "{k}3", "small", "v", "field", &larger],
     ] {
-        assert_contains(clients.send(words), "at most 1048576 bytes");
+        assert_contains(clients.send(words), "at most 8388608 bytes");
     }
+    let words = ["hset", "{k}3", "small", "v", "field", &larger[..=MAX_VALUE_BYTES]];
+    assert_contains(clients.send(&words), "at most 1048576 bytes");
     let (member, longer) = ("m".repeat(MAX_MEMBER_BYTES), "m".repeat(MAX_MEMBER_BYTES + 1));
     for words in
         [["hset", "h", &longer, "v"], ["sadd", "s", "m", &longer], ["zadd", "z", "1", &longer]]
@@ -31,7 +32,8 @@ fn the_largest_key_and_value_fit_and_one_byte_more_does_not() {
     }
     assert_eq!(clients.ask("dbsize"), "1");
     assert!(clients.send(&["get", &key]) == value);
-    assert_eq!(clients.send(&["hset", "h", &member, &value, "another", &value]), "2");
+    let value = &value[..MAX_VALUE_BYTES];
+    assert_eq!(clients.send(&["hset", "h", &member, value, "another", value]), "2");
     assert!(clients.send(&["hget", "h", &member]) == value);
 }
 
@@ -111,22 +113,22 @@ fn every_limit_rolls_back_the_whole_script_or_transaction() {
     let mut clients = TestClients::new();
     let long = |bytes: usize| "x".repeat(bytes + 1);
     let (value, member, pattern) = (long(MAX_VALUE_BYTES), long(MAX_MEMBER_BYTES), long(1024));
-    let (key, script, payload) = (format!("{{k}}{pattern}"), long(64 << 10), long(4 << 20));
+    let (key, script, string) = (format!("{{k}}{pattern}"), long(64 << 10), long(8 << 20));
     let (score, hexadecimal) = ("0".repeat((64 << 10) + 1), format!("0x{}", "0".repeat(5 << 10)));
     clients.ask("set {k}gold 100; hset {k}hash f v");
-    for field in ["1", "2", "3", "4", "5"] {
-        clients.send(&["hset", "{k}large", field, &value[1..]]);
+    for field in 0..17 {
+        clients.send(&["hset", "{k}large", &field.to_string(), &value[1..]]);
     }
     let in_both: [&[&str]; _] = [
-        &["append", "{k}log", &value],
-        &["setrange", "{k}log", "1048576", "x"],
-        &["setbit", "{k}log", "8388608", "1"],
+        &["append", "{k}log", &string],
+        &["setrange", "{k}log", "8388608", "x"],
+        &["setbit", "{k}log", "67108864", "1"],
         &["hset", "{k}hash", &member, "v"],
         &["hset", "{k}hash", "f", &value],
         &["set", &key, "v"],
         &["hscan", "{k}hash", "0", "match", &pattern],
         &["dump", "{k}large"],
-        &["restore", "{k}copy", "0", &payload],
+        &["set", "{k}copy", &string],
         &["zadd", "{k}ranks", &score, "m"],
         &["zincrby", "{k}ranks", &hexadecimal, "m"],
         &["zremrangebyscore", "{k}ranks", &score, "1"],

@@ -14,6 +14,7 @@ mod garbage;
 mod host;
 mod limits;
 mod lone_reads;
+mod long_requests;
 mod lookahead;
 mod meter;
 mod replication;

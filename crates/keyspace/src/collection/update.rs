@@ -4,6 +4,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::splice::RunEdits;
 use super::view::{CollectionView, Content};
@@ -14,7 +15,7 @@ use crate::heap::Heap;
 use crate::key::LookupKey;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
 use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
-use crate::memory::{TransactionSize, TxnMemory};
+use crate::memory::{TransactionSize, TxnAbort};
 use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::pairs;
@@ -22,8 +23,8 @@ use crate::pairs::Pair;
 
 /// About what it takes to reclaim a few fields, or to free a branch with its leaves.
 const GARBAGE_STEP_NS: usize = 32 * SEARCH_NS;
-/// About what it takes to copy a branch with its leaves.
-const BRANCH_COPY_NS: usize = 256 * SEARCH_NS;
+/// A write to a trimmed sorted set sweeps one leaf for each so many members that it edits.
+const EDITS_PER_SWEPT_LEAF: u32 = 16;
 
 /// What is to become of a member.
 #[derive(Clone, Debug, PartialEq)]
@@ -248,26 +249,60 @@ impl Keyspace<'_> {
         })
     }
 
-    /// Makes `key` hold a copy of a large collection in another memory, of which no field is gone.
-    pub(crate) fn copy_trees<M: WorkMeter>(
+    /// Makes `key` name a new, empty collection, in place of whatever it held.
+    pub(crate) fn create_large(
         &mut self,
         key: LookupKey<'_>,
-        source: LargeCollection,
-        memory: &dyn TxnMemory,
+        kind: ValueKind,
         expires_at_ms: Option<u64>,
-        meter: &M,
-    ) -> Result<(), M::Error> {
-        let (kind, source) = (source.kind.value_kind(), source.anchor);
-        let on_step = |heap: &Heap<'_>| charge_step(heap, BRANCH_COPY_NS, meter);
-        self.write_large(key, (kind, None), 0, expires_at_ms, meter, |large, heap| {
-            let anchor = &mut large.anchor;
-            anchor.by_name.copy_from(heap, (&source.by_name, memory), &on_step)?;
-            anchor.by_weight.copy_from(heap, (&source.by_weight, memory), &on_step)?;
-            anchor.soonest_expiry_ms = source.soonest_expiry_ms;
-            anchor.raw_bytes = source.raw_bytes;
-            heap.header.raw_bytes += source.raw_bytes;
+    ) -> Result<LargeCollection, TxnAbort> {
+        // An anchor needs a key in the lane, so the record comes first, and its number after.
+        self.put_record(key, RecordKind::String, &0u32.to_le_bytes(), expires_at_ms)?;
+        let anchor = self.with_table(|table| table.heap.add_anchor(kind))?;
+        let kind = RecordKind::large(kind, false);
+        self.put_record(key, kind, &anchor.number.to_le_bytes(), expires_at_ms)?;
+        Ok(LargeCollection { kind, anchor, names: NameKeys { seed: self.hash_seed() } })
+    }
+
+    /// Has `edit` add to the trees of `key`, which is a draft or a long string, and so is never packed.
+    pub(crate) fn grow_large(
+        &mut self,
+        key: LookupKey<'_>,
+        edit: impl FnOnce(&mut LargeCollection, &mut Heap<'_>) -> Result<(), TxnAbort>,
+    ) -> Result<(), TxnAbort> {
+        self.with_table(|table| {
+            let (hash, found) = table.look_up(key)?;
+            let record = found.expect("the key has just been read or written").record;
+            let bytes_before = table.heap.header.used_bytes();
+            let mut large = table.heap.large_collection(record)?;
+            edit(&mut large, &mut table.heap)?;
+            table.heap.store_anchor(&large.anchor)?;
+            table.change_kind(hash, record, large.kind)?;
+            // As in `free_garbage`, a write frees as much garbage as it allocates.
+            while table.heap.header.used_bytes() > bytes_before
+                && table.heap.free_deleted_blocks()? > 0
+            {}
             Ok(())
         })
+    }
+
+    /// Removes the members of a large sorted set that have these `ranks`, without reading them. Its time follows
+    /// the number of their leaves, and maintenance does the rest. It never fails for lack of space.
+    pub fn trim<'k, M: WorkMeter>(
+        &mut self,
+        key: impl Into<LookupKey<'k>>,
+        ranks: Range<usize>,
+        meter: &M,
+    ) -> Result<(), M::Error> {
+        let (key, kind) = (key.into(), ValueKind::SortedSet);
+        let Content::Large(large, _) = self.collection(key, kind, meter)?.content else {
+            panic!("a packed collection is not trimmed")
+        };
+        self.write_large(key, (kind, Some(large)), 0, None, meter, |large, heap| {
+            large.trim(heap, ranks, |heap| charge_step(heap, GARBAGE_STEP_NS, meter))
+        })?;
+        self.require_format_of(RecordKind::TrimmedSortedSet)?;
+        Ok(self.expect_expiry(key, self.now_ms)?)
     }
 
     /// Has `edit` change a large collection, or without one, fill a new one of this kind.
@@ -283,14 +318,7 @@ impl Keyspace<'_> {
         let bytes_before = self.open()?.heap.header.used_bytes();
         let mut large = match large {
             Some(large) => *large,
-            None => {
-                // An anchor needs a key in the lane, so the record comes first, and its number after.
-                self.put_record(key, RecordKind::String, &0u32.to_le_bytes(), expires_at_ms)?;
-                let anchor = self.with_table(|table| table.heap.add_anchor(kind))?;
-                let kind = RecordKind::large(kind, false);
-                self.put_record(key, kind, &anchor.number.to_le_bytes(), expires_at_ms)?;
-                LargeCollection { kind, anchor, names: NameKeys { seed: self.hash_seed() } }
-            }
+            None => self.create_large(key, kind, expires_at_ms)?,
         };
         let mut table = self.open()?;
         edit(&mut large, &mut table.heap)?;
@@ -301,8 +329,7 @@ impl Keyspace<'_> {
         if large.len() == 0 {
             table.delete(hash, found)?;
         } else {
-            let kind = RecordKind::large(kind, large.anchor.has_weights());
-            let record = table.change_kind(hash, found.record, kind)?;
+            let record = table.change_kind(hash, found.record, large.record_kind())?;
             table.pack_if_small(hash, record)?;
         }
         Ok(table.heap.store_header()?)
@@ -326,7 +353,8 @@ fn free_garbage<M: WorkMeter>(
     let spared_fields = large.anchor.expired.saturating_sub(edited_members);
     // A write keeps no progress, so it sweeps from a random place, and may find nothing there.
     let mut sweep_rank = u32::from_be_bytes(large.names.hash_of(&bytes_before.to_le_bytes())) as _;
-    let mut steps = 0..edited_members;
+    let mut steps =
+        0..edited_members.div_ceil(if large.is_trimmed() { EDITS_PER_SWEPT_LEAF } else { 1 });
     while heap.header.used_bytes() > bytes_before {
         if large.anchor.expired > spared_fields && steps.next().is_some() {
             large.reclaim_fields(heap, large.anchor.expired - spared_fields, &mut sweep_rank)?;

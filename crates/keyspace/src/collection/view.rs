@@ -91,6 +91,22 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         matches!(self.content, Content::Packed(..))
     }
 
+    /// Whether this is a hash in which some field may have an expiry.
+    pub fn has_expiring_fields(&self) -> bool {
+        let kind = match &self.content {
+            Content::Packed(kind, _) => *kind,
+            Content::Large(large, _) => large.kind,
+        };
+        kind.value_kind() == ValueKind::Hash && kind.has_expiring_fields()
+    }
+
+    /// The number of members and about their bytes, unless the collection is packed.
+    #[inline]
+    pub fn size_if_large(&self) -> Option<(usize, usize)> {
+        let Content::Large(large, _) = &self.content else { return None };
+        Some((large.len(), large.anchor.raw_bytes as usize))
+    }
+
     /// The number of members.
     pub fn len(&self) -> usize {
         match &self.content {
@@ -149,7 +165,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             }
             Content::Large(large, memory) => (large, *memory),
         };
-        ranks.end = ranks.end.min(large.anchor.by_name.len());
+        ranks.end = ranks.end.min(large.ranked_tree().len());
         while !ranks.is_empty() {
             let mut members = large.take_members(memory, &mut ranks, direction)?;
             if direction == Direction::Descending {
@@ -206,9 +222,10 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                 }
                 self.meter.charge(VISIT_NS + entry.key.len() + entry.value.len())?;
                 (rank, bytes) = (rank + 1, bytes + entry.key.len() + entry.value.len());
-                Some(large.member_by_name(entry))
-                    .filter(|it| large.is_live(it))
-                    .map_or(Ok(()), &mut visit)?;
+                let member = large.member_by_name(entry);
+                if !large.is_gone(*memory, &member)? {
+                    visit(member)?;
+                }
             }
         }
         Ok(0)
@@ -227,11 +244,11 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             && count < large.len() / 2
         {
             // A rank is drawn again if its member has expired, or has been drawn already.
-            let (tree, mut drawn, mut shown) = (&large.anchor.by_name, BTreeSet::new(), 0);
+            let (tree, mut drawn, mut shown) = (large.ranked_tree(), BTreeSet::new(), 0);
             while shown < count {
                 self.meter.charge(SEARCH_NS)?;
                 let rank = below(tree.len());
-                let member = large.member_by_name(tree.entry_at(*memory, rank)?);
+                let member = large.ranked_member(*memory, tree.entry_at(*memory, rank)?)?;
                 if large.is_live(&member) && (repeats || drawn.insert(rank)) {
                     visit(member)?;
                     shown += 1;
@@ -303,9 +320,6 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
 
     #[inline]
     pub(super) fn live(&self, found: FoundMember<'a>) -> Option<Member<'a>> {
-        match &self.content {
-            Content::Packed(..) => found.member,
-            Content::Large(large, _) => found.member.filter(|member| large.is_live(member)),
-        }
+        found.member.filter(|_| !found.is_gone)
     }
 }

@@ -39,6 +39,8 @@ impl Heap<'_> {
                 let anchor = self.large_collection(record)?.anchor;
                 if record.meta.kind.value_kind().is_sequence() {
                     assert_eq!(self.check_sequence(&anchor, blocks)?, anchor.raw_bytes);
+                } else if record.meta.is_draft() || record.meta.kind == RecordKind::LongString {
+                    self.check_unfinished(record, blocks)?;
                 } else {
                     self.check_members(record, blocks)?;
                 }
@@ -63,6 +65,23 @@ impl Heap<'_> {
         anchor.by_name.check_sequence(self, blocks)
     }
 
+    /// Checks a value that need not have two trees that agree.
+    fn check_unfinished(
+        &self,
+        record: HeapRecord,
+        blocks: &mut Vec<ByteRange>,
+    ) -> Result<(), TxnAbort> {
+        let large = self.large_collection(record)?;
+        let entries = large.anchor.by_name.check(self, &large.names, blocks)?;
+        large.anchor.by_weight.check(self, &large.weight_keys(), blocks)?;
+        let raw_bytes = entries.into_iter().map(|entry| match large.kind.value_kind() {
+            ValueKind::String => entry.value.len() as u32,
+            kind => large.member_by_name(entry).raw_bytes(kind),
+        });
+        assert_eq!(raw_bytes.sum::<u32>(), large.anchor.raw_bytes);
+        Ok(())
+    }
+
     fn check_members(
         &self,
         record: HeapRecord,
@@ -71,15 +90,16 @@ impl Heap<'_> {
         let large = self.large_collection(record)?;
         let (anchor, kind) = (large.anchor, large.kind.value_kind());
         assert!(large.len() > 0, "no collection is empty");
-        assert_eq!(large.kind, RecordKind::large(kind, anchor.has_weights()));
+        assert_eq!(large.kind, large.record_kind());
 
         let (mut weights, mut raw_bytes, mut expired) = (Vec::new(), 0, 0);
         for entry in anchor.by_name.check(self, &large.names, blocks)? {
             let member = large.member_by_name(entry);
             assert_eq!(large.names.hash_in(entry), large.names.hash_of(member.name));
-            weights.extend(member.weight(kind).map(|weight| (weight, member.name)));
+            let is_gone = large.is_gone(self.memory, &member)?;
+            weights.extend(member.weight(kind).map(|weight| ((weight, member.name), is_gone)));
             raw_bytes += member.raw_bytes(kind);
-            expired += u32::from(!large.is_live(&member));
+            expired += u32::from(is_gone);
         }
         assert_eq!((raw_bytes, expired), (anchor.raw_bytes, anchor.expired));
 
@@ -88,8 +108,9 @@ impl Heap<'_> {
         let stored = entries.map(|entry| keys.resolve(self.memory, entry));
         let stored = stored.collect::<Result<Vec<_>, _>>()?;
         weights.sort_unstable();
-        weights.retain(|it| it.0 >= anchor.expired_before_ms || stored.binary_search(it).is_ok());
-        assert!(stored == weights, "the two trees agree, but for fields that are gone");
+        weights.retain(|(entry, is_gone)| !is_gone || stored.binary_search(entry).is_ok());
+        let expected = weights.iter().map(|(entry, _)| entry);
+        assert!(stored.iter().eq(expected), "the two trees agree, but for members that are gone");
         if kind == ValueKind::Hash {
             assert_eq!(anchor.soonest_expiry_ms, large.first_live_expiry(self.memory)?);
         }

@@ -54,6 +54,9 @@ impl LargeCollection {
         most: u32,
         sweep_rank: &mut usize,
     ) -> Result<(), TxnAbort> {
+        if self.is_trimmed() {
+            return self.sweep_trimmed(heap, sweep_rank);
+        }
         let (listed, anchor) = (self.listed_count(heap.memory)?, &mut self.anchor);
         if anchor.expired as usize * MAX_FIELDS_PER_SWEPT_FIELD >= anchor.by_name.len()
             && listed > FIELDS_PER_STEP

@@ -5,9 +5,11 @@
 //! or an expiry. [`entries`] has the forms that they take.
 
 mod anchor;
+mod append;
 mod check;
 mod entries;
 mod expired;
+mod trimmed;
 
 use std::ops::Range;
 
@@ -40,8 +42,10 @@ pub struct LargeCollection {
 /// What a search by name found.
 #[derive(Clone, Copy, Default)]
 pub struct FoundMember<'m> {
-    /// The member, even if it has expired.
+    /// The member, even if it is gone.
     pub member: Option<Member<'m>>,
+    /// Whether the member has expired or been trimmed, and only waits to be swept.
+    pub is_gone: bool,
     pub hash: NameHash,
     /// Whether a member with another name has the same hash.
     pub has_twin: bool,
@@ -83,7 +87,43 @@ impl LargeCollection {
         self.anchor.by_name.len() - self.anchor.expired as usize
     }
 
-    /// Whether `member` is still to be seen. See [`Anchor::expired_before_ms`].
+    /// The kind that the collection's record must have.
+    pub fn record_kind(&self) -> RecordKind {
+        match self.is_trimmed() {
+            true => RecordKind::TrimmedSortedSet,
+            false => RecordKind::large(self.kind.value_kind(), self.anchor.has_weights()),
+        }
+    }
+
+    /// Whether a `member` of the tree by name only waits to be swept.
+    #[inline]
+    pub fn is_gone(&self, memory: &dyn TxnMemory, member: &Member<'_>) -> Result<bool, TxnAbort> {
+        if self.is_trimmed() { self.was_trimmed(memory, member) } else { Ok(!self.is_live(member)) }
+    }
+
+    /// The tree that gives members their ranks.
+    pub fn ranked_tree(&self) -> &Tree {
+        match self.kind.value_kind() {
+            ValueKind::SortedSet => &self.anchor.by_weight,
+            _ => &self.anchor.by_name,
+        }
+    }
+
+    /// The member of an entry of that tree.
+    #[inline]
+    pub fn ranked_member<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        entry: Pair<'m>,
+    ) -> Result<Member<'m>, TxnAbort> {
+        if self.kind.value_kind() != ValueKind::SortedSet {
+            return Ok(self.member_by_name(entry));
+        }
+        let (weight, name) = self.weight_keys().resolve(memory, entry)?;
+        Ok(Member { name, score: score_of(weight), ..Member::default() })
+    }
+
+    /// Whether `member` has yet to expire. See [`Anchor::expired_before_ms`].
     pub fn is_live(&self, member: &Member<'_>) -> bool {
         member.expires_at_ms.is_none_or(|at_ms| at_ms >= self.anchor.expired_before_ms)
     }
@@ -117,6 +157,9 @@ impl LargeCollection {
                 found.has_twin = true;
             }
         })?;
+        if let Some(member) = found.member.filter(|_| self.anchor.expired > 0) {
+            found.is_gone = self.is_gone(memory, &member)?;
+        }
         Ok(found)
     }
 
@@ -173,8 +216,7 @@ impl LargeCollection {
         ranks: &mut Range<usize>,
         direction: Direction,
     ) -> Result<ArrayVec<Member<'m>, MAX_LEAF_ENTRIES>, TxnAbort> {
-        let is_sorted = self.kind.value_kind() == ValueKind::SortedSet;
-        let tree = if is_sorted { &self.anchor.by_weight } else { &self.anchor.by_name };
+        let tree = self.ranked_tree();
         let is_ascending = direction == Direction::Ascending;
         let leaf = tree.leaf_at(memory, if is_ascending { ranks.start } else { ranks.end - 1 })?;
         let taken = ranks.start.max(leaf.ranks().start)..ranks.end.min(leaf.ranks().end);
@@ -183,14 +225,8 @@ impl LargeCollection {
         let (mut members, mut outcome) = (ArrayVec::new(), Ok(()));
         for entry in leaf.entries(memory)?.skip(taken.start - leaf.ranks().start).take(taken.len())
         {
-            if !is_sorted {
-                members.push(self.member_by_name(entry));
-                continue;
-            }
-            match self.weight_keys().resolve(memory, entry) {
-                Ok((weight, name)) => {
-                    members.push(Member { name, score: score_of(weight), ..Member::default() });
-                }
+            match self.ranked_member(memory, entry) {
+                Ok(member) => members.push(member),
                 Err(abort) => outcome = Err(abort),
             }
         }
@@ -223,11 +259,13 @@ impl LargeCollection {
             edits.names.insert(key, pair);
             if let Some(old) = found.member {
                 edits.counts.removed_bytes += old.raw_bytes(kind);
-                edits.counts.reclaimed += u32::from(!self.is_live(&old));
+                edits.counts.reclaimed += u32::from(found.is_gone);
             } else if found.has_twin {
                 edits.new_twins.push(found.hash);
             }
-            let [old_weight, new_weight] = [found.member, new].map(|member| member?.weight(kind));
+            // A trimmed member has left the tree by weight already.
+            let listed = found.member.filter(|_| !(found.is_gone && self.is_trimmed()));
+            let [old_weight, new_weight] = [listed, new].map(|member| member?.weight(kind));
             if old_weight != new_weight {
                 let removal =
                     old_weight.map(|weight| (WeightKeys::full_key(weight, name), Vec::new()));
@@ -255,12 +293,18 @@ impl LargeCollection {
         hash: NameHash,
         edits: &mut TreeEdits,
     ) -> Result<(), TxnAbort> {
-        self.for_each_with_hash(memory, hash, |twin| {
-            if let Some(weight) = twin.weight(self.kind.value_kind()) {
+        let mut twins = Vec::new();
+        self.for_each_with_hash(memory, hash, |twin| twins.push(twin))?;
+        for twin in twins {
+            // An entry by weight would bring a trimmed member back.
+            if let Some(weight) = twin.weight(self.kind.value_kind())
+                && !(self.is_trimmed() && self.was_trimmed(memory, &twin)?)
+            {
                 let full_entry = |key: &Vec<u8>| Pair { key, value: &[] }.encode();
                 edits.entry(WeightKeys::full_key(weight, twin.name)).or_insert_with_key(full_entry);
             }
-        })
+        }
+        Ok(())
     }
 
     /// Applies `edits`, and calls `on_step` before each leaf. The caller must store the anchor.

@@ -5,11 +5,14 @@
 //! one back. A lane that can save nothing rolls that write back, and has witnesses keep the time.
 
 use super::HashTable;
-use crate::block::{HeapRecord, RecordKind, RecordMeta};
+use crate::block::{HeapRecord, RecordMeta};
 use crate::entry::ValueKind;
 use crate::index::{KeyHash, KeyLocation};
 use crate::member::{Member, pack, packed_members};
 use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
+
+/// How many leaves of a trimmed sorted set one step sweeps.
+const SWEPT_LEAVES_PER_STEP: usize = 6;
 
 impl HashTable<'_> {
     /// Expires the due fields of a hash that has expiring fields. Returns where the hash then is, or
@@ -78,10 +81,15 @@ impl HashTable<'_> {
     ) -> Result<u32, TxnAbort> {
         let mut large = self.heap.large_collection(record)?;
         large.reclaim_fields(&mut self.heap, u32::MAX, sweep_rank)?;
+        for _ in 1..SWEPT_LEAVES_PER_STEP {
+            if large.is_trimmed() {
+                large.reclaim_fields(&mut self.heap, u32::MAX, sweep_rank)?;
+            }
+        }
         self.heap.store_anchor(&large.anchor)?;
-        if !large.anchor.has_weights() {
+        if large.record_kind() != record.meta.kind {
             self.is_expiring_fields = true;
-            let changed = self.change_kind(hash, record, RecordKind::LargeHash);
+            let changed = self.change_kind(hash, record, large.record_kind());
             self.is_expiring_fields = false;
             record = changed?;
         }

@@ -4,7 +4,7 @@ use super::branch::{Branch, Child};
 use super::{NodeRef, Tree};
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, NodeMeta};
 use crate::heap::Heap;
-use crate::memory::{TxnAbort, TxnMemory};
+use crate::memory::TxnAbort;
 
 /// A node of short entries has spare bytes for this many more, so that it seldom moves. For longer
 /// entries that would take too much memory.
@@ -47,43 +47,6 @@ impl Tree {
         let node =
             self.write_node(heap, old, &bytes, spare_bytes(&bytes, children.len()), false)?;
         Ok(node.map(|node| NodeRef { entries, ..node }))
-    }
-
-    /// Fills this tree, which is empty, with a copy of one in another memory. Calls `on_step` before each branch.
-    pub fn copy_from<E: From<TxnAbort>>(
-        &mut self,
-        heap: &mut Heap<'_>,
-        (source, memory): (&Self, &dyn TxnMemory),
-        on_step: &impl Fn(&Heap<'_>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        assert!(self.is_empty(), "a copy replaces no node");
-        if !source.is_empty() {
-            self.root = self.copy_node(heap, (source.root, memory), source.height, on_step)?;
-            self.height = source.height;
-        }
-        Ok(())
-    }
-
-    fn copy_node<E: From<TxnAbort>>(
-        &mut self,
-        heap: &mut Heap<'_>,
-        (node, memory): (NodeRef, &dyn TxnMemory),
-        height: u16,
-        on_step: &impl Fn(&Heap<'_>) -> Result<(), E>,
-    ) -> Result<NodeRef, E> {
-        let bytes = node.contents(memory)?;
-        let copy = if height == 0 {
-            let run = LeafRun { bytes, count: node.entries as usize };
-            self.write_leaf(heap, NodeRef::default(), run)?
-        } else {
-            on_step(heap)?;
-            let mut children = Vec::from_iter(Branch::new(bytes).children());
-            for child in &mut children {
-                child.node = self.copy_node(heap, (child.node, memory), height - 1, on_step)?;
-            }
-            self.write_branch(heap, NodeRef::default(), &children)?
-        };
-        Ok(copy.ok_or(TxnAbort::Full)?)
     }
 
     /// Writes `contents`, with about `spare` more bytes. The reference lacks its number of entries.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::packed::{placed_pairs, read_pair};
+use crate::packed::{pairs, placed_pairs, read_pair};
 use crate::pairs::Pair;
 
 /// For each key, the encoded pair that the tree is to hold, or no bytes to remove the key.
@@ -68,6 +68,21 @@ impl Tree {
         run.extend_from_slice(&old[start_of(copied)..]);
         drop(entries);
         self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)
+    }
+
+    /// Adds a `run` of pairs whose keys are in order, and above all that the tree has.
+    pub fn append(
+        &mut self,
+        heap: &mut Heap<'_>,
+        run: &[u8],
+        keys: &dyn LeafKeys,
+    ) -> Result<(), TxnAbort> {
+        let mut path = Vec::new();
+        let last =
+            self.descend(heap.memory, self.len().saturating_sub(1), |step| path.push(step))?.node;
+        let bytes = &[last.contents(heap.memory)?, run].concat();
+        let count = last.entries as usize + pairs(run).count();
+        self.rewrite_leaf(heap, path, last, LeafRun { bytes, count }, keys)
     }
 
     /// Removes the entries that `keep` refuses from the leaf that holds `rank`. Returns the rank that

@@ -228,9 +228,18 @@ impl Tree {
         let (leaf, _) = self.leaf_for(memory, key, |branch, step| {
             first_rank += branch.entries_before(step.index);
         })?;
-        let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
-        let (rank, _) = search(0..entries.len(), |rank| keys.compare(memory, entries[rank], key))?;
-        Ok(first_rank + rank)
+        Ok(first_rank + search_leaf(memory, leaf, key, keys)?.0)
+    }
+
+    /// Whether an entry has this key.
+    pub fn contains(
+        &self,
+        memory: &dyn TxnMemory,
+        key: &[u8],
+        keys: &dyn LeafKeys,
+    ) -> Result<bool, TxnAbort> {
+        let (leaf, _) = self.leaf_for(memory, key, |_, _| {})?;
+        Ok(search_leaf(memory, leaf, key, keys)?.1)
     }
 
     /// Shows each entry whose key starts with `prefix`. `prefix_of` gives the start of an entry's key.
@@ -299,6 +308,17 @@ impl Tree {
         }
         Ok((node, next_key))
     }
+}
+
+/// The rank in `leaf` at which `key` belongs, and whether it is there.
+fn search_leaf(
+    memory: &dyn TxnMemory,
+    leaf: NodeRef,
+    key: &[u8],
+    keys: &dyn LeafKeys,
+) -> Result<(usize, bool), TxnAbort> {
+    let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
+    search(0..entries.len(), |rank| keys.compare(memory, entries[rank], key))
 }
 
 /// A binary search whose comparisons may fail. Returns the first index that does not compare as

@@ -175,7 +175,7 @@ fn a_string_cannot_expand_beyond_the_limit() {
 #[test]
 fn a_string_in_a_file_is_kept_only_as_far_as_shows_it_to_be_too_long() {
     let length = |bytes: usize| [&[0x80][..], &(bytes as u32).to_be_bytes()].concat();
-    let (runs, most) = (20_000, keyspace::MAX_VALUE_BYTES);
+    let (runs, most) = (160_000, keyspace::MAX_STRING_BYTES);
     let packed = [&b"\0a"[..], &b"\xe0\xff\0".repeat(runs)].concat();
     let compressed = [vec![0xc3], length(packed.len()), length(1 + 264 * runs), packed].concat();
     let plain = |bytes| [length(bytes), vec![b'a'; bytes]].concat();

@@ -19,6 +19,7 @@ mod halts;
 mod handovers;
 mod import;
 mod late_changes;
+mod long_requests;
 mod overload;
 mod quick_failovers;
 mod quorum;

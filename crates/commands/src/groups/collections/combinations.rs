@@ -11,10 +11,14 @@ use keyspace::Member;
 use keyspace::ValueKind::{self, Set, SortedSet};
 use resp::RequestArgs;
 
-use self::Operation::{Difference, Intersection, Union};
-use super::{MemberFormat, OwnedMember, parse_at_least, parse_key_count, store};
+use super::{MemberFormat, OwnedMember, parse_at_least, parse_key_count, store, store_in, work_ns};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, WRONG_TYPE, fail};
+use crate::long_plan::Operation::{self, Difference, Intersection, Union};
+use crate::long_plan::{
+    Combination, LongPlan, MemberInput, MemberOutput, ReplyShape, STORE_MEMBER_NS, Source,
+    nan_to_zero, sum,
+};
 use crate::request::CommandFlag::{Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 use crate::score::parse_score;
@@ -60,13 +64,6 @@ const BATCH_MEMBERS: usize = 256;
 const INSERT_NS: usize = 500;
 const NEGATIVE_LIMIT: &str = "ERR LIMIT can't be negative";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Operation {
-    Union,
-    Intersection,
-    Difference,
-}
-
 /// What a command does with the result, which decides the options that it takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -75,61 +72,44 @@ enum Purpose {
     Count,
 }
 
-struct Source<'a> {
-    key: &'a [u8],
-    kind: ValueKind,
-    length: usize,
-    weight: f64,
-}
-
-impl Source<'_> {
-    fn weigh(&self, member: Member<'_>) -> f64 {
-        self.weight * if self.kind == Set { 1.0 } else { member.score }
-    }
-}
-
-struct Combination<'a> {
-    operation: Operation,
-    sources: Vec<Source<'a>>,
-    aggregate: fn(f64, f64) -> f64,
-    /// An intersection stops at about this many members.
-    limit: usize,
+/// A combination, as a command has asked for it.
+struct Query {
+    combination: Combination,
     with_scores: bool,
+    /// About how long it takes to go over each source in one turn.
+    work_ns: Vec<usize>,
 }
 
-/// Redis takes an infinity times zero, and a sum of opposite infinities, for zero.
-fn nan_to_zero(score: f64) -> f64 {
-    if score.is_nan() { 0.0 } else { score }
-}
-
-fn sum(one: f64, other: f64) -> f64 {
-    nan_to_zero(one + other)
-}
-
-impl<'a> Combination<'a> {
+impl Query {
     /// Looks the sources up. Each must be a set, or of `kind`.
     fn new(
         txn: &mut CommandTxn,
         operation: Operation,
-        keys: RequestArgs<'a>,
+        keys: RequestArgs,
         kind: ValueKind,
     ) -> CommandResult<Self> {
-        let mut sources = Vec::new();
+        let (mut sources, mut work) = (Vec::new(), Vec::new());
         for key in keys.iter() {
             let kind = match txn.keys.get(key)?.map_or(Set, |entry| entry.kind) {
                 found if found == Set || found == kind => found,
                 _ => return fail(WRONG_TYPE),
             };
-            let length = txn.keys.collection(key, kind)?.len();
-            sources.push(Source { key, kind, length, weight: 1.0 });
+            let collection = txn.keys.collection(key, kind)?;
+            let length = collection.len();
+            work.push(work_ns(&collection, length, STORE_MEMBER_NS));
+            sources.push(Source::new(key, kind, length));
         }
-        Ok(Self { operation, sources, aggregate: sum, limit: usize::MAX, with_scores: false })
+        Ok(Self {
+            combination: Combination::new(operation, sources),
+            with_scores: false,
+            work_ns: work,
+        })
     }
 
     /// Parses `numkeys key... option...` of a command on sorted sets.
     fn parse(
         txn: &mut CommandTxn,
-        args: RequestArgs<'a>,
+        args: RequestArgs,
         operation: Operation,
         purpose: Purpose,
     ) -> CommandResult<Self> {
@@ -142,8 +122,8 @@ impl<'a> Combination<'a> {
             count if count as usize > args.len() - first => return fail(SYNTAX),
             count => count as usize,
         };
-        let mut combination =
-            Self::new(txn, operation, args.slice(first..first + count), SortedSet)?;
+        let mut query = Self::new(txn, operation, args.slice(first..first + count), SortedSet)?;
+        let combination = &mut query.combination;
         let combines_scores = operation != Difference && purpose != Purpose::Count;
         let mut options = args.skip(first + count);
         while let Some(word) = options.get(0) {
@@ -166,7 +146,7 @@ impl<'a> Combination<'a> {
                     1
                 }
                 b"withscores" if purpose == Purpose::List => {
-                    combination.with_scores = true;
+                    query.with_scores = true;
                     0
                 }
                 b"limit" if purpose == Purpose::Count && !values.is_empty() => {
@@ -177,23 +157,49 @@ impl<'a> Combination<'a> {
             };
             options = values.skip(taken);
         }
-        Ok(combination)
+        Ok(query)
     }
 
-    fn compute(mut self, txn: &mut CommandTxn) -> CommandResult<Vec<OwnedMember>> {
-        if self.operation != Difference {
+    /// The members, unless they are too many for one turn. The request then goes on in slices, with this `output`.
+    fn compute(
+        self,
+        txn: &mut CommandTxn,
+        output: impl FnOnce() -> MemberOutput,
+    ) -> CommandResult<Vec<OwnedMember>> {
+        let Self { mut combination, work_ns, .. } = self;
+        let work_ns = match combination.operation {
+            Union => work_ns.iter().sum(),
+            Intersection => {
+                work_ns.iter().min().map_or(0, |least| least * work_ns.len().div_ceil(2))
+            }
+            Difference => work_ns[0] * work_ns.len().div_ceil(2),
+        };
+        if combination.operation != Difference {
             // Redis adds scores up in this order too, which decides how they are rounded.
-            self.sources.sort_by_key(|source| source.length);
+            combination.sources.sort_by_key(|source| source.length);
         }
-        if self.operation == Union { self.unite(txn) } else { self.filter_first(txn) }
+        if txn.meter.calls_for_slices(work_ns) {
+            let key = combination.sources[0].key.clone();
+            return txn.keys.go_on_in_slices(
+                &key,
+                LongPlan::Members(MemberInput::Combination(combination), output()),
+            );
+        }
+        if combination.operation == Union {
+            combination.unite(txn)
+        } else {
+            combination.filter_first(txn)
+        }
     }
+}
 
+impl Combination {
     fn unite(&self, txn: &mut CommandTxn) -> CommandResult<Vec<OwnedMember>> {
         let mut scores: BTreeMap<Box<[u8]>, f64> = BTreeMap::new();
         for source in &self.sources {
-            txn.keys.collection(source.key, source.kind)?.for_each(|member| {
+            txn.keys.collection(&source.key, source.kind)?.for_each(|member| {
                 txn.meter.charge(INSERT_NS + member.name.len())?;
-                let score = nan_to_zero(source.weigh(member));
+                let score = nan_to_zero(source.weigh(member.score));
                 match scores.get_mut(member.name) {
                     Some(total) => *total = (self.aggregate)(*total, score),
                     None => _ = scores.insert(OwnedMember::copy(member, txn.meter)?.name, score),
@@ -209,9 +215,9 @@ impl<'a> Combination<'a> {
         let (first, others) = self.sources.split_first().expect("a combination has a source");
         let mut result = Vec::new();
         for start in (0..first.length).step_by(BATCH_MEMBERS) {
-            let (set, mut batch) = (txn.keys.collection(first.key, first.kind)?, Vec::new());
+            let (set, mut batch) = (txn.keys.collection(&first.key, first.kind)?, Vec::new());
             set.for_each_in(start..start + BATCH_MEMBERS, Ascending, |member| {
-                let member = Member { score: nan_to_zero(first.weigh(member)), ..member };
+                let member = Member { score: nan_to_zero(first.weigh(member.score)), ..member };
                 OwnedMember::copy(member, txn.meter).map(|copy| batch.push(copy))
             })?;
             for other in others {
@@ -229,12 +235,12 @@ impl<'a> Combination<'a> {
     fn filter_by(
         &self,
         txn: &mut CommandTxn,
-        source: &Source<'_>,
+        source: &Source,
         batch: &mut Vec<OwnedMember>,
     ) -> CommandResult {
-        let (set, mut scores) = (txn.keys.collection(source.key, source.kind)?, Vec::new());
+        let (set, mut scores) = (txn.keys.collection(&source.key, source.kind)?, Vec::new());
         set.get_many(batch.iter().map(|member| &*member.name), |found| {
-            scores.push(found.map(|member| source.weigh(member)));
+            scores.push(found.map(|member| source.weigh(member.score)));
             Ok(())
         })?;
         let mut scores = scores.into_iter();
@@ -255,14 +261,16 @@ fn parse_limit(word: &[u8]) -> CommandResult<usize> {
 }
 
 fn list_sets(txn: &mut CommandTxn, args: RequestArgs, operation: Operation) -> CommandResult {
-    let members = Combination::new(txn, operation, args.skip(1), Set)?.compute(txn)?;
+    let members = Query::new(txn, operation, args.skip(1), Set)?
+        .compute(txn, || MemberOutput::Reply(ReplyShape::Set))?;
     txn.reply.set(members.len());
     let mut members = members.iter().map(OwnedMember::borrowed);
     members.try_for_each(|member| MemberFormat::Name.write(&mut txn.reply, member, txn.meter))
 }
 
 fn store_sets(txn: &mut CommandTxn, args: RequestArgs, operation: Operation) -> CommandResult {
-    let members = Combination::new(txn, operation, args.skip(2), Set)?.compute(txn)?;
+    let members =
+        Query::new(txn, operation, args.skip(2), Set)?.compute(txn, || store_in(&args[1], Set))?;
     store(txn, &args[1], Set, &members)
 }
 
@@ -277,16 +285,18 @@ fn sintercard(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if !(args.len() - end).is_multiple_of(2) {
         return fail(SYNTAX);
     }
-    let combination = Combination::new(txn, Intersection, args.slice(2..end), Set)?;
-    let count = Combination { limit, ..combination }.compute(txn)?.len();
+    let mut query = Query::new(txn, Intersection, args.slice(2..end), Set)?;
+    query.combination.limit = limit;
+    let count = query.compute(txn, || MemberOutput::Count)?.len();
     txn.reply.count(count);
     Ok(())
 }
 
 fn list_sorted(txn: &mut CommandTxn, args: RequestArgs, operation: Operation) -> CommandResult {
-    let combination = Combination::parse(txn, args, operation, Purpose::List)?;
-    let format = MemberFormat::with_scores_if(combination.with_scores);
-    let members = combination.compute(txn)?;
+    let query = Query::parse(txn, args, operation, Purpose::List)?;
+    let with_scores = query.with_scores;
+    let format = MemberFormat::with_scores_if(with_scores);
+    let members = query.compute(txn, || MemberOutput::Reply(ReplyShape::Ranked { with_scores }))?;
     // A sort could not be interrupted, so the members are put in order one by one.
     let mut sorted = BTreeMap::new();
     for member in members.iter().map(OwnedMember::borrowed) {
@@ -298,12 +308,15 @@ fn list_sorted(txn: &mut CommandTxn, args: RequestArgs, operation: Operation) ->
 }
 
 fn store_sorted(txn: &mut CommandTxn, args: RequestArgs, operation: Operation) -> CommandResult {
-    let members = Combination::parse(txn, args, operation, Purpose::Store)?.compute(txn)?;
+    let members = Query::parse(txn, args, operation, Purpose::Store)?
+        .compute(txn, || store_in(&args[1], SortedSet))?;
     store(txn, &args[1], SortedSet, &members)
 }
 
 fn zintercard(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let count = Combination::parse(txn, args, Intersection, Purpose::Count)?.compute(txn)?.len();
+    let count = Query::parse(txn, args, Intersection, Purpose::Count)?
+        .compute(txn, || MemberOutput::Count)?
+        .len();
     txn.reply.count(count);
     Ok(())
 }

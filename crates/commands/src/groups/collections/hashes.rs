@@ -9,6 +9,7 @@ use crate::arg::ArgExt;
 use crate::failure::{CommandResult, NOT_FLOAT, OVERFLOW, fail, wrong_arity};
 use crate::groups::lone_reads;
 use crate::long_double::LongDouble;
+use crate::long_plan::ReplyShape;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
 
@@ -28,8 +29,8 @@ pub const COMMANDS: &[CommandSpec] = &[
         "Tells whether a field exists.").or_alone(lone_reads::hexists),
     data("hstrlen", 3, &[Read, Fast], hstrlen, "Returns the length of a field's value."),
     data("hlen", 2, &[Read, Fast], |txn, args| count(txn, args, Hash), "Counts the fields."),
-    data("hkeys", 2, &[Read], |txn, args| list(txn, args, |field| field.name), "Returns the fields."),
-    data("hvals", 2, &[Read], |txn, args| list(txn, args, |field| field.value), "Returns the values."),
+    data("hkeys", 2, &[Read], |txn, args| list(txn, args, ReplyShape::Names), "Returns the fields."),
+    data("hvals", 2, &[Read], |txn, args| list(txn, args, ReplyShape::Values), "Returns the values."),
     data("hgetall", 2, &[Read], hgetall, "Returns the fields and their values."),
     data("hrandfield", -2, &[Read], |txn, args| random_members(txn, args, Hash),
         "Returns random fields."),
@@ -121,17 +122,23 @@ fn hstrlen(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 }
 
 /// `HKEYS` and `HVALS`.
-fn list(txn: &mut CommandTxn, args: RequestArgs, part: fn(Member<'_>) -> &[u8]) -> CommandResult {
+fn list(txn: &mut CommandTxn, args: RequestArgs, shape: ReplyShape) -> CommandResult {
     let hash = txn.keys.collection(&args[1], Hash)?;
+    if let Some(plan) = super::plan_listing(&hash, (&args[1], Hash), shape, txn.meter) {
+        return txn.keys.go_on_in_slices(&args[1], plan);
+    }
     txn.reply.array(hash.len());
     hash.for_each(|field| {
-        txn.reply.bulk(part(field));
+        txn.reply.bulk(if shape == ReplyShape::Names { field.name } else { field.value });
         txn.meter.check_reply(&txn.reply)
     })
 }
 
 fn hgetall(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let hash = txn.keys.collection(&args[1], Hash)?;
+    if let Some(plan) = super::plan_listing(&hash, (&args[1], Hash), ReplyShape::Map, txn.meter) {
+        return txn.keys.go_on_in_slices(&args[1], plan);
+    }
     txn.reply.map(hash.len());
     hash.for_each(|field| {
         txn.reply.bulk(field.name);

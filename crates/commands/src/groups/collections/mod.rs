@@ -17,9 +17,14 @@ pub use self::multi_pop::MultiPop;
 use super::scan::{MAX_SCAN_BYTES, ScanOptions, parse_cursor};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::long_plan::{
+    LongPlan, MemberOutput, READ_MEMBER_NS, ReplyShape, Source, StoreAnswer, StoreTarget,
+    byte_work_ns,
+};
 use crate::meter::RequestMeter;
 use crate::request::{CommandSpec, CommandTxn};
 use crate::score::{with_score_text, write_score};
+use crate::typed_keyspace::Collection;
 
 pub const HASH_COMMANDS: &[&[CommandSpec]] = &[hashes::COMMANDS, field_expiry::COMMANDS];
 pub const SET_COMMANDS: &[&[CommandSpec]] = &[sets::COMMANDS, combinations::SET_COMMANDS];
@@ -119,6 +124,38 @@ fn remove_read(
         return txn.keys.remove(key).map(drop);
     }
     txn.keys.remove_members(key, kind, members.iter().map(|member| &*member.name)).map(drop)
+}
+
+/// About how long it takes to go over `count` of a collection's members, if each takes `member_ns` besides its bytes.
+#[inline]
+fn work_ns(collection: &Collection<'_>, count: usize, member_ns: usize) -> usize {
+    let mean_bytes = collection.size_if_large().map_or(0, |(length, bytes)| bytes / length);
+    count * (member_ns + byte_work_ns(mean_bytes))
+}
+
+/// The plan for a reply that has all of a collection's members, if they are too many for one turn.
+#[inline]
+fn plan_listing(
+    collection: &Collection<'_>,
+    (key, kind): (&[u8], ValueKind),
+    shape: ReplyShape,
+    meter: &RequestMeter,
+) -> Option<LongPlan> {
+    let (length, _) = collection.size_if_large()?;
+    let plan = || {
+        LongPlan::Members(Source::new(key, kind, length).into_input(), MemberOutput::Reply(shape))
+    };
+    meter.calls_for_slices(work_ns(collection, length, READ_MEMBER_NS)).then(plan)
+}
+
+/// Where a command that has no expiry to give stores its result.
+fn store_in(key: &[u8], kind: ValueKind) -> MemberOutput {
+    MemberOutput::Store(StoreTarget {
+        key: key.to_vec(),
+        kind,
+        expires_at_ms: None,
+        answer: StoreAnswer::Count,
+    })
 }
 
 /// `HLEN`, `SCARD` and `ZCARD`.

@@ -7,9 +7,13 @@ use keyspace::ValueKind::SortedSet;
 use resp::RequestArgs;
 
 use self::RangeKind::{Name, Rank, Score};
-use super::{MemberFormat, OwnedMember, store};
+use super::{MemberFormat, OwnedMember, store, store_in, work_ns};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::long_plan::{
+    LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, STORE_MEMBER_NS, Source,
+    StoreAnswer, StoreTarget,
+};
 use crate::meter::RequestMeter;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
@@ -45,6 +49,12 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("zremrangebylex", 4, &[Write], |txn, args| remove(txn, args, Name),
         "Removes a range of names."),
 ];
+
+/// To remove so many members one by one takes a few milliseconds.
+const MAX_SINGLE_REMOVALS: usize = 500;
+const MIN_TRIMMED_MEMBERS: usize = 64;
+/// A trim's share of freeing a leaf. It is set low, since the other way is far slower, and needs room.
+const TRIM_MEMBER_NS: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RangeKind {
@@ -229,6 +239,11 @@ fn list(
     let query = RangeQuery::parse(args.skip(2), fixed, true, txn.meter)?;
     let set = txn.keys.collection(&args[1], SortedSet)?;
     let (ranks, format) = (query.ranks(&set)?, MemberFormat::with_scores_if(query.with_scores));
+    if txn.meter.calls_for_slices(work_ns(&set, ranks.len(), READ_MEMBER_NS)) {
+        let input = ranks_of(&args[1], &set, [ranks], query.direction);
+        let output = MemberOutput::Reply(ReplyShape::Ranked { with_scores: query.with_scores });
+        return txn.keys.go_on_in_slices(&args[1], LongPlan::Members(input, output));
+    }
     format.begin(&mut txn.reply, ranks.len());
     set.for_each_in(ranks, query.direction, |member| {
         format.write(&mut txn.reply, member, txn.meter)
@@ -238,11 +253,14 @@ fn list(
 fn zrangestore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let query = RangeQuery::parse(args.skip(3), None, false, txn.meter)?;
     let (set, mut members) = (txn.keys.collection(&args[2], SortedSet)?, Vec::new());
-    set.for_each_in(
-        query.ranks(&set)?,
-        Ascending,
-        OwnedMember::collector(&mut members, txn.meter),
-    )?;
+    let ranks = query.ranks(&set)?;
+    if txn.meter.calls_for_slices(work_ns(&set, ranks.len(), STORE_MEMBER_NS)) {
+        let input = ranks_of(&args[2], &set, [ranks], Ascending);
+        return txn
+            .keys
+            .go_on_in_slices(&args[1], LongPlan::Members(input, store_in(&args[1], SortedSet)));
+    }
+    set.for_each_in(ranks, Ascending, OwnedMember::collector(&mut members, txn.meter))?;
     store(txn, &args[1], SortedSet, &members)
 }
 
@@ -260,6 +278,38 @@ fn remove(txn: &mut CommandTxn, args: RequestArgs, kind: RangeKind) -> CommandRe
     if ranks.len() == set.len() {
         return txn.keys.remove(key).map(drop);
     }
+    if !set.is_packed() && is_worth_a_sweep(ranks.len(), set.len()) {
+        if !txn.meter.calls_for_slices(ranks.len() * TRIM_MEMBER_NS) {
+            return txn.keys.trim(key, ranks);
+        }
+        // Even to free their leaves would take too long, so the other members are copied to a new set.
+        let input = ranks_of(key, &set, [0..ranks.start, ranks.end..set.len()], Ascending);
+        let (expires_at_ms, answer) =
+            (txn.keys.expiry(key)?.flatten(), StoreAnswer::Number(ranks.len()));
+        let target = StoreTarget { key: key.to_vec(), kind: SortedSet, expires_at_ms, answer };
+        return txn
+            .keys
+            .go_on_in_slices(key, LongPlan::Members(input, MemberOutput::Store(target)));
+    }
     set.for_each_in(ranks, Ascending, OwnedMember::collector(&mut members, txn.meter))?;
     txn.keys.remove_members(key, SortedSet, members.iter().map(|member| &*member.name)).map(drop)
+}
+
+/// Whether to remove so many `members` from a large set of this `length` by a trim, after which maintenance goes
+/// over the whole set. To remove one by itself takes as long as to sweep about a hundred.
+fn is_worth_a_sweep(members: usize, length: usize) -> bool {
+    members > MAX_SINGLE_REMOVALS || members > (length / 100).max(MIN_TRIMMED_MEMBERS)
+}
+
+fn ranks_of<const N: usize>(
+    key: &[u8],
+    set: &Collection<'_>,
+    ranks: [Range<usize>; N],
+    direction: Direction,
+) -> MemberInput {
+    MemberInput::Ranks {
+        source: Source::new(key, SortedSet, set.len()),
+        ranks: ranks.into(),
+        direction,
+    }
 }

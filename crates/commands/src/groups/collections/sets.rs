@@ -10,6 +10,7 @@ use super::{
 };
 use crate::failure::CommandResult;
 use crate::groups::lone_reads;
+use crate::long_plan::ReplyShape;
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
 
@@ -90,6 +91,9 @@ fn smismember(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn smembers(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let set = txn.keys.collection(&args[1], Set)?;
+    if let Some(plan) = super::plan_listing(&set, (&args[1], Set), ReplyShape::Set, txn.meter) {
+        return txn.keys.go_on_in_slices(&args[1], plan);
+    }
     txn.reply.set(set.len());
     set.for_each(|member| MemberFormat::Name.write(&mut txn.reply, member, txn.meter))
 }

@@ -10,6 +10,7 @@ use resp::RequestArgs;
 use super::collections::parse_at_least;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::long_plan::{LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, Source};
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
 use crate::typed_keyspace::List;
@@ -58,6 +59,15 @@ fn lrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (first, last) = (args[2].integer()?, args[3].integer()?);
     let list = txn.keys.list(&args[1])?;
     let ranks = ranks_of(first, last, list.len());
+    if txn.meter.calls_for_slices(ranks.len() * READ_MEMBER_NS) {
+        let source = Source::new(&args[1], keyspace::ValueKind::List, list.len());
+        let input =
+            MemberInput::Ranks { source, ranks: vec![ranks], direction: Direction::Ascending };
+        return txn.keys.go_on_in_slices(
+            &args[1],
+            LongPlan::Members(input, MemberOutput::Reply(ReplyShape::Names)),
+        );
+    }
     txn.reply.array(ranks.len());
     list.for_each(ranks, Direction::Ascending, |_, element| {
         txn.reply.bulk(element);
@@ -194,7 +204,7 @@ fn ltrim(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     })?;
     if before > 0 {
         // In Redis, even a trim that removes nothing breaks watches and is announced.
-        txn.keys.observers.record_write(&args[1]);
+        txn.keys.observers.record_write(&args[1])?;
         txn.name_removal("ltrim", &args[1], left);
     }
     txn.reply.ok();

@@ -3,7 +3,7 @@
 use super::DifferentialPair;
 
 impl DifferentialPair {
-    fn compare_line(&mut self, line: &str) {
+    pub(super) fn compare_line(&mut self, line: &str) {
         self.compare(0, &line.split_whitespace().map(Vec::from).collect());
     }
 }

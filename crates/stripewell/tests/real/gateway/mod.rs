@@ -141,6 +141,22 @@ fn scans_scripts_and_messages_cover_the_whole_cluster_through_any_gateway() -> R
 }
 
 #[test]
+fn a_blocked_client_of_a_gateway_holds_nobody_up_and_gets_one_element() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut waiter, mut pusher) = (gateway.client()?, gateway.client()?);
+    for keys in [&["jobs"][..], &["urgent", "jobs"]] {
+        assert_eq!(waiter.call(&[&["BLPOP"], keys, &["0.01"]].concat())?, "Null");
+        waiter.send(&[&["BLPOP"], keys, &["0"]].concat(), 1)?;
+        assert_eq!(pusher.call(&["LLEN", "jobs"])?, "0");
+        assert_eq!(pusher.call(&["RPUSH", "jobs", "one", "two"])?, "2");
+        assert_eq!(waiter.exchange(b"")?, b"*2\r\n$4\r\njobs\r\n$3\r\none\r\n");
+        assert_eq!(pusher.call(&["LPOP", "jobs"])?, "two");
+    }
+    Ok(())
+}
+
+#[test]
 fn django_s_caches_and_flask_s_sessions_work_through_a_gateway() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
     let gateway = TestGateway::start(&cluster, "")?;

@@ -1,0 +1,157 @@
+//! What a command asks for when it has too much to do in one turn. `long_request` carries it out.
+
+use std::ops::Range;
+
+use cluster::HashSlot;
+use keyspace::{Direction, DraftKey, Value, ValueKind};
+use rdb::{PayloadWriter, SuspendedReader};
+
+use crate::key_locks::KeyLocks;
+
+/// About what it takes in one turn to read a member and reply with it, and to store one.
+pub const READ_MEMBER_NS: usize = 100;
+pub const STORE_MEMBER_NS: usize = 1_500;
+
+/// About what it takes to copy so many bytes of values, besides that.
+pub fn byte_work_ns(bytes: usize) -> usize {
+    2 * bytes
+}
+
+/// What a transaction shares with long requests.
+#[derive(Default)]
+pub struct LongRequestState {
+    pub locks: KeyLocks,
+    /// The plan of the command that has just yielded, and its slot.
+    pub plan: Option<Box<(HashSlot, LongPlan)>>,
+    pub draft_count: u64,
+    /// The strings that the running request has written to drafts so far.
+    pub staged_strings: Vec<StagedString>,
+}
+
+pub struct StagedString {
+    pub bytes: Vec<u8>,
+    pub draft: DraftKey,
+}
+
+pub enum LongPlan {
+    /// Takes members from somewhere, and does something with them all.
+    Members(MemberInput, MemberOutput),
+    /// Stores a list or a stream, piece by piece.
+    Pieces(PieceInput, StoreTarget),
+    /// Writes a string to a draft, and then runs the request again.
+    String(Vec<u8>),
+}
+
+pub enum MemberInput {
+    Combination(Combination),
+    /// The members of a sorted set, or the elements of a list, that have some ranks.
+    Ranks {
+        source: Source,
+        ranks: Vec<Range<usize>>,
+        direction: Direction,
+    },
+    Payload(PayloadPieces),
+}
+
+pub enum PieceInput {
+    Key { source: Source, cursor: Option<u64> },
+    Payload(PayloadPieces),
+}
+
+/// The value in the payload of a `RESTORE`.
+pub struct PayloadPieces {
+    /// The first pieces, which have been read already, the next one last.
+    pub read: Vec<Value>,
+    pub reader: Option<SuspendedReader>,
+}
+
+pub enum MemberOutput {
+    Count,
+    Reply(ReplyShape),
+    Store(StoreTarget),
+}
+
+/// What a reply says of the members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReplyShape {
+    Set,
+    Names,
+    Values,
+    Map,
+    /// The members in the order of a sorted set.
+    Ranked {
+        with_scores: bool,
+    },
+    Payload(PayloadWriter),
+}
+
+pub struct StoreTarget {
+    pub key: Vec<u8>,
+    pub kind: ValueKind,
+    pub expires_at_ms: Option<u64>,
+    pub answer: StoreAnswer,
+}
+
+#[derive(Clone, Copy)]
+pub enum StoreAnswer {
+    /// The number of members that were stored.
+    Count,
+    Number(usize),
+    Ok,
+}
+
+/// A collection that is read.
+#[derive(Clone)]
+pub struct Source {
+    pub key: Vec<u8>,
+    pub kind: ValueKind,
+    pub length: usize,
+    pub weight: f64,
+}
+
+impl Source {
+    pub fn new(key: &[u8], kind: ValueKind, length: usize) -> Self {
+        Self { key: key.to_vec(), kind, length, weight: 1.0 }
+    }
+
+    /// A set counts as a sorted set in which every score is 1.
+    pub fn weigh(&self, score: f64) -> f64 {
+        self.weight * if self.kind == ValueKind::Set { 1.0 } else { score }
+    }
+
+    /// All its members, as they are.
+    pub fn into_input(self) -> MemberInput {
+        MemberInput::Combination(Combination::new(Operation::Union, vec![self]))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Operation {
+    Union,
+    Intersection,
+    Difference,
+}
+
+pub struct Combination {
+    pub operation: Operation,
+    /// In the order in which their scores are aggregated.
+    pub sources: Vec<Source>,
+    pub aggregate: fn(f64, f64) -> f64,
+    /// An intersection stops at this many members.
+    pub limit: usize,
+}
+
+impl Combination {
+    pub fn new(operation: Operation, sources: Vec<Source>) -> Self {
+        Self { operation, sources, aggregate: sum, limit: usize::MAX }
+    }
+}
+
+/// Redis takes an infinity times zero, and a sum of opposite infinities, for zero.
+pub fn nan_to_zero(score: f64) -> f64 {
+    if score.is_nan() { 0.0 } else { score }
+}
+
+pub fn sum(one: f64, other: f64) -> f64 {
+    nan_to_zero(one + other)
+}

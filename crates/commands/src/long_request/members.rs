@@ -1,0 +1,174 @@
+//! The steps of a long request that goes over the members of collections.
+//!
+//! The first pass takes the members as the input gives them. Those that are also needed in the order of their
+//! scores or expiries are kept, in sorted runs, and the second pass merges those.
+
+use keyspace::{Member, ValueKind};
+use resp::RespVersion;
+
+use super::chunk::{Chunk, OrderedMember};
+use super::input::MemberReader;
+use super::merge::Merge;
+use super::reply::LongReply;
+use super::slice::{Progress, Slice, SliceResult};
+use crate::long_plan::{MemberInput, MemberOutput, ReplyShape, StoreTarget};
+
+pub struct MemberJob {
+    reader: MemberReader,
+    sink: Sink,
+    pass: Pass,
+    /// The members that are on their way to the sink, which may have had to wait.
+    pending: Chunk,
+    for_second_pass: Merge,
+    /// How many members the first pass has had.
+    count: usize,
+}
+
+enum Sink {
+    Count,
+    /// A reply of a sorted set's members `needs_ranking` if they do not come by rank.
+    Reply {
+        reply: LongReply,
+        needs_ranking: bool,
+    },
+    Store(StoreTarget),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    First,
+    Second,
+    Over,
+}
+
+impl MemberJob {
+    pub fn new(input: MemberInput, output: MemberOutput, protocol: RespVersion) -> Self {
+        let sink = match output {
+            MemberOutput::Count => Sink::Count,
+            MemberOutput::Reply(shape) => Sink::Reply {
+                reply: LongReply::new(shape, protocol),
+                needs_ranking: matches!(
+                    (shape, &input),
+                    (ReplyShape::Ranked { .. }, MemberInput::Combination(_))
+                ),
+            },
+            MemberOutput::Store(target) => Sink::Store(target),
+        };
+        Self {
+            reader: MemberReader::new(input, matches!(sink, Sink::Store(_))),
+            sink,
+            pass: Pass::First,
+            pending: Chunk::default(),
+            for_second_pass: Merge::default(),
+            count: 0,
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let reply_bytes = match &self.sink {
+            Sink::Reply { reply, .. } => reply.held_bytes(),
+            Sink::Count | Sink::Store(_) => 0,
+        };
+        self.reader.held_bytes()
+            + self.pending.held_bytes()
+            + self.for_second_pass.held_bytes()
+            + reply_bytes
+    }
+
+    pub fn step(&mut self, slice: &mut Slice) -> SliceResult<Progress> {
+        match (self.pass, self.pending.is_empty()) {
+            (Pass::First, true) if self.count >= self.reader.limit() => self.pass = Pass::Over,
+            (Pass::First, true) => match self.reader.step(slice)? {
+                Some(chunk) => self.pending = chunk,
+                None => self.pass = Pass::Second,
+            },
+            (Pass::First, false) => self.deliver_first(slice)?,
+            (Pass::Second, true) => self.merge_some(slice.step_members()),
+            (Pass::Second, false) => self.deliver_second(slice)?,
+            (Pass::Over, _) => return self.answer(slice),
+        }
+        Ok(Progress::Unfinished)
+    }
+
+    fn deliver_first(&mut self, slice: &mut Slice) -> SliceResult {
+        let (pending, mut kept) = (&self.pending, Chunk::default());
+        match &mut self.sink {
+            Sink::Count => {}
+            Sink::Reply { needs_ranking: true, .. } => {
+                pending.iter().for_each(|it| kept.push(it.member.sort_key().0, it.member, false));
+            }
+            Sink::Reply { reply, .. } => {
+                let waits =
+                    |member: &Member| member.expires_at_ms.filter(|_| reply.hides_expired_fields());
+                let members = || pending.iter().map(|it| it.member);
+                for (at_ms, member) in
+                    members().filter_map(|member| Some((waits(&member)?, member)))
+                {
+                    kept.push(u64::MAX - at_ms, member, false);
+                }
+                let others = Vec::from_iter(members().filter(|member| waits(member).is_none()));
+                reply.write(others.into_iter(), slice.context.meter)?;
+            }
+            Sink::Store(StoreTarget { kind, .. }) => {
+                slice.write_draft((self.count == 0).then_some(*kind), |drafts, draft| {
+                    drafts.append_by_name(draft, pending.iter().map(|it| it.member))
+                })?;
+                for OrderedMember { member, has_twin, .. } in pending.iter() {
+                    let by_score = (*kind == ValueKind::SortedSet).then(|| member.sort_key().0);
+                    if let Some(weight) = by_score.or(member.expires_at_ms) {
+                        kept.push(weight, Member { value: &[], ..member }, has_twin);
+                    }
+                }
+            }
+        }
+        self.for_second_pass.add_run(kept);
+        self.count += std::mem::take(&mut self.pending).len();
+        Ok(())
+    }
+
+    fn merge_some(&mut self, most: usize) {
+        while !self.pending.is_full(most)
+            && let Some((next, _)) = self.for_second_pass.peek()
+        {
+            self.pending.push(next.order, next.member, next.has_twin);
+            self.for_second_pass.advance();
+        }
+        if self.pending.is_empty() {
+            self.pass = Pass::Over;
+        }
+    }
+
+    fn deliver_second(&mut self, slice: &mut Slice) -> SliceResult {
+        let pending = &self.pending;
+        match &mut self.sink {
+            Sink::Count => unreachable!("a count keeps no member"),
+            Sink::Reply { reply, .. } => {
+                reply.write(pending.iter().map(|it| it.member), slice.context.meter)?
+            }
+            Sink::Store(_) => slice.write_draft(None, |drafts, draft| {
+                drafts.append_by_weight(draft, pending.iter().map(|it| (it.member, it.has_twin)))
+            })?,
+        }
+        self.pending = Chunk::default();
+        Ok(())
+    }
+
+    fn answer(&mut self, slice: &mut Slice) -> SliceResult<Progress> {
+        let sources = self.reader.sources();
+        match &mut self.sink {
+            Sink::Count => {
+                slice.conclude(sources, None)?;
+                slice.context.reply.count(self.count.min(self.reader.limit()));
+            }
+            Sink::Reply { reply, .. } => {
+                if reply.join_some() {
+                    return Ok(Progress::Unfinished);
+                }
+                let now_ms = slice.conclude(sources, None)?;
+                slice.context.reply.raw_owned(reply.finish(now_ms));
+            }
+            Sink::Store(target) => _ = slice.conclude(sources, Some((target, self.count)))?,
+        }
+        Ok(Progress::Answered)
+    }
+}

@@ -1,0 +1,322 @@
+//! Long requests: those that have too much to do in one turn, and so run in slices between other clients' requests.
+//!
+//! A command that finds its keys too large changes nothing, and yields with a [`LongPlan`]. Its keys are then
+//! [locked](crate::key_locks) against writes, so all the slices see one state of them. A result is built in a
+//! [draft](keyspace::DraftKey), which nobody sees. One last transaction checks that the sources are still there,
+//! and links the draft or releases the reply. That is the request's moment, so a failure leaves the old value or
+//! the new.
+//!
+//! A lock does not stop expiry, a flush or the loss of the lane. The request then starts again.
+
+mod chunk;
+mod input;
+mod members;
+mod merge;
+mod pieces;
+mod reply;
+mod slice;
+
+use cluster::HashSlot;
+use keyspace::DraftKey;
+use probes::{RarePath, reach};
+use resp::RequestArgs;
+
+use self::members::MemberJob;
+use self::pieces::{PieceJob, StringJob};
+use self::slice::{Interruption, Progress, Slice, SliceResult};
+use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::key_locks::LOCK_RETRY_INTERVAL;
+use crate::long_plan::{LongPlan, StagedString};
+use crate::observers::TxnObservers;
+use crate::request::{CommandSpec, RequestContext};
+use crate::scan_progress::ScanProgress;
+
+const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
+
+/// Runs a request in the ordinary way.
+pub type OrdinaryRun = fn(&mut RequestContext<'_>, &CommandSpec, RequestArgs<'_>) -> CommandResult;
+
+struct LongRequest {
+    /// The session's random seed, which advances with each answer, and so tells its requests apart.
+    number: u64,
+    job: Job,
+    slot: HashSlot,
+    /// The generation of the lane when the plan was made.
+    generation: Option<u64>,
+    draft: DraftKey,
+    staged_strings: Vec<StagedString>,
+    has_waited: bool,
+    /// The time of all its slices so far.
+    took_us: u64,
+}
+
+enum Job {
+    Members(Box<MemberJob>),
+    Pieces(Box<PieceJob>),
+    String(StringJob),
+    /// Every string that the request is known to write has been staged.
+    RunAgain,
+}
+
+/// Decides what becomes of a request that has yielded. It may have met a lock, or have left a plan.
+#[cold]
+pub fn handle_yield(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+    run: OrdinaryRun,
+) -> CommandResult {
+    let has_met_lock = context.shared.observers.long.locks.take_refusal();
+    // A short request of a fast command is not looked for beforehand. It has been stopped by its own lock.
+    if let Some(request) = take_request(context) {
+        return request.run_slice(context, command, args, run);
+    }
+    let (client, now) = (context.client, context.host.now());
+    let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+    let plan = long
+        .plan
+        .take()
+        .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
+    if has_met_lock {
+        return await_lock(context);
+    }
+    let Some((slot, plan)) = plan.map(|plan| *plan) else { return Err(CommandFailure::Yield) };
+    // An earlier request may have ended with an error that did not pass through here.
+    long.locks.release(client, watches);
+    if !long.locks.acquire(client, command.keys_in(args), watches, now) {
+        return await_lock(context);
+    }
+    reach(RarePath::RequestSliced);
+    let generation = slice::generation_of(context, slot);
+    let request = LongRequest {
+        number: context.random_seed,
+        job: Job::new(plan, context),
+        slot,
+        generation,
+        draft: new_draft_key(context),
+        staged_strings: Vec::new(),
+        has_waited: false,
+        took_us: 0,
+    };
+    Box::new(request).suspend(context);
+    Err(CommandFailure::Yield)
+}
+
+/// Runs a slice of the client's long request, if it has one. Call it for each request that may be costly.
+#[inline]
+pub fn resume(
+    context: &mut RequestContext,
+    command: &CommandSpec,
+    args: RequestArgs,
+    run: OrdinaryRun,
+) -> Option<CommandResult> {
+    context.meter.allow_slices();
+    // A read may have left a plan as it looked back, and then have been answered in the present.
+    context.shared.observers.long.plan = None;
+    Some(take_request(context)?.run_slice(context, command, args, run))
+}
+
+#[inline]
+fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
+    let scan = context.session().scan.take_if(|scan| scan.long_request.is_some())?;
+    context.shared.session_bytes -= scan.held_bytes();
+    let request = scan.long_request?.downcast::<LongRequest>().expect("only this module keeps one");
+    // A fast command may have found nothing to write after all, and have been answered without coming here.
+    if request.number != context.random_seed {
+        request.end(context, false);
+        return None;
+    }
+    Some(request)
+}
+
+/// A lock is held for as long as its request takes, as a whole Redis would be. So this wait has no deadline.
+fn await_lock(context: &mut RequestContext) -> CommandResult {
+    reach(RarePath::WaitedForKeyLock);
+    let now = context.host.now();
+    let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+    long.locks.release_stalled(watches, now);
+    if context.host.hold_for_pause(now + LOCK_RETRY_INTERVAL) {
+        Err(CommandFailure::Wait)
+    } else {
+        fail(STOPPING)
+    }
+}
+
+/// The process's seed sets it apart from any earlier owner of the lane.
+fn new_draft_key(context: &mut RequestContext) -> DraftKey {
+    let long = &mut context.shared.observers.long;
+    long.draft_count += 1;
+    DraftKey::new([context.host.id().0, context.shared.settings.seed, long.draft_count])
+}
+
+impl Job {
+    fn new(plan: LongPlan, context: &RequestContext) -> Self {
+        match plan {
+            LongPlan::Members(input, output) => {
+                Self::Members(MemberJob::new(input, output, context.reply.protocol).into())
+            }
+            LongPlan::Pieces(input, target) => Self::Pieces(PieceJob::new(input, target).into()),
+            LongPlan::String(bytes) => Self::String(StringJob::new(bytes)),
+        }
+    }
+}
+
+impl LongRequest {
+    fn held_bytes(&self) -> usize {
+        let job_bytes = match &self.job {
+            Job::Members(job) => job.held_bytes(),
+            Job::Pieces(job) => job.held_bytes(),
+            Job::String(job) => job.held_bytes(),
+            Job::RunAgain => 0,
+        };
+        job_bytes + self.staged_strings.iter().map(|it| it.bytes.len()).sum::<usize>()
+    }
+
+    fn suspend(self: Box<Self>, context: &mut RequestContext) {
+        let long_request_bytes = self.held_bytes();
+        let scan = ScanProgress {
+            long_request: Some(self),
+            long_request_bytes,
+            ..ScanProgress::default()
+        };
+        context.shared.session_bytes += scan.held_bytes();
+        context.session().scan = Some(scan.into());
+    }
+
+    fn run_slice(
+        mut self: Box<Self>,
+        context: &mut RequestContext,
+        command: &CommandSpec,
+        args: RequestArgs,
+        run: OrdinaryRun,
+    ) -> CommandResult {
+        context.meter.start_clock();
+        // A read that looked back could see an older state than the one that the plan was made for.
+        context.host.forbid_look_back();
+        let has_locks =
+            context.shared.observers.long.locks.begin_run(context.client, context.host.now());
+        let is_current = has_locks && slice::generation_of(context, self.slot) == self.generation;
+        let outcome = if is_current {
+            self.advance(context, command, args, run)
+        } else {
+            Err(Interruption::Stale)
+        };
+        context.shared.observers.long.locks.end_run();
+        self.took_us += context.meter.elapsed_us();
+        let has_met_lock = context.shared.observers.long.locks.take_refusal();
+        match outcome {
+            // A script has written a key that it had not declared. It must not wait while it holds others.
+            Err(_) if has_met_lock => {
+                self.end(context, true);
+                await_lock(context)
+            }
+            Err(Interruption::Failure(
+                failure @ (CommandFailure::Wait | CommandFailure::Yield),
+            )) => {
+                self.has_waited = matches!(failure, CommandFailure::Wait);
+                self.suspend(context);
+                Err(failure)
+            }
+            Err(Interruption::Stale) => {
+                self.end(context, is_current);
+                Err(CommandFailure::Yield)
+            }
+            Err(Interruption::Failure(failure)) => {
+                self.record(context, command, args);
+                context.shared.observers.stats.of(command.id).failed_calls += 1;
+                self.end(context, true);
+                Err(failure)
+            }
+            Ok(()) => {
+                self.record(context, command, args);
+                self.end(context, false);
+                Ok(())
+            }
+        }
+    }
+
+    /// Takes steps until the request is answered, or its slice is over.
+    fn advance(
+        &mut self,
+        context: &mut RequestContext,
+        command: &CommandSpec,
+        args: RequestArgs,
+        run: OrdinaryRun,
+    ) -> SliceResult {
+        loop {
+            context.meter.check_long_size(self.held_bytes())?;
+            let slice = &mut Slice { context, command, args, slot: self.slot, draft: &self.draft };
+            let progress = match &mut self.job {
+                Job::Members(job) => job.step(slice)?,
+                Job::Pieces(job) => job.step(slice)?,
+                Job::String(job) => {
+                    if let Some(bytes) = job.step(slice)? {
+                        let draft = std::mem::replace(&mut self.draft, new_draft_key(context));
+                        self.staged_strings.push(StagedString { bytes, draft });
+                        self.job = Job::RunAgain;
+                        // The request gets a turn of its own.
+                        return Err(CommandFailure::Yield.into());
+                    }
+                    Progress::Unfinished
+                }
+                Job::RunAgain => return Ok(self.run_again(context, command, args, run)?),
+            };
+            if progress == Progress::Answered {
+                return Ok(());
+            }
+            // A wait's deadline starts afresh only after a yield, and this request has got further.
+            if self.has_waited {
+                return Err(CommandFailure::Yield.into());
+            }
+            context.meter.yield_if_due()?;
+        }
+    }
+
+    /// The request links the strings that have been staged, or else asks for another.
+    fn run_again(
+        &mut self,
+        context: &mut RequestContext,
+        command: &CommandSpec,
+        args: RequestArgs,
+        run: OrdinaryRun,
+    ) -> CommandResult {
+        context.shared.observers.long.plan = None;
+        context.shared.observers.long.staged_strings = std::mem::take(&mut self.staged_strings);
+        let outcome = run(context, command, args);
+        let long = &mut context.shared.observers.long;
+        self.staged_strings = std::mem::take(&mut long.staged_strings);
+        if let Some((_, plan)) = long.plan.take().map(|plan| *plan) {
+            self.job = Job::new(plan, context);
+        }
+        outcome
+    }
+
+    fn record(&self, context: &mut RequestContext, command: &CommandSpec, args: RequestArgs) {
+        let shared = &mut *context.shared;
+        let stats = shared.observers.stats.of(command.id);
+        stats.calls += 1;
+        stats.total_us += self.took_us;
+        shared.slot_traffic.record_time(Some(self.slot), self.took_us);
+        let session = &shared.sessions[&context.client];
+        shared.slowlog.record_if_slow(
+            args,
+            self.took_us,
+            context.now_us,
+            &session.address,
+            &session.name,
+        );
+    }
+
+    /// Drafts expire by themselves. But a request may have failed because its draft has filled the node, so it
+    /// `drops_drafts` at once if it can.
+    fn end(&self, context: &mut RequestContext, drops_drafts: bool) {
+        let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+        long.locks.release(context.client, watches);
+        if drops_drafts {
+            let drafts = || self.staged_strings.iter().map(|it| &it.draft).chain([&self.draft]);
+            _ = context.transact(Some(self.slot), |txn| {
+                Ok(drafts().try_for_each(|draft| txn.keys.drafts().remove(draft).map(drop))?)
+            });
+        }
+    }
+}

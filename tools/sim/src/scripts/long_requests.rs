@@ -1,0 +1,89 @@
+//! Requests that run in slices, while their lane's nodes fail.
+
+use super::cluster;
+use crate::direct_client::DirectClient;
+use crate::time::millis;
+use crate::world::World;
+
+const MEMBERS: usize = 900;
+
+/// Sends a request on a new connection, and waits for its reply.
+fn call(world: &mut World, key: &str, line: &str) -> String {
+    let client = DirectClient::connect(world, key);
+    client.send_and_forget(world, &Vec::from_iter(line.split(' ')));
+    await_reply(world, client)
+}
+
+fn await_reply(world: &mut World, client: DirectClient) -> String {
+    let (mut reply, deadline) = (String::new(), world.network.now + millis(20_000));
+    while !reply.ends_with("\r\n") {
+        assert!(world.network.now < deadline, "a request is never answered");
+        world.wait(1);
+        reply += &client.take_replies(world);
+    }
+    reply.trim_end().to_owned()
+}
+
+/// A quiet cluster, and two keys of its first lane: a large sorted set, and one that has a single member.
+fn cluster_with_a_board() -> (World, [String; 2]) {
+    let mut world = cluster("3+2", 7, |it| it.network.latency = millis(1));
+    world.stop_clients().unwrap();
+    let slot = commands::slot_of(world.key_at(0).as_bytes());
+    let tag = (0..)
+        .map(|it: u32| it.to_string())
+        .find(|it| commands::slot_of(it.as_bytes()) == slot)
+        .unwrap();
+    let [board, week] = ["board", "week"].map(|name| format!("{{{tag}}}{name}"));
+    for first in (0..MEMBERS).step_by(50) {
+        let members = String::from_iter((first..first + 50).map(|it| format!(" {it} p{it}")));
+        assert_eq!(call(&mut world, &board, &format!("ZADD {board}{members}")), ":50");
+    }
+    assert_eq!(call(&mut world, &board, &format!("ZADD {week} 0 old")), ":1");
+    (world, [board, week])
+}
+
+#[test]
+fn a_death_at_any_moment_of_a_long_request_leaves_the_old_value_or_the_new() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (delay_ms, places) in [0, 3, 6, 10, 20, 40, 80, 400]
+        .into_iter()
+        .zip([&[0][..], &[3], &[0, 4]].into_iter().cycle())
+    {
+        let (mut world, [board, week]) = cluster_with_a_board();
+        let client = DirectClient::connect(&mut world, &board);
+        let mut reply =
+            client.ask_briefly(&mut world, &["ZUNIONSTORE", &week, "1", &board], millis(delay_ms));
+        world.kill(places);
+        world.await_recovery().unwrap();
+        // The draft of a dead owner expires within this time.
+        world.wait(12_000);
+        reply += &client.take_replies(&mut world);
+        let count = call(&mut world, &board, &format!("ZCOUNT {week} -inf +inf"));
+        assert!(
+            count == format!(":{MEMBERS}") || (count == ":1" && !reply.starts_with(':')),
+            "{count} after {reply}"
+        );
+        outcomes.insert(count);
+        assert_eq!(call(&mut world, &board, &format!("DEL {board} {week}")), ":2");
+        world.audit().unwrap();
+    }
+    assert_eq!(outcomes.len(), 2, "every death has come too early, or every one too late");
+}
+
+#[test]
+fn a_write_to_the_source_of_a_long_request_waits_for_it_and_is_not_in_its_result() {
+    let (mut world, [board, week]) = cluster_with_a_board();
+    let [copier, writer] = [(); 2].map(|()| DirectClient::connect(&mut world, &board));
+    world.cut(&[world.holder(0)], &[world.holder(4)], 25);
+    assert_eq!(copier.ask_briefly(&mut world, &["COPY", &board, &week, "REPLACE"], millis(8)), "");
+    writer.send_and_forget(&mut world, &["ZREMRANGEBYRANK", &board, "100", "-101"]);
+    assert_eq!(await_reply(&mut world, writer), format!(":{}", MEMBERS - 200));
+    assert_eq!(await_reply(&mut world, copier), ":1");
+    // The heir must finish the sweep.
+    world.kill(&[0]);
+    world.await_recovery().unwrap();
+    assert_eq!(call(&mut world, &board, &format!("ZCARD {week}")), format!(":{MEMBERS}"));
+    assert_eq!(call(&mut world, &board, &format!("ZINTERCARD 2 {board} {week}")), ":200");
+    assert_eq!(call(&mut world, &board, &format!("DEL {board} {week}")), ":2");
+    world.audit().unwrap();
+}
