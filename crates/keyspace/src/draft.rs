@@ -92,8 +92,8 @@ impl Keyspace<'_> {
     pub fn renew_draft(&mut self, draft: &DraftKey) -> Result<bool, TxnAbort> {
         let exists = self.set_expiry(draft, Some(self.draft_deadline_ms()))?;
         if exists {
-            // An older release would show the draft to clients, as it would misread a long string.
-            self.require_format_of(RecordKind::LongString)?;
+            // An older release would show the draft to clients.
+            self.require_newest_format()?;
         }
         Ok(exists)
     }
@@ -102,7 +102,7 @@ impl Keyspace<'_> {
     pub fn append_by_name<'a>(
         &mut self,
         draft: &DraftKey,
-        members: impl Iterator<Item = Member<'a>>,
+        members: impl Iterator<Item = Member<'a>> + Clone,
     ) -> Result<(), TxnAbort> {
         self.grow_large(draft.into(), |large, heap| large.append_by_name(heap, members))
     }

@@ -14,7 +14,7 @@ use crate::large::LargeCollection;
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::operations::Keyspace;
 use crate::pairs::Pair;
-use crate::tree::TreeEdits;
+use crate::tree::{Scratch, TreeEdits};
 
 /// The length of each chunk of a long string but the last. With its overhead, one takes a little under a page.
 pub const STRING_CHUNK_BYTES: usize = 4_000;
@@ -35,7 +35,7 @@ impl Keyspace<'_> {
         // The chunks after an absent page are read too, so that all their pages are decoded together.
         let mut outcome = Ok(());
         for (index, within) in chunks_of(range) {
-            match chunk(&string, self.memory, index) {
+            match chunk(&string, self.memory, &Scratch::new(), index) {
                 Ok(chunk) => joined.extend_from_slice(&chunk[within]),
                 Err(abort) => outcome = Err(abort),
             }
@@ -93,9 +93,10 @@ fn chunks_of(range: Range<usize>) -> impl Iterator<Item = (u16, Range<usize>)> {
 fn chunk<'m>(
     string: &LargeCollection,
     memory: &'m dyn TxnMemory,
+    scratch: &'m Scratch,
     index: u16,
 ) -> Result<&'m [u8], TxnAbort> {
-    let found = string.find(memory, &index.to_be_bytes())?;
+    let found = string.find(memory, scratch, &index.to_be_bytes())?;
     Ok(found.member.map_or(&[], |member| member.value))
 }
 
@@ -106,7 +107,8 @@ fn write_chunk(
     offset: usize,
     bytes: &[u8],
 ) -> Result<(), TxnAbort> {
-    let (old, name) = (chunk(string, heap.memory, index)?, index.to_be_bytes());
+    let scratch = &Scratch::new();
+    let (old, name) = (chunk(string, heap.memory, scratch, index)?, index.to_be_bytes());
     let after = old.get(offset + bytes.len()..).unwrap_or_default();
     let pair = Pair { key: &name, value: &[&old[..offset], bytes, after].concat() }.encode();
     let mut edits = TreeEdits::from([([&string.names.hash_of(&name)[..], &name].concat(), pair)]);

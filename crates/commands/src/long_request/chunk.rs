@@ -80,7 +80,7 @@ impl Chunk {
         OrderedMember { order, member, has_twin }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = OrderedMember<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = OrderedMember<'_>> + Clone {
         (0..self.len()).map(|index| self.get(index))
     }
 

@@ -142,7 +142,7 @@ impl Keyspace<'_> {
                 let members = merged_members(packed_members(stored, run), &changes);
                 plan_whole(kind, members, seed, meter)?
             }
-            Content::Large(large, _) => {
+            Content::Large(large, ..) => {
                 let changes = new_members.map(|(change, new)| (change.found, new));
                 let edits = large.prepare(changes, |bytes| meter.charge_memory(bytes))?;
                 CollectionWrite::Large(Some(large), edits)
@@ -261,6 +261,9 @@ impl Keyspace<'_> {
         let anchor = self.with_table(|table| table.heap.add_anchor(kind))?;
         let kind = RecordKind::large(kind, false);
         self.put_record(key, kind, &anchor.number.to_le_bytes(), expires_at_ms)?;
+        if anchor.by_name.is_compact() {
+            self.require_newest_format()?;
+        }
         Ok(LargeCollection { kind, anchor, names: NameKeys { seed: self.hash_seed() } })
     }
 
@@ -295,7 +298,7 @@ impl Keyspace<'_> {
         meter: &M,
     ) -> Result<(), M::Error> {
         let (key, kind) = (key.into(), ValueKind::SortedSet);
-        let Content::Large(large, _) = self.collection(key, kind, meter)?.content else {
+        let Content::Large(large, ..) = self.collection(key, kind, meter)?.content else {
             panic!("a packed collection is not trimmed")
         };
         self.write_large(key, (kind, Some(large)), 0, None, meter, |large, heap| {

@@ -15,6 +15,7 @@ use crate::meter::{ValueError, WorkMeter};
 use crate::operations::Keyspace;
 use crate::packed::{count_pairs, find_pair, pairs, placed_pairs};
 use crate::pairs::{Pair, compare_keys};
+use crate::tree::Scratch;
 
 /// About what it takes to pass one member to the caller.
 const VISIT_NS: usize = 50;
@@ -37,7 +38,7 @@ pub struct CollectionView<'a, M> {
 
 pub(super) enum Content<'a> {
     Packed(RecordKind, &'a [u8]),
-    Large(Box<LargeCollection>, &'a dyn TxnMemory),
+    Large(Box<LargeCollection>, &'a dyn TxnMemory, &'a Scratch),
 }
 
 impl Keyspace<'_> {
@@ -55,9 +56,11 @@ impl Keyspace<'_> {
             Some(record) if record.meta.kind.value_kind() != kind => {
                 return Err(ValueError::WrongKind.into());
             }
-            Some(record) if record.meta.kind.is_large() => {
-                Content::Large(self.open()?.heap.large_collection(record)?.into(), &*self.memory)
-            }
+            Some(record) if record.meta.kind.is_large() => Content::Large(
+                self.open()?.heap.large_collection(record)?.into(),
+                &*self.memory,
+                self.compressor.get().empty_scratch(),
+            ),
             Some(record) => {
                 let run = self.value_of(record)?;
                 meter.charge(run.len())?;
@@ -95,7 +98,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     pub fn has_expiring_fields(&self) -> bool {
         let kind = match &self.content {
             Content::Packed(kind, _) => *kind,
-            Content::Large(large, _) => large.kind,
+            Content::Large(large, ..) => large.kind,
         };
         kind.value_kind() == ValueKind::Hash && kind.has_expiring_fields()
     }
@@ -103,7 +106,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     /// The number of members and about their bytes, unless the collection is packed.
     #[inline]
     pub fn size_if_large(&self) -> Option<(usize, usize)> {
-        let Content::Large(large, _) = &self.content else { return None };
+        let Content::Large(large, ..) = &self.content else { return None };
         Some((large.len(), large.anchor.raw_bytes as usize))
     }
 
@@ -111,7 +114,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     pub fn len(&self) -> usize {
         match &self.content {
             Content::Packed(_, run) => self.counted.get().unwrap_or_else(|| count_pairs(run)),
-            Content::Large(large, _) => large.len(),
+            Content::Large(large, ..) => large.len(),
         }
     }
 
@@ -120,9 +123,10 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     pub fn get(&self, name: &[u8]) -> Result<Option<Member<'a>>, M::Error> {
         match &self.content {
             Content::Packed(..) => Ok(self.find(name)?.member),
-            Content::Large(large, memory) => {
+            Content::Large(large, memory, _) if !large.anchor.by_name.is_compact() && !large.is_trimmed() => {
                 Ok(large.get(*memory, name)?.filter(|it| large.is_live(it)))
             }
+            Content::Large(..) => Ok(self.live(self.find(name)?)),
         }
     }
 
@@ -153,7 +157,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         direction: Direction,
         mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
     ) -> Result<(), M::Error> {
-        let (large, memory) = match &self.content {
+        let (large, memory, scratch) = match &self.content {
             Content::Packed(kind, run) => {
                 let mut members = packed_members(*kind, run).skip(ranks.start).take(ranks.len());
                 return match direction {
@@ -163,11 +167,11 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                     }
                 };
             }
-            Content::Large(large, memory) => (large, *memory),
+            Content::Large(large, memory, scratch) => (large, *memory, *scratch),
         };
         ranks.end = ranks.end.min(large.ranked_tree().len());
         while !ranks.is_empty() {
-            let mut members = large.take_members(memory, &mut ranks, direction)?;
+            let mut members = large.take_members(memory, scratch, &mut ranks, direction)?;
             if direction == Direction::Descending {
                 members.reverse();
             }
@@ -188,7 +192,9 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                 let is_before = |member: &Member| (member.score, member.name) < (score, name);
                 Ok(packed_members(*kind, run).take_while(is_before).count())
             }
-            Content::Large(large, memory) => Ok(large.rank_of(*memory, weight_of(score), name)?),
+            Content::Large(large, memory, _) => {
+                Ok(large.rank_of(*memory, weight_of(score), name)?)
+            }
         }
     }
 
@@ -202,7 +208,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         max_bytes: usize,
         mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
     ) -> Result<u64, M::Error> {
-        let Content::Large(large, memory) = &self.content else {
+        let Content::Large(large, memory, scratch) = &self.content else {
             return self.for_each(visit).map(|()| 0);
         };
         let Ok(from) = u32::try_from(cursor) else { return Ok(0) };
@@ -211,7 +217,9 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         let (mut rank, mut bytes, mut last_entry) = (first, 0, None);
         while rank < tree.len() {
             let leaf = tree.leaf_at(*memory, rank)?;
-            for entry in leaf.entries(*memory)?.skip(rank - leaf.ranks().start) {
+            for entry in
+                leaf.entries(*memory, rank..rank.saturating_add(count).saturating_add(2), scratch)?
+            {
                 // A cursor is a hash, so it cannot fall between twins.
                 if let Some(last) = last_entry.replace(entry)
                     && (rank - first >= count || bytes >= max_bytes)
@@ -240,7 +248,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         mut below: impl FnMut(usize) -> usize,
         mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
     ) -> Result<(), M::Error> {
-        if let Content::Large(large, memory) = &self.content
+        if let Content::Large(large, memory, scratch) = &self.content
             && count < large.len() / 2
         {
             // A rank is drawn again if its member has expired, or has been drawn already.
@@ -248,7 +256,11 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
             while shown < count {
                 self.meter.charge(SEARCH_NS)?;
                 let rank = below(tree.len());
-                let member = large.ranked_member(*memory, tree.entry_at(*memory, rank)?)?;
+                let member = large.ranked_member(
+                    *memory,
+                    scratch,
+                    tree.entry_at(*memory, rank, scratch)?,
+                )?;
                 if large.is_live(&member) && (repeats || drawn.insert(rank)) {
                     visit(member)?;
                     shown += 1;
@@ -290,7 +302,7 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                 let member = found.map(|(_, pair)| Member::decode(*kind, pair.key, pair.value));
                 Ok(FoundMember { member, place, ..FoundMember::default() })
             }
-            Content::Large(large, memory) => large.find(*memory, name),
+            Content::Large(large, memory, scratch) => large.find(*memory, scratch, name),
         }
     }
 

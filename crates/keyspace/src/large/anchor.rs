@@ -53,6 +53,9 @@ impl Anchor {
             Tree::empty(id, name_leaf_bytes)
         };
         let by_weight = Tree::empty(TreeId::new(number, TreeRole::ByWeight), LEAF_BYTES);
+        let is_compact = matches!(kind, ValueKind::Set | ValueKind::SortedSet);
+        let [by_name, by_weight] =
+            [by_name, by_weight].map(|tree| if is_compact { tree.made_compact() } else { tree });
         Self {
             expired_before_ms: 0,
             soonest_expiry_ms: u64::MAX,

@@ -12,8 +12,11 @@ impl LargeCollection {
     pub fn append_by_name<'a>(
         &mut self,
         heap: &mut Heap<'_>,
-        members: impl Iterator<Item = Member<'a>>,
+        members: impl Iterator<Item = Member<'a>> + Clone,
     ) -> Result<(), TxnAbort> {
+        if self.abbreviates_all(members.clone()) {
+            self.anchor.by_weight.set_abbreviating();
+        }
         let (mut run, mut key, mut counts) = (Vec::new(), Vec::new(), ChangeCounts::default());
         for member in members {
             key.clear();
@@ -34,8 +37,13 @@ impl LargeCollection {
         let (kind, mut run, mut key) = (self.kind.value_kind(), Vec::new(), Vec::new());
         for (member @ Member { name, .. }, has_twin) in members {
             let weight = member.weight(kind).expect("the member has a score or an expiry");
-            let abbreviated =
-                WeightKeys::abbreviated_entry(kind, weight, name, self.names.hash_of(name));
+            let abbreviated = WeightKeys::abbreviated_entry(
+                kind,
+                weight,
+                name,
+                self.names.hash_of(name),
+                self.anchor.by_weight.is_abbreviating(),
+            );
             if let Some(entry) = abbreviated.filter(|_| !has_twin) {
                 run.extend(entry);
                 continue;

@@ -6,7 +6,7 @@ use crate::entry::ValueKind;
 use crate::header::KeyspaceHeader;
 use crate::heap::Heap;
 use crate::memory::TxnAbort;
-use crate::tree::PlainKeys;
+use crate::tree::{PlainKeys, Scratch};
 
 impl Heap<'_> {
     /// Checks the large collections among `records`, which are all of the lane's. Adds their nodes
@@ -17,6 +17,7 @@ impl Heap<'_> {
         blocks: &mut Vec<ByteRange>,
         counted: &mut KeyspaceHeader,
     ) -> Result<(), TxnAbort> {
+        let scratch = &Scratch::new();
         let (first_node, mut owned) = (blocks.len(), self.deleted_collections()?);
         for &number in &owned {
             let anchor = self.anchor(number)?;
@@ -25,8 +26,8 @@ impl Heap<'_> {
                 self.check_sequence(&anchor, blocks)?;
                 continue;
             }
-            anchor.by_name.check(self, &self.name_keys(), blocks)?;
-            anchor.by_weight.check(self, &anchor.weight_keys(self.name_keys()), blocks)?;
+            anchor.by_name.check(self, &self.name_keys(), blocks, scratch)?;
+            anchor.by_weight.check(self, &anchor.weight_keys(self.name_keys()), blocks, scratch)?;
         }
         let mut anchored = Vec::new();
         for &record in records {
@@ -61,7 +62,8 @@ impl Heap<'_> {
         anchor: &Anchor,
         blocks: &mut Vec<ByteRange>,
     ) -> Result<u32, TxnAbort> {
-        anchor.by_weight.check(self, &PlainKeys, blocks)?;
+        let scratch = &Scratch::new();
+        anchor.by_weight.check(self, &PlainKeys, blocks, scratch)?;
         anchor.by_name.check_sequence(self, blocks)
     }
 
@@ -71,9 +73,10 @@ impl Heap<'_> {
         record: HeapRecord,
         blocks: &mut Vec<ByteRange>,
     ) -> Result<(), TxnAbort> {
+        let scratch = &Scratch::new();
         let large = self.large_collection(record)?;
-        let entries = large.anchor.by_name.check(self, &large.names, blocks)?;
-        large.anchor.by_weight.check(self, &large.weight_keys(), blocks)?;
+        let entries = large.anchor.by_name.check(self, &large.names, blocks, scratch)?;
+        large.anchor.by_weight.check(self, &large.weight_keys(), blocks, scratch)?;
         let raw_bytes = entries.into_iter().map(|entry| match large.kind.value_kind() {
             ValueKind::String => entry.value.len() as u32,
             kind => large.member_by_name(entry).raw_bytes(kind),
@@ -87,13 +90,14 @@ impl Heap<'_> {
         record: HeapRecord,
         blocks: &mut Vec<ByteRange>,
     ) -> Result<(), TxnAbort> {
+        let scratch = &Scratch::new();
         let large = self.large_collection(record)?;
         let (anchor, kind) = (large.anchor, large.kind.value_kind());
         assert!(large.len() > 0, "no collection is empty");
         assert_eq!(large.kind, large.record_kind());
 
         let (mut weights, mut raw_bytes, mut expired) = (Vec::new(), 0, 0);
-        for entry in anchor.by_name.check(self, &large.names, blocks)? {
+        for entry in anchor.by_name.check(self, &large.names, blocks, scratch)? {
             let member = large.member_by_name(entry);
             assert_eq!(large.names.hash_in(entry), large.names.hash_of(member.name));
             let is_gone = large.is_gone(self.memory, &member)?;
@@ -104,8 +108,8 @@ impl Heap<'_> {
         assert_eq!((raw_bytes, expired), (anchor.raw_bytes, anchor.expired));
 
         let keys = large.weight_keys();
-        let entries = anchor.by_weight.check(self, &keys, blocks)?.into_iter();
-        let stored = entries.map(|entry| keys.resolve(self.memory, entry));
+        let entries = anchor.by_weight.check(self, &keys, blocks, scratch)?.into_iter();
+        let stored = entries.map(|entry| keys.resolve(self.memory, entry, scratch));
         let stored = stored.collect::<Result<Vec<_>, _>>()?;
         weights.sort_unstable();
         weights.retain(|(entry, is_gone)| !is_gone || stored.binary_search(entry).is_ok());

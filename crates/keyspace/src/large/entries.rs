@@ -18,14 +18,16 @@ use std::cmp::Ordering;
 
 use crate::entry::ValueKind;
 use crate::key::SeededHash;
-use crate::member::{WEIGHT_BYTES, read_weight, trimmed};
+use crate::member::{Member, WEIGHT_BYTES, read_weight, trimmed};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::pairs::{Pair, compare_keys};
-use crate::tree::{LeafKeys, Tree};
+use crate::tree::{LeafKeys, RowLayout, Scratch, Tree};
 
 /// A name up to this long is stored in both trees, so that a range of a leaderboard is read from
 /// one or two leaves. Journal 072 has the prices of both forms.
 const MAX_UNABBREVIATED_BYTES: usize = 24;
+/// To replace a shorter name with its hash would save next to nothing.
+const MAX_NEVER_ABBREVIATED_BYTES: usize = 5;
 /// A member up to this long has its whole score in its entry by weight. Scores that are close, as
 /// times are, are then ordered without fetches (journal/074).
 const MAX_BYTES_WITH_WHOLE_SCORE: usize = 64;
@@ -97,12 +99,31 @@ impl WeightKeys {
         [&weight.to_be_bytes(), name].concat()
     }
 
+    /// Whether a sorted set that begins with these `members` should abbreviate even short names. It should if they
+    /// have so little in common that to store them twice would break the promise on memory.
+    pub fn should_abbreviate_all<'a>(members: impl Iterator<Item = Member<'a>>) -> bool {
+        /// About what a member takes in both trees, besides its name.
+        const OTHER_BYTES: usize = 7;
+        const SAMPLED_MEMBERS: usize = 64;
+        let sample = Vec::from_iter(members.take(SAMPLED_MEMBERS));
+        let mean = |of: fn(&Member<'_>) -> usize| {
+            sample.iter().map(of).sum::<usize>() / sample.len().max(1)
+        };
+        let layout =
+            RowLayout::of(sample.iter().map(|member| Pair { key: member.name, value: &[] }));
+        let name_bytes =
+            layout.map_or(usize::MAX, |it| it.row_bytes()).min(mean(|it| 1 + it.name.len()));
+        let allowed_bytes = mean(|it| it.raw_bytes(ValueKind::SortedSet) as usize) * 6 / 5;
+        name_bytes > MAX_NEVER_ABBREVIATED_BYTES && 2 * name_bytes + OTHER_BYTES > allowed_bytes
+    }
+
     /// The shortest entry for a member that has no twin, unless its name is too short to abbreviate.
     pub fn abbreviated_entry(
         kind: ValueKind,
         weight: u64,
         name: &[u8],
         hash: NameHash,
+        abbreviates_all: bool,
     ) -> Option<Vec<u8>> {
         let weight = weight.to_be_bytes();
         if kind == ValueKind::SortedSet
@@ -112,7 +133,7 @@ impl WeightKeys {
             let value = [&hash, &weight[..WEIGHT_TOP_BYTES]].concat();
             return Some(Pair { key: &[], value: &value }.encode());
         }
-        (name.len() > MAX_UNABBREVIATED_BYTES)
+        (abbreviates_all || name.len() > MAX_UNABBREVIATED_BYTES)
             .then(|| Pair { key: trimmed(&weight), value: &hash }.encode())
     }
 
@@ -121,13 +142,14 @@ impl WeightKeys {
         &self,
         memory: &'m dyn TxnMemory,
         entry: Pair<'m>,
+        scratch: &'m Scratch,
     ) -> Result<(u64, &'m [u8]), TxnAbort> {
         let Some((hash, weight_top)) = entry.value.split_first_chunk() else {
             return Ok((read_weight(entry.key), &entry.key[WEIGHT_BYTES..]));
         };
         let mut found = None;
         let hash_in = |entry: Pair<'_>| self.names.hash_in(entry);
-        self.by_name.for_each_with_prefix(memory, hash, hash_in, |entry| {
+        self.by_name.for_each_with_prefix(memory, hash, hash_in, scratch, |entry| {
             assert!(found.replace(entry).is_none(), "a twin's entry is not abbreviated");
         })?;
         let found = found.expect("a member is in the tree by name");
@@ -138,7 +160,8 @@ impl WeightKeys {
 
 impl LeafKeys for WeightKeys {
     fn key(&self, memory: &dyn TxnMemory, entry: Pair<'_>) -> Result<Vec<u8>, TxnAbort> {
-        self.resolve(memory, entry).map(|(weight, name)| Self::full_key(weight, name))
+        self.resolve(memory, entry, &Scratch::new())
+            .map(|(weight, name)| Self::full_key(weight, name))
     }
 
     fn compare(
@@ -154,7 +177,8 @@ impl LeafKeys for WeightKeys {
         if order.is_ne() {
             return Ok(order);
         }
-        let (weight, name) = self.resolve(memory, entry)?;
+        let scratch = &Scratch::new();
+        let (weight, name) = self.resolve(memory, entry, scratch)?;
         Ok(weight.cmp(&read_weight(key)).then_with(|| compare_keys(name, &key[WEIGHT_BYTES..])))
     }
 }

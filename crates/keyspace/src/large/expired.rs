@@ -16,6 +16,7 @@ use crate::heap::Heap;
 use crate::member::read_weight;
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::pairs::Pair;
+use crate::tree::Scratch;
 
 /// How many listed fields one step removes. Long names make for large branches, which each removal
 /// may rewrite.
@@ -42,7 +43,7 @@ impl LargeCollection {
         if listed == by_weight.len() {
             return Ok(u64::MAX);
         }
-        Ok(read_weight(by_weight.entry_at(memory, listed)?.key))
+        Ok(read_weight(by_weight.entry_at(memory, listed, &Scratch::new())?.key))
     }
 
     /// Does one short step towards removing the fields that are gone. It rewrites leaves for no more
@@ -80,12 +81,13 @@ impl LargeCollection {
 
     /// Removes up to `most` of the first fields by weight from both trees, and returns how many.
     fn remove_listed(&mut self, heap: &mut Heap<'_>, most: usize) -> Result<usize, TxnAbort> {
+        let scratch = &Scratch::new();
         let (memory, mut removals, mut name_bytes) = (&*heap.memory, Vec::new(), 0);
         while removals.len() < most.min(FIELDS_PER_STEP) && name_bytes <= NAME_BYTES_PER_STEP {
-            let entry = self.anchor.by_weight.entry_at(memory, removals.len())?;
-            let (_, name) = self.weight_keys().resolve(memory, entry)?;
+            let entry = self.anchor.by_weight.entry_at(memory, removals.len(), scratch)?;
+            let (_, name) = self.weight_keys().resolve(memory, entry, scratch)?;
             name_bytes += name.len();
-            removals.push((self.find(memory, name)?, None));
+            removals.push((self.find(memory, scratch, name)?, None));
         }
         let count = removals.len();
         let edits = self.prepare(removals.into_iter(), |_| Ok::<_, TxnAbort>(()))?;

@@ -13,8 +13,6 @@ mod trimmed;
 
 use std::ops::Range;
 
-use arrayvec::ArrayVec;
-
 pub use self::anchor::Anchor;
 pub use self::entries::{NameHash, NameKeys, WeightKeys};
 use crate::block::RecordKind;
@@ -23,7 +21,7 @@ use crate::heap::Heap;
 use crate::member::{Direction, Member, score_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::pairs::{Pair, is_same_name};
-use crate::tree::{LeafKeys, MAX_LEAF_ENTRIES, Tree, TreeEdits};
+use crate::tree::{LeafKeys, Scratch, Tree, TreeEdits};
 
 /// When a read meets an absent page, it touches the pages of up to this many more members, so that
 /// they are decoded together instead of one after another.
@@ -64,6 +62,7 @@ pub struct CollectionEdits {
     /// The hashes that new members share with present ones.
     new_twins: Vec<NameHash>,
     counts: ChangeCounts,
+    abbreviates_all: bool,
 }
 
 /// What some changes do to a collection's totals.
@@ -114,12 +113,13 @@ impl LargeCollection {
     pub fn ranked_member<'m>(
         &self,
         memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
         entry: Pair<'m>,
     ) -> Result<Member<'m>, TxnAbort> {
         if self.kind.value_kind() != ValueKind::SortedSet {
             return Ok(self.member_by_name(entry));
         }
-        let (weight, name) = self.weight_keys().resolve(memory, entry)?;
+        let (weight, name) = self.weight_keys().resolve(memory, entry, scratch)?;
         Ok(Member { name, score: score_of(weight), ..Member::default() })
     }
 
@@ -147,10 +147,11 @@ impl LargeCollection {
     pub fn find<'m>(
         &self,
         memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
         name: &[u8],
     ) -> Result<FoundMember<'m>, TxnAbort> {
         let mut found = FoundMember { hash: self.names.hash_of(name), ..FoundMember::default() };
-        self.for_each_with_hash(memory, found.hash, |member| {
+        self.for_each_with_hash(memory, scratch, found.hash, |member| {
             if is_same_name(member.name, name) {
                 found.member = Some(member);
             } else {
@@ -167,12 +168,13 @@ impl LargeCollection {
     fn for_each_with_hash<'m>(
         &self,
         memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
         hash: NameHash,
         mut visit: impl FnMut(Member<'m>),
     ) -> Result<(), TxnAbort> {
         let hash_in = |entry: Pair<'_>| self.names.hash_in(entry);
         let visit = |entry| visit(self.member_by_name(entry));
-        self.anchor.by_name.for_each_with_prefix(memory, &hash, hash_in, visit)
+        self.anchor.by_name.for_each_with_prefix(memory, &hash, hash_in, scratch, visit)
     }
 
     pub fn member_by_name<'m>(&self, entry: Pair<'m>) -> Member<'m> {
@@ -195,14 +197,15 @@ impl LargeCollection {
     pub fn take_members<'m>(
         &self,
         memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
         ranks: &mut Range<usize>,
         direction: Direction,
-    ) -> Result<ArrayVec<Member<'m>, MAX_LEAF_ENTRIES>, TxnAbort> {
-        let taken = self.take_leaf(memory, ranks, direction);
+    ) -> Result<Vec<Member<'m>>, TxnAbort> {
+        let taken = self.take_leaf(memory, scratch, ranks, direction);
         let limit = ranks.len().saturating_sub(READ_AHEAD_MEMBERS);
         while taken.is_err() && ranks.len() > limit {
             let before = ranks.len();
-            if self.take_leaf(memory, ranks, direction).is_err() && ranks.len() == before {
+            if self.take_leaf(memory, scratch, ranks, direction).is_err() && ranks.len() == before {
                 break;
             }
         }
@@ -213,19 +216,19 @@ impl LargeCollection {
     fn take_leaf<'m>(
         &self,
         memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
         ranks: &mut Range<usize>,
         direction: Direction,
-    ) -> Result<ArrayVec<Member<'m>, MAX_LEAF_ENTRIES>, TxnAbort> {
+    ) -> Result<Vec<Member<'m>>, TxnAbort> {
         let tree = self.ranked_tree();
         let is_ascending = direction == Direction::Ascending;
         let leaf = tree.leaf_at(memory, if is_ascending { ranks.start } else { ranks.end - 1 })?;
         let taken = ranks.start.max(leaf.ranks().start)..ranks.end.min(leaf.ranks().end);
         *ranks = if is_ascending { taken.end..ranks.end } else { ranks.start..taken.start };
 
-        let (mut members, mut outcome) = (ArrayVec::new(), Ok(()));
-        for entry in leaf.entries(memory)?.skip(taken.start - leaf.ranks().start).take(taken.len())
-        {
-            match self.ranked_member(memory, entry) {
+        let (mut members, mut outcome) = (Vec::with_capacity(taken.len()), Ok(()));
+        for entry in leaf.entries(memory, taken, scratch)? {
+            match self.ranked_member(memory, scratch, entry) {
                 Ok(member) => members.push(member),
                 Err(abort) => outcome = Err(abort),
             }
@@ -273,16 +276,33 @@ impl LargeCollection {
                 weighted.extend(new_weight.map(|weight| (weight, name, found)));
             }
         }
+        let sample = weighted.iter().map(|&(weight, name, _)| Member {
+            name,
+            score: score_of(weight),
+            ..Member::default()
+        });
+        edits.abbreviates_all = self.abbreviates_all(sample);
         for (weight, name, FoundMember { hash, has_twin, .. }) in weighted {
             charge(EDIT_BYTES + name.len())?;
             let second = || edits.names.range(hash.to_vec()..).nth(1);
             let key = WeightKeys::full_key(weight, name);
-            let pair = WeightKeys::abbreviated_entry(kind, weight, name, hash)
-                .filter(|_| !has_twin && second().is_none_or(|(key, _)| !key.starts_with(&hash)))
-                .unwrap_or_else(|| Pair { key: &key, value: &[] }.encode());
+            let pair =
+                WeightKeys::abbreviated_entry(kind, weight, name, hash, edits.abbreviates_all)
+                    .filter(|_| {
+                        !has_twin && second().is_none_or(|(key, _)| !key.starts_with(&hash))
+                    })
+                    .unwrap_or_else(|| Pair { key: &key, value: &[] }.encode());
             edits.weights_after.insert(key, pair);
         }
         Ok(edits)
+    }
+
+    /// Whether even short names are abbreviated. A new sorted set decides that for life, by its `first_members`.
+    fn abbreviates_all<'a>(&self, first_members: impl Iterator<Item = Member<'a>>) -> bool {
+        match self.anchor.by_name.is_empty() && self.kind.value_kind() == ValueKind::SortedSet {
+            true => WeightKeys::should_abbreviate_all(first_members),
+            false => self.anchor.by_weight.is_abbreviating(),
+        }
     }
 
     /// Gives full entries by weight to the members that have `hash`, except where those entries are
@@ -293,8 +313,8 @@ impl LargeCollection {
         hash: NameHash,
         edits: &mut TreeEdits,
     ) -> Result<(), TxnAbort> {
-        let mut twins = Vec::new();
-        self.for_each_with_hash(memory, hash, |twin| twins.push(twin))?;
+        let (scratch, mut twins) = (&Scratch::new(), Vec::new());
+        self.for_each_with_hash(memory, scratch, hash, |twin| twins.push(twin))?;
         for twin in twins {
             // An entry by weight would bring a trimmed member back.
             if let Some(weight) = twin.weight(self.kind.value_kind())
@@ -318,6 +338,9 @@ impl LargeCollection {
             self.spell_out_twins(heap.memory, hash, &mut edits.weights_before)?;
         }
         let (anchor, names) = (&mut self.anchor, self.names);
+        if edits.abbreviates_all {
+            anchor.by_weight.set_abbreviating();
+        }
         let changes_weights = !edits.weights_before.is_empty() || !edits.weights_after.is_empty();
         let mut edit_tree = |tree: &mut Tree, mut edits: TreeEdits, keys: &dyn LeafKeys| {
             while !edits.is_empty() {

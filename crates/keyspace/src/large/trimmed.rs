@@ -15,6 +15,7 @@ use crate::heap::Heap;
 use crate::member::{Member, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::pairs::Pair;
+use crate::tree::Scratch;
 
 /// Bounds on the top halves of the weights of all trimmed members. A member outside them needs no second search.
 /// They are kept in the anchor's `expired_before_ms`, for which a sorted set has no other use.
@@ -71,8 +72,9 @@ impl LargeCollection {
             "a trim takes some members, and leaves some"
         );
         let top_at = |rank| {
-            let entry = self.anchor.by_weight.entry_at(heap.memory, rank)?;
-            Ok::<_, TxnAbort>(top_half(self.ranked_member(heap.memory, entry)?.score))
+            let scratch = &Scratch::new();
+            let entry = self.anchor.by_weight.entry_at(heap.memory, rank, scratch)?;
+            Ok::<_, TxnAbort>(top_half(self.ranked_member(heap.memory, scratch, entry)?.score))
         };
         let mut bounds =
             WeightBounds { least: top_at(ranks.start)?, greatest: top_at(ranks.end - 1)? };
@@ -108,7 +110,11 @@ impl LargeCollection {
     ) -> Result<(), TxnAbort> {
         let start = *rank % self.anchor.by_name.len();
         let (mut verdicts, mut counts) = (Vec::new(), ChangeCounts::default());
-        for entry in self.anchor.by_name.leaf_at(heap.memory, start)?.entries(heap.memory)? {
+        for entry in self.anchor.by_name.leaf_at(heap.memory, start)?.entries(
+            heap.memory,
+            0..usize::MAX,
+            &Scratch::new(),
+        )? {
             let member = self.member_by_name(entry);
             if *verdicts.push_mut(self.was_trimmed(heap.memory, &member)?) {
                 counts.reclaimed += 1;

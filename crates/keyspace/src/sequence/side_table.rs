@@ -52,7 +52,7 @@ impl<M: WorkMeter> Sequence<'_, '_, M> {
             let rank = ranks.start + entries.len();
             let leaf = tree.leaf_at(self.memory(), rank)?;
             self.meter.charge_memory(leaf.ranks().len() * size_of::<Pair<'_>>())?;
-            let rest = leaf.entries(self.memory())?.skip(rank - leaf.ranks().start);
+            let rest = leaf.plain_entries(self.memory())?.skip(rank - leaf.ranks().start);
             entries.extend(rest.take(ranks.end - rank));
         }
         Ok(entries)

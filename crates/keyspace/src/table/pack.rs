@@ -6,6 +6,7 @@ use crate::block::{HeapRecord, RecordMeta};
 use crate::index::KeyHash;
 use crate::member::{Direction, MAX_PACKED_BYTES, max_packed_members, pack};
 use crate::memory::TxnAbort;
+use crate::tree::Scratch;
 
 /// A collection is packed once it is within this many eighths of both limits. So one that hovers about a
 /// limit is not converted at every write.
@@ -23,10 +24,12 @@ impl HashTable<'_> {
         {
             return Ok(());
         }
+        let scratch = &Scratch::new();
         let (mut ranks, mut members) = (0..large.len(), Vec::with_capacity(large.len()));
         while !ranks.is_empty() {
             members.extend(large.take_members(
                 self.heap.memory,
+                scratch,
                 &mut ranks,
                 Direction::Ascending,
             )?);

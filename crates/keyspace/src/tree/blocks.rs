@@ -30,7 +30,17 @@ impl Tree {
         &mut self,
         heap: &mut Heap<'_>,
         old: NodeRef,
-        LeafRun { bytes, count }: LeafRun<'_>,
+        run @ LeafRun { count, .. }: LeafRun<'_>,
+    ) -> Result<Option<NodeRef>, TxnAbort> {
+        self.write_encoded_leaf(heap, old, &self.encode_leaf(run), count)
+    }
+
+    pub(super) fn write_encoded_leaf(
+        &mut self,
+        heap: &mut Heap<'_>,
+        old: NodeRef,
+        bytes: &[u8],
+        count: usize,
     ) -> Result<Option<NodeRef>, TxnAbort> {
         let node = self.write_node(heap, old, bytes, spare_bytes(bytes, count), true)?;
         Ok(node.map(|node| NodeRef { entries: count as u32, ..node }))

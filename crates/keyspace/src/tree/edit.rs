@@ -11,12 +11,13 @@ use zerocopy::IntoBytes;
 
 use super::blocks::LeafRun;
 use super::branch::{Branch, Child};
+use super::leaf::Leaf;
+use super::rows::RowLayout;
 use super::{
-    FoundLeaf, LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, TINY_ENTRY_BYTES,
-    Tree, USUAL_LEAF_ENTRIES, search,
+    FoundLeaf, LeafKeys, MAX_BRANCH_BYTES, MAX_LEAF_ENTRIES, NodeRef, PathStep, Tree, search,
 };
 use crate::heap::Heap;
-use crate::memory::TxnAbort;
+use crate::memory::{TxnAbort, TxnMemory};
 use crate::packed::{pairs, placed_pairs, read_pair};
 use crate::pairs::Pair;
 
@@ -29,6 +30,8 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 /// A branch with fewer children is not split, however long their keys are. Each half then has two,
 /// which keeps the height logarithmic.
 const MIN_CHILDREN_TO_SPLIT: usize = 4;
+/// A leaf of rows must be decoded to be merged, so that is tried only when it has shrunk to a multiple of this.
+const REMOVALS_PER_MERGE_ATTEMPT: usize = 16;
 
 /// Nodes that have been written, and the children of their parent that they replace.
 pub(super) struct Replacement {
@@ -47,7 +50,22 @@ impl Tree {
         let Some((first_key, _)) = edits.first_key_value() else { return Ok(()) };
         let (memory, mut path) = (&*heap.memory, Vec::with_capacity(self.height as usize));
         let (leaf, next_key) = self.leaf_for(memory, first_key, |_, step| path.push(step))?;
-        let old = leaf.contents(memory)?;
+        let old = self.read_leaf(memory, leaf)?;
+        let is_alone = || {
+            edits
+                .keys()
+                .nth(1)
+                .is_none_or(|second| next_key.is_some_and(|next| next <= &second[..]))
+        };
+        if let Leaf::Rows(rows, count) = old
+            && is_alone()
+            && let Some((rows, count)) = self.edit_row(memory, (rows, count), edits, keys)?
+        {
+            edits.pop_first();
+            let node = self.write_encoded_leaf(heap, leaf, &rows, count)?.ok_or(TxnAbort::Full)?;
+            return self.update_references(heap, &path, leaf, node);
+        }
+        let old = &*old.run();
         let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = placed_pairs(old).collect();
         let start_of = |rank: usize| entries.get(rank).map_or(old.len(), |(place, _)| place.start);
 
@@ -70,6 +88,35 @@ impl Tree {
         self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)
     }
 
+    /// A leaf of rows after the first of `edits`, and their number, if its other rows can stay as they are.
+    fn edit_row(
+        &self,
+        memory: &dyn TxnMemory,
+        (old, old_count): (&[u8], usize),
+        edits: &TreeEdits,
+        keys: &dyn LeafKeys,
+    ) -> Result<Option<(Vec<u8>, usize)>, TxnAbort> {
+        let (key, pair) = edits.first_key_value().expect("there is an edit");
+        let (layout, buffer, new) = (RowLayout::read(old), &mut [0; _], read_pair(&mut &pair[..]));
+        let (rank, exists) = search(0..old_count, |rank| {
+            keys.compare(memory, layout.entry(old, rank, buffer), key)
+        })?;
+        let count = old_count + usize::from(new.is_some()) - usize::from(exists);
+        let may_merge = count < old_count.min(MAX_LEAF_ENTRIES / 2)
+            && count.is_multiple_of(REMOVALS_PER_MERGE_ATTEMPT);
+        if may_merge
+            || new.is_some_and(|new| !layout.fits(new))
+            || !self.fits_leaf(layout.offset_of(count), count)
+        {
+            return Ok(None);
+        }
+        let mut rows = Vec::with_capacity(layout.offset_of(count));
+        rows.extend_from_slice(&old[..layout.offset_of(rank)]);
+        new.into_iter().for_each(|new| layout.write_row(new, &mut rows));
+        rows.extend_from_slice(&old[layout.offset_of(rank + usize::from(exists))..]);
+        Ok(Some((rows, count)))
+    }
+
     /// Adds a `run` of pairs whose keys are in order, and above all that the tree has.
     pub fn append(
         &mut self,
@@ -80,7 +127,7 @@ impl Tree {
         let mut path = Vec::new();
         let last =
             self.descend(heap.memory, self.len().saturating_sub(1), |step| path.push(step))?.node;
-        let bytes = &[last.contents(heap.memory)?, run].concat();
+        let bytes = &[&self.read_leaf(heap.memory, last)?.run(), run].concat();
         let count = last.entries as usize + pairs(run).count();
         self.rewrite_leaf(heap, path, last, LeafRun { bytes, count }, keys)
     }
@@ -95,8 +142,8 @@ impl Tree {
         keys: &dyn LeafKeys,
     ) -> Result<usize, TxnAbort> {
         let (memory, mut run, mut count) = (&*heap.memory, Vec::new(), 0);
-        let FoundLeaf { node: leaf, first_rank } = self.leaf_at(memory, rank)?;
-        let old = leaf.contents(memory)?;
+        let FoundLeaf { node: leaf, first_rank, .. } = self.leaf_at(memory, rank)?;
+        let old = &*self.read_leaf(memory, leaf)?.run();
         for (place, _) in placed_pairs(old).filter(|(_, entry)| keep(*entry)) {
             run.extend_from_slice(&old[place]);
             count += 1;
@@ -222,7 +269,7 @@ impl Tree {
             self.free_node(heap, old);
             return Ok(Vec::new());
         }
-        if self.fits_leaf(run.bytes.len(), run.count) {
+        if self.fits_run(run) {
             let node = self.write_leaf(heap, old, run)?.ok_or(TxnAbort::Full)?;
             return Ok(vec![Child::without_key(node)]);
         }
@@ -233,7 +280,7 @@ impl Tree {
             let Range { start, end } = place_of(ranks);
             let middle =
                 entries.partition_point(|(place, _)| place.start + place.end < start + end);
-            (!self.fits_leaf(end - start, ranks.len()))
+            (!self.fits_run(LeafRun { bytes: &run.bytes[start..end], count: ranks.len() }))
                 .then(|| middle.clamp(ranks.start + 1, ranks.end - 1))
         };
         let mut children = Vec::new();
@@ -280,12 +327,17 @@ impl Tree {
         old: NodeRef,
         LeafRun { bytes: run, count }: LeafRun<'_>,
     ) -> Result<Option<Replacement>, TxnAbort> {
-        let Some(step) = step.filter(|_| (1..old.length()).contains(&run.len())) else {
+        // Rows are shorter than their pairs, and shrink in proportion to their number.
+        let bytes = match self.is_compact() && count < old.entries as usize {
+            true => run.len().min((old.length() * count).div_ceil(old.entries as usize)),
+            false => run.len() + usize::from(self.is_compact()),
+        };
+        let Some(step) = step.filter(|_| (1..old.length()).contains(&bytes)) else {
             return Ok(None);
         };
         let fits = |other: NodeRef| {
             self.fits_leaf(
-                with_slack(run.len() + other.length()),
+                with_slack(bytes + other.length()),
                 with_slack(count + other.entries as usize),
             )
         };
@@ -293,9 +345,13 @@ impl Tree {
         let Some((indexes, neighbour)) = find_neighbour(parent, step.index, fits) else {
             return Ok(None);
         };
-        let other = neighbour.contents(heap.memory)?;
+        let other = &*self.read_leaf(heap.memory, neighbour)?.run();
         let merged = if indexes.start < step.index { [other, run] } else { [run, other] }.concat();
         let merged = LeafRun { bytes: &merged, count: count + neighbour.entries as usize };
+        // The rows of both together may be wider than those of either.
+        if !self.fits_run(merged) {
+            return Ok(None);
+        }
         let node = self.write_leaf(heap, NodeRef::default(), merged)?;
         Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
     }
@@ -328,12 +384,6 @@ impl Tree {
         }
         let node = self.write_branch(heap, NodeRef::default(), &merged)?;
         Ok(node.map(|node| self.finish_merge(heap, [old, neighbour], indexes, node)))
-    }
-
-    pub(super) fn fits_leaf(&self, bytes: usize, entries: usize) -> bool {
-        let are_tiny = bytes <= MAX_LEAF_ENTRIES * TINY_ENTRY_BYTES;
-        let max_entries = if are_tiny { MAX_LEAF_ENTRIES } else { USUAL_LEAF_ENTRIES };
-        entries == 1 || bytes <= self.max_leaf_bytes.into() && entries <= max_entries
     }
 
     pub(super) fn finish_merge(

@@ -16,17 +16,21 @@
 mod blocks;
 mod branch;
 mod edit;
+mod leaf;
+mod rows;
 mod sequence;
 mod upkeep;
 
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use arrayvec::ArrayVec;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::branch::Branch;
 pub use self::edit::TreeEdits;
+use self::leaf::Leaf;
+pub use self::leaf::Scratch;
+pub use self::rows::RowLayout;
 use crate::block::{ByteRange, NODE_TRAILER_BYTES, TreeId};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::packed::pairs;
@@ -34,11 +38,10 @@ use crate::pairs::{Pair, is_same_name};
 
 /// Three levels of branches this large reach a million members of 100 B.
 const MAX_BRANCH_BYTES: usize = 1536;
-/// A leaf with more entries is split, so that it is quick to search, and the delta of a change to
-/// it is small. If they are tiny it may have twice as many, or its overhead would outweigh them.
-const USUAL_LEAF_ENTRIES: usize = 32;
-const TINY_ENTRY_BYTES: usize = 10;
-pub const MAX_LEAF_ENTRIES: usize = 2 * USUAL_LEAF_ENTRIES;
+pub const MAX_LEAF_ENTRIES: usize = 128;
+/// These low bits of a tree's `max_leaf_bytes` are flags, which no tree of release 0.1.0 has.
+const COMPACT_FLAG: u16 = 1;
+const ABBREVIATING_FLAG: u16 = 2;
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -137,6 +140,7 @@ impl PathStep {
 
 /// A leaf that has been found, but not yet read.
 pub struct FoundLeaf {
+    tree: Tree,
     node: NodeRef,
     first_rank: usize,
 }
@@ -151,17 +155,51 @@ impl FoundLeaf {
         self.node.span()
     }
 
-    pub fn entries<'m>(
+    /// All the entries of a leaf of a plain tree.
+    pub fn plain_entries<'m>(
         &self,
         memory: &'m dyn TxnMemory,
     ) -> Result<impl Iterator<Item = Pair<'m>> + use<'m>, TxnAbort> {
+        assert!(!self.tree.is_compact(), "only pairs can be read in place");
         self.node.contents(memory).map(pairs)
+    }
+
+    /// Those of the leaf's entries that have any of `ranks`, which must begin within the leaf or before it.
+    #[inline]
+    pub fn entries<'m>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        ranks: Range<usize>,
+        scratch: &'m Scratch,
+    ) -> Result<impl Iterator<Item = Pair<'m>> + use<'m>, TxnAbort> {
+        let within = ranks.start.saturating_sub(self.first_rank)
+            ..ranks.end.min(self.ranks().end) - self.first_rank;
+        Ok(self.tree.read_leaf(memory, self.node)?.entries(within, scratch))
     }
 }
 
 impl Tree {
     pub fn empty(id: TreeId, max_leaf_bytes: u16) -> Self {
         Self { root: NodeRef::default(), block_bytes: 0, height: 0, max_leaf_bytes, id }
+    }
+
+    /// The same tree, which is empty, with [compact](leaf) leaves.
+    pub fn made_compact(self) -> Self {
+        Self { max_leaf_bytes: self.max_leaf_bytes | COMPACT_FLAG, ..self }
+    }
+
+    #[inline]
+    pub fn is_compact(&self) -> bool {
+        self.max_leaf_bytes & COMPACT_FLAG != 0
+    }
+
+    /// Notes that the tree's owner abbreviates even short keys. It means nothing to the tree.
+    pub fn set_abbreviating(&mut self) {
+        self.max_leaf_bytes |= ABBREVIATING_FLAG;
+    }
+
+    pub fn is_abbreviating(&self) -> bool {
+        self.max_leaf_bytes & ABBREVIATING_FLAG != 0
     }
 
     pub fn len(&self) -> usize {
@@ -193,7 +231,7 @@ impl Tree {
             on_step(PathStep::through(node, branch, index));
             node = branch.node(index);
         }
-        Ok(FoundLeaf { node, first_rank: rank - within })
+        Ok(FoundLeaf { tree: *self, node, first_rank: rank - within })
     }
 
     /// The value of `key`, in a tree of [`PlainKeys`].
@@ -212,9 +250,10 @@ impl Tree {
         &self,
         memory: &'m dyn TxnMemory,
         rank: usize,
+        scratch: &'m Scratch,
     ) -> Result<Pair<'m>, TxnAbort> {
         let leaf = self.leaf_at(memory, rank)?;
-        Ok(leaf.entries(memory)?.nth(rank - leaf.first_rank).expect("the rank is in the tree"))
+        Ok(leaf.entries(memory, rank..rank + 1, scratch)?.next().expect("the rank is in the tree"))
     }
 
     /// The number of entries whose keys are less than `key`.
@@ -228,7 +267,7 @@ impl Tree {
         let (leaf, _) = self.leaf_for(memory, key, |branch, step| {
             first_rank += branch.entries_before(step.index);
         })?;
-        Ok(first_rank + search_leaf(memory, leaf, key, keys)?.0)
+        Ok(first_rank + search_leaf(memory, self.read_leaf(memory, leaf)?, key, keys)?.0)
     }
 
     /// Whether an entry has this key.
@@ -239,7 +278,7 @@ impl Tree {
         keys: &dyn LeafKeys,
     ) -> Result<bool, TxnAbort> {
         let (leaf, _) = self.leaf_for(memory, key, |_, _| {})?;
-        Ok(search_leaf(memory, leaf, key, keys)?.1)
+        Ok(search_leaf(memory, self.read_leaf(memory, leaf)?, key, keys)?.1)
     }
 
     /// Shows each entry whose key starts with `prefix`. `prefix_of` gives the start of an entry's key.
@@ -249,19 +288,27 @@ impl Tree {
         memory: &'m dyn TxnMemory,
         prefix: &[u8; 4],
         prefix_of: impl Fn(Pair<'_>) -> [u8; 4],
+        scratch: &'m Scratch,
         mut visit: impl FnMut(Pair<'m>),
     ) -> Result<(), TxnAbort> {
         let mut from = Some(&prefix[..]);
         while let Some(key) = from {
             let (leaf, next_key) = self.leaf_for(memory, key, |_, _| {})?;
-            let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
-            let compare = |rank: usize| prefix_of(entries[rank]).cmp(prefix);
-            if let (hit, true) = search(0..entries.len(), |rank| Ok(compare(rank)))? {
-                let is_match = |rank: &usize| compare(*rank).is_eq();
-                let first = (0..hit).rev().take_while(is_match).last().unwrap_or(hit);
-                let last = (hit + 1..entries.len()).take_while(is_match).last().unwrap_or(hit);
-                entries[first..=last].iter().copied().for_each(&mut visit);
-            }
+            let leaf = self.read_leaf(memory, leaf)?;
+            leaf.indexed(|mut entries, count| {
+                let mut compare = |rank: usize| prefix_of(entries.entry(rank)).cmp(prefix);
+                let (hit, true) = search(0..count, |rank| Ok(compare(rank)))? else {
+                    return Ok::<_, TxnAbort>(());
+                };
+                let first =
+                    (0..hit).rev().take_while(|&rank| compare(rank).is_eq()).last().unwrap_or(hit);
+                let last = (hit + 1..count)
+                    .take_while(|&rank| compare(rank).is_eq())
+                    .last()
+                    .unwrap_or(hit);
+                (first..=last).for_each(|rank| visit(entries.lasting_entry(rank, scratch)));
+                Ok(())
+            })?;
             from = next_key.filter(|next| next.starts_with(prefix));
         }
         Ok(())
@@ -276,6 +323,7 @@ impl Tree {
         prefix: &[u8; 4],
         stored_key: &[u8],
     ) -> Result<Option<Pair<'m>>, TxnAbort> {
+        assert!(!self.is_compact(), "only pairs can be read in place");
         let mut from = Some(&prefix[..]);
         while let Some(key) = from {
             let (leaf, next_key) = self.leaf_for(memory, key, |_, _| {})?;
@@ -313,19 +361,20 @@ impl Tree {
 /// The rank in `leaf` at which `key` belongs, and whether it is there.
 fn search_leaf(
     memory: &dyn TxnMemory,
-    leaf: NodeRef,
+    leaf: Leaf<'_>,
     key: &[u8],
     keys: &dyn LeafKeys,
 ) -> Result<(usize, bool), TxnAbort> {
-    let entries: ArrayVec<_, MAX_LEAF_ENTRIES> = pairs(leaf.contents(memory)?).collect();
-    search(0..entries.len(), |rank| keys.compare(memory, entries[rank], key))
+    leaf.indexed(|mut leaf, count| {
+        search(0..count, |rank| keys.compare(memory, leaf.entry(rank), key))
+    })
 }
 
 /// A binary search whose comparisons may fail. Returns the first index that does not compare as
 /// less, and whether it compared as equal.
 fn search(
     Range { mut start, mut end }: Range<usize>,
-    compare: impl Fn(usize) -> Result<Ordering, TxnAbort>,
+    mut compare: impl FnMut(usize) -> Result<Ordering, TxnAbort>,
 ) -> Result<(usize, bool), TxnAbort> {
     while start < end {
         let middle = start.midpoint(end);

@@ -5,11 +5,11 @@
 
 use super::branch::Branch;
 use super::edit::fits_branch;
-use super::{LeafKeys, NodeRef, PathStep, Tree};
+use super::{LeafKeys, NodeRef, PathStep, Scratch, Tree};
 use crate::block::{BlockContent, ByteRange, NodeMeta};
 use crate::heap::{Heap, HoleSide};
 use crate::memory::{TxnAbort, TxnMemory};
-use crate::packed::{pairs, read_pair};
+use crate::packed::pairs;
 use crate::pairs::Pair;
 
 impl Tree {
@@ -43,8 +43,11 @@ impl Tree {
         leftmost: ByteRange,
         keys: &dyn LeafKeys,
     ) -> Result<(Vec<PathStep>, NodeRef), TxnAbort> {
-        let key = keys
-            .key(heap.memory, read_pair(&mut heap.bytes(leftmost)?).expect("no leaf is empty"))?;
+        // A block gives no more of its leaf's length than a bound, which is enough to find the first entry.
+        let start = NodeRef { start: leftmost.start, lengths: leftmost.size() << 8, entries: 1 };
+        let scratch = &Scratch::new();
+        let first = self.read_leaf(heap.memory, start)?.entries(0..1, scratch).next();
+        let key = keys.key(heap.memory, first.expect("no leaf is empty"))?;
         let mut path = Vec::new();
         let (mut node, _) = self.leaf_for(heap.memory, &key, |_, step| path.push(step))?;
         while node.span() != span {
@@ -100,6 +103,7 @@ impl Tree {
         heap: &'h Heap<'_>,
         keys: &dyn LeafKeys,
         blocks: &mut Vec<ByteRange>,
+        scratch: &'h Scratch,
     ) -> Result<Vec<Pair<'h>>, TxnAbort> {
         let (mut entries, mut block_bytes) = (Vec::new(), 0);
         // The greatest key so far, and whether it was an entry's. A separator may equal the next key.
@@ -125,8 +129,9 @@ impl Tree {
                 continue;
             }
             assert!(self.fits_leaf(run.len(), node.entries as usize), "no leaf is too large");
-            assert_eq!(pairs(run).count(), node.entries as usize);
-            for entry in pairs(run) {
+            let leaf = self.read_leaf(heap.memory, node)?;
+            assert_eq!(pairs(&leaf.run()).count(), node.entries as usize);
+            for entry in leaf.entries(0..node.entries as usize, scratch) {
                 let key = keys.key(heap.memory, entry)?;
                 assert!(reached < key || !is_entry && reached == key, "keys are in order");
                 (reached, is_entry) = (key, true);

@@ -224,13 +224,60 @@ fn inventories_that_are_trees_stay_under_the_promise() {
 }
 
 #[test]
-#[should_panic(expected = "a set of 3,000 ids takes")]
-fn known_bug_a_set_of_thousands_of_short_ids_passes_the_promise() {
+fn a_set_of_thousands_of_short_ids_stays_under_the_promise() {
     assert_keeps_the_promise(&mut lane_of(&set(3000)).0, "a set of 3,000 ids");
 }
 
+/// What a set and a sorted set take, if members with such names are added one by one, and a third then removed.
+fn ratios_with_names(name: impl Fn(&mut fastrand::Rng) -> Vec<u8>) -> [f64; 2] {
+    [ValueKind::Set, ValueKind::SortedSet].map(|kind| {
+        let (mut lane, mut random) = (TestLane::loaded(0, MIX, None), fastrand::Rng::with_seed(3));
+        let names = Vec::from_iter((0..15_000).map(|_| name(&mut random)));
+        let additions =
+            names.iter().map(|name| (name, MemberUpdate::score(random.u32(..1_000_000).into())));
+        for (name, update) in
+            additions.chain(names.iter().step_by(3).map(|it| (it, MemberUpdate::Remove)))
+        {
+            lane.request(|keys| {
+                let item = std::iter::once((&name[..], update.clone()));
+                Ok(keys.update_members(b"players", kind, item, &Unmetered, |_, it| Ok(it)).unwrap())
+            });
+        }
+        (0..30).for_each(|_| lane.tick());
+        lane.request(|keys| keys.check());
+        lane.ratio()
+    })
+}
+
 #[test]
-#[should_panic(expected = "a sorted set of 2,000 ids takes")]
-fn known_bug_a_sorted_set_of_thousands_of_short_ids_passes_the_promise() {
+fn large_sets_and_sorted_sets_of_the_usual_ids_stay_under_the_promise() {
+    let names: [fn(&mut fastrand::Rng) -> Vec<u8>; 8] = [
+        |random| random.u32(..10_000_000).to_string().into(),
+        |random| format!("player:{}", random.u32(..1_000_000_000)).into(),
+        |random| format!("7656119{:010}", random.u64(..10_000_000_000)).into(),
+        |random| format!("{:016x}", random.u64(..)).into(),
+        |random| format!("{:032x}", random.u128(..)).into(),
+        |random| random.u128(..).to_le_bytes().into(),
+        |random| (0..12).map(|_| random.alphanumeric() as u8).collect(),
+        |random| (0..60).map(|_| random.alphanumeric() as u8).collect(),
+    ];
+    let ratios = names.map(ratios_with_names);
+    println!("{ratios:.2?}");
+    assert!(ratios.as_flattened().iter().all(|&ratio| ratio < MOST_RATIO), "{ratios:.2?}");
+}
+
+/// Such a name, with a score and a hash by which to find it, is more than the promise allows.
+#[test]
+#[should_panic(expected = "short random names take")]
+fn known_bug_a_sorted_set_of_short_random_names_passes_the_promise() {
+    let name = |random: &mut fastrand::Rng| {
+        (0..random.usize(4..16)).map(|_| random.alphanumeric() as u8).collect()
+    };
+    let ratios = ratios_with_names(name);
+    assert!(ratios[1] < MOST_RATIO, "short random names take {ratios:.2?}");
+}
+
+#[test]
+fn a_sorted_set_of_thousands_of_short_ids_stays_under_the_promise() {
     assert_keeps_the_promise(&mut lane_of(&sorted_set(2000)).0, "a sorted set of 2,000 ids");
 }
