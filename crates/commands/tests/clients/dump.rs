@@ -96,12 +96,12 @@ fn a_restore_by_itself_may_change_more_than_other_requests() {
     let mut clients = TestClients::new();
     assert_eq!(restore(&mut clients, &scores(100_000)), "OK");
     assert_eq!(clients.ask("zcard k"), "100000");
-    assert_contains(clients.ask("multi; copy k {k}copy; exec"), "at most 3 MiB");
 
     let field =
         |it: u8| HashField { name: vec![it], value: vec![it; 1_000_000], expires_at_ms: None };
     let hash = Value::Hash((1..5).map(field).collect());
     assert_eq!(restore(&mut clients, &hash), "OK");
+    assert_contains(clients.ask("multi; copy k {k}copy; exec"), "at most 3 MiB");
     clients.ask("multi");
     clients.send(&[b"restore", &b"{k}copy"[..], b"0", &rdb::dump(&hash)]);
     assert_contains(clients.ask("exec"), "at most 3 MiB");

@@ -130,6 +130,8 @@ fn strings_of_megabytes_match_redis() {
     ];
     let (mut pair, random) = (DifferentialPair::new(2), &mut fastrand::Rng::with_seed(1));
     for round in 0..150 {
+        // A key that has just been unlocked is left to its waiters for a moment.
+        pair.ours.host.unix_us += 20_000;
         if round % 10 == 0 {
             let mut value = vec![
                 0;
