@@ -4,7 +4,9 @@ use stripewell_keyspace::{
     HashField, Keyspace, PlainMemory, Superblock, TxnMemory, Unmetered, Value,
 };
 
-const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-2.lane");
+const GOLDEN_LANE: &[u8] = include_bytes!("golden/collections-3.lane");
+/// Release 0.1.0 stored the same writes so, with no leaves of rows.
+const RELEASED_LANE: &[u8] = include_bytes!("golden/collections-2.lane");
 
 /// Every kind of collection, with short names and with long ones, in the order of their names.
 fn contents() -> Vec<(String, Value)> {
@@ -51,11 +53,15 @@ fn the_same_writes_give_the_golden_bytes() {
 }
 
 #[test]
-fn the_golden_lane_is_read_as_its_members() {
+fn the_golden_lanes_are_read_as_their_members() {
+    [GOLDEN_LANE, RELEASED_LANE].into_iter().for_each(assert_is_read_as_its_members);
+}
+
+fn assert_is_read_as_its_members(lane: &[u8]) {
     let mut memory = PlainMemory::default();
-    memory.resize(GOLDEN_LANE.len() as u32).unwrap();
-    memory.write(0, GOLDEN_LANE).unwrap();
-    let mut keys = Keyspace::new(&mut memory, Superblock::read(GOLDEN_LANE).unwrap(), 0);
+    memory.resize(lane.len() as u32).unwrap();
+    memory.write(0, lane).unwrap();
+    let mut keys = Keyspace::new(&mut memory, Superblock::read(lane).unwrap(), 0);
     keys.check().unwrap();
     for (key, expected) in contents() {
         let (mut value, _) = keys.read_value(&key, &Unmetered).unwrap().unwrap();

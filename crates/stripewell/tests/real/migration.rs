@@ -124,7 +124,7 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
         redis.ask::<redis::Value>(line)?;
     }
     let digest: String = redis.ask("DEBUG DIGEST")?;
-    for line in ["SETRANGE vast 1048576 a", "SELECT 2", "SET other a"] {
+    for line in ["SETRANGE vast 8388608 a", "SELECT 2", "SET other a"] {
         redis.ask::<redis::Value>(line)?;
     }
     let file = redis.save()?;
@@ -132,7 +132,7 @@ fn the_keys_of_a_redis_come_in_and_go_back_unchanged() -> Result<()> {
     let report = expect_failure(restore(&cluster, &file, ""), "--skip-unsupported")?;
     for line in [
         "Found 6,003 keys",
-        "1 key with a string or a field's value of over 1 MiB, such as \"vast\"",
+        "1 key with a string of over 8 MiB, such as \"vast\"",
         "1 key in databases other than 0, such as \"other\"",
     ] {
         assert!(report.contains(line), "{report}");

@@ -24,7 +24,7 @@ fn the_check_names_what_cannot_be_held_and_changes_nothing() -> Result<()> {
     ensure!(cluster.run(&[&import[..], &["--dry-run"]].concat())?.contains("3,203 keys"));
 
     for words in [
-        "SETRANGE huge 2000000 x",
+        "SETRANGE huge 9000000 x",
         "COPY string:1 other DB 3",
         &format!("SET {} v", "k".repeat(2000)),
     ] {
@@ -35,7 +35,7 @@ fn the_check_names_what_cannot_be_held_and_changes_nothing() -> Result<()> {
     expect_refusal(
         &cluster,
         &import,
-        &["over 1 MiB", "\"huge\"", "over 1 KiB", "database 3", "has 1 key"],
+        &["over 8 MiB", "\"huge\"", "over 1 KiB", "database 3", "has 1 key"],
     )?;
     ensure!(
         contents_of_cluster(&cluster.target())?.len() == 1 && source.figure(0, "sync_full")? == 0
