@@ -14,8 +14,8 @@ impl LargeCollection {
         heap: &mut Heap<'_>,
         members: impl Iterator<Item = Member<'a>> + Clone,
     ) -> Result<(), TxnAbort> {
-        if self.abbreviates_all(members.clone()) {
-            self.anchor.by_weight.set_abbreviating();
+        if let Some(tree) = self.first_weight_tree(members.clone()) {
+            self.anchor.by_weight = tree;
         }
         let (mut run, mut key, mut counts) = (Vec::new(), Vec::new(), ChangeCounts::default());
         for member in members {

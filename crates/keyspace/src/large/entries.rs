@@ -99,9 +99,10 @@ impl WeightKeys {
         [&weight.to_be_bytes(), name].concat()
     }
 
-    /// Whether a sorted set that begins with these `members` should abbreviate even short names. It should if they
-    /// have so little in common that to store them twice would break the promise on memory.
-    pub fn should_abbreviate_all<'a>(members: impl Iterator<Item = Member<'a>>) -> bool {
+    /// Gives an empty `tree` the form that suits a sorted set that begins with these `members`. Long names can
+    /// afford plain leaves, whose deltas are smaller. Even short ones are abbreviated, if they have so little in
+    /// common that to store them twice would break the promise on memory.
+    pub fn suit_tree<'a>(tree: Tree, members: impl Iterator<Item = Member<'a>>) -> Tree {
         /// About what a member takes in both trees, besides its name.
         const OTHER_BYTES: usize = 7;
         const SAMPLED_MEMBERS: usize = 64;
@@ -109,12 +110,17 @@ impl WeightKeys {
         let mean = |of: fn(&Member<'_>) -> usize| {
             sample.iter().map(of).sum::<usize>() / sample.len().max(1)
         };
+        if mean(|it| it.name.len()) > MAX_BYTES_WITH_WHOLE_SCORE {
+            return tree.made_plain();
+        }
         let layout =
             RowLayout::of(sample.iter().map(|member| Pair { key: member.name, value: &[] }));
         let name_bytes =
             layout.map_or(usize::MAX, |it| it.row_bytes()).min(mean(|it| 1 + it.name.len()));
         let allowed_bytes = mean(|it| it.raw_bytes(ValueKind::SortedSet) as usize) * 6 / 5;
-        name_bytes > MAX_NEVER_ABBREVIATED_BYTES && 2 * name_bytes + OTHER_BYTES > allowed_bytes
+        let abbreviates_all = name_bytes > MAX_NEVER_ABBREVIATED_BYTES
+            && 2 * name_bytes + OTHER_BYTES > allowed_bytes;
+        if abbreviates_all { tree.made_abbreviating() } else { tree }
     }
 
     /// The shortest entry for a member that has no twin, unless its name is too short to abbreviate.

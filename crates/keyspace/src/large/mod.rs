@@ -62,7 +62,7 @@ pub struct CollectionEdits {
     /// The hashes that new members share with present ones.
     new_twins: Vec<NameHash>,
     counts: ChangeCounts,
-    abbreviates_all: bool,
+    first_weight_tree: Option<Tree>,
 }
 
 /// What some changes do to a collection's totals.
@@ -281,28 +281,29 @@ impl LargeCollection {
             score: score_of(weight),
             ..Member::default()
         });
-        edits.abbreviates_all = self.abbreviates_all(sample);
+        edits.first_weight_tree = self.first_weight_tree(sample);
+        let abbreviates_all =
+            edits.first_weight_tree.unwrap_or(self.anchor.by_weight).is_abbreviating();
         for (weight, name, FoundMember { hash, has_twin, .. }) in weighted {
             charge(EDIT_BYTES + name.len())?;
             let second = || edits.names.range(hash.to_vec()..).nth(1);
             let key = WeightKeys::full_key(weight, name);
-            let pair =
-                WeightKeys::abbreviated_entry(kind, weight, name, hash, edits.abbreviates_all)
-                    .filter(|_| {
-                        !has_twin && second().is_none_or(|(key, _)| !key.starts_with(&hash))
-                    })
-                    .unwrap_or_else(|| Pair { key: &key, value: &[] }.encode());
+            let pair = WeightKeys::abbreviated_entry(kind, weight, name, hash, abbreviates_all)
+                .filter(|_| !has_twin && second().is_none_or(|(key, _)| !key.starts_with(&hash)))
+                .unwrap_or_else(|| Pair { key: &key, value: &[] }.encode());
             edits.weights_after.insert(key, pair);
         }
         Ok(edits)
     }
 
-    /// Whether even short names are abbreviated. A new sorted set decides that for life, by its `first_members`.
-    fn abbreviates_all<'a>(&self, first_members: impl Iterator<Item = Member<'a>>) -> bool {
-        match self.anchor.by_name.is_empty() && self.kind.value_kind() == ValueKind::SortedSet {
-            true => WeightKeys::should_abbreviate_all(first_members),
-            false => self.anchor.by_weight.is_abbreviating(),
-        }
+    /// The tree by weight of a sorted set that is new, and decides its form for life by its `first_members`.
+    fn first_weight_tree<'a>(
+        &self,
+        first_members: impl Iterator<Item = Member<'a>>,
+    ) -> Option<Tree> {
+        let is_new =
+            self.anchor.by_name.is_empty() && self.kind.value_kind() == ValueKind::SortedSet;
+        is_new.then(|| WeightKeys::suit_tree(self.anchor.by_weight, first_members))
     }
 
     /// Gives full entries by weight to the members that have `hash`, except where those entries are
@@ -338,8 +339,8 @@ impl LargeCollection {
             self.spell_out_twins(heap.memory, hash, &mut edits.weights_before)?;
         }
         let (anchor, names) = (&mut self.anchor, self.names);
-        if edits.abbreviates_all {
-            anchor.by_weight.set_abbreviating();
+        if let Some(tree) = edits.first_weight_tree {
+            anchor.by_weight = tree;
         }
         let changes_weights = !edits.weights_before.is_empty() || !edits.weights_after.is_empty();
         let mut edit_tree = |tree: &mut Tree, mut edits: TreeEdits, keys: &dyn LeafKeys| {

@@ -24,7 +24,7 @@ const PAIRS_FORM: u8 = 0;
 const USUAL_LEAF_ENTRIES: usize = 32;
 /// The most entries and bytes of such a leaf, in a plain tree and in a compact one.
 const PLAIN_TINY_LIMITS: (usize, usize) = (64, 640);
-const COMPACT_TINY_LIMITS: (usize, usize) = (MAX_LEAF_ENTRIES, 1152);
+const COMPACT_TINY_LIMITS: (usize, usize) = (MAX_LEAF_ENTRIES, 1408);
 
 /// A leaf that has been read.
 #[derive(Clone, Copy)]

@@ -38,7 +38,7 @@ use crate::pairs::{Pair, is_same_name};
 
 /// Three levels of branches this large reach a million members of 100 B.
 const MAX_BRANCH_BYTES: usize = 1536;
-pub const MAX_LEAF_ENTRIES: usize = 128;
+pub const MAX_LEAF_ENTRIES: usize = 192;
 /// These low bits of a tree's `max_leaf_bytes` are flags, which no tree of release 0.1.0 has.
 const COMPACT_FLAG: u16 = 1;
 const ABBREVIATING_FLAG: u16 = 2;
@@ -188,14 +188,19 @@ impl Tree {
         Self { max_leaf_bytes: self.max_leaf_bytes | COMPACT_FLAG, ..self }
     }
 
+    /// The same tree, which is empty, with plain leaves.
+    pub fn made_plain(self) -> Self {
+        Self { max_leaf_bytes: self.max_leaf_bytes & !COMPACT_FLAG, ..self }
+    }
+
     #[inline]
     pub fn is_compact(&self) -> bool {
         self.max_leaf_bytes & COMPACT_FLAG != 0
     }
 
     /// Notes that the tree's owner abbreviates even short keys. It means nothing to the tree.
-    pub fn set_abbreviating(&mut self) {
-        self.max_leaf_bytes |= ABBREVIATING_FLAG;
+    pub fn made_abbreviating(self) -> Self {
+        Self { max_leaf_bytes: self.max_leaf_bytes | ABBREVIATING_FLAG, ..self }
     }
 
     pub fn is_abbreviating(&self) -> bool {
