@@ -172,6 +172,17 @@ impl RequestMeter {
         work_ns > self.limits.unsliced_work_ns && self.may_slice() && self.commands.get() == 1
     }
 
+    /// Begins a step of a request in slices. Its work is bounded, so if it runs out of time the machine is to blame.
+    /// It is then tried again, or one slow step among thousands would fail the whole request.
+    pub fn forgive_slow_step(&self) {
+        self.deserves_retry.set(true);
+    }
+
+    /// Notes that a step has succeeded, so that the next has retries of its own.
+    pub fn end_step(&self) {
+        self.retries.set(0);
+    }
+
     /// How many members one step of a request in slices handles.
     pub fn step_members(&self) -> usize {
         self.limits.step_members

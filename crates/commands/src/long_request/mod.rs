@@ -245,6 +245,9 @@ impl LongRequest {
     ) -> SliceResult {
         loop {
             context.meter.check_long_size(self.held_bytes())?;
+            if !matches!(self.job, Job::RunAgain) {
+                context.meter.forgive_slow_step();
+            }
             let slice = &mut Slice { context, command, args, slot: self.slot, draft: &self.draft };
             let progress = match &mut self.job {
                 Job::Members(job) => job.step(slice)?,
@@ -264,6 +267,7 @@ impl LongRequest {
             if progress == Progress::Answered {
                 return Ok(());
             }
+            context.meter.end_step();
             // A wait's deadline starts afresh only after a yield, and this request has got further.
             if self.has_waited {
                 return Err(CommandFailure::Yield.into());

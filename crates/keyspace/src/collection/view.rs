@@ -123,7 +123,9 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     pub fn get(&self, name: &[u8]) -> Result<Option<Member<'a>>, M::Error> {
         match &self.content {
             Content::Packed(..) => Ok(self.find(name)?.member),
-            Content::Large(large, memory, _) if !large.anchor.by_name.is_compact() && !large.is_trimmed() => {
+            Content::Large(large, memory, _)
+                if !large.anchor.by_name.is_compact() && !large.is_trimmed() =>
+            {
                 Ok(large.get(*memory, name)?.filter(|it| large.is_live(it)))
             }
             Content::Large(..) => Ok(self.live(self.find(name)?)),

@@ -340,7 +340,8 @@ impl LargeCollection {
         }
         let (anchor, names) = (&mut self.anchor, self.names);
         if let Some(tree) = edits.first_weight_tree {
-            anchor.by_weight = tree;
+            // The edits may have been planned before the collection had its number.
+            anchor.by_weight = anchor.by_weight.with_form_of(tree);
         }
         let changes_weights = !edits.weights_before.is_empty() || !edits.weights_after.is_empty();
         let mut edit_tree = |tree: &mut Tree, mut edits: TreeEdits, keys: &dyn LeafKeys| {

@@ -188,6 +188,11 @@ impl Tree {
         Self { max_leaf_bytes: self.max_leaf_bytes | COMPACT_FLAG, ..self }
     }
 
+    /// The same tree, which is empty, with the limits and flags of `other`.
+    pub fn with_form_of(self, other: Self) -> Self {
+        Self { max_leaf_bytes: other.max_leaf_bytes, ..self }
+    }
+
     /// The same tree, which is empty, with plain leaves.
     pub fn made_plain(self) -> Self {
         Self { max_leaf_bytes: self.max_leaf_bytes & !COMPACT_FLAG, ..self }
