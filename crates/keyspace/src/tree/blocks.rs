@@ -42,7 +42,10 @@ impl Tree {
         bytes: &[u8],
         count: usize,
     ) -> Result<Option<NodeRef>, TxnAbort> {
-        let node = self.write_node(heap, old, bytes, spare_bytes(bytes, count), true)?;
+        // A compact leaf spares one entry fewer. That keeps a sorted set of numbers within the promise on memory.
+        let spare = spare_bytes(bytes, count) / SPARE_ENTRIES
+            * (SPARE_ENTRIES - usize::from(self.is_compact()));
+        let node = self.write_node(heap, old, bytes, spare, true)?;
         Ok(node.map(|node| NodeRef { entries: count as u32, ..node }))
     }
 

@@ -74,9 +74,9 @@ fn status_warns_of_sets_of_short_ids_that_pass_the_promise() -> Result<()> {
     const COPY: &str = "redis.call('ZADD', KEYS[1], unpack(ARGV))
         for i = 2, #KEYS do redis.call('COPY', KEYS[1], KEYS[i], 'REPLACE') end";
     let measured = Measured::start()?;
-    let ids = Vec::from_iter(
-        (1_000_000..1_000_600).flat_map(|id: u32| [id % 1000, id].map(|it| it.to_string())),
-    );
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut name = || String::from_iter((0..7).map(|_| random.alphanumeric()));
+    let ids = Vec::from_iter((0..600).flat_map(|score: u32| [score.to_string(), name()]));
     let written_bytes = measured.for_each_batch(|slot| {
         let keys = Vec::from_iter((0..3).map(|number| slot.key(&format!("guild{number}"))));
         let bytes = keys.iter().map(|key| key.len() + ids.concat().len()).sum();
