@@ -55,7 +55,7 @@ fn case(name: &str, factor: f64) -> String {
 fn climb(trial: &Trial, connections: usize, name: &str) -> anyhow::Result<RunResult> {
     let (servers, keys) = loaded_with(trial, ClusterShape::DEPLOYED, KEYS_PER_GB / 5)?;
     let load = |seconds, flags: &str| {
-        let threads = trial.load_cores.count().min(connections).min(6);
+        let threads = trial.load_cores.count().min(connections);
         let flags =
             format!("--loaded --zipf 0 --threads {threads} --connections {connections} {flags}");
         run_on_one_core(&servers, &run_flags(keys, trial.seconds(seconds), &flags))
