@@ -12,8 +12,8 @@ use tempfile::TempDir;
 
 use crate::{
     ChildProcess, ClusterPlan, ClusterTarget, FaultProxy, NodeJson, OperatorCli, ProcessId,
-    ProcessState, StatusJson, StoreKind, SupervisedProcess, TEST_TIMEOUT, etcd, tmpfs_dir,
-    wait_for,
+    ProcessState, ReservedPort, StatusJson, StoreKind, SupervisedProcess, TEST_TIMEOUT, etcd,
+    tmpfs_dir, wait_for,
 };
 
 const LOG_LINES_SHOWN: usize = 25;
@@ -74,6 +74,14 @@ impl TestCluster {
     pub fn set_flags(&mut self, process: ProcessId, flags: &[&str]) {
         let supervised = self.processes.get_mut(&process).expect("there is such a process");
         supervised.flags = flags.iter().map(ToString::to_string).collect();
+    }
+
+    /// Gives a process that has ended new ports. Returns its old ones, which stay reserved while they are kept.
+    pub fn change_ports(&mut self, process: ProcessId) -> Result<[ReservedPort; 2]> {
+        let supervised = self.processes.get_mut(&process).expect("there is such a process");
+        assert_eq!(supervised.state, ProcessState::Killed);
+        let client = std::mem::replace(&mut supervised.client, ReservedPort::reserve()?);
+        Ok([client, std::mem::replace(&mut supervised.peer, ReservedPort::reserve()?)])
     }
 
     /// Sets the program for the processes and commands that start from now on.

@@ -222,6 +222,28 @@ fn nothing_is_lost_when_every_node_is_killed_and_restarted() {
     });
 }
 
+/// That is how the pods of Kubernetes return. Their old addresses refuse nothing, so no death is proven.
+#[test]
+fn nodes_that_all_return_at_new_addresses_resume_their_lanes() {
+    with_cluster(plan(), |cluster, oracle| {
+        kill_at_once(cluster, cluster.nodes());
+        let mut silent_ports = Vec::new();
+        for node in cluster.nodes() {
+            for port in cluster.change_ports(ProcessId::Node(node))? {
+                let bind = || Ok(std::net::TcpListener::bind(port.address())?);
+                silent_ports.push((wait_for("a port to close", TEST_TIMEOUT, bind)?, port));
+            }
+        }
+        cluster.kill_at_once(&[ProcessId::Controller(0)]);
+        cluster.restart(ProcessId::Controller(0))?;
+        start(cluster, cluster.nodes())?;
+        await_rest(cluster)?;
+        ensure!(rebuilt_bytes(cluster)? == 0, "lanes were rebuilt");
+        oracle.move_to(cluster);
+        oracle.churn()
+    });
+}
+
 #[test]
 fn nothing_is_lost_when_every_node_is_killed_and_m_machines_stay_dead() {
     under_load(plan(), |cluster, load| {
