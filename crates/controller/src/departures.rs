@@ -6,19 +6,20 @@
 
 use std::collections::BTreeSet;
 
-use cluster::{ClusterMap, Departure, Member, MemberState};
+use cluster::{ClusterMap, Departure, Member, MemberState, NodeId, Stripe};
 use status::DepartedNode;
 
 /// A pod that has lacked a node for a week is taken to be smaller for good.
 const RETENTION_S: u64 = 7 * 24 * 3600;
 
 /// Updates the departures of `next`, the map that is to follow `old`. A node that has been drained is
-/// expected to stop. A newcomer replaces the node that had its address, or else the first that its pod lost.
+/// expected to stop. A newcomer replaces the node that had its address or its lanes, or else the first that its
+/// host or its pod lost.
 pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s: u64) {
     let departures = &mut next.settings.departures;
     let is_up = |member: &Member| member.state == MemberState::Up;
     for (node, member) in &next.members {
-        if !is_up(member) && old.members.get(node).is_some_and(is_up) {
+        if !is_up(member) && old.members.get(node).is_some_and(is_up) && !is_succeeded(*node, old) {
             let Member { profile, pod, .. } = member.clone();
             let departure =
                 Departure { host: profile.host, rack: profile.rack, pod, since_unix_s: unix_s };
@@ -28,19 +29,44 @@ pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s:
     let newcomers = next.members.iter().filter(|(node, _)| !old.members.contains_key(node));
     let elsewhere =
         newcomers.filter(|(_, it)| !departures.contains_key(&it.profile.client_address));
-    let pods: Vec<_> = elsewhere.map(|(_, member)| member.pod).collect();
+    let elsewhere: Vec<_> = elsewhere.map(|(_, member)| member).collect();
 
     let present = next.members.values().filter(|member| is_up(member) || member.draining);
     let present: BTreeSet<_> = present.map(|member| &member.profile.client_address).collect();
     departures.retain(|address, it| {
         !present.contains(address) && unix_s.saturating_sub(it.since_unix_s) < RETENTION_S
     });
-    for pod in pods {
-        let lost = departures.iter().filter(|(_, it)| it.pod == pod);
-        if let Some((address, _)) = lost.min_by_key(|(_, it)| it.since_unix_s) {
+    for Member { pod, profile, .. } in elsewhere {
+        let lost = departures.iter().filter(|(_, it)| it.pod == *pod);
+        let first = lost.min_by_key(|(_, it)| (it.host != profile.host, it.since_unix_s));
+        if let Some((address, _)) = first {
             departures.remove(&address.clone());
         }
     }
+    if !departures.is_empty() {
+        for node in nodes_that_were_resumed_elsewhere(&old.stripes, &next.stripes) {
+            departures.remove(&old.members[&node].profile.client_address);
+        }
+    }
+}
+
+/// Whether a node's next process, at another address, has taken up its lanes before the node was missed.
+fn is_succeeded(node: NodeId, map: &ClusterMap) -> bool {
+    let member = &map.members[&node];
+    let is_beside = |(&other, it): (&NodeId, &Member)| {
+        other != node && it.state == MemberState::Up && it.profile.host == member.profile.host
+    };
+    !member.sheds_lanes()
+        && map.members.iter().any(is_beside)
+        && !map.stripes.iter().flat_map(Stripe::nodes).any(|it| it == node)
+}
+
+/// The former holders of the pages that another process now holds.
+fn nodes_that_were_resumed_elsewhere(old: &[Stripe], next: &[Stripe]) -> BTreeSet<NodeId> {
+    let places = old.iter().zip(next).flat_map(|(was, is)| was.places.iter().zip(&is.places));
+    let holders = places.filter_map(|(was, is)| was.zip(*is));
+    let resumed = holders.filter(|(was, is)| was.origin == is.origin && was.node != is.node);
+    resumed.map(|(was, _)| was.node).collect()
 }
 
 /// The departures that are no longer among the map's members.

@@ -237,8 +237,11 @@ fn nodes_that_all_return_at_new_addresses_resume_their_lanes() {
         cluster.kill_at_once(&[ProcessId::Controller(0)]);
         cluster.restart(ProcessId::Controller(0))?;
         start(cluster, cluster.nodes())?;
+        await_status(cluster, "the old processes to be missed", |status| {
+            status.nodes.iter().filter(|it| it.living).count() == plan().nodes
+        })?;
         await_rest(cluster)?;
-        ensure!(rebuilt_bytes(cluster)? == 0, "lanes were rebuilt");
+        ensure!(rebuilt_bytes(cluster)? == 0, "lanes were rebuilt or moved");
         oracle.move_to(cluster);
         oracle.churn()
     });
