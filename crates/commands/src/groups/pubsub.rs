@@ -77,6 +77,9 @@ const SUBCOMMANDS: &[CommandSpec] = &[
 /// There is room for the channel of the longest key's events. The bound limits the time of matching.
 const MAX_CHANNEL_BYTES: usize = 2 << 10;
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// About as many subscriptions as can be changed in a request's time.
+const MAX_NAMES: usize = 25_000;
+const MAX_NAMES_BYTES: usize = 2 << 20;
 /// About the time to count one subscriber, or to look one channel up.
 const SUBSCRIBER_NS: usize = 2;
 const CHANNEL_NS: usize = 500;
@@ -110,10 +113,10 @@ fn publish(txn: &mut CommandTxn, args: RequestArgs, origin: MessageOrigin) -> Co
 
 fn subscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -> CommandResult {
     let (command, names) = (context.shared.table.resolve(args)?, args.skip(1));
+    check_amount(context, names)?;
     for name in names.iter() {
         if kind == Pattern { GlobPattern::new(name).map(drop) } else { check_channel(name) }?;
     }
-    check_room_for_replies(context, names.iter())?;
     match command.slot(args)? {
         // An empty transaction sends the client to the slot's owner.
         slot @ Some(_) => context.transact(slot, |_| Ok(()))?,
@@ -134,7 +137,7 @@ fn unsubscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind)
     if args.len() == 1 {
         return unsubscribe_all(context, verb, kind);
     }
-    check_room_for_replies(context, args.skip(1).iter())?;
+    check_amount(context, args.skip(1))?;
     let subscriptions = &mut context.shared.observers.pubsub.subscriptions;
     for name in args.skip(1).iter() {
         subscriptions.unsubscribe(client, kind, name);
@@ -159,13 +162,16 @@ fn unsubscribe_all(context: &mut RequestContext, verb: &str, kind: TopicKind) ->
     Ok(())
 }
 
-/// A change of subscriptions cannot be rolled back, so a reply that would pass its limit must fail first.
-fn check_room_for_replies<'n>(
-    context: &RequestContext,
-    names: impl Iterator<Item = &'n [u8]>,
-) -> CommandResult {
+/// A change of subscriptions cannot be rolled back, so one that would take too much time or room must fail first.
+fn check_amount(context: &RequestContext, names: RequestArgs) -> CommandResult {
     const MAX_FRAMING_BYTES: usize = 48;
-    context.meter.check_size(names.map(|name| MAX_FRAMING_BYTES + name.len()).sum())
+    let bytes: usize = names.iter().map(<[u8]>::len).sum();
+    if names.len() > MAX_NAMES || bytes > MAX_NAMES_BYTES {
+        return fail(
+            "ERR one command may name 25,000 channels, or 2 MiB of them; nothing was changed",
+        );
+    }
+    context.meter.check_size(bytes + names.len() * MAX_FRAMING_BYTES)
 }
 
 /// Deals with a subscriber's request, unless it may run as usual. In RESP2 a subscriber takes whatever it
