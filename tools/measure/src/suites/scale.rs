@@ -9,17 +9,18 @@ use crate::experiment::{Contender, CorePinning, Experiment, Goal, Suite};
 use crate::figure::Figure;
 use crate::results::RunResult;
 
-/// At the usual exponent of 0.99, a loader's top key alone would fill a link.
+/// At the usual exponent of 0.99, a loader's top key alone would fill a link. With many
+/// channels, every node would link to every other (`journal/970`).
 const DRILL: &str = "--memory 1GiB --keys 2000 --rate 54 --zipf 0.7 --channels 2 \
-    --steps 1x8s,2x6s,4x10s,1x5s,1x5s --faults death:3@60s,roll:24";
+    --steps 1x8s,8x6s,16x10s,1x5s,1x5s --faults death:3@60s,roll:3@60s";
 /// A name for each act of the drill.
 const CASES: [&str; 7] = [CALM, FULL, SURGE, "just after the surge", AFTER, DEATH, ROLL];
 const CALM: &str = "calm";
-const FULL: &str = "twice the load";
-const SURGE: &str = "four times the load";
+const FULL: &str = "8 times the load";
+const SURGE: &str = "16 times the load";
 const AFTER: &str = "from 5 s after the surge";
 const DEATH: &str = "a silent death";
-const ROLL: &str = "a restart of every server";
+const ROLL: &str = "restarts of three servers in each pod";
 const WHOLE: &str = "the whole run";
 
 pub fn suite() -> Suite {
@@ -40,10 +41,10 @@ pub fn suite() -> Suite {
         name: "scale",
         title: "Kestrel's 960 nodes on one machine",
         note: "240 servers of four nodes at 6+2, in 12 racks, with three controllers on etcd. Each \
-               server has a network namespace, a link of 10 Mbit/s, 5,000 keys, and a hundredth of \
-               Kestrel's requests. Capacity is taken to be the rate at twice that load. Clients wait \
-               2 s for an answer, and try four times. The restart takes one server of each pod at a \
-               time. It needs 32 cores; `--quick` runs one pod.",
+               server has a network namespace, a link of 20 Mbit/s, 2,000 keys, and a 400th of \
+               Kestrel's requests. Capacity is taken to be the rate at 8 times that load. Clients \
+               wait 2 s for an answer, and try four times. The restarts take one server of each pod \
+               at a time. It needs over 32 cores; `--quick` runs one pod.",
         pinning: CorePinning::WholeMachine,
         experiments: vec![experiment],
     }
@@ -53,10 +54,10 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
     let mut drill_flags = Vec::from_iter(DRILL.split_whitespace().map(str::to_owned));
     drill_flags.push(format!("--binary={}", trial.stripewell.display()));
     drill_flags.push(format!("--bench={}", trial.bench.display()));
-    let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 5) };
+    let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 2) };
     let records = binaries::target().join(format!("drills/{}", bench::unix_ms()));
     eprintln!("  The records and logs are in {}", records.display());
-    let outcome = NamespaceDrill { hosts, loaders, link_mbit: 10, records, drill_flags }.run()?;
+    let outcome = NamespaceDrill { hosts, loaders, link_mbit: 20, records, drill_flags }.run()?;
 
     let spans = Vec::from_iter(outcome.spans());
     let mut run = RunResult::default()
@@ -67,7 +68,10 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
         run = run.with_case(case, figures(span, &spans[1]));
     }
     let restarted = spans.last().map_or(0, |roll| roll.act.victims.len());
-    anyhow::ensure!(restarted == usize::from(hosts), "only {restarted} servers were restarted");
+    anyhow::ensure!(
+        restarted == 3 * usize::from(hosts) / 24,
+        "only {restarted} servers were restarted"
+    );
     Ok(run)
 }
 
