@@ -58,7 +58,7 @@ So a single join at 24 hosts now moves up to 2.3 times the new host's lanes, and
 **Still missed.**
 
 - A pod of under 22 servers has 4.2 to 6.8 ranges a master while a group has vacancies, as with an odd number of servers. That is under 350 ranges, or 35 KB. The vacant roles' lanes must lie all over the pod, and each of their hosts bars the others of its stripe.
-  Leaving the odd nodes with no role might halve both ranges and moves, but would give those nodes some twenty peers. It was not tried.
+  We guessed that leaving the odd nodes with no role would halve the ranges. With the count of groups rounded down, nine hosts formed with 190 ranges and not 225, but on fewer masters, so still 6.8 each. Growth was not run with it.
 - A cluster that formed with under 2(k+m) nodes has no groups, and so no common order of its places. It has at most about 1,400 lanes by default, and so as many ranges. It was not measured.
 - A map that release 0.1.0 has already broken up stays so. Nothing moves lanes only to mend it.
 
