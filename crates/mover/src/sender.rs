@@ -31,7 +31,7 @@ pub const SENDER_ROLE: &str = "sender";
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A round asks every part, so the pause between rounds grows with their number.
 const PAUSE_PER_PART: Duration = Duration::from_micros(100);
-/// How long whole parts are sent for, before the logs are emptied again.
+/// How long whole parts are sent for at least, before the logs are emptied again.
 const RESEND_SLICE: Duration = Duration::from_millis(50);
 /// How often the servers' fences and the master's role are checked.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);
@@ -113,7 +113,8 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         worker.set_held_bytes(2 * FLUSH_BYTES + sender.lanes.held_bytes());
 
         if !is_whole {
-            sender.resend_for(RESEND_SLICE)?;
+            // Under load a round takes far longer than a slice, and must not starve the resend.
+            sender.resend_for(RESEND_SLICE.max(began.elapsed()))?;
         } else if worker.phase() == Some(ImportPhase::GoingBack) {
             worker.state.stop.sleep(RETRY_DELAY)?;
         } else if !round.has_more {

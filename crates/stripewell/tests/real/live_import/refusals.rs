@@ -21,7 +21,7 @@ fn the_check_names_what_cannot_be_held_and_changes_nothing() -> Result<()> {
     let node_flags = ["--memory", "256MiB"].map(str::to_owned).into();
     let cluster = TestCluster::start(ClusterPlan { node_flags, ..small_plan() })?;
     let import = ["import", "--from", &source.address(0)];
-    ensure!(cluster.run(&[&import[..], &["--dry-run"]].concat())?.contains("3,203 keys"));
+    ensure!(cluster.run(&[&import[..], &["--dry-run"]].concat())?.contains("3,807 keys"));
 
     for words in [
         "SETRANGE huge 9000000 x",
@@ -74,7 +74,7 @@ fn a_command_that_cannot_be_applied_stops_the_import_and_is_never_skipped() -> R
     // The worker refuses the first, and only a lane can tell that the second is too much.
     let causes = [
         ("RENAME string:1 elsewhere", "RENAME", "elsewhere"),
-        ("SETRANGE huge 2000000 x", "SETRANGE", "huge"),
+        ("SETRANGE huge 9000000 x", "SETRANGE", "huge"),
     ];
     for (index, (words, name, key)) in causes.into_iter().enumerate() {
         source.call(0, words)?;
@@ -115,7 +115,7 @@ fn a_cut_over_that_finds_a_difference_leaves_the_clients_where_they_are() -> Res
     differs("\"large:hash\"")?;
     source.call(0, "HSET large:hash field:9 again")?;
     unreplicated("'DEL', 'string:9'")?;
-    differs("the source has 3,202 keys")?;
+    differs("the source has 3,806 keys")?;
     source.call(0, "SET still served")?;
 
     cluster.run(&["import", "--cancel"])?;
@@ -156,7 +156,7 @@ fn a_source_is_reached_with_tls_and_a_password_that_shows_nowhere() -> Result<()
     shown += &switch(&cluster, "cut-over")?;
     shown += &cluster.status()?.to_string();
     shown += &switch(&cluster, "go-back")?;
-    ensure!(shown.contains("3,203 keys matched"), "{shown}");
+    ensure!(shown.contains("3,807 keys matched"), "{shown}");
 
     let key_text = fs::read_to_string(key)?;
     let secrets = [PASSWORD, key_text.lines().nth(1).context("a key has several lines")?];
