@@ -30,7 +30,7 @@ So no request ever relabels. The worst case, a list built wholly by `LINSERT`, o
 
 ## Gaps
 
-The first and the last leaf keep unused bytes at their outer ends, at most a 24th of the list each. A push writes into the gap, and a pop widens it.
+The first and the last leaf keep unused bytes at their outer ends, at most a twelfth of the list. A push writes into the gap. A pop widens it, up to a 48th, and then gives it back to the heap.
 A push and a pop of 100 B together change 286 B in a queue of 1,000, and 300 B in one of 100,000 (`a_long_queue_changes_little_more_than_its_elements`).
 
 All but the first byte of a stored element count as raw data. That overstates an element of 128 B or more by under 0.8%. In return a leaf's raw bytes follow from what its parent knows, and a trim frees leaves unread.
@@ -44,8 +44,8 @@ A lane's length over the bytes that clients wrote, for capped lists and streams 
 |---|--:|---|--:|
 |1 of 100 B|1.12|2 of 100 B|1.19|
 |12 of 10 B|1.19|10 of 40 B|1.16|
-|20 of 100 B|1.02|90 of 40 B|1.21|
-|50 of 100 B|1.10|10,000 of 30 B|1.10|
+|20 of 100 B|1.02|90 of 40 B|1.24|
+|50 of 100 B|1.16|10,000 of 30 B|1.10|
 |380 of 10 B|1.20|100 of 4,000 B|1.02|
 |40,000 of 8 B|1.16|||
 
@@ -57,7 +57,7 @@ Not built: integers in binary, field names shared among entries as in Redis, and
 
 ## Streams
 
-- An id is found by bisecting the leaves, starting with the last. Ids as separators would save about ten descents in a million entries, but would need a second form of the tree.
+- An id is found by [probing the leaves](992-queues-beside-valkey.md), starting with the last. Ids as separators would save a few descents, but would need a second form of the tree.
 - The last id and the counts are in the key's record, so a short stream with no group needs no anchor. Ids go on rising at an heir whose clock is behind.
 - Groups, consumers and pending entries are a plain ordered map in the anchor's second tree. Names get numbers, so a pending entry repeats none. The tree is counted, so every count in `XPENDING` and `XINFO` is the difference of two ranks.
 - `MAXLEN ~` removes batches of 100 entries or about 4 KB, which is what Redis's nodes hold by default.
