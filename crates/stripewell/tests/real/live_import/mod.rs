@@ -30,19 +30,19 @@ for i = 1, 300 do
   redis.call('HSET', 'hash:' .. i, 'a', i, 'b', 'text')
   redis.call('SADD', 'set:' .. i, i, i + 1)
   redis.call('ZADD', 'zset:' .. i, i / 7, 'a', -i, 'b')
-        redis.call('RPUSH', '{list}' .. i, i, 'b', 'a')
-        redis.call('XADD', 'stream:' .. i, i .. '-1', 'f', i)
+  redis.call('RPUSH', '{list}' .. i, i, 'b', 'a')
+  redis.call('XADD', 'stream:' .. i, i .. '-1', 'f', i)
 end
 for i = 1, 20000 do
   redis.call('HSET', 'large:hash', 'field:' .. i, i)
   redis.call('ZADD', 'large:zset', i % 100, 'member:' .. i)
-        redis.call('LPUSH', '{list}large', 'job:' .. i)
-        redis.call('XADD', 'large:stream', '7-' .. i, 'event', i)
+  redis.call('LPUSH', '{list}large', 'job:' .. i)
+  redis.call('XADD', 'large:stream', '7-' .. i, 'event', i)
   redis.call('PFADD', i % 40 == 0 and '{hll}sparse' or '{hll}dense', i)
 end
 redis.call('XGROUP', 'CREATE', 'large:stream', 'g', 0)
-    redis.call('XREADGROUP', 'GROUP', 'g', 'first', 'COUNT', 700, 'STREAMS', 'large:stream', '>')
-    redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
+redis.call('XREADGROUP', 'GROUP', 'g', 'first', 'COUNT', 700, 'STREAMS', 'large:stream', '>')
+redis.call('SET', 'large:string', string.rep('abcdefg', 140000))
 redis.pcall('HPEXPIREAT', 'hash:1', 4102444800000, 'FIELDS', 1, 'a')";
 
 /// A single Valkey with the keys of [`FILL`].
