@@ -49,3 +49,11 @@ A push at the front of a packed list of short elements is the worst gap that is 
 
 BullMQ 6.9 lost none of 100,000 jobs in eight queues, on ten nodes at 6+2. The owners of two queues were killed, after 32,000 and 60,000 jobs (`clients/bullmq/jobs.js`). Its scripts needed no change to the interpreter.
 Twelve of Redisson 3.52's structures on lists and streams work in calm, and so does the moving window of `limits`. RQ fails in its own code with a cluster client, on Valkey too, and Celery's transport has no cluster mode.
+
+## Requests that use no queue
+
+`cargo xtask counts` at 08972ba6, with and without the two commits that added queues and their hooks: a `GET` at 16 deep went from 7,910 instructions to 7,966, and a `SET` from 25,728 to 25,791. One deep, they rose by 80 and 65. The aim was no rise at all.
+
+## Valkey's own tests
+
+Of those of 9.1, 248 of lists pass and 5 fail: they ask for the count of changes, `CONFIG RESETSTAT`, paused clients among the blocked, and `CLIENT NO-TOUCH`. Of streams and groups, 126 pass and 4 fail: three set the size of a node, and one resets the statistics.
