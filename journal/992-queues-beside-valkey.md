@@ -56,4 +56,4 @@ Twelve of Redisson 3.52's structures on lists and streams work in calm, and so d
 
 ## Valkey's own tests
 
-Of those of 9.1, 248 of lists pass and 5 fail: they ask for the count of changes, `CONFIG RESETSTAT`, paused clients among the blocked, and `CLIENT NO-TOUCH`. Of streams and groups, 126 pass and 4 fail: three set the size of a node, and one resets the statistics.
+Of those of 9.1, 248 of lists pass and 5 fail: they ask for the count of changes, `CONFIG RESETSTAT`, paused clients among the blocked, and `CLIENT NO-TOUCH`. Of streams and groups, 126 pass and 4 fail: three expect `~` to trim by its own nodes, and one resets the statistics.
