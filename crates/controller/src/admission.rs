@@ -15,6 +15,8 @@ use crate::voting::Turnout;
 /// How long a newly connected node has to say whether it has a map. Also, two nodes that send
 /// heartbeats from one address for this long are duplicates, not one node restarting.
 const NEW_NODE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// A node that has kept lanes waits only this share of the usual time for other changes.
+const RESTART_BATCH_DIVISOR: u32 = 8;
 
 impl Controller {
     /// Whether some node has a map or lanes, or has just connected and has yet to say whether it has.
@@ -78,7 +80,7 @@ impl Controller {
         let candidates = self.join_candidates();
         // Clients may be waiting for the lanes that a restarted node has kept.
         if candidates.keys().any(|node| !self.nodes.records[node].kept.is_empty()) {
-            self.plan_timer.plan_soon(self.batch_delay() / 8);
+            self.plan_timer.plan_soon(self.batch_delay() / RESTART_BATCH_DIVISOR);
         } else if !candidates.is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
         }
