@@ -405,7 +405,7 @@ func (c *cluster) nodesOf(host *machine) []string {
 }
 
 func (c *cluster) startedNodes() (nodes []int16) {
-	for node := range c.rec.Nodes {
+	for node := range len(c.hosts) * c.perHost {
 		if c.hosts[node/c.perHost].hasStarted.Load() {
 			nodes = append(nodes, int16(node))
 		}

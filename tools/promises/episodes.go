@@ -21,6 +21,7 @@ var (
 	withSpares  = []string{"6+2/10", "4+2/8", "6+2/10x2", "4+2/8x2"}
 	noSpares    = []string{"6+2/8", "4+2/6", "6+2/8x2", "4+2/6x3"}
 	inRacks     = []string{"6+2/12r4", "4+2/9r3", "4+2/8r4", "6+2/10r5", "4+2/8x2r4"}
+	forReshapes = []string{"4+2/10", "6+2/10", "4+2/9x2", "6+2/12"}
 	twoPods     = []string{"4+2/36", "4+2/36r6"}
 	narrowCodes = []string{"3+2/5", "2+1/3", "3+2/5", "3+2/5x2", "3+1/4", "4+3/7"}
 	narrowSpare = []string{"3+2/11", "2+1/7", "3+2/9", "3+2/12", "3+2/11x2", "2+1/7", "4+3/15"}
@@ -41,6 +42,15 @@ var episodes = []episode{
 	{"game-deaths", "stock clients while up to m hosts die and come back empty, with no spare host", noSpares, withGame((*run).gameDeaths)},
 	{"game-stops", "stock clients while two or three hosts are stopped by SIGTERM together", anyLayout, withGame((*run).overlappingStops)},
 	{"game-hiccups", "stock clients while one host after another stops for 80 to 450 ms", []string{"6+2/10x2", "4+2/8x2"}, withGame((*run).hiccups)},
+	{"reshape", "the code and the number of stripes change, amid faults", forReshapes, reshapes("destroy", "destroy", "restart", "restart", "pause", "cut", "control", "store")},
+	{"reshape-queues", "the same under blocked pops and subscribers", forReshapes, withQueues(withChannels(reshapes("destroy", "restart", "pause")))},
+	{"game-reshape", "stock clients while the code and the number of stripes change, with no fault", forReshapes, withGame(reshapes("codec"))},
+	{"queues", "blocked pops of lists, sorted sets and streams, through moves and faults", anyLayout, withQueues(random("move", "move", "destroy", "restart", "restart", "pause", "cut"))},
+	{"messages", "publishers and subscribers at every node, through moves and faults", anyLayout, withChannels(random("move", "destroy", "restart", "pause", "cut", "split"))},
+	{"move-in", "a live import from Valkey, its cut-over and the way back, with faults and killed commands", withSpares, (*run).moveIn},
+	{"large", "strings of up to 8 MiB and sorted sets of 30,000 members are rewritten, amid kills and moves", anyLayout, withLargeValues(random("restart", "restart", "restart", "destroy", "pause", "move"))},
+	{"reshape-large", "the same while the code and the number of stripes change", forReshapes, withLargeValues(reshapes("destroy", "restart", "pause"))},
+	{"overload", "a node gets more than it can serve, while hosts fail", anyLayout, (*run).overload},
 	{"stop-deaths", "m hosts die while another hands its lanes over, which may be killed in mid-stop", anyLayout, (*run).handoverDeaths},
 	{"noise", "hosts stop for 40 to 300 ms again and again, one loses packets, and m others die", []string{"6+2/10x2", "4+2/8x2", "4+2/8"}, (*run).noise},
 	{"probation", "a host is starved or loses packets for seconds, and m others die", []string{"6+2/10x2", "4+2/8x2"}, (*run).probation},
@@ -48,6 +58,7 @@ var episodes = []episode{
 	{"voters", "amid votes, up to m voters die or come back empty or on old copies, and any number are away", forVotes, contested((*run).hitVoters)},
 	{"voter-rack", "the rack with the most votes is lost, or m such hosts, and the map must still change", append([]string{"4+2/12r3", "3+2/9r3", "6+2/16r4", "3+2/5", "6+2/12"}, inRacks...), sometimesContested((*run).loseVoterRack)},
 	{"voter-split", "a bare majority votes, and then etcd and up to m of that majority forget it and join the minority", forVotes, contested((*run).splitVoters)},
+	{"voter-restart", "most voters are restarted while controllers are out, and the map must still change", forVotes, sometimesContested((*run).restartVoters)},
 	{"mid-vote", "each controller in turn is killed in mid-vote, while hosts die", forVotes, contested((*run).killProposers)},
 	{"long-pause", "no spare host: a pause of 15 s, then m deaths", noSpares, (*run).longPause},
 	{"two-deaths", "no spare host: m hosts die at once, or nearly, and stay dead", noSpares, (*run).twoDeaths},
@@ -140,19 +151,29 @@ func play(rec *Record, e episode, binary, logs string) {
 	}
 	rec.Hosts, rec.K, rec.M, rec.Racks, rec.Options = l.hosts, l.k, l.m, l.racks, fmt.Sprintf("%+v", o)
 	r := &run{cluster: newCluster(rec, l, o, binary, logs), options: o, rng: rng, dead: map[*machine]func(){}, silentFrom: map[*machine]int64{}}
+	isMove := e.name == "move-in"
+	if isMove {
+		r.startSource()
+	}
 	r.load = newLoad(r.cluster, keys, strings.HasPrefix(e.name, "flush") || e.name == "halt", keys > 20_000)
+	if strings.HasSuffix(e.name, "large") {
+		r.load.addLargeKeys()
+	}
 	if isFull {
 		left, _ := r.load.fill(shuffled(rng, r.load.keys), 1)
 		must(len(left) > 0, "the nodes did not become full")
-	} else {
+	} else if !isMove {
 		left, err := r.load.fill(r.load.keys, 30*second)
 		must(len(left) == 0, "%d keys could not be loaded: %s", len(left), err)
 	}
 	r.setRepairRate(o.repairRate)
-	r.load.start(pause, depth)
+	if !isMove {
+		r.load.start(pause, depth)
+		rec.tested("P3")
+	}
 	go r.watch(int64(keys+1500) * (meanValueBytes + 11))
 	sleep(2)
-	rec.tested("P1", "P2", "P3", "P4", "P10", "P13", "P14", "P29")
+	rec.tested("P1", "P2", "P4", "P10", "P13", "P14", "P29")
 	e.play(r)
 	if !r.load.stopped.Load() {
 		isSafe := r.settle(false)

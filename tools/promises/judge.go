@@ -33,7 +33,7 @@ type Verdict struct {
 }
 
 // Promises that any wrong answer or loss breaks, in an episode whose faults put them to the test.
-var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40"}
+var byContext = []string{"P7", "P8", "P9", "P18", "P23", "P25", "P35", "P40", "P76", "P78", "P82", "P83"}
 
 func judge(r *Record) (Verdict, []Breach) {
 	v := Verdict{Episode: r.Episode, Layout: r.Layout, Options: r.Options, Seed: r.Seed, Requests: r.Requests,
@@ -48,7 +48,8 @@ func judge(r *Record) (Verdict, []Breach) {
 			*[]*int64{&v.Saved, &v.Refused, &v.Unknown}[use.Out]++
 		}
 	}
-	breaches := slices.Concat(r.Seen, r.judgeHistories(), r.judgeOutages(&v), r.judgeMemory(&v), r.judgeSpans(), r.judgeUses(), r.judgeSightings())
+	breaches := slices.Concat(r.Seen, r.judgeHistories(), r.judgeOutages(&v), r.judgeMemory(&v), r.judgeSpans(), r.judgeUses(), r.judgeSightings(),
+		r.judgeHandlings(), r.judgeMessages(), r.judgeSurges())
 	slices.SortStableFunc(breaches, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	counts := map[string]int{}
 	for _, b := range breaches {
@@ -56,7 +57,7 @@ func judge(r *Record) (Verdict, []Breach) {
 	}
 	for _, b := range breaches {
 		promises := []string{b.Promise}
-		if slices.Contains([]string{"P1", "P2", "P4", "P10", "P13", "P14", "P29"}, b.Promise) {
+		if slices.Contains([]string{"P1", "P2", "P4", "P10", "P13", "P14", "P29", "P80"}, b.Promise) {
 			if r.BeyondAt != 0 && b.At > r.BeyondAt {
 				promises = append(promises, "P5")
 			} else {

@@ -25,11 +25,12 @@ type family struct {
 }
 
 type load struct {
-	rec      *Record
-	cluster  *cluster
-	families []family
-	keys     []*key
-	lasting  map[string]*key
+	rec       *Record
+	cluster   *cluster
+	families  []family
+	keys      []*key
+	largeKeys []*key // Not among the others, since only their own clients use them.
+	lasting   map[string]*key
 	// The first crowd refreshes its map often, the second hardly unless it is told MOVED, and the third,
 	// which measures and reads back, is never cut off by itself.
 	crowds            [3]*crowd
@@ -473,13 +474,15 @@ func (l *load) sweep(keys []*key, phase Phase, patience int64, stepFor func(*cli
 
 func (l *load) fill(keys []*key, patience int64) ([]*key, string) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return k.kind == counterKey || k.kind == bankKey })
-	return l.sweep(keys, live, patience, func(c *client, k *key) step {
-		if k.width > 1 {
-			return c.put(k, 0, k.width)
-		}
-		s, _ := c.set(k)
-		return s
-	})
+	return l.sweep(keys, live, patience, (*client).fillStep)
+}
+
+func (c *client) fillStep(k *key) step {
+	if k.width > 1 {
+		return c.put(k, 0, k.width)
+	}
+	s, _ := c.set(k)
+	return s
 }
 
 // readBack reads these keys, and blames `promise` for any that stay refused.

@@ -65,7 +65,14 @@ P60 a covered failure leaves a quorum
 P61 CLUSTERSCAN
 P62 stripewell flush
 P63 the writes of clients that hung up
-P64 no second cluster forms`, "\n")
+P64 no second cluster forms
+P76 a live move loses no write
+P77 messages come once and in order
+P78 overload applies nothing refused
+P80 queues lose and double nothing
+P81 blocked clients are woken
+P82 a change of the code does no harm
+P83 large values are old or new`, "\n")
 
 var (
 	length     = flag.Duration("time", 10*time.Minute, "go on starting episodes for this long; each that is chosen runs at least once")
@@ -120,7 +127,10 @@ func named(name string) episode {
 }
 
 func playInside() {
-	rec := &Record{Episode: *chosen, Layout: *onlyLayout, Seed: *seed, Words: []string{""}, words: map[string]uint16{"": 0}, Tested: map[string]int{}, Notes: map[string]int{}}
+	rec := newRecord()
+	rec.Episode = *chosen
+	rec.Layout = *onlyLayout
+	rec.Seed = *seed
 	go func() {
 		for {
 			start := now()

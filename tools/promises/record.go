@@ -145,6 +145,10 @@ type Record struct {
 	Cells                    []Cell
 	Ops                      []Op
 	Uses                     []Use
+	Handlings                []Handling
+	Publications             []Publication
+	Subscriptions            []Subscription
+	Surges                   []Span
 	Sightings                []Sighting
 	RateChanges              []RateChange
 	Flushes                  []Flush
@@ -166,6 +170,10 @@ type Record struct {
 
 	mu    sync.Mutex
 	words map[string]uint16
+}
+
+func newRecord() *Record {
+	return &Record{Words: []string{""}, words: map[string]uint16{"": 0}, Tested: map[string]int{}, Notes: map[string]int{}}
 }
 
 func (r *Record) locked(change func()) {

@@ -76,7 +76,11 @@ func testUses() (code int) {
 		}
 		code |= expectBreaches(test.name, test.broken, r.judgeUses())
 	}
-	return code
+	r := newRecord()
+	r.Kills = []Span{{0, 0}}
+	r.Faults = []Fault{{Class: destroyed, End: second}, {Class: away, Start: 9 * second, End: 11 * second}}
+	r.Uses = []Use{wrote(1), {Span: Span{10 * second, 11 * second}, Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}
+	return code | expectBreaches("a watch that a pause ends, long after a crash", "P56 "+lostWatch, r.judgeUses())
 }
 
 // testUsesBySearch compares the judge with the exhaustive search, on histories in a planned stop. There a

@@ -137,15 +137,32 @@ func (r *run) hitVoters() {
 	}
 }
 
-// judgeQuorum holds the map to changing while these voters are out.
+// judgeQuorum holds the map to changing while these voters or controllers are out.
 func (r *run) judgeQuorum(out []*machine) {
 	r.rec.tested("P60")
-	for deadline := now() + maxOutage; !r.changeMap(r.controllers, 5*time.Second); sleep(0.1) {
+	asked := slices.DeleteFunc(slices.Clone(r.controllers), func(it *machine) bool { return slices.Contains(out, it) })
+	for deadline := now() + maxOutage; !r.changeMap(asked, 5*time.Second); sleep(0.1) {
 		if now() > deadline {
 			r.operate(8*time.Second, "status", "--all")
 			r.rec.breach("P60", "the map could not change after a failure that is covered", "%s are out", joined(out, "NAME"))
 			return
 		}
+	}
+}
+
+// restartVoters restarts most hosts while a controller is out. Those wait for every controller's record of the
+// latest version, and pass it on. That must not keep the map from changing once they are back.
+func (r *run) restartVoters() {
+	r.rec.tested("P25")
+	for end := now() + faultTime; now() < end && !r.isStuck; r.settle(false) {
+		absent, how := shuffled(r.rng, r.controllers)[:1+r.rng.Intn(2)], oneOf(r.rng, "kill", "kill", "cut from etcd")
+		hosts, gap := r.someHosts(r.layout.hosts-r.rng.Intn(r.m+1)), oneOf(r.rng, 0, 0.3, 1.5)
+		together(func() { r.hitControl(absent, how, 12) }, func() {
+			sleep(0.2)
+			each(hosts, func(host *machine) { r.restart(host, syscall.SIGKILL, gap) })
+			sleep(seconds(faultGrace))
+			r.judgeQuorum(absent)
+		})
 	}
 }
 

@@ -39,8 +39,12 @@ function connectWatcher(worker) {
   });
 }
 
+// An aborted transaction does not say why in its message.
+/** @type {(error: Error & {previousErrors?: Error[]}) => string} */
+const textOf = (error) => [error, ...(error.previousErrors ?? [])].join(" ");
+
 /** @type {(outcome: [Error | null, unknown]) => Result} */
-const resultOf = ([error, value]) => (error ? { error: String(error) } : { value: value === null ? null : `${value}` });
+const resultOf = ([error, value]) => (error ? { error: textOf(error) } : { value: value === null ? null : `${value}` });
 
 /** @type {(client: Cluster, words: string[]) => Promise<Result>} */
 const call = (client, [name, ...rest]) =>
