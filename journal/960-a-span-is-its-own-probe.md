@@ -2,7 +2,7 @@
 
 Subject: rebuilding. State: open. Replaces: 881, 913.
 
-A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts the pod time that a rebuild costs to about a quarter, and brings protection back about a tenth later.
+A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
 
 ## The problem
 
@@ -51,6 +51,8 @@ Eighteen heirs may queue for 9 ms and not 7. Several nodes may each add one span
 
 ## What is left
 
+- **Rebuilds on shared cores are no quicker than in 913.** Its torture recovered in 13.1, 0.7, 10.5 and 26.8 s, and in a second run in 14.5, 17.4 and 1.0 s. Between those, the build before took 10.9, 13.0 and 14.3 s. Torture calls 30 s a stall.
+  So the allowance for waits for a core shows a gain only in the model. Whether the median tick is late enough there to widen the margin has not been traced.
 - A source whose turns *become* long in the rebuild, while its quickest pings stay prompt, can hold an heir at about 0.5 MB a second. A separate check saw 1 MiB a second on saturated cores. To try two spans now and then, and see if they take twice as long, would tell that from a full link.
 - A perfectly steady queue of the heirs' own making still raises their targets, and with them the margin.
 - A parity still fills only from the data lanes, and two lost lanes are still read twice. The busiest link alone needs about 1.55 times the floor, so no pacer reaches 1.5.
