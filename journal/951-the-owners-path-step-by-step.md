@@ -86,6 +86,24 @@ On the quiet Zen 3, in three rounds beside Valkey 9.1, with the first steps of t
 
 The goals of 1.2 and 3 are missed. The worst are sets and sorted sets of 400, whose 7 KB are verified and searched whole, and perhaps compressed again. JSON adds about 6,000 instructions to a `GET` and 24,000 to a `SET`, all in the codec, which was not touched.
 
+## The project's own benchmark
+
+This was the first run of every row of `cargo xtask measure plain-cache`: one round, on the quiet machine, with 20 cores for five nodes at 3+2. The limit on open files allowed a crowd of 3,900.
+Its ratios are lower than those above. Each node here has four peers instead of two, and the data is smaller. The mix above gave 0.56 (0.50–0.61) again in the same run.
+
+|thousands|now|d1a272ec|Valkey|over Valkey|
+|---|---|---|---|---|
+|requests a CPU second, 16 deep|150|124|413|0.36|
+|the same with TLS|123|108|251|0.49|
+|the same for a crowd|38.6|36.5|54.2|0.71|
+|the same with TLS|36.1|29.1|34.6|1.04|
+|requests a second at the peak|190|183|726|void|
+|the same with TLS|192|153|428|void|
+|reads of one key|97|73|238|void|
+|the same with TLS|70|56|139|void|
+
+**The last four rows set one of our threads against Valkey's four.** The suite asks for I/O threads through the environment, and `up` removed that variable before it started its nodes. The row of busy cores showed it. They have yet to be run with threads.
+
 ## Next
 
 No function is over a tenth of the time, so local changes will go on gaining a percent each. What is left is in the format and the shape:

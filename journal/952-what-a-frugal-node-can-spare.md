@@ -26,6 +26,8 @@ The first five rows are from one run of `cargo xtask measure peaks/4+2`, which w
 
 At 1.687x, of 1,917 MiB raw, pages took 3,014, checksums 14, the heap 119, logs 45, reserves 24 and the program 15. The backup adds 45 to 50 MiB of heap, and the margin is 25.
 
+Ten nodes at 6+2 with 12 GB took 1.434x under flat-out rewrites, 1.430x in the overload, and 1.475x as sizes halved, by the script. The first release took 1.43, 1.43 and 1.47.
+
 ## What was tried
 
 Each was switched on for 9 s of flat-out rewrites, in one cluster. The first and the last row show how little a single figure says.
