@@ -102,7 +102,7 @@ Its ratios are lower than those above. Each node here has four peers instead of 
 |reads of one key|97|73|238|void|
 |the same with TLS|70|56|139|void|
 
-**The last four rows set one of our threads against Valkey's four.** The suite asks for I/O threads through the environment, and `up` removed that variable before it started its nodes. The row of busy cores showed it. They have yet to be run with threads.
+**The last four rows set one of our threads against Valkey's four.** The suite asks for I/O threads through the environment, and `up` removed that variable before it started its nodes. The row of busy cores showed it. `up` now passes it on, but those rows have yet to be run again.
 
 ## Next
 

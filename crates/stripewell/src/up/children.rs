@@ -17,8 +17,15 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use super::work_dir::WorkDir;
 
 /// The variables that children inherit. Any other of ours was meant for `up` itself.
-const INHERITED_VARS: [&str; 4] =
-    [auth::SECRET_VAR, auth::PASSWORD_VAR, logging::FILTER_VAR, process::PLANT_BUG_VAR];
+const INHERITED_VARS: [&str; 5] = [
+    auth::SECRET_VAR,
+    auth::PASSWORD_VAR,
+    logging::FILTER_VAR,
+    process::PLANT_BUG_VAR,
+    IO_THREADS_VAR,
+];
+/// The nodes' `--io-threads`, which benchmarks set.
+const IO_THREADS_VAR: &str = "STRIPEWELL_IO_THREADS";
 const LOG_TAIL_LINES: usize = 4;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
