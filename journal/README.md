@@ -116,6 +116,8 @@ What was decided.
 - [871 A failover dials nobody](871-a-failover-dials-nobody.md). The driver keeps an authenticated, unused connection to each node of the pod, and gives it to the next dial.
 - [880 Roll calls](880-roll-calls.md). A peer's overdue lease answer prompts the controller to call the accused host's roll, so a silent host loses its parities in about 45 ms and its data lanes 80 ms later.
 - [882 Starved and lossy hosts](882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
+- [961 What a change of the map costs](961-what-a-change-of-the-map-costs.md). Applying a map takes a node under 1 ms; the stalls came from handshakes with P-384, from a wait to join, and from twenty nodes' messages on four cores. *Open.*
+- [962 Owners stay while stops are brief](962-owners-stay-while-stops-are-brief.md). After two brief stops in 20 s, a pod replaces only parities early, which nearly halves what noisy hosts cost and ends their errors. *Open.*
 
 ## State directories
 
@@ -165,8 +167,9 @@ What was decided.
 - [582 A moved lane took no room](582-a-moved-lane-took-no-room.md). A lane counts before its takeover ends.
 - [592 A stand-in that was never rebuilt](592-a-stand-in-that-was-never-rebuilt.md). A new parity's retries took the bandwidth of the rebuild that it waited for.
 - [780 A read that a stand-in never finished](780-a-read-that-a-stand-in-never-finished.md). A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
-- [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection.
-- [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Open.*
+- [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection. *Replaced by [960](960-a-span-is-its-own-probe.md).*
+- [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](960-a-span-is-its-own-probe.md).*
+- [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later. *Open.*
 
 ## The map and placement
 
@@ -217,6 +220,8 @@ What was decided.
 - [831 Nodes that wait are shown the map](831-nodes-that-wait-are-shown-the-map.md). While no majority can admit them, nodes are sent the map before they join, which ends two known issues and the memory of earlier votes.
 - [832 Timelines that the vote cannot settle](832-timelines-that-the-vote-cannot-settle.md). The members file records the latest version, so old state directories cannot fork the map after their loss was accepted, and a store that is set to an abandoned version gets the nodes' map.
 - [921 A controller on etcd records the version](921-a-controller-on-etcd-records-the-version.md). With `--etcd` and no `--members-file`, a controller keeps the map's latest version in its user's state folder, so the fork of 832 is closed by default.
+- [931 Controllers pool their records](931-controllers-pool-their-records.md). One controller's record of an accepted loss now stops every controller from undoing it, and the history in which no trace can be reached is a known issue, where it was an exception to a promise. *Open.*
+- [971 What a change of the map costs](971-what-a-change-of-the-map-costs.md). Every node still has the whole map, but gets each change once, in under a third of the bytes, and saves only the change. *Open.*
 
 ## Memory
 
@@ -252,6 +257,9 @@ What was decided.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound. *Open.*
 - [862 A frugal node](862-a-frugal-node.md). A node that would pass 1.7 times its raw data under heavy rewrites, and need not, keeps half the holes and gives its links half the room, at the price of a third of its fastest writes.
 - [901 A time for each bucket](901-a-time-for-each-bucket.md). Each one or two buckets of the index have the time of their soonest expiry, so a key that nobody reads is reclaimed within a tick or two, for under a third of a byte a key.
+- [952 What a frugal node can spare](952-what-a-frugal-node-can-spare.md). Measured from outside, a small 4+2 cluster stays under 1.70x as its values drift and in an overload, but reaches 1.72x when it is also backed up; nothing that was tried wins back its speed within the promise. *Open.*
+- [990 Lists and streams in a lane](990-lists-and-streams-in-a-lane.md). A list and a stream's entries are one structure, a counted tree whose leaves have labels and whose elements have no keys.
+- [1003 Rows of the bits that differ](1003-rows-of-the-bits-that-differ.md). A leaf of a large set or sorted set stores only the bits in which its entries differ, which brings numbered ids under the promise.
 
 ## Speed
 
@@ -275,12 +283,20 @@ What was decided.
 - [854 A short way for deltas](854-a-short-way-for-deltas.md). Deltas and acknowledgements have a fixed layout and a short way through the node, and parities add a small delta from the bytes that they received; logs stay with their lanes.
 - [855 Pages that a lane keeps](855-pages-that-a-lane-keeps.md). A busy lane keeps verified copies of its first page and its directory for one tick, and only reads from them.
 - [857 The write path, step by step](857-the-write-path-step-by-step.md). Each step of the stripe's side of a write was timed alone and left out; together they gain 1.2 on the mix over the same build without them, and a `SET` is still far from its budget. *Open.*
-- [861 Prefetching for the requests ahead](861-prefetching-for-the-requests-ahead.md). Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured. *Open.*
+- [861 Prefetching for the requests ahead](861-prefetching-for-the-requests-ahead.md). Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured. *Replaced by [951](951-the-owners-path-step-by-step.md).*
 - [863 One member of a packed collection](863-one-member-of-a-packed-collection.md). A change to one member replaces a few bytes of its collection, and decodes no other member but to find a place.
 - [872 What a connection keeps](872-what-a-connection-keeps.md). Between requests a client has no buffer, and its TLS 1.3 session is only its keys.
 - [873 I/O threads](873-io-threads.md). A saturated node lends single reads and writes to other threads, and keeps the poller and every decision itself.
 - [874 Polling instead of sleeping](874-polling.md). `--busy-poll` takes a read from 90 µs to 34 and a write from 278 to 94, and is off because it burns a core.
 - [894 The rate of a live import](894-the-rate-of-a-live-import.md). An import copies at 0.46 of the rate of a Valkey replica's full sync, or 0.27 for small values, where our goal was 0.5. *Open.*
+- [940 A write beside the model](940-a-write-beside-the-model.md). Run side by side, the product and the model differ by 0.5 µs of kernel time for a `SET` and by 7.2 of user time; the stripe's side has won back 1.4 µs, and the goal is still missed. *Open.*
+- [941 Prefetching a batch of deltas](941-prefetching-a-batch-of-deltas.md). A node lists one line of every place that 16 deltas or acknowledgements will touch, prefetches the list in one go, and fetches long runs only two messages ahead.
+- [942 Records that follow each other](942-records-that-follow-each-other.md). A lane's log places each record by next fit, and goes back to its start once a sixteenth of it has been freed.
+- [943 Frames that are written once](943-frames-that-are-written-once.md). A frame's checksum is made as its deltas are written, no delta is hashed twice, and a busy link keeps its buffer.
+- [944 Logs stay with their lanes](944-logs-stay-with-their-lanes.md). Logs, stable marks and acknowledgements by link were bounded again and not built: once a lane's record is prefetched, a link's log saves about 10 ns of waiting for a delta.
+- [950 A read with no transaction](950-a-read-with-no-transaction.md). `GET`, `HGET`, `HEXISTS`, `SISMEMBER` and `ZSCORE` take a short way that verifies the same pages, and that does nothing at all if anything is unusual.
+- [951 The owner's path, step by step](951-the-owners-path-step-by-step.md). The product takes three times the model's user time because it runs three to four times its instructions; a dozen steps took the pipelined mix from 0.47 of Valkey to 0.56, where 0.8 was wanted. *Open.*
+- [992 Queues beside Valkey](992-queues-beside-valkey.md). Writes to lists and streams take two to four times unreplicated Valkey's CPU at their owner, where `SET` takes two, and reads take less than Valkey's.
 
 ## Overload
 
@@ -293,8 +309,10 @@ What was decided.
 - [791 One rule of admission, for full links and for a short CPU](791-one-rule-of-admission.md). An overloaded node refuses the requests that have queued for 250 ms, and a node with full links paces its requests, so that they queue where that rule can see them.
 - [856 The window of a link](856-the-window-of-a-link.md). Each follower grants its peer a window of deltas in every frame, which replaces two of the nine controls that could hold a write.
 - [870 Reconnect storms](870-reconnect-storms.md). A client's TLS handshake runs on other threads, late connections share one turn, and none is begun for a client that has hung up.
-- [910 How long a request may queue](910-how-long-a-request-may-queue.md). An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see. *Open.*
+- [910 How long a request may queue](910-how-long-a-request-may-queue.md). An overloaded node lets a connection keep one batch for 500 ms and anything more for 100 ms, and takes a full socket for a queue that it cannot see.
 - [911 Finding a hot key](911-finding-a-hot-key.md). Nodes count each slot's bytes exactly and sample their keys, and loaders can share one Zipf law without giving up any check.
+- [945 The controls that stay](945-the-controls-that-stay.md). A second look found no more of the nine flow controls that a follower's window could replace without giving up a bound.
+- [1020 A quota for each visit](1020-a-quota-for-each-visit.md). An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes.
 
 ## Commands and clients
 
@@ -328,12 +346,19 @@ What was decided.
 - [810 A separate check of planned operations through stock clients](810-a-separate-check-of-connections.md). A server's nodes now stop together, every user may send `ASKING`, a stand-in refuses `WATCH`, and a watch that was left behind gives no error.
 - [840 A planned stop hands its lanes over](840-a-planned-stop-hands-its-lanes-over.md). A node that is told to stop has its places given to heirs, redirects its clients for 1.2 s, and only then ends.
 - [841 What stock libraries do when lanes move](841-what-libraries-do-when-lanes-move.md). A node guards go-redis's `Watch`, node-redis's connections and ioredis's watches against planned changes, and the reordering of writes in a move was traced to the clients. *Open.*
-- [842 A harmless write needs no probe](842-a-harmless-write-needs-no-probe.md). A write that follows a silence runs at once if it can be repeated and nobody has written its keys meanwhile, and any other waits for its probe before it runs.
+- [842 A harmless write needs no probe](842-a-harmless-write-needs-no-probe.md). A write that follows a silence runs at once if it can be repeated and nobody has written its keys meanwhile, and any other waits for its probe before it runs. *Replaced by [930](930-every-write-after-a-silence-is-probed.md) and [930](930-every-write-after-a-silence-is-probed.md).*
 - [843 Clients and a silent host](843-clients-and-a-silent-host.md). The guide's settings give a silent host one second, and the living nodes prompt go-redis and Lettuce to refresh their maps with one `ASK`.
 - [900 Homes keep lists, and carry no messages](900-homes-keep-lists-and-carry-no-messages.md). A channel's home only says which nodes have subscribers, and the publisher's node sends to them itself, so order holds across channels and a failover loses nothing.
 - [902 What libraries made of subscriptions](902-what-libraries-made-of-subscriptions.md). Redisson, Spring's indexed sessions, socket.io and Colyseus work through two kills, and Redisson 3 is steered away from shard channels because it loses them when a slot moves.
 - [903 Publishing beside Valkey, and a message lost in two kills](903-publishing-beside-valkey.md). Small messages cost as much as in Valkey or half, and 1 MiB messages go at a third of its rate; a run under faults found one lost message, whose cause is fixed.
 - [923 A write behind a lost reply](923-a-write-behind-a-lost-reply.md). No write that follows a silence runs while TCP is sending an earlier reply of its connection again, which closes the gap of 842 and an older one in the probe itself.
+- [930 Every write after a silence is probed](930-every-write-after-a-silence-is-probed.md). A write whose client has timed out and closed is dropped whatever its command, so the table that spared plain overwrites is gone.
+- [932 Planned stops with no spare host](932-planned-stops-with-no-spare-host.md). When hosts stop one at a time, commands fail only in a cluster with no spare host; making their writes wait was built and withdrawn, and a run with overlapping stops doubled an increment. *Open.*
+- [963 A client that follows no ASK](963-a-client-that-follows-no-ask.md). A client that names no library, and twice repeats a refused `SET` with no `ASKING`, is closed at once; it still gets the `ASK` first.
+- [991 A blocked request is run again](991-a-blocked-request-is-run-again.md). A blocking command that finds nothing stays unanswered at the front of its connection, and is run afresh when its turn comes.
+- [1002 Large values in slices](1002-large-values-in-slices.md). A command on millions of members locks its keys against writes, runs in slices of 2 ms, and builds its result in a hidden key that one last transaction links.
+- [1004 HyperLogLogs](1004-hyperloglogs.md). A HyperLogLog is a string with Redis's very bytes, and `PFCOUNT` is only a read.
+- [1005 A gateway](1005-a-gateway.md). Clients with no cluster mode go through a separate process that is itself a client of the cluster.
 
 ## Credentials and hostile input
 
@@ -403,6 +428,8 @@ What was decided.
 - [891 A live import as a client of the lanes](891-a-live-import-as-a-client-of-the-lanes.md). Follow each master by `PSYNC`, and write its offset in the same transaction as its writes, into lanes where nothing expires.
 - [892 The cut-over and the way back](892-the-cut-over-and-the-way-back.md). Close the source by taking its users' keys away, and send it whole keys for as long as the operator may want to return.
 - [893 A bucket that throttles, and charges for listings](893-a-bucket-that-throttles-and-charges.md). Let a restore's reads share a window that shrinks when the bucket refuses them, and have each node list only its own checkpoints, and seldom.
+- [1000 A fence that outlasts a restart](1000-a-fence-that-outlasts-a-restart.md). Each server of the source saves its fence, `cut-over` refuses a server that cannot, and a write that gets through all the same is reported and kept.
+- [1001 A beacon in the bucket](1001-a-beacon-in-the-bucket.md). One owner rewrites an object that all read, so a swapped bucket is noticed in half a minute, and each survey lists only one lane.
 
 ## Stored formats and upgrades
 
@@ -488,6 +515,7 @@ What was decided.
 - [833 The seeds that failed after the vote](833-the-seeds-that-failed-after-the-vote.md). Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
 - [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
 - [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
+- [1010 A separate check of queues, moves and reshapes](1010-a-separate-check-of-queues-moves-and-reshapes.md). The recorded check now judges blocked pops, messages, large values, overloads, live imports and changes of the code, and its runs found no lost or stale key, but increments that a client doubled after a timeout, and scans that repeat keys across a reshape. *Open.*
 
 ## Runs on separate machines
 
@@ -496,6 +524,8 @@ What was decided.
 - [052 240 machines, and nodes of a real size](052-240-machines-and-large-nodes.md). Kestrel's whole load on 240 machines, with living nodes replaced, and slow rebuilds at 20 GiB.
 - [056 Large nodes on separate machines: coming back, and a death](056-large-nodes-on-separate-machines.md). At 20 GiB a node, a pause or a restart heals in seconds.
 - [057 Slow nodes and restarts on separate machines](057-slow-nodes-on-separate-machines.md). Restarts and slow nodes at 10 GiB a node, and a needless probation.
+- [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Open.*
+- [972 Ten real hosts again](972-ten-real-hosts-again.md). Do admission, roll calls and paced rebuilds hold on separate machines, at Kestrel's real rate a host? *Open.*
 
 ## The code and its documents
 
