@@ -24,3 +24,6 @@ The last three sorted sets still pass the promise. Their names have few bits in 
 
 The price is that a leaf has up to 192 entries instead of 64, so a change has a larger delta, and a read must unpack rows. A sorted set of names over 64 B keeps plain leaves by score for that reason.
 A tree that 0.1.0 made keeps its plain leaves until the collection is made anew.
+
+At about 100,000 members, one node's rate as a share of that of a Valkey with no replica was 0.39 for `ZADD`, 0.50 for `ZSCORE`, 0.55 for `ZRANK`, 0.24 for a `ZRANGE` of ten, 0.68 for `SADD` and 0.86 for `SISMEMBER`.
+That is one run of a development build on a heavily loaded machine. It has not been compared with plain leaves.

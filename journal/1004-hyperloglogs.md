@@ -16,3 +16,5 @@ Redis's `PFCOUNT` writes its count into the header, and sends itself to replicas
 
 So a count of a dense HyperLogLog that has changed since it was imported goes over its 16,384 registers each time. `PFADD` copies nothing unless a register rises, and for one element of a dense string writes three bytes.
 A source whose `hll-sparse-max-bytes` is not the default of 3,000 turns dense at another size, and the cut-over then refuses, since those keys differ.
+
+In one run of a development build on a heavily loaded machine, one node had 0.32 of the rate of a Valkey with no replica for `PFADD` to new keys, 0.42 to a dense one, and 0.25 for `PFCOUNT` of that.

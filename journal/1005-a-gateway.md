@@ -14,3 +14,11 @@ It logs in with each client's own password, so the nodes go on deciding who may 
 A transaction over several slots is divided into one for each. redis-py wraps every pipeline in `MULTI`, so refusing it would fail Django's `set_many`. One that follows `WATCH` is never divided, and `--one-slot` refuses all dividing.
 
 A request is sent again only if it was refused, never left or changes nothing, and only if no later request of its client has run in its slot. That keeps each key linearizable.
+
+Requests a second through one gateway to eight nodes at 4+2, beside one Valkey with no replica. This is one run of a development build, on a shared machine with a load of about 190:
+
+| clients, depth | `SET` | Valkey's | `GET` | Valkey's |
+|---|---:|---:|---:|---:|
+| 1, 1 | 4,000 | 23,000 | 11,000 | 37,000 |
+| 50, 1 | 6,200 | 36,000 | 11,000 | 30,000 |
+| 50, 16 | 36,000 | 204,000 | 91,000 | 448,000 |
