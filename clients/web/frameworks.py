@@ -32,9 +32,7 @@ def use_django(url: str) -> None:
         "default": "django.core.cache.backends.redis.RedisCache",
         "extended": "django_redis.cache.RedisCache",
     }
-    settings.configure(
-        CACHES={name: {"BACKEND": path, "LOCATION": url} for name, path in backends.items()}
-    )
+    settings.configure(CACHES={name: {"BACKEND": path, "LOCATION": url} for name, path in backends.items()})
     django.setup()
     for name in backends:
         use_cache(caches[name])

@@ -24,7 +24,9 @@ use resp::RequestArgs;
 use self::members::MemberJob;
 use self::pieces::{PieceJob, StringJob};
 use self::slice::{Interruption, Progress, Slice, SliceResult};
+use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::host::RequestNote;
 use crate::key_locks::LOCK_RETRY_INTERVAL;
 use crate::long_plan::{LongPlan, StagedString};
 use crate::observers::TxnObservers;
@@ -191,6 +193,12 @@ impl LongRequest {
         run: OrdinaryRun,
     ) -> CommandResult {
         context.meter.start_clock();
+        // The lanes are closed to all others while an import writes its long strings.
+        if context.session().user_name() == IMPORT_USER
+            && args[0].eq_ignore_ascii_case(b"stripewell")
+        {
+            context.host.note(RequestNote::Import);
+        }
         // A read that looked back could see an older state than the one that the plan was made for.
         context.host.forbid_look_back();
         let has_locks =

@@ -58,6 +58,19 @@ fn fill(server: &mut RawClient) -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn long_strings_cross_in_the_snapshot_and_in_the_stream() -> Result<()> {
+    let source = filled_valkey("")?;
+    source.call(0, "SETRANGE copied 7000000 x")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, "SETRANGE streamed 2000000 x")?;
+    source.call(0, "APPEND copied y")?;
+    let expected = contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?;
+    switch(&cluster, "cut-over")?;
+    check_same(&expected, &contents_of_cluster(&cluster.target())?)
+}
+
 /// Each key's type, members and expiry, as ordinary commands give them.
 type Contents = BTreeMap<String, (Vec<String>, Value)>;
 
