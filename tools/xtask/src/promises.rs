@@ -13,7 +13,7 @@ pub fn run(words: &[String]) -> anyhow::Result<()> {
     };
     if !words.iter().any(is_offline) {
         install::programs_named(&["etcd", "etcdctl", "ip", "nft", "pip", "npm"])?;
-        clients::install_named(&["python", "node"])?;
+        clients::install_named(&["python", "node", "valkey"])?;
         build("tools/promises/stock/go-redis", "target/promises-go-redis")?;
         shell::cargo("build --locked --release --package stripewell")?;
     }
