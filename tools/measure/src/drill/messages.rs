@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ pub struct MessageCounts {
     /// Messages whose `PUBLISH` was answered without an error.
     pub published: usize,
     pub heard: usize,
-    /// Published messages that a connection did not get, though it got an earlier and a later one.
+    /// Published messages that a connection did not get, though it had subscribed before, and got a later one.
     pub missed: usize,
     pub repeated: usize,
 }
@@ -28,7 +28,15 @@ pub struct MessageCounts {
 pub struct MessageCheck {
     endpoints: Arc<Endpoints>,
     publisher: JoinHandle<BTreeSet<u64>>,
-    subscriber: JoinHandle<Vec<Vec<u64>>>,
+    subscriber: JoinHandle<Vec<Hearing>>,
+}
+
+/// What one connection heard.
+struct Hearing {
+    /// The first number that was sent after the subscription was answered. The lowest that was heard will
+    /// not do, since a paused node publishes a message long after its client has given up.
+    first_due: u64,
+    numbers: Vec<u64>,
 }
 
 struct Endpoints {
@@ -36,6 +44,7 @@ struct Endpoints {
     password: String,
     channel_prefix: String,
     channels: u64,
+    next_number: AtomicU64,
     should_end: AtomicBool,
 }
 
@@ -46,6 +55,7 @@ impl MessageCheck {
             password: std::env::var("STRIPEWELL_PASSWORD").context("set STRIPEWELL_PASSWORD")?,
             channel_prefix: format!("drill{loader}:"),
             channels: plan.channels,
+            next_number: AtomicU64::new(0),
             should_end: AtomicBool::new(false),
         });
         let first = loader * plan.servers.len() / plan.loaders.len();
@@ -68,10 +78,9 @@ impl Endpoints {
     /// Returns the numbers that were published without an error.
     fn publish(&self, first_server: usize) -> BTreeSet<u64> {
         let mut published = BTreeSet::new();
-        let mut number = 0;
         self.with_each_server(first_server, |connection| {
             while self.is_running() {
-                number += 1;
+                let number = self.next_number.fetch_add(1, Ordering::SeqCst);
                 let channel = format!("{}{}", self.channel_prefix, number % self.channels);
                 redis::cmd("PUBLISH").arg(channel).arg(number).exec(connection)?;
                 published.insert(number);
@@ -82,16 +91,16 @@ impl Endpoints {
         published
     }
 
-    /// Returns the numbers that each connection heard.
-    fn listen(&self, first_server: usize) -> Vec<Vec<u64>> {
+    fn listen(&self, first_server: usize) -> Vec<Hearing> {
         let mut heard = Vec::new();
         self.with_each_server(first_server, |connection| {
             let mut subscription = connection.as_pubsub();
             subscription.psubscribe(format!("{}*", self.channel_prefix))?;
             let index = heard.len();
-            heard.push(Vec::new());
+            let first_due = self.next_number.load(Ordering::SeqCst);
+            heard.push(Hearing { first_due, numbers: Vec::new() });
             while self.is_running() {
-                heard[index].push(subscription.get_message()?.get_payload()?);
+                heard[index].numbers.push(subscription.get_message()?.get_payload()?);
             }
             Ok(())
         });
@@ -124,14 +133,14 @@ impl Endpoints {
     }
 }
 
-fn count(published: &BTreeSet<u64>, connections: &[Vec<u64>]) -> MessageCounts {
+fn count(published: &BTreeSet<u64>, connections: &[Hearing]) -> MessageCounts {
     let mut counts = MessageCounts { published: published.len(), ..MessageCounts::default() };
-    for heard in connections {
-        let distinct = BTreeSet::from_iter(heard.iter().copied());
-        let Some((first, last)) = distinct.first().zip(distinct.last()) else { continue };
+    for Hearing { first_due, numbers } in connections {
+        let distinct = BTreeSet::from_iter(numbers);
+        let due = published.range(first_due..).take_while(|number| Some(number) < distinct.last());
         counts.heard += distinct.len();
-        counts.repeated += heard.len() - distinct.len();
-        counts.missed += published.range(first..last).filter(|it| !distinct.contains(it)).count();
+        counts.repeated += numbers.len() - distinct.len();
+        counts.missed += due.filter(|number| !distinct.contains(number)).count();
     }
     counts
 }
@@ -143,7 +152,9 @@ mod tests {
     #[test]
     fn only_a_published_message_within_one_connection_can_be_missed() {
         let published = BTreeSet::from([1, 2, 3, 5, 6, 7, 8]);
-        let counts = count(&published, &[vec![1, 3, 5, 5], vec![], vec![8]]);
-        assert_eq!(counts, MessageCounts { published: 7, heard: 4, missed: 1, repeated: 1 });
+        let connections = [(1, vec![3, 5, 5]), (6, vec![]), (8, vec![8, 4])];
+        let connections = connections.map(|(first_due, numbers)| Hearing { first_due, numbers });
+        let counts = count(&published, &connections);
+        assert_eq!(counts, MessageCounts { published: 7, heard: 4, missed: 2, repeated: 1 });
     }
 }
