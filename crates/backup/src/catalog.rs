@@ -55,8 +55,8 @@ pub struct ListedSlots {
 }
 
 impl CatalogSummary {
-    /// Lists a cluster's manifests, or `only` those of some lanes. A cluster's lanes never change their slots,
-    /// so no other manifest has any of theirs.
+    /// Lists a cluster's manifests, or `only` those of some lanes. No other manifest has any of their
+    /// slots, unless it is from before a reshape.
     pub(crate) fn read(
         store: &dyn ObjectStore,
         cluster: ClusterId,

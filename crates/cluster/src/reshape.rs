@@ -10,10 +10,13 @@
 //!
 //! Any other change to a stripe of the batch cancels it: the sources serve on, and the targets are retired.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, ErasureCode, Holder, LaneId, MapVersion, PodId, SlotRange, Stripe, StripeId,
+    ClusterMap, ErasureCode, Holder, LaneId, MapVersion, MemberState, PodId, SlotRange, Stripe,
+    StripeId,
 };
 
 /// A stripe is left alone if its lanes are within this factor of the size that is wanted.
@@ -160,6 +163,27 @@ impl ClusterMap {
             slots[usize::from(range.lane.stripe.0)] += range.count() as u32;
         }
         slots
+    }
+
+    /// Why no batch may begin now, if that is so.
+    pub fn reshape_obstacle(&self) -> Option<&'static str> {
+        let is_sound = |it: Holder| {
+            it.whole && !it.stand_in && self.members[&it.node].state == MemberState::Up
+        };
+        let mut places = self.stripes.iter().flat_map(|stripe| &stripe.places);
+        let willing = self.members.values().filter(|member| member.accepts_lanes());
+        if self.settings.restore.is_some() {
+            Some("a restore or a flush has not ended")
+        } else if self.settings.import.is_some() {
+            Some("an import has not ended")
+        } else if !places.all(|place| place.is_some_and(is_sound)) {
+            Some("some stripes are not fully protected")
+        } else if BTreeSet::from_iter(willing.map(|it| &it.profile.host)).len() < self.code.width()
+        {
+            Some("too few hosts can take lanes: add hosts, or set a narrower code")
+        } else {
+            None
+        }
     }
 
     /// The stripes that the reshape has yet to retire, each with its number of slots.

@@ -8,11 +8,14 @@
 //! checksum covers the cluster's id. A cursor that has been altered, or is from another cluster, therefore
 //! starts again at its slot, as in Valkey. That may repeat keys, and cannot miss any.
 //!
+//! A reshape replaces lanes. The high half of `POSITION` is the cursor's *layout*, which shows whether that has
+//! happened to a lane that it has read from. It is zero in a cluster that has never been reshaped.
+//!
 //! A gateway's `SCAN` must fit its cursor in a number. It uses a *plain* cursor, whose state is `p`: nothing is
 //! read ahead for that, and its position is taken on trust.
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
-use cluster::{ClusterId, HashSlot};
+use cluster::{ClusterId, ClusterMap, HashSlot, SlotRange};
 use twox_hash::XxHash3_64;
 
 use crate::slot::{slot_of, tag_of};
@@ -36,29 +39,43 @@ pub struct ClusterCursor {
     /// byte is never zero.
     lanes_ahead: Vec<u8>,
     is_plain: bool,
+    layout: u32,
 }
 
-/// Plain cursors as numbers: the slot in the high half, and the position in the low. A scan begins at zero.
+/// Plain cursors as numbers: the layout and the slot in the high half, and the position in the low. A scan begins at zero.
 pub mod plain_cursor {
     use super::{ClusterCursor, ClusterId, HashSlot};
 
-    /// The cursor for `CLUSTERSCAN`. The number must name a slot.
+    const LAYOUT_SHIFT: u32 = 32 + HashSlot::COUNT.ilog2();
+
+    /// Whether some cursor could have this number.
+    pub fn is_valid(number: u64) -> bool {
+        number >> LAYOUT_SHIFT <= if number as u32 == 0 { 0 } else { HashSlot::COUNT.into() }
+    }
+
+    /// The cursor for `CLUSTERSCAN`.
     pub fn encode(number: u64) -> String {
-        let start = ClusterCursor::at(HashSlot((number >> 32) as u16));
-        ClusterCursor { position: number as u32, is_plain: true, ..start }.encode(ClusterId(0))
+        let start = ClusterCursor::at(HashSlot((number >> 32) as u16 % HashSlot::COUNT));
+        let layout = (number >> LAYOUT_SHIFT) as u32;
+        ClusterCursor { position: number as u32, is_plain: true, layout, ..start }
+            .encode(ClusterId(0))
     }
 
     /// The number of a cursor that `CLUSTERSCAN` has returned.
     pub fn decode(word: &[u8]) -> Option<u64> {
         let cursor = ClusterCursor::parse(word, ClusterId(0))?;
-        Some((u64::from(cursor.slot.0) << 32) | u64::from(cursor.position))
+        Some(
+            (u64::from(cursor.layout) << LAYOUT_SHIFT)
+                | (u64::from(cursor.slot.0) << 32)
+                | u64::from(cursor.position),
+        )
     }
 }
 
 impl ClusterCursor {
     /// The cursor that has read nothing of `slot`, or of any later one.
     pub fn at(slot: HashSlot) -> Self {
-        Self { slot, position: 0, lanes_ahead: Vec::new(), is_plain: false }
+        Self { slot, position: 0, lanes_ahead: Vec::new(), is_plain: false, layout: 0 }
     }
 
     pub fn is_plain(&self) -> bool {
@@ -73,7 +90,8 @@ impl ClusterCursor {
         let slot = slot_of(tag);
         if state == PLAIN_STATE.as_bytes() {
             return Some(Self {
-                position: position.try_into().ok()?,
+                position: position as u32,
+                layout: (position >> 32) as u32,
                 is_plain: true,
                 ..Self::at(slot)
             });
@@ -90,11 +108,40 @@ impl ClusterCursor {
         let (checksum, lanes_ahead) = state.split_first_chunk()?;
         let cursor = Self {
             slot,
-            position: position.try_into().ok()?,
+            position: position as u32,
+            layout: (position >> 32) as u32,
             lanes_ahead: lanes_ahead.to_vec(),
             is_plain: false,
         };
         (cursor.checksum(cluster) == *checksum).then_some(cursor)
+    }
+
+    /// Call this after moving the cursor by the lanes of `map`.
+    pub fn note_layout(&mut self, map: &ClusterMap) {
+        self.layout = self.layout_in(map);
+    }
+
+    /// Whether the cursor means in `map` what it did when it was last moved.
+    pub fn fits_layout(&self, map: &ClusterMap) -> bool {
+        self.layout == self.layout_in(map)
+    }
+
+    fn layout_in(&self, map: &ClusterMap) -> u32 {
+        let is_reshaped = |range: &SlotRange| map.stripe(range.lane.stripe).born.0 > 0;
+        let own = map.slots.partition_point(|range| range.last < self.slot);
+        if self.lanes_ahead.is_empty() {
+            // A position holds in any lane that ends at the same slot.
+            let range = Some(map.slots[own]).filter(|it| self.position != 0 && is_reshaped(it));
+            return range.map_or(0, |it| u32::from(it.last.0) + 1);
+        }
+        if !map.slots.iter().any(is_reshaped) {
+            return 0;
+        }
+        let read = (0..8 * self.lanes_ahead.len()).filter(|&it| it == 0 || self.has_read_ahead(it));
+        read.filter_map(|distance| map.slots.get(own + distance)).fold(0, |hash, range| {
+            let bounds = [range.first.0, range.last.0].map(u16::to_le_bytes);
+            XxHash3_64::oneshot_with_seed(hash, bounds.as_flattened())
+        }) as u32
     }
 
     pub fn encode(&self, cluster: ClusterId) -> String {
@@ -103,14 +150,19 @@ impl ClusterCursor {
             false if self.is_plain => PLAIN_STATE.to_owned(),
             false => BASE64.encode([&self.checksum(cluster), &self.lanes_ahead[..]].concat()),
         };
-        format!("{state}-{{{}}}-{}", tag_of(self.slot), self.position)
+        format!(
+            "{state}-{{{}}}-{}",
+            tag_of(self.slot),
+            (u64::from(self.layout) << 32) | u64::from(self.position)
+        )
     }
 
     fn checksum(&self, cluster: ClusterId) -> [u8; 6] {
         let fields =
             [&self.slot.0.to_le_bytes()[..], &self.position.to_le_bytes(), &self.lanes_ahead];
         let [checksum @ .., _, _] =
-            XxHash3_64::oneshot_with_seed(cluster.0, &fields.concat()).to_le_bytes();
+            XxHash3_64::oneshot_with_seed(cluster.0 ^ u64::from(self.layout), &fields.concat())
+                .to_le_bytes();
         checksum
     }
 

@@ -68,6 +68,17 @@ struct LaneRecord {
     round: u64,
 }
 
+impl LaneRecord {
+    fn worse(self, other: Self) -> Self {
+        Self {
+            lag: self.lag.max(other.lag),
+            checked_ago: self.checked_ago.max(other.checked_ago),
+            reported_at: self.reported_at.min(other.reported_at),
+            round: self.round.min(other.round),
+        }
+    }
+}
+
 impl BackupLedger {
     pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
         let began = map.settings.backup.as_ref().map(|it| it.began);
@@ -87,6 +98,21 @@ impl BackupLedger {
         let stopped = stripes.filter(|(_, it)| it.halted && it.nodes().all(is_accounted_for));
         let since = |id| self.stopped_at.get(&id).copied().unwrap_or(now);
         self.stopped_at = stopped.map(|(id, _)| (id, since(id))).collect();
+    }
+
+    /// Gives each lane that a reshape has made the worst record of those that had its slots, since a restore takes
+    /// their checkpoints until it has its own.
+    pub fn follow_slots(&mut self, old: &ClusterMap, new: &ClusterMap) {
+        if old.slots == new.slots {
+            return;
+        }
+        let inherit = |range: &cluster::SlotRange| {
+            let skipped = old.slots.partition_point(|it| it.last < range.first);
+            let overlapped = old.slots[skipped..].iter().take_while(|it| it.first <= range.last);
+            let records = overlapped.map(|it| self.lanes.get(&it.lane).copied());
+            Some((range.lane, records.reduce(|one, other| Some(one?.worse(other?)))??))
+        };
+        self.lanes = new.slots.iter().filter_map(inherit).collect();
     }
 
     /// Records what a node says of the lanes that it owns.

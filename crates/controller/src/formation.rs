@@ -255,10 +255,13 @@ impl Controller {
 
     /// A warning, if the controller was given a code that its cluster does not have.
     pub(crate) fn describe_ignored_code(&self, map: &ClusterMap) -> Option<String> {
-        let expected = self.expected_code.filter(|it| *it != map.code)?;
+        // After a reshape, the flag is merely what the cluster was formed with.
+        let is_as_formed =
+            map.settings.reshape.is_none() && map.stripes.iter().all(|it| it.born.0 == 0);
+        let expected = self.expected_code.filter(|it| *it != map.code && is_as_formed)?;
         Some(format!(
-            "This controller has --code {expected}, but the cluster has {}, and a code cannot be changed. \
-             Correct the setting, or form a new cluster and restore a backup into it.",
+            "This controller has --code {expected}, but the cluster has {}. \
+             Correct the setting, or run `stripewell set code {expected}`.",
             map.code
         ))
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::HashSlot;
 use commands::{plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
 use tokio::time::{Instant, sleep};
@@ -130,7 +129,7 @@ async fn scan_step(
 /// any gateway.
 pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let number = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    let Some(mut number) = number.filter(|number| number >> 32 < HashSlot::COUNT.into()) else {
+    let Some(mut number) = number.filter(|&number| plain_cursor::is_valid(number)) else {
         return frames::error("ERR invalid cursor");
     };
     let (options, start) = (Vec::from_iter(args.skip(2).iter()), Instant::now());

@@ -133,6 +133,11 @@ pub trait TxnMemory {
     /// wait for.
     fn record_access(&mut self, access: KeyAccess);
 
+    /// Where to list the keys that change, while the lane is being copied. Entries need not be rolled back.
+    fn change_log(&mut self) -> Option<&mut Vec<crate::KeyChange>> {
+        None
+    }
+
     /// Records that `key`, or a field of it, is being removed because it has expired.
     fn record_expiry(&mut self, _key: &[u8], _item: ExpiredItem) {}
 

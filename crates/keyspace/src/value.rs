@@ -4,6 +4,8 @@
 //! A collection may be too large for one transaction, so it is read and written in *pieces*. A piece is
 //! a value with some of the members.
 
+use serde::{Deserialize, Serialize};
+
 use crate::collection::{MAX_MEMBER_BYTES, MemberUpdate};
 use crate::elements::End;
 use crate::entry::{
@@ -20,10 +22,10 @@ use crate::stream::StreamValue;
 const MEMBER_COPY_BYTES: usize = 100;
 
 /// What a key holds, or a piece of that.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
     /// Plain bytes, which are always in one piece.
-    String(Vec<u8>),
+    String(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Fields.
     Hash(Vec<HashField>),
     /// Members.
@@ -37,11 +39,13 @@ pub enum Value {
 }
 
 /// One field of a [`Value::Hash`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HashField {
     /// The field's name.
+    #[serde(with = "serde_bytes")]
     pub name: Vec<u8>,
     /// Its value.
+    #[serde(with = "serde_bytes")]
     pub value: Vec<u8>,
     /// The Unix time in milliseconds at which it expires.
     pub expires_at_ms: Option<u64>,
@@ -140,7 +144,17 @@ impl Value {
         }
     }
 
-    fn push(&mut self, Member { name, value, score, expires_at_ms }: Member<'_>) {
+    /// An empty collection, if this kind has members with names.
+    pub(crate) fn with_no_members(kind: ValueKind) -> Option<Self> {
+        match kind {
+            ValueKind::Hash => Some(Self::Hash(Vec::new())),
+            ValueKind::Set => Some(Self::Set(Vec::new())),
+            ValueKind::SortedSet => Some(Self::SortedSet(Vec::new())),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn push(&mut self, Member { name, value, score, expires_at_ms }: Member<'_>) {
         let name = name.to_vec();
         match self {
             Self::String(_) | Self::List(_) | Self::Stream(_) => unreachable!("it has no names"),

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
 use cluster::{
-    ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId, VersionHistory,
+    ClusterMap, LaneId, LaneRoute, MapVersion, MemberState, MonoTime, NodeId, SlotRange,
+    VersionHistory,
 };
 use probes::{Rule, follows_rule};
 
@@ -35,6 +36,8 @@ pub struct OwnershipLog {
     /// Every data lane of the cluster, by stripe and then by place.
     lanes: Vec<LaneRecord>,
     lanes_per_stripe: usize,
+    /// The slots of the last map that was followed.
+    slots: Vec<SlotRange>,
     /// The history of the last map that was followed.
     known: Option<VersionHistory>,
     /// How many maps have changed the node at which any slot is shown, and the last of them.
@@ -131,15 +134,17 @@ impl OwnershipLog {
         if std::mem::replace(&mut self.has_predecessor, has_predecessor) || has_predecessor {
             (self.succession, self.latest) = (stamp, stamp);
         }
-        self.lanes_per_stripe = map.code.k.into();
-        self.lanes.resize(map.stripes.len() * self.lanes_per_stripe, LaneRecord::default());
+        let is_reshaped = self.slots != map.slots;
+        let mut has_moved = is_reshaped && known.is_some();
+        let mut has_lost = is_reshaped && self.follow_slots(map, id);
 
         // The route of a halted stripe also depends on the members.
         let changed = map.stripes_with_ids().filter(|(_, it)| Some(it.epoch) > known || it.halted);
         let lanes = changed
-            .flat_map(|(stripe, _)| (0..map.code.k).map(move |place| LaneId { stripe, place }));
+            .filter(|(_, it)| it.has_slots())
+            .flat_map(|(stripe, it)| (0..it.code.k).map(move |place| LaneId { stripe, place }));
         let host_of_lost_slots = map.host_of_lost_slots();
-        let (mut has_moved, mut has_lost) = (false, false);
+
         for lane in lanes {
             let index =
                 usize::from(lane.stripe.0) * self.lanes_per_stripe + usize::from(lane.place);
@@ -201,6 +206,31 @@ impl OwnershipLog {
         }
     }
 
+    /// Gives each new lane the record of its slots, since clients know nothing of lanes. Returns whether a lane
+    /// has ended that was shown at this node, whose id is `id`.
+    fn follow_slots(&mut self, map: &ClusterMap, id: NodeId) -> bool {
+        let widest = map.stripes.iter().map(|stripe| usize::from(stripe.code.k)).max().unwrap_or(0);
+        let index =
+            |lane: LaneId, width| usize::from(lane.stripe.0) * width + usize::from(lane.place);
+        let mut lanes = vec![LaneRecord::default(); map.stripes.len() * widest];
+        let mut has_lost = false;
+        for range in &map.slots {
+            let skipped = self.slots.partition_point(|old| old.last < range.first);
+            let overlapped = self.slots[skipped..].iter().take_while(|old| old.first <= range.last);
+            let records = overlapped.map(|old| {
+                let record: LaneRecord = self.lanes[index(old.lane, self.lanes_per_stripe)];
+                has_lost |= old != range && record.shown_at == Some(id);
+                record
+            });
+            lanes[index(range.lane, widest)] =
+                records.reduce(LaneRecord::merge).unwrap_or_default();
+        }
+        self.lanes = lanes;
+        self.lanes_per_stripe = widest;
+        self.slots.clone_from(&map.slots);
+        has_lost
+    }
+
     /// Whether a write to `lane` may be one that its client has given up on, and has sent again elsewhere.
     /// [refuse-late-writes]
     #[inline]
@@ -233,6 +263,17 @@ impl OwnershipLog {
 /// How many of the versions in `runs` are before `version`.
 fn count_before(runs: &[(MapVersion, MapVersion)], version: MapVersion) -> u64 {
     runs.iter().map(|(first, last)| version.0.min(last.0 + 1).saturating_sub(first.0)).sum()
+}
+
+impl LaneRecord {
+    /// The record of a lane that has the slots of two. It names no real owner, so the lane counts as moved.
+    fn merge(self, other: Self) -> Self {
+        let tenure = match (self.tenure, other.tenure) {
+            (Tenure::Never, Tenure::Never) => Tenure::Never,
+            _ => Tenure::Left,
+        };
+        Self { owner: Some((NodeId(0), MapVersion(0))), shown_at: None, tenure }
+    }
 }
 
 impl Tenure {

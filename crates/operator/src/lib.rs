@@ -14,6 +14,7 @@ mod loss;
 mod node_client;
 mod progress;
 mod report;
+mod reshape;
 mod restore;
 mod safe_to_stop;
 mod scrub;

@@ -75,6 +75,7 @@ pub async fn follow(
                     return Ok(status);
                 };
                 // The work may be waiting its turn behind a rebuild.
+                // A batch of a reshape may take long, but one that stalls is soon an obstacle.
                 // One lane of a restore may take minutes to read from a store that throttles.
                 let reads = status
                     .restore
@@ -83,6 +84,7 @@ pub async fn follow(
                     .map(|it| it.store_reads);
                 if last_seen.replace((left, reads)) != Some((left, reads))
                     || status.repair.bytes_per_s > 0
+                    || status.reshape.as_ref().is_some_and(|it| it.obstacle.is_none())
                 {
                     moved_at = Instant::now();
                 }

@@ -103,7 +103,7 @@ impl ScrubFindings {
             nodes.extend(new.is_any().then(|| node.address.clone()));
         }
         Self {
-            stripes: after.stripes.len(),
+            stripes: after.stripes.iter().filter(|stripe| stripe.is_in_use()).count(),
             seconds: start.elapsed().as_secs_f64(),
             found,
             earlier,

@@ -8,19 +8,29 @@ use controller::AdminRequest;
 use runtime::settings::values;
 use status::format;
 
-use crate::{TargetArgs, print_line};
+use crate::progress::WaitArgs;
+use crate::{TargetArgs, print_line, reshape};
 
 #[derive(clap::Args)]
 pub struct SetArgs {
     setting: SettingName,
-    /// Such as 200MiB for the rate, tight for compression, cluster for key events, 2 for the version, or rebuild for a lost rack
+    /// Such as 10+2 for the code, auto for the stripes, 200MiB for the rate, tight for compression, cluster for key events, 2 for the version, or rebuild for a lost rack
     value: String,
+    /// Return once a change of the code or the stripes has begun, instead of following it
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
     #[command(flatten)]
     target: TargetArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum SettingName {
+    /// The erasure code. The stripes are converted a few at a time, while the cluster serves
+    Code,
+    /// The number of stripes, or auto for what suits the present nodes. They are converted in the same way
+    Stripes,
     /// The most that one node sends in a second for rebuilds, moves and scrubs
     RepairRate,
     /// How values are compressed: fast, tight or none. Stored values follow in the background
@@ -33,8 +43,15 @@ enum SettingName {
     LostRack,
 }
 
-pub async fn run(SetArgs { setting, value, target }: SetArgs) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    SetArgs { setting, value, no_wait, wait, target }: SetArgs,
+) -> anyhow::Result<ExitCode> {
+    let wait = (!no_wait).then_some(wait);
     let (request, confirmation) = match setting {
+        SettingName::Code => return reshape::run(Some(value.parse()?), None, wait, target).await,
+        SettingName::Stripes => {
+            return reshape::run(None, Some(reshape::parse_stripes(&value)?), wait, target).await;
+        }
         SettingName::RepairRate => {
             let bytes_per_s = values::bytes(&value).map_err(anyhow::Error::msg)?;
             let rate = format::bytes(bytes_per_s);

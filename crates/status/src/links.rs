@@ -14,7 +14,9 @@ impl ClusterStatus {
             return;
         }
         let (mut stalled_count, mut example) = (0, None);
-        for (stripe, status) in map.stripes.iter().zip(&mut self.stripes) {
+        for (stripe, status) in
+            map.stripes.iter().zip(&mut self.stripes).filter(|(it, _)| it.has_slots())
+        {
             let nodes = || stripe.holders().map(|(_, holder)| holder.node);
             let mut pairs = nodes().flat_map(|one| nodes().map(move |other| [one, other]));
             if let Some(link) = pairs.find(|pair| links.contains(pair)) {

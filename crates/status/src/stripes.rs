@@ -25,6 +25,23 @@ pub struct StripeStatus {
     pub places: Vec<Option<LaneStatus>>,
 }
 
+impl StripeStatus {
+    /// Stands for a stripe that has no slots, and so nothing to lose.
+    const UNUSED: Self = Self {
+        health: Health::Protected,
+        slack: ErasureCode::MAX_M as i8,
+        moving: false,
+        crowded: false,
+        resumes_after: Vec::new(),
+        places: Vec::new(),
+    };
+
+    /// Whether the stripe has slots. If not, a reshape has retired it or is filling it, and it shows no places.
+    pub fn is_in_use(&self) -> bool {
+        !self.places.is_empty()
+    }
+}
+
 /// The state of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneStatus {
@@ -57,8 +74,9 @@ pub struct StripeCounts {
 
 impl StripeCounts {
     pub(crate) fn of(stripes: &[StripeStatus], code: ErasureCode) -> Self {
-        let with = |health| stripes.iter().filter(|it| it.health == health).count();
-        let with_slack = |slack| stripes.iter().filter(|it| it.slack == slack).count();
+        let in_use = || stripes.iter().filter(|stripe| stripe.is_in_use());
+        let with = |health| in_use().filter(|it| it.health == health).count();
+        let with_slack = |slack| in_use().filter(|it| it.slack == slack).count();
         Self {
             protected: with(Health::Protected),
             repairing: with(Health::Repairing),
@@ -148,6 +166,9 @@ fn stripe_status(
     map: &ClusterMap,
     nodes: &BTreeMap<NodeId, NodeStatus>,
 ) -> StripeStatus {
+    if !stripe.has_slots() {
+        return StripeStatus::UNUSED;
+    }
     let living = |node| nodes[&node].living;
     let placed = || stripe.places.iter().flatten();
     let places = || 0..stripe.places.len() as u8;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fmt::{self, Write};
 
-use cluster::{ClusterMap, Holder, Stripe};
+use cluster::{ClusterMap, Holder, Stripe, StripeStage};
 use tracing::{Level, Subscriber, info};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::Writer;
@@ -97,8 +97,12 @@ fn describe(stripe: &Stripe, map: &ClusterMap) -> String {
     if let Some(incoming) = stripe.incoming {
         let _ = write!(text, ", place {} moves to {}", incoming.place, name(incoming.holder));
     }
-    if stripe.stage != cluster::StripeStage::Serving {
-        let _ = write!(text, ", {:?}", stripe.stage);
-    }
+    text += match stripe.stage {
+        StripeStage::Serving => "",
+        StripeStage::Source { is_closed: false, .. } => ", a source",
+        StripeStage::Source { is_closed: true, .. } => ", a closed source",
+        StripeStage::Target { .. } => ", a target",
+        StripeStage::Retired => " retired",
+    };
     text + if stripe.halted { ", halted" } else { "" }
 }

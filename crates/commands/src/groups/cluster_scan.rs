@@ -114,10 +114,15 @@ impl ClusterScan<'_> {
         loop {
             query.match_batch(context, scan)?;
             let Some(cursor) = &scan.cluster_scan.cursor else { return Ok(()) };
+            if !cursor.fits_layout(map(context)) {
+                return fail(
+                    "ERR Invalid cursor: the stripes have changed, so begin the scan again",
+                );
+            }
+            let (slot, is_plain) = (cursor.slot, cursor.is_plain());
             if query.has_seen_enough(scan) {
                 return Ok(());
             }
-            let (slot, is_plain) = (cursor.slot, cursor.is_plain());
             let (cursor_lane, _) = locate(map(context), slot);
             let is_first_read = scan.cluster_scan.next_lane == 0;
             if is_first_read {
@@ -147,7 +152,7 @@ impl ClusterScan<'_> {
     ) -> Result<(), HostError> {
         let cursor = scan.cluster_scan.cursor.as_mut().expect("the scan has not ended");
         let (number, range) = locate(map(context), cursor.slot);
-        // A cursor that a client has made up may begin in the middle of a lane.
+        // A cursor from before a reshape, or one that a client has made up, may begin in the middle of a lane.
         let slots = (cursor.slot, self.only_slot.unwrap_or(range.last));
         let slots = Some(slots).filter(|&it| it != (range.first, range.last));
         let query = ScanQuery::of(&self.options, slots);
@@ -161,7 +166,7 @@ impl ClusterScan<'_> {
             let next = next.filter(|_| self.only_slot.is_none());
             scan.cluster_scan.cursor = next.map(|range| cursor.at_next_lane(range.first));
         }
-        take_batch(scan, batch, number);
+        take_batch(scan, batch, number, map(context));
         Ok(())
     }
 
@@ -186,12 +191,13 @@ impl ClusterScan<'_> {
         };
         let cursor = scan.cluster_scan.cursor.as_mut().expect("the scan has not ended");
         cursor.note_read_ahead(number - locate(map(context), cursor.slot).0);
-        take_batch(scan, batch, number);
+        take_batch(scan, batch, number, map(context));
         true
     }
 }
 
-fn take_batch(scan: &mut ScanProgress, batch: KeyBatch, lane: usize) {
+fn take_batch(scan: &mut ScanProgress, batch: KeyBatch, lane: usize, map: &ClusterMap) {
+    scan.cluster_scan.cursor.iter_mut().for_each(|cursor| cursor.note_layout(map));
     scan.visited += batch.visited;
     scan.set_batch(batch.keys);
     scan.cluster_scan.next_lane = lane + 1;

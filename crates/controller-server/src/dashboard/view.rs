@@ -54,7 +54,7 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
         "terms": format::explain_terms(status),
         "nodes": status.nodes.iter().map(tile).collect::<Vec<_>>(),
         "departed": status.departed.iter().map(departed_tile).collect::<Vec<_>>(),
-        "stripes": status.stripes.iter().map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
+        "stripes": status.stripes.iter().filter(|it| it.is_in_use()).map(|it| (it.health, it.slack, it.moving)).collect::<Vec<_>>(),
         "repair": RepairProgress::of(status),
         "catch_up": format::catch_up_facts(status),
         "backup": status.backup.as_ref().map(|backup| json!({

@@ -111,6 +111,22 @@ pub enum AdminRequest {
     SetKeyEventScope(cluster::KeyEventScope),
     /// Sets which events of keys are announced.
     ChangeKeyEventFlags(cluster::KeyEventFlagsChange),
+    /// Begins to change the code or the number of stripes, in place of any such change that is under way.
+    Reshape {
+        /// The new code, if that is to change.
+        code: Option<cluster::ErasureCode>,
+        /// The new number of stripes. By default, a new code gets what suits the cluster's size.
+        stripes: Option<StripeCount>,
+    },
+}
+
+/// How many stripes an operator wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StripeCount {
+    /// As many as a new cluster of the same nodes would have.
+    ForPresentSize,
+    /// About this many. Lanes are only split or merged, so not every number can be met.
+    About(u16),
 }
 
 /// What accepting a loss would give up, or in a request, the most that it may.

@@ -4,5 +4,7 @@
 mod admin;
 mod store;
 
-pub use admin::{AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope, UnverifiedKeys};
+pub use admin::{
+    AdminReply, AdminRequest, AdminRequestId, LossList, RestoreScope, StripeCount, UnverifiedKeys,
+};
 pub use store::{StoreReply, StoreRequest};

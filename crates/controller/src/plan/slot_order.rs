@@ -86,7 +86,7 @@ pub(super) fn seats(map: &ClusterMap) -> FxHashMap<NodeId, u8> {
     }
     let mut counts = FxHashMap::<_, usize>::default();
     for stripe in &map.stripes {
-        let Some(group) = stripe.group else { continue };
+        let Some(group) = stripe.group.filter(|_| stripe.code == map.code) else { continue };
         for place in 0..stripe.code.k {
             *counts.entry(((stripe.pod, group), next_holder(stripe, place), place)).or_default() +=
                 1;

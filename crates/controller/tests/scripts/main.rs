@@ -14,6 +14,7 @@ mod loss;
 mod lost_racks;
 mod partitions;
 mod placement;
+mod reshape;
 mod returns;
 mod rig;
 mod sizes;

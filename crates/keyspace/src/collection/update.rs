@@ -13,6 +13,7 @@ use crate::block::{ByteRange, RecordKind};
 use crate::entry::{MAX_VALUE_BYTES, ValueKind};
 use crate::heap::Heap;
 use crate::key::LookupKey;
+use crate::key_change::MemberChange;
 use crate::large::{Anchor, CollectionEdits, FoundMember, LargeCollection, NameKeys};
 use crate::member::{MAX_PACKED_BYTES, Member, max_packed_members, pack, packed_members};
 use crate::memory::{TransactionSize, TxnAbort};
@@ -95,6 +96,7 @@ impl Keyspace<'_> {
         mut update: impl FnMut(Option<Member<'_>>, T) -> Result<MemberUpdate<'v>, M::Error>,
     ) -> Result<bool, M::Error> {
         let (key, seed) = (key.into(), self.hash_seed());
+        let is_logged = self.memory.change_log().is_some();
         let view = self.collection(key, kind, meter)?;
         let mut changes: BTreeMap<&[u8], PendingChange> = BTreeMap::new();
         while let Some((name, item)) = items.next() {
@@ -149,11 +151,18 @@ impl Keyspace<'_> {
             }
         };
         let expires_at_ms = view.key_expires_at_ms;
+        let is_large = matches!(write, CollectionWrite::Large(Some(_), _));
+        let names =
+            (is_large && is_logged).then(|| Vec::from_iter(changes.keys().map(|it| it.to_vec())));
+        let narrowed = names.and_then(|names| MemberChange::begin(self.memory, key.bytes(), names));
         match write {
             CollectionWrite::Packed(kind, run) if only_removes && !run.is_empty() => {
                 self.put_remainder(key, kind, &run)?;
             }
             write => self.write_collection(key, kind, write, expires_at_ms, meter)?,
+        }
+        if let Some(change) = narrowed {
+            change.finish(self.memory);
         }
         soonest_ms.map_or(Ok(()), |at_ms| self.expect_expiry(key, at_ms))?;
         Ok(true)

@@ -8,6 +8,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::packed::{pairs, write_pair};
 use crate::pairs::{Pair, read_number, write_number};
 
@@ -15,7 +17,7 @@ use crate::pairs::{Pair, read_number, write_number};
 pub(super) const MAX_ID_BYTES: usize = 20;
 
 /// The name of a stream's entry. Entries are in the order of their ids.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId {
     /// Usually the Unix time in milliseconds at which the entry was added.
     pub ms: u64,
@@ -108,7 +110,7 @@ pub(super) fn encode_entry<'f>(
 }
 
 /// What a stream remembers of the entries that it has had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamState {
     /// A new entry's id must be greater than this.
     pub last_id: StreamId,

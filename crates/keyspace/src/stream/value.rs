@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::entry::{StreamId, StreamState, encode_entry};
 use crate::entry::MAX_ELEMENT_BYTES;
 
@@ -9,7 +11,7 @@ use crate::entry::MAX_ELEMENT_BYTES;
 const ID_BYTES: usize = 8;
 
 /// A stream, or some of its entries and of what its groups hold.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamValue {
     /// In a piece, each part may be less than the whole stream's.
     pub state: StreamState,
@@ -20,7 +22,7 @@ pub struct StreamValue {
 }
 
 /// One entry of a [`StreamValue`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamEntry {
     /// The entry's id.
     pub id: StreamId,
@@ -29,7 +31,7 @@ pub struct StreamEntry {
 }
 
 /// One consumer group of a [`StreamValue`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupValue {
     /// How far the group has read.
     pub position: GroupPosition,
@@ -38,7 +40,7 @@ pub struct GroupValue {
 }
 
 /// How far a group has read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPosition {
     /// The entries up to this id have been delivered.
     pub last_id: StreamId,
@@ -47,7 +49,7 @@ pub struct GroupPosition {
 }
 
 /// One consumer of a [`GroupValue`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerValue {
     /// When it was last heard from.
     pub times: ConsumerTimes,
@@ -56,7 +58,7 @@ pub struct ConsumerValue {
 }
 
 /// A consumer's Unix times, in milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerTimes {
     /// When it last asked for entries.
     pub seen_ms: u64,
@@ -65,7 +67,7 @@ pub struct ConsumerTimes {
 }
 
 /// The deliveries of a pending entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     /// The Unix time of the last one, in milliseconds.
     pub at_ms: u64,

@@ -27,6 +27,31 @@ impl HashTable<'_> {
             return Ok(Some(found));
         }
         self.report_expiry(found.record, ExpiredItem::Field)?;
+        self.remove_due_fields(hash, found)
+    }
+
+    /// Expires the fields that the original of a copied key has lost by `now_ms`. Its owner has announced those.
+    pub fn follow_field_expiry(
+        &mut self,
+        key: crate::LookupKey<'_>,
+        now_ms: u64,
+    ) -> Result<(), TxnAbort> {
+        if let (hash, Some(found)) = self.look_up(key)?
+            && found.record.meta.kind.has_expiring_fields()
+            && now_ms > self.soonest_field_expiry(found.record)?
+        {
+            let own_ms = std::mem::replace(&mut self.now_ms, now_ms);
+            self.remove_due_fields(hash, found)?;
+            self.now_ms = own_ms;
+        }
+        Ok(())
+    }
+
+    fn remove_due_fields(
+        &mut self,
+        hash: KeyHash,
+        found: KeyLocation,
+    ) -> Result<Option<KeyLocation>, TxnAbort> {
         self.is_expiring_fields = true;
         let remaining = match found.record.meta.kind.is_large() {
             true => self.expire_large(hash, found),
@@ -132,6 +157,7 @@ impl HashTable<'_> {
             return self.delete(hash, found).map(|()| None);
         }
         self.heap.memory.record_access(KeyAccess::Expired(hash.0));
+        self.log_key(found.record, |key| crate::KeyChange::Members(key, Vec::new()))?;
         self.heap.store_anchor(&large.anchor)?;
         self.list_bulky(hash, Some(found.record)).map(|()| Some(found))
     }

@@ -31,6 +31,8 @@ struct Question {
     sent_to: Option<NodeId>,
     /// A version that the home must have, or it might not know of this node.
     joined_at: MapVersion,
+    /// The version of the map that has named the subject.
+    asked_in: MapVersion,
     since: MonoTime,
 }
 
@@ -58,8 +60,14 @@ impl Lookups {
     pub fn ask(&mut self, batch: BatchId, subject: Subject, asker: &mut Asker<'_, '_>) {
         self.latest_number += 1;
         let joined_at = self.joined_at.unwrap_or(asker.peers.map.version());
-        let mut question =
-            Question { batch, subject, sent_to: None, joined_at, since: asker.peers.now };
+        let mut question = Question {
+            batch,
+            subject,
+            sent_to: None,
+            joined_at,
+            asked_in: asker.peers.map.version(),
+            since: asker.peers.now,
+        };
         asker.batches.expect(batch);
         match question.put(self.latest_number, asker) {
             Some(nodes) => question.close(nodes, asker.batches),
@@ -115,7 +123,15 @@ impl Question {
                 return None;
             }
         };
-        let home = peers.map.owner(lane).node;
+        // A reshape has given the lane's slots to others. Any member may have subscribers.
+        let Some(home) = peers
+            .map
+            .serving_owner(lane)
+            .map(|it| it.node)
+            .filter(|_| peers.map.stripe(lane.stripe).born <= self.asked_in)
+        else {
+            return Some(peers.others());
+        };
         if home == peers.local {
             self.sent_to = None;
             return match directory.look_up(lane, kind, channel, peers) {

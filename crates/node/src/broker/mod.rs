@@ -222,6 +222,16 @@ impl Broker {
             }
             PubSubMessage::CensusDone { call } => directory.handle_census_done(peer, call),
             // Every map has the same lanes, so no sound peer names another.
+            // A reshape has retired the lane that is meant. The answer makes the peer catch up with the map.
+            PubSubMessage::Lookup { question, lane, epoch, .. }
+                if peers
+                    .map
+                    .stripes
+                    .get(usize::from(lane.stripe.0))
+                    .is_some_and(|it| it.born > epoch) =>
+            {
+                peers.send(peer, PubSubMessage::NotHome { question, epoch: peers.epoch_of(lane) });
+            }
             PubSubMessage::Lookup { lane, .. } if peers.map.holder(lane).is_none() => {}
             PubSubMessage::Lookup { question, lane, kind, channel, .. } => {
                 let lookup = PeerLookup { peer, question, lane, kind };

@@ -45,12 +45,15 @@ impl CacheGuard {
     pub fn check_lanes(&mut self, table: &LaneTable, leases: &LeaseTable, now: MonoTime) -> bool {
         let serving = || {
             let all = table.data_lanes();
-            all.filter(|(id, data)| data.owner().is_serving() && leases.is_established(*id))
+            all.filter(|(id, data)| {
+                data.owner().is_serving() && data.has_clients() && leases.is_established(*id)
+            })
         };
         let has_new_generation =
             std::mem::replace(&mut self.last_generation, table.latest_generation())
                 != table.latest_generation();
-        let is_owned = |it: &&HeldLane| it.data().is_some() && !it.is_retiring();
+        let is_owned =
+            |it: &&HeldLane| it.data().is_some_and(|data| data.has_clients()) && !it.is_retiring();
         let owned_count = table.values().filter(is_owned).count();
         let has_new_count = std::mem::replace(&mut self.owned_count, owned_count) != owned_count;
         let is_known = |id, generation| {

@@ -44,6 +44,11 @@ impl Holding {
         }
     }
 
+    /// See [`LeaseTable::is_established`](lease::LeaseTable::is_established).
+    pub fn is_established(&self, id: LaneId) -> bool {
+        self.leases.is_established(id)
+    }
+
     /// See [`LeaseTable::covers`](lease::LeaseTable::covers).
     pub fn lease_covers(&mut self, id: LaneId, since: MonoTime, now: MonoTime) -> bool {
         self.leases.covers(id, since, now)

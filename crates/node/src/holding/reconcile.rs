@@ -34,6 +34,12 @@ pub fn apply_map(
     table.handle_map(map, node);
     let lane_bytes = table.limits().lane_bytes;
     table.reservations_mut().allow_for_restore(map, lane_bytes);
+    // A reshape has retired these lanes' stripes, and may have given their ids to others.
+    let ended = table.iter().filter(|(id, lane)| lane.origin() < map.stripe(id.stripe).born);
+    for id in Vec::from_iter(ended.map(|(id, _)| id)) {
+        let lane = table.take(id).expect("it has just been listed");
+        holding.keep_dormant(table, id, *lane);
+    }
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
         for place in 0..stripe.places.len() as u8 {
             begin_missed_layers(holding, table, StripeView::of(map, id, node), place);
@@ -140,6 +146,7 @@ pub fn reconcile_lane(
     };
     if let LaneRole::Data(data) = &mut role {
         data.set_access(view.access(place), &mut table.io(envelope));
+        data.follow_stage(view.stripe);
     }
     let lane = HeldLane::new(role, envelope, holder, stripe_peers, view.slack());
     table.insert(id, Box::new(lane));
@@ -286,8 +293,10 @@ impl<'a> StripeView<'a> {
 
     fn superblock(self, place: u8) -> Superblock {
         let lane = LaneId { stripe: self.id, place };
-        let slots = self.map.slots.iter().find(|range| range.lane == lane);
-        Superblock::new(slots.map_or(0..=0, |range| range.first.0..=range.last.0), self.map.seed)
+        let mut ranges = self.stripe.future_slots().iter().chain(&self.map.slots);
+        let slots = ranges.find(|range| range.lane == lane);
+        let no_slots = std::ops::RangeInclusive::new(1, 0);
+        Superblock::new(slots.map_or(no_slots, |range| range.first.0..=range.last.0), self.map.seed)
     }
 
     fn config(self) -> StripeConfig {

@@ -139,6 +139,11 @@ impl<'a> JobTable<'a> {
         self.holding
     }
 
+    /// See [`Holding::lease_covers`].
+    pub fn lease_covers(&mut self, id: LaneId, since: MonoTime) -> bool {
+        self.holding.lease_covers(id, since, self.options.now)
+    }
+
     pub fn recount_reservations(&mut self) {
         self.holding.recount_reservations(self.table);
     }

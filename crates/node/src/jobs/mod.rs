@@ -9,6 +9,7 @@ mod job;
 mod maintenance;
 mod page_check;
 mod repair;
+mod reshape;
 mod restore;
 mod scrub;
 mod stand_ins;
@@ -23,6 +24,7 @@ pub use self::job::{Job, JobTable, TurnBudget};
 use self::maintenance::MaintenanceScheduler;
 use self::page_check::PageCheckScheduler;
 use self::repair::RepairScheduler;
+use self::reshape::Reshaper;
 use self::restore::RestoreScheduler;
 use self::scrub::ScrubScheduler;
 use self::stand_ins::StandInCaches;
@@ -42,6 +44,7 @@ pub struct Jobs {
     training: TrainingScheduler,
     backup: Option<BackupWriter>,
     restore: Option<RestoreScheduler>,
+    reshaper: Reshaper,
     /// The driver does a live import's work, as a client of the lanes, and reports this.
     import: Option<cluster::ImportStats>,
     store_reads: u64,
@@ -62,6 +65,7 @@ impl Jobs {
             training: TrainingScheduler::new(limits.training, table.compressor_mut(), now),
             backup: None,
             restore: None,
+            reshaper: Reshaper::new(stopwatch_us),
             import: None,
             store_reads: 0,
         }
@@ -76,6 +80,7 @@ impl Jobs {
     pub fn reset(&mut self) {
         self.backup = None;
         self.restore = None;
+        self.reshaper.reset();
     }
 
     /// A lane has returned between two maps. Call this before any request runs, since a restore may have to
@@ -172,6 +177,11 @@ impl Jobs {
         }
     }
 
+    #[inline]
+    pub fn reshaper(&mut self) -> &mut Reshaper {
+        &mut self.reshaper
+    }
+
     pub fn set_store_reads(&mut self, reads: u64) {
         self.store_reads = reads;
     }
@@ -182,7 +192,9 @@ impl Jobs {
 
     pub fn buffer_bytes(&self) -> usize {
         let import_bytes = self.import.as_ref().map_or(0, |it| it.buffer_bytes as usize);
-        self.backup.as_ref().map_or(0, BackupWriter::buffer_bytes) + import_bytes
+        self.backup.as_ref().map_or(0, BackupWriter::buffer_bytes)
+            + import_bytes
+            + self.reshaper.buffer_bytes()
     }
 }
 
@@ -197,6 +209,8 @@ impl Jobs {
         visit(&mut self.restore);
         visit(&mut self.stand_ins);
         visit(&mut self.backup);
+        // It comes after every job that changes keys, and so finds their changes in the same turn.
+        visit(&mut self.reshaper);
     }
 }
 
@@ -225,6 +239,7 @@ impl Job for Jobs {
             self.page_check.deadline(table, load, now),
             self.backup.deadline(table, load, now),
             self.restore.deadline(table, load, now),
+            self.reshaper.deadline(table, load, now),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -8,6 +8,7 @@ use keyspace::{FreeMap, KeyAccess, LoneRead, LookupKey, TxnAbort, WholeValue};
 use probes::{RarePath, Rule, follows_rule, reach};
 use stripe::{LaneTxn, Position};
 
+use super::copying::LaneService;
 use super::data::DataLane;
 use super::io::NodeLaneIo;
 use super::memory::{LaneMemory, ReadLane, to_abort};
@@ -105,7 +106,7 @@ impl LaneHandle<'_> {
         work: TxnBody<'_>,
     ) -> Result<Option<ReplyGate>, TxnDenial> {
         self.check_open()?;
-        let outcome = self.attempt::<false>(self.data.unix_ms(options), false, work)?;
+        let outcome = self.attempt::<false>(self.data.background_unix_ms(options), false, work)?;
         Ok(self.gate_after(outcome))
     }
 
@@ -135,7 +136,9 @@ impl LaneHandle<'_> {
     fn check_open(&self) -> Result<(), TxnDenial> {
         if !self.data.owner.is_serving() {
             Err(TxnDenial::NotServing)
-        } else if self.data.is_closed() && follows_rule(Rule::RestoreClosesLanes) {
+        } else if (self.data.is_closed() && follows_rule(Rule::RestoreClosesLanes))
+            || self.data.service == LaneService::Closed
+        {
             Err(TxnDenial::Closed)
         } else {
             Ok(())
@@ -166,6 +169,7 @@ impl LaneHandle<'_> {
         let Self { data, io, buffers } = self;
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
+        memory.change_log = data.change_log.as_mut();
         memory.run(data.superblock, unix_ms, work).map_err(|abort| memory.deny(abort))?;
         // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
         if memory.soonest_deadline_ms < floor_ahead_ms {

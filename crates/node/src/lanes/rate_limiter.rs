@@ -51,7 +51,7 @@ impl RepairRateLimiter {
             must_yield.then(|| self.yielding_bytes_per_s.unwrap_or(lowered));
     }
 
-    fn bytes_per_s(&self) -> u64 {
+    pub fn bytes_per_s(&self) -> u64 {
         self.limit_bytes_per_s.min(self.yielding_bytes_per_s.unwrap_or(u64::MAX))
     }
 

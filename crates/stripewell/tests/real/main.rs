@@ -39,6 +39,7 @@ mod pubsub_libraries;
 mod readiness;
 mod real_memory;
 mod released;
+mod reshape;
 mod restores;
 mod returns;
 mod safe_to_stop;

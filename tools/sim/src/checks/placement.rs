@@ -12,7 +12,7 @@ pub fn check_spread(map: &ClusterMap) -> Result<(), Violation> {
         let may_crowd = map.settings.rebuilds_lost_racks;
         for home in &homes {
             let on_host = homes.iter().filter(|other| other.host == home.host).count();
-            if on_host > 1 || (is_in_crowded_rack(home, &homes, map) && !may_crowd) {
+            if on_host > 1 || (is_in_crowded_rack(home, &homes, stripe) && !may_crowd) {
                 return Err(Violation::BadPlacement(id, home.host.clone()));
             }
         }
@@ -23,7 +23,7 @@ pub fn check_spread(map: &ClusterMap) -> Result<(), Violation> {
 /// Whether some rack has more than m lanes of the stripe.
 pub fn is_crowded(stripe: &Stripe, map: &ClusterMap) -> bool {
     let homes = proper_homes(stripe, map);
-    homes.iter().any(|home| is_in_crowded_rack(home, &homes, map))
+    homes.iter().any(|home| is_in_crowded_rack(home, &homes, stripe))
 }
 
 fn proper_homes<'a>(stripe: &Stripe, map: &'a ClusterMap) -> Vec<&'a NodeProfile> {
@@ -31,7 +31,7 @@ fn proper_homes<'a>(stripe: &Stripe, map: &'a ClusterMap) -> Vec<&'a NodeProfile
     proper.map(|(_, it)| &map.members[&it.node].profile).collect()
 }
 
-fn is_in_crowded_rack(home: &NodeProfile, homes: &[&NodeProfile], map: &ClusterMap) -> bool {
+fn is_in_crowded_rack(home: &NodeProfile, homes: &[&NodeProfile], stripe: &Stripe) -> bool {
     let in_rack = homes.iter().filter(|it| it.rack.is_some() && it.rack == home.rack);
-    in_rack.count() > usize::from(map.code.m)
+    in_rack.count() > usize::from(stripe.code.m)
 }

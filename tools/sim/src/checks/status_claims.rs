@@ -157,6 +157,13 @@ impl World {
     /// Whether a claim is false just now. For a refusal, only a later answer can show that.
     fn is_in_doubt(&self, claim: &Claim, map: &ClusterMap) -> bool {
         match *claim {
+            // A reshape has retired what these speak of.
+            Claim::Bears(stripe, _) if map.serving_owner(LaneId { stripe, place: 0 }).is_none() => {
+                false
+            }
+            Claim::Refused(lane) | Claim::Stranded(lane) if map.serving_owner(lane).is_none() => {
+                true
+            }
             Claim::Bears(stripe, hosts) => {
                 !self.processes.failures.is_unsure(stripe) && !self.bears(stripe, hosts, map)
             }
@@ -278,7 +285,7 @@ fn claims_of(status: &ClusterStatus) -> BTreeSet<Claim> {
     let mut claims =
         BTreeSet::from_iter(status.lost_slots.iter().map(|it| Claim::Refused(it.lane)));
     claims.extend(status.stranded_slots.iter().map(|it| Claim::Stranded(it.lane)));
-    for (stripe, it) in (0..).map(StripeId).zip(&status.stripes) {
+    for (stripe, it) in (0..).map(StripeId).zip(&status.stripes).filter(|(_, it)| it.is_in_use()) {
         let most = usize::try_from(it.slack.max(status.slack)).ok().max(hosts_said);
         claims
             .extend(most.into_iter().flat_map(|most| 0..=most).map(|it| Claim::Bears(stripe, it)));

@@ -161,7 +161,7 @@ impl World {
     }
 
     fn flip(&mut self, lane: LaneId) {
-        let holder = self.map().stripe(lane.stripe).places[usize::from(lane.place)];
+        let holder = self.map().holder(lane);
         let Some(node_address) = holder.and_then(|holder| self.processes.address_of(holder.node))
         else {
             return;

@@ -4,10 +4,12 @@
 //! nemesis watches the map and the rare paths, and injects targeted faults just after something has
 //! happened.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, Stripe};
+use cluster::{ClusterMap, ErasureCode, LaneId, Stripe};
+use controller::{AdminRequest, StripeCount};
 use lease::MIN_LEASE;
 use probes::RarePath;
 
@@ -96,7 +98,10 @@ impl Nemesis {
         self.deferred.clear();
         self.at_next_version.clear();
         match storm {
-            FaultPhase::Brief(_) | FaultPhase::Long => self.plan_patterns(now),
+            FaultPhase::Brief(_) | FaultPhase::Long => {
+                self.plan_patterns(now);
+                self.plan_reshapes(map, now);
+            }
             FaultPhase::Decay => self.plan_decay(map, now),
             FaultPhase::Scripted(scripted) => {
                 let roles = ScenarioRoles::new(busy_lane, map, &mut self.rng);
@@ -133,7 +138,8 @@ impl Nemesis {
                 self.schedule(due.faults, now);
             }
         }
-        let has_new_owner = |lane| before.owner(lane).incarnation != after.owner(lane).incarnation;
+        let incarnation = |map: &ClusterMap, lane| map.serving_owner(lane).map(|it| it.incarnation);
+        let has_new_owner = |lane| incarnation(before, lane) != incarnation(after, lane);
         if let FaultPhase::Scripted(scripted) = self.storm {
             if let Some(roles) =
                 self.roles.take_if(|roles| now < self.all_clear && has_new_owner(roles.lane))
@@ -146,8 +152,11 @@ impl Nemesis {
         if let Some(lane) = self.rng.any(lanes.filter(|lane| has_new_owner(*lane))) {
             self.agenda.add(now, PlannedFault::Fault(Fault::FocusLoad(lane)));
         }
-        for (old, new) in before.stripes.iter().zip(&after.stripes) {
-            if old != new && self.should_target(self.scenario.targeting, now) {
+        let unborn = Stripe::retired(before.version());
+        for (old, new) in
+            before.stripes.iter().chain(std::iter::repeat(&unborn)).zip(&after.stripes)
+        {
+            if old != new && !new.is_retired() && self.should_target(self.scenario.targeting, now) {
                 self.strike_stripe((old, before), (new, after), now);
             }
         }
@@ -295,16 +304,39 @@ impl Nemesis {
         }
     }
 
+    /// Each request takes the place of the last, so some reshapes are turned back half way.
+    fn plan_reshapes(&mut self, map: &ClusterMap, now: TrueTime) {
+        if !self.scenario.has_reshapes {
+            return;
+        }
+        let hosts = BTreeSet::from_iter(map.members.values().map(|it| &it.profile.host)).len();
+        let mut due = now;
+        while due < self.storm_ends {
+            let m = self.rng.pick(&[map.code.m, 2, 2, 3]);
+            let other = ErasureCode { k: self.rng.between(3, 7) as u8, m };
+            let code = Some(other).filter(|it| it.k > it.m && it.width() < hosts);
+            let stripes = Some(StripeCount::About(self.rng.between(1, 8) as u16));
+            self.agenda.add(
+                due,
+                PlannedFault::Fault(Fault::AdminRequest(AdminRequest::Reshape { code, stripes })),
+            );
+            self.plan_load_burst(due + self.scenario.store_latency);
+            due += self.rng.millis(5, 1200);
+        }
+    }
+
     /// Plans bit flips, crashes and a false alarm. A damaged lane counts as one failure, which leaves room
     /// for m - 1 others, those of a stripe that is already short included.
     fn plan_decay(&mut self, map: &ClusterMap, now: TrueTime) {
-        let (mut faults, m) = (Vec::new(), usize::from(map.code.m));
+        let codes = map.stripes_with_ids().map(|(_, it)| it.code);
+        let (mut faults, m) =
+            (Vec::new(), usize::from(codes.fold(map.code.m, |m, it| m.min(it.m))));
         let failed = |stripe: &Stripe| {
             stripe.places.iter().filter(|it| it.is_none_or(|it| it.stand_in)).count()
         };
         let bears_more = |it: &Stripe| failed(it) < m && !it.halted;
-        for (stripe, _) in map.stripes_with_ids().filter(|(_, it)| bears_more(it)) {
-            let place = self.rng.between(0, map.code.width() - 1) as u8;
+        for (stripe, it) in map.stripes_with_ids().filter(|(_, it)| bears_more(it)) {
+            let place = self.rng.between(0, it.code.width() - 1) as u8;
             faults.extend(vec![Fault::Flip(LaneId { stripe, place }); self.rng.between(1, 6)]);
         }
         let is_any_short = map.stripes.iter().any(|stripe| failed(stripe) > 0);

@@ -25,6 +25,7 @@ mod quick_failovers;
 mod quorum;
 mod random_splits;
 mod repair;
+mod reshape;
 mod restarts;
 mod resumed_heirs;
 mod rival_controllers;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use cluster::timeouts::{ACK_TIMEOUT, HEARTBEAT_INTERVAL, RELAY_PERIOD};
 use cluster::{
-    Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime, NodeId,
-    NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, VersionReports, Vote,
-    VoteAnswer,
+    CopyState, Heartbeat, LaneId, LatencyReport, Layer, MapLog, MapUpdate, MapVersion, MonoTime,
+    NodeId, NodeProfile, NodeStats, PeerFailure, Proposal, Standstill, ToNode, VersionReports,
+    Vote, VoteAnswer,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +56,7 @@ pub struct FakeNode {
     pub repeated_changes: usize,
     pub heartbeat_at: MonoTime,
     unfinished: Vec<(LaneId, MapVersion)>,
+    copies: Vec<(LaneId, MapVersion, CopyState)>,
     /// The origins of the heirs that have been heard from.
     heard_heirs: BTreeSet<(LaneId, MapVersion)>,
     /// The peers to which the node has sent a message, and when.
@@ -88,6 +89,7 @@ impl FakeNode {
             repeated_changes: 0,
             heartbeat_at: MonoTime::default(),
             unfinished: Vec::new(),
+            copies: Vec::new(),
             heard_heirs: BTreeSet::new(),
             awaited: BTreeMap::new(),
         }
@@ -172,6 +174,7 @@ impl FakeNode {
             kept: self.kept(),
             unheard_heirs: self.unheard_heirs(),
             dropped: Vec::new(),
+            copies: self.copies.clone(),
             suspects: self.awaited.iter().filter_map(suspect).collect(),
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
@@ -228,13 +231,18 @@ impl FakeNode {
         let Some(map) = self.log.map() else { return };
         self.joined_in.get_or_insert(map.version());
         self.pages.retain(|&(lane, origin)| {
-            map.stripe(lane.stripe).stack(lane.place).iter().any(|it| it.origin == origin)
+            let stripe = map.stripe(lane.stripe);
+            stripe.born <= origin && stripe.stack(lane.place).iter().any(|it| it.origin == origin)
         });
         self.unfinished.clear();
+        self.copies.clear();
         for (id, stripe) in map.stripes_with_ids() {
             for (place, holder) in stripe.holders().filter(|(_, it)| it.node == self.id) {
                 let lane = LaneId { stripe: id, place };
                 self.pages.insert((lane, holder.origin));
+                let state =
+                    if stripe.is_closed() { CopyState::Sealed } else { CopyState::CaughtUp };
+                self.copies.extend(stripe.stage.batch().map(|_| (lane, stripe.epoch, state)));
                 self.unfinished.extend((!holder.whole).then_some((lane, holder.incarnation)));
             }
         }

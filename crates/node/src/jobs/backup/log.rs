@@ -72,7 +72,7 @@ impl LogWriter {
         if self.poll_leases_at.is_some_and(|at| at <= now) {
             let (mut is_any_late, mut has_any_risen) = (false, false);
             context.table.for_each_lease(|data, covers| {
-                if data.owner().is_serving() && !data.is_closed() {
+                if data.owner().is_serving() && !data.is_closed() && data.has_clients() {
                     let (backup, _) = data.backup_mut();
                     has_any_risen |= backup.renew(moment, |since| {
                         covers(since) || !follows_rule(Rule::BackupUnderLease)

@@ -320,7 +320,9 @@ impl BackupWriter {
     }
 
     pub fn stats(&self, table: &LaneTable, now: MonoTime) -> BackupStats {
-        let unstored = table.data_lanes().filter(|(_, data)| data.backup().checkpoint().is_none());
+        let unstored = table
+            .data_lanes()
+            .filter(|(_, data)| data.has_clients() && data.backup().checkpoint().is_none());
         let is_shared = self.surveyor.is_shared();
         let stats =
             |(id, data): (LaneId, &DataLane)| data.backup().stats(id, now).filter(|_| is_shared);

@@ -57,6 +57,8 @@ pub struct StoreSurveyor {
     pub round: u64,
     /// The nodes that own data lanes.
     owners: BTreeSet<NodeId>,
+    /// Whether some slots have changed lanes, so that their older checkpoints are under other lanes' names.
+    has_been_reshaped: bool,
     sharing: Sharing,
     marks: MarkWatcher,
     /// The latest round, and when this node learnt of it.
@@ -99,6 +101,7 @@ impl StoreSurveyor {
             sought_segments: 0,
             missing_segment: None,
             owners: BTreeSet::new(),
+            has_been_reshaped: false,
             sharing: Sharing::Unknown,
             surveys: 0,
             surveyed_at: now,
@@ -112,6 +115,7 @@ impl StoreSurveyor {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap, now: MonoTime) {
+        self.has_been_reshaped = map.stripes.iter().any(|stripe| stripe.born.0 > 0);
         self.owners = map.slots.iter().map(|range| map.owner(range.lane).node).collect();
         self.marks.follow_map(map, now);
     }
@@ -189,7 +193,10 @@ impl StoreSurveyor {
         self.surveys += 1;
         let must_list_all = std::mem::take(&mut self.is_alerted) || round > self.round;
         let turn = (!must_list_all).then_some(self.surveys);
-        let only_slots = is_thrifty.then(|| slots_to_list(table, context.target.log, turn));
+        let may_have_forerunners = self.has_been_reshaped
+            && lanes().any(|it| it.leased.is_some() && it.standing != RankStanding::Highest);
+        let only_slots = (is_thrifty && !may_have_forerunners)
+            .then(|| slots_to_list(table, context.target.log, turn));
         for (_, data) in table.data_lanes_mut().filter(|(_, it)| it.backup().leased.is_some()) {
             if data.backup().standing == RankStanding::Unknown {
                 data.backup_mut().0.standing = RankStanding::Listing;
@@ -338,9 +345,10 @@ impl StoreSurveyor {
 
 /// The slots of the node's data lanes. With a `turn`, the sample has only one of those that are known to rank highest.
 fn slots_to_list(table: &LaneTable, log: LogName, turn: Option<usize>) -> ListedSlots {
-    let lane_count = table.data_lanes().count();
+    let lanes = || table.data_lanes().filter(|(_, data)| data.has_clients());
+    let lane_count = lanes().count();
     let (mut sample, mut others) = (Vec::new(), Vec::new());
-    for (index, (_, data)) in table.data_lanes().enumerate() {
+    for (index, (_, data)) in lanes().enumerate() {
         let is_sampled = data.backup().standing != RankStanding::Highest
             || turn.is_none_or(|turn| turn % lane_count == index);
         if is_sampled { &mut sample } else { &mut others }.push(data.superblock().slots().into());

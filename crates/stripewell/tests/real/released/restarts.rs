@@ -269,3 +269,18 @@ fn the_release_can_be_started_again_until_new_nodes_have_met_a_new_controller() 
         start_with(BINARY, cluster, &all)
     });
 }
+
+#[test]
+fn a_cluster_of_the_release_takes_another_code_and_more_stripes() {
+    on_released(identity, |cluster, _| {
+        let mut oracle = KeyOracle::fill(cluster)?;
+        let stopped = stop_all(cluster)?;
+        start_with(BINARY, cluster, &stopped)?;
+        await_rest(cluster)?;
+        let output = cluster.run(&["set", "code", "6+2"])?;
+        ensure!(output.contains("stripes at 6+2."), "{output}");
+        oracle.disconnect();
+        oracle.check()?;
+        oracle.churn()
+    });
+}

@@ -1,0 +1,174 @@
+//! A cluster that has changed its size and its code is as good as one that was formed so.
+//!
+//! `cargo test -p stripewell-controller reshape:: -- --include-ignored --show-output` prints the figures of
+//! `journal/981`. Memory is counted in slots, with each parity as long as its longest data lane.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{ClusterMap, ErasureCode, HashSlot, NodeId, Stripe};
+use stripewell_controller::{AdminReply, AdminRequest, StripeCount};
+
+use crate::rig::*;
+
+const TEN_TWO: ErasureCode = ErasureCode { k: 10, m: 2 };
+
+#[derive(Clone, Copy, Debug)]
+struct Shape {
+    /// All memory, over that of the data.
+    overhead: f64,
+    /// The same, if every node were as full as the fullest.
+    fullest: f64,
+    /// The slots of the longest lane, which one node must rebuild alone.
+    longest_lane: usize,
+    most_lanes_on_a_node: usize,
+    ranges_per_master: f64,
+}
+
+impl Shape {
+    fn of(map: &ClusterMap) -> Self {
+        let mut lanes = Vec::from_iter(map.stripes.iter().map(|it| vec![0; it.places.len()]));
+        for range in map.slots.iter().chain(map.stripes.iter().flat_map(Stripe::future_slots)) {
+            lanes[usize::from(range.lane.stripe.0)][usize::from(range.lane.place)] = range.count();
+        }
+        let mut held = BTreeMap::<NodeId, Vec<usize>>::new();
+        for (stripe, lanes) in map.stripes.iter().zip(&mut lanes) {
+            let longest = lanes.iter().copied().max().unwrap_or(0);
+            lanes[usize::from(stripe.code.k)..].fill(longest);
+            for (place, holder) in stripe.placed() {
+                held.entry(holder.node).or_default().push(lanes[usize::from(place)]);
+            }
+        }
+        let loads = || held.values().map(|lanes| lanes.iter().sum::<usize>());
+        let nodes = map.members.values().filter(|member| member.accepts_lanes()).count();
+        let owners = Vec::from_iter(map.slots.iter().map(|range| map.owner(range.lane).node));
+        let ranges = owners.chunk_by(|one, next| one == next).count();
+        Self {
+            overhead: loads().sum::<usize>() as f64 / f64::from(HashSlot::COUNT),
+            fullest: (loads().max().unwrap() * nodes) as f64 / f64::from(HashSlot::COUNT),
+            longest_lane: lanes.into_iter().flatten().max().unwrap(),
+            most_lanes_on_a_node: held.values().map(Vec::len).max().unwrap(),
+            ranges_per_master: ranges as f64 / BTreeSet::from_iter(owners).len() as f64,
+        }
+    }
+}
+
+fn form(code: ErasureCode, hosts: usize) -> TestCluster {
+    TestCluster::formed(code, (0..hosts).map(|it| profile(it, 1, None)))
+}
+
+/// Runs until the map stands still. Returns the highest `overhead` and `fullest` on the way.
+fn come_to_rest(cluster: &mut TestCluster) -> (f64, f64) {
+    let (mut calm_steps, mut peak) = (0, (0.0, 0.0));
+    for _ in 0..100_000 {
+        cluster.run(ms(100));
+        let earlier = cluster.stored.drain(..cluster.stored.len().saturating_sub(1));
+        calm_steps = if earlier.len() == 0 { calm_steps + 1 } else { 0 };
+        drop(earlier);
+        let shape = Shape::of(&cluster.map());
+        peak = (shape.overhead.max(peak.0), shape.fullest.max(peak.1));
+        if calm_steps == 15 {
+            return peak;
+        }
+    }
+    panic!("the map never stands still");
+}
+
+fn resize(cluster: &mut TestCluster, hosts: usize) {
+    let present = cluster.nodes.len();
+    (present..hosts).for_each(|it| cluster.start(profile(it, 1, None)));
+    for node in (hosts..present).rev() {
+        cluster.admin_request(AdminRequest::Drain { address: format!("n{node}:7000") });
+    }
+    come_to_rest(cluster);
+}
+
+#[track_caller]
+fn reshape(cluster: &mut TestCluster, code: ErasureCode, stripes: StripeCount) {
+    let before = Shape::of(&cluster.map());
+    cluster.admin_request(AdminRequest::Reshape { code: Some(code), stripes: Some(stripes) });
+    let (peak, map) = (come_to_rest(cluster), cluster.map());
+    println!("before {before:.3?}\npeak   {peak:.3?}");
+    assert_eq!(map.settings.reshape, None);
+    assert!(map.stripes_with_ids().all(|(_, stripe)| stripe.code == code));
+    assert!(peak.0 < 1.05 * before.overhead.max(Shape::of(&map).overhead));
+}
+
+#[track_caller]
+fn assert_as_good_as_new(cluster: &TestCluster, hosts: usize) {
+    let map = cluster.map();
+    let (after, new) = (Shape::of(&map), Shape::of(&form(map.code, hosts).map()));
+    println!("after  {after:.3?}\nnew    {new:.3?}");
+    assert!(after.overhead < 1.1 * new.overhead && after.fullest < 1.1 * new.fullest);
+    // An old lane is cut into a whole number of new ones, which is too coarse for the step from 10 hosts to 14.
+    let tenths = if hosts == 14 { 15 } else { 11 };
+    assert!(10 * after.longest_lane <= tenths * new.longest_lane);
+    assert!(10 * after.most_lanes_on_a_node <= 11 * new.most_lanes_on_a_node);
+}
+
+fn grow_from_ten(old_code: ErasureCode, hosts: usize, code: ErasureCode) -> TestCluster {
+    let mut cluster = form(old_code, 10);
+    resize(&mut cluster, hosts);
+    reshape(&mut cluster, code, StripeCount::ForPresentSize);
+    assert_as_good_as_new(&cluster, hosts);
+    cluster
+}
+
+#[test]
+fn a_grown_cluster_takes_a_wider_code() {
+    grow_from_ten(FOUR_TWO, 240, TEN_TWO);
+}
+
+#[test]
+fn a_small_cluster_takes_a_wider_code_and_gives_it_up() {
+    let mut cluster = grow_from_ten(FOUR_TWO, 14, TEN_TWO);
+    reshape(&mut cluster, FOUR_TWO, StripeCount::ForPresentSize);
+    assert_as_good_as_new(&cluster, 14);
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_again() {
+    let mut cluster = grow_from_ten(SIX_TWO, 120, SIX_TWO);
+    reshape(&mut cluster, SIX_TWO, StripeCount::About(130));
+    resize(&mut cluster, 10);
+    assert_as_good_as_new(&cluster, 10);
+}
+
+#[test]
+#[should_panic(expected = "the slot map is long")]
+fn known_bug_a_reshape_lengthens_the_slot_map() {
+    let map = grow_from_ten(FOUR_TWO, 72, TEN_TWO).map();
+    assert!(Shape::of(&map).ranges_per_master <= 4.0, "the slot map is long");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_cluster_grows_a_hundredfold_and_shrinks_again() {
+    let mut cluster = grow_from_ten(FOUR_TWO, 1000, TEN_TWO);
+    reshape(&mut cluster, TEN_TWO, StripeCount::About(117));
+    resize(&mut cluster, 14);
+    assert_as_good_as_new(&cluster, 14);
+}
+
+#[test]
+fn a_shape_that_the_cluster_cannot_carry_is_refused_before_anything_moves() {
+    let mut cluster = TestCluster::formed(FOUR_TWO, (0..11).map(|it| profile(it, 1, Some(4))));
+    cluster.settle();
+    let before = cluster.map();
+    for (k, stripes, reason) in
+        [(10, 9, "12 hosts"), (8, 9, "rack"), (2, 9, "greater"), (4, 0, "1 to"), (4, 4097, "1 to")]
+    {
+        let (code, stripes) = (Some(ErasureCode { k, m: 2 }), Some(StripeCount::About(stripes)));
+        let reply = cluster.admin_request(AdminRequest::Reshape { code, stripes });
+        assert!(matches!(&reply, AdminReply::Refused(text) if text.contains(reason)), "{reply:?}");
+        assert_eq!(cluster.map(), before);
+    }
+}
+
+/// A cluster with no groups forms with each node's lanes side by side, and so no stripe's beside another's.
+#[test]
+#[should_panic(expected = "too many stripes are left")]
+fn known_bug_the_stripes_that_a_small_cluster_formed_with_cannot_merge() {
+    let mut cluster = form(FOUR_TWO, 8);
+    reshape(&mut cluster, FOUR_TWO, StripeCount::About(8));
+    assert!(cluster.map().stripe_count() <= 10, "too many stripes are left");
+}

@@ -1,0 +1,42 @@
+//! The log of which keys have changed, in a lane that is being copied.
+
+use crate::memory::TxnMemory;
+
+/// One entry of a [change log](TxnMemory::change_log).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyChange {
+    /// Anything about this key may have changed.
+    Whole(Vec<u8>),
+    /// This key holds a large collection. Its expiry and the members with these names may have changed, and
+    /// fields may have expired.
+    Members(Vec<u8>, Vec<Vec<u8>>),
+    /// Every key may have been removed.
+    All,
+}
+
+/// A change to some members of a large collection that is about to be made.
+///
+/// Every change is logged as [`KeyChange::Whole`], so code that knows nothing of the log is only slower for it. This
+/// narrows those entries afterwards, or else a busy leaderboard would be copied again after each write.
+pub(crate) struct MemberChange {
+    log_length: usize,
+    key: Vec<u8>,
+    names: Vec<Vec<u8>>,
+}
+
+impl MemberChange {
+    /// It is `None` if the lane keeps no log.
+    #[inline]
+    pub fn begin(memory: &mut dyn TxnMemory, key: &[u8], names: Vec<Vec<u8>>) -> Option<Self> {
+        let log_length = memory.change_log()?.len();
+        Some(Self { log_length, key: key.to_vec(), names })
+    }
+
+    pub fn finish(self, memory: &mut dyn TxnMemory) {
+        let log = memory.change_log().expect("a log lasts as long as its transaction");
+        let is_covered =
+            |it: &mut KeyChange| matches!(it, KeyChange::Whole(key) if *key == self.key);
+        log.extract_if(self.log_length.., is_covered).for_each(drop);
+        log.push(KeyChange::Members(self.key, self.names));
+    }
+}

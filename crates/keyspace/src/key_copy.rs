@@ -1,0 +1,126 @@
+//! Keeping a copy of a lane's keys in other lanes, while clients go on changing them.
+//!
+//! The source logs only *which* keys and members change. A [`KeyCopy`] carries their state at the moment
+//! that it is read. So a key that changes often is sent once, and a change that was rolled back does no harm.
+
+use serde::{Deserialize, Serialize};
+
+use crate::collection::MemberUpdate;
+use crate::meter::{Unmetered, ValueError};
+use crate::operations::Keyspace;
+use crate::value::{Value, ValuePiece};
+
+/// What makes another lane's copy of one key more like the original.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyCopy {
+    /// The key.
+    #[serde(with = "serde_bytes")]
+    pub key: Vec<u8>,
+    step: CopyStep,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum CopyStep {
+    Remove,
+    /// The first piece replaces whatever the key holds, and the others add to it.
+    Piece {
+        is_first: bool,
+        value: Value,
+        expires_at_ms: Option<u64>,
+    },
+    /// Some members of a large collection. The fields that had expired by `now_ms` are gone too.
+    Members {
+        present: Value,
+        absent: Vec<Vec<u8>>,
+        expires_at_ms: Option<u64>,
+        now_ms: u64,
+    },
+}
+
+impl KeyCopy {
+    /// About how much there is to send.
+    pub fn size_bytes(&self) -> usize {
+        const ITEM_BYTES: usize = 8;
+        let value_bytes = |value: &Value| value.raw_bytes() + ITEM_BYTES * value.member_count();
+        let step_bytes = match &self.step {
+            CopyStep::Remove => 0,
+            CopyStep::Piece { value, .. } => value_bytes(value),
+            CopyStep::Members { present, absent, .. } => {
+                value_bytes(present) + absent.iter().map(|it| ITEM_BYTES + it.len()).sum::<usize>()
+            }
+        };
+        ITEM_BYTES + self.key.len() + step_bytes
+    }
+}
+
+impl Keyspace<'_> {
+    /// Copies the piece of `key` at `cursor`, which starts at 0. Also returns the next cursor, if there is more.
+    pub fn copy_piece(
+        &mut self,
+        key: &[u8],
+        cursor: u64,
+    ) -> Result<(KeyCopy, Option<u64>), ValueError> {
+        let (step, next) = match self.read_piece(key, cursor, &Unmetered)? {
+            Some(ValuePiece { value, expires_at_ms, next_cursor }) => {
+                (CopyStep::Piece { is_first: cursor == 0, value, expires_at_ms }, next_cursor)
+            }
+            None => (CopyStep::Remove, None),
+        };
+        Ok((KeyCopy { key: key.to_vec(), step }, next))
+    }
+
+    /// Copies the expiry of a large collection, and the first of the members with these `names`. Also returns how
+    /// many names that covers. Returns `None` if the key no longer holds a large collection.
+    pub fn copy_members<'n>(
+        &mut self,
+        key: &[u8],
+        names: impl Iterator<Item = &'n [u8]>,
+    ) -> Result<Option<(KeyCopy, usize)>, ValueError> {
+        let found = self.find_record(key.into())?.filter(|record| record.meta.kind.is_large());
+        let Some(meta) = found.map(|record| record.meta) else { return Ok(None) };
+        let (kind, now_ms) = (meta.kind.value_kind(), self.now_ms);
+        let Some(mut present) = Value::with_no_members(kind) else { return Ok(None) };
+        let collection = self.collection(key, kind, &Unmetered)?;
+        let (mut absent, mut count, mut bytes) = (Vec::new(), 0, 0);
+        for name in names {
+            if Value::is_full_piece(count, bytes) {
+                break;
+            }
+            let member = collection.get(name)?;
+            count += 1;
+            bytes += name.len() + member.map_or(0, |it| it.value.len());
+            match member {
+                Some(member) => present.push(member),
+                None => absent.push(name.to_vec()),
+            }
+        }
+        let step = CopyStep::Members { present, absent, expires_at_ms: meta.expires_at_ms, now_ms };
+        Ok(Some((KeyCopy { key: key.to_vec(), step }, count)))
+    }
+
+    /// Applies a copy, and returns how many more keys the lane has for it. The keyspace's time must be zero,
+    /// since only the source decides what has expired.
+    pub fn apply_copy(&mut self, copy: &KeyCopy) -> Result<i64, ValueError> {
+        assert_eq!(self.now_ms, 0, "a copy expires nothing by its own clock");
+        let (key, keys_before) = (&copy.key[..], self.open()?.heap.header.keys);
+        match &copy.step {
+            CopyStep::Remove => _ = self.remove(key)?,
+            CopyStep::Piece { is_first, value, expires_at_ms } => {
+                if *is_first {
+                    self.remove(key)?;
+                }
+                self.write_piece(key, value, *expires_at_ms, &Unmetered)?;
+            }
+            CopyStep::Members { present, absent, expires_at_ms, now_ms } => {
+                self.write_piece(key, present, *expires_at_ms, &Unmetered)?;
+                if let Some(record) = self.find_record(key.into())? {
+                    let removals = absent.iter().map(|name| (&name[..], MemberUpdate::Remove));
+                    let kind = record.meta.kind.value_kind();
+                    self.update_members(key, kind, removals, &Unmetered, |_, it| Ok(it))?;
+                }
+                self.with_table(|table| table.follow_field_expiry(key.into(), *now_ms))?;
+            }
+        }
+        Ok(i64::from(self.open()?.heap.header.keys) - i64::from(keys_before))
+    }
+}

@@ -1,0 +1,240 @@
+//! What a source lane has yet to send: the keys that its scan has not reached, and those that have changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use keyspace::{KeyChange, KeyCopy};
+use probes::{Rule, follows_rule};
+
+use crate::lanes::{LaneHandle, TxnDenial, TxnOptions};
+
+/// The scan lists about this many keys at a time.
+const KEYS_PER_SCAN: usize = 32;
+/// About what a listed key or name takes, besides its bytes.
+const ENTRY_BYTES: usize = 80;
+
+type Name = Vec<u8>;
+type Cursors = BTreeMap<Name, u64>;
+
+enum Staleness {
+    Whole,
+    Members(BTreeSet<Name>),
+}
+
+/// # Invariant
+///
+/// Once all that has been taken from here is applied in order, the copy differs from the lane only in what is
+/// still listed here or in the lane's change log, and in the keys beyond the scan's cursor.
+pub struct CopyBacklog {
+    /// It is `None` once the scan has ended.
+    scan_cursor: Option<u32>,
+    scanned: Vec<Name>,
+    /// A key that the scan has found, if only some of its pieces have been taken, with the cursor of the next.
+    unfinished: Cursors,
+    /// The same for stale keys, whose pieces are not held to the rate.
+    unfinished_stale: Cursors,
+    stale: BTreeMap<Name, Staleness>,
+    stale_bytes: usize,
+    /// The stale keys take turns, from the one after this.
+    last_refreshed: Name,
+    /// The keys that have taken several pieces.
+    bulky: BTreeSet<Name>,
+    /// The bulky keys that have changed as a whole. They may do so again and again, so they wait for the lane to close.
+    deferred: BTreeSet<Name>,
+    is_closed: bool,
+}
+
+impl Staleness {
+    fn size_bytes(&self, key: &[u8]) -> usize {
+        match self {
+            Self::Whole => entry_bytes(key),
+            Self::Members(names) => {
+                entry_bytes(key) + names.iter().map(|it| entry_bytes(it)).sum::<usize>()
+            }
+        }
+    }
+}
+
+fn entry_bytes(name: &[u8]) -> usize {
+    ENTRY_BYTES + name.len()
+}
+
+fn take_next_piece(
+    cursors: &mut Cursors,
+    lane: &mut LaneHandle<'_>,
+    options: TxnOptions,
+) -> Result<Option<KeyCopy>, TxnDenial> {
+    let Some(mut entry) = cursors.first_entry() else { return Ok(None) };
+    let (copy, next) =
+        lane.run_for_copy(options, |keys| keys.copy_piece(entry.key(), *entry.get()))?;
+    match next {
+        Some(cursor) => entry.insert(cursor),
+        None => entry.remove(),
+    };
+    Ok(Some(copy))
+}
+
+impl CopyBacklog {
+    pub fn of_whole_lane() -> Self {
+        Self {
+            scan_cursor: Some(0),
+            scanned: Vec::new(),
+            unfinished: BTreeMap::new(),
+            unfinished_stale: BTreeMap::new(),
+            stale: BTreeMap::new(),
+            stale_bytes: 0,
+            last_refreshed: Name::new(),
+            bulky: BTreeSet::new(),
+            deferred: BTreeSet::new(),
+            is_closed: false,
+        }
+    }
+
+    /// The memory that the list of changes takes.
+    pub fn stale_bytes(&self) -> usize {
+        self.stale_bytes
+    }
+
+    pub fn has_stale_keys(&self) -> bool {
+        !self.stale.is_empty() || self.is_amid_a_stale_key()
+    }
+
+    pub fn is_amid_a_stale_key(&self) -> bool {
+        !self.unfinished_stale.is_empty()
+    }
+
+    /// Whether some keys or pieces have never been taken.
+    pub fn has_bulk(&self) -> bool {
+        self.scan_cursor.is_some() || !self.scanned.is_empty() || !self.unfinished.is_empty()
+    }
+
+    /// Notes a change to one key. [reshape-follows-writes]
+    pub fn note(&mut self, change: KeyChange) {
+        match change {
+            _ if !follows_rule(Rule::ReshapeFollowsWrites) => {}
+            KeyChange::All => unreachable!("a flush ends the copy"),
+            KeyChange::Whole(key) | KeyChange::Members(key, _) if self.deferred.contains(&key) => {}
+            KeyChange::Whole(key) => self.mark_stale(key),
+            KeyChange::Members(key, names) => {
+                let staleness = self.stale.entry(key).or_insert_with_key(|key| {
+                    self.stale_bytes += entry_bytes(key);
+                    Staleness::Members(BTreeSet::new())
+                });
+                let Staleness::Members(known) = staleness else { return };
+                for name in names {
+                    let bytes = entry_bytes(&name);
+                    self.stale_bytes += if known.insert(name) { bytes } else { 0 };
+                }
+            }
+        }
+    }
+
+    /// No client changes the lane any more, so nothing is put off.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+        std::mem::take(&mut self.deferred).into_iter().for_each(|key| self.mark_stale(key));
+    }
+
+    /// Takes a step on the next stale key, which there must be. A step need not give a copy.
+    pub fn take_stale(
+        &mut self,
+        lane: &mut LaneHandle<'_>,
+        options: TxnOptions,
+    ) -> Result<Option<KeyCopy>, TxnDenial> {
+        if self.stale.is_empty() {
+            return take_next_piece(&mut self.unfinished_stale, lane, options);
+        }
+        let later = (Bound::Excluded(&self.last_refreshed), Bound::Unbounded);
+        let mut in_turn = self.stale.range::<Name, _>(later).chain(&self.stale);
+        let (key, staleness) = in_turn.next().expect("some key is stale");
+        let key = key.clone();
+        let copy = match staleness {
+            Staleness::Whole => {
+                let copy = self.take_first_piece(&key, lane, options)?;
+                self.unfinished_stale.extend(self.unfinished.remove_entry(&key));
+                copy
+            }
+            Staleness::Members(names) => {
+                let read = lane.run_for_copy(options, |keys| {
+                    keys.copy_members(&key, names.iter().map(Vec::as_slice))
+                })?;
+                match &read {
+                    Some((_, count)) => self.forget_names(&key, *count),
+                    None => self.mark_stale(key.clone()),
+                }
+                read.map(|(copy, _)| copy)
+            }
+        };
+        self.last_refreshed = key;
+        Ok(copy)
+    }
+
+    /// Takes a step on what has never been taken. A step need not give a copy.
+    pub fn take_bulk(
+        &mut self,
+        lane: &mut LaneHandle<'_>,
+        options: TxnOptions,
+    ) -> Result<Option<KeyCopy>, TxnDenial> {
+        if !self.unfinished.is_empty() {
+            return take_next_piece(&mut self.unfinished, lane, options);
+        }
+        if let Some(key) = self.scanned.pop() {
+            // A bulky key that a write has brought forward is up to date already.
+            if self.bulky.contains(&key) {
+                return Ok(None);
+            }
+            return self
+                .take_first_piece(&key, lane, options)
+                .inspect_err(|_| self.scanned.push(key));
+        }
+        let Some(cursor) = self.scan_cursor else { return Ok(None) };
+        let (next, found) = lane.run_for_copy(options, |keys| {
+            let mut found = Vec::new();
+            let next = keys.scan(cursor, KEYS_PER_SCAN, &mut |key, _| found.push(key.to_vec()))?;
+            Ok((next, found))
+        })?;
+        self.scan_cursor = (next != 0).then_some(next);
+        self.scanned = found;
+        Ok(None)
+    }
+
+    fn take_first_piece(
+        &mut self,
+        key: &[u8],
+        lane: &mut LaneHandle<'_>,
+        options: TxnOptions,
+    ) -> Result<Option<KeyCopy>, TxnDenial> {
+        let (copy, next) = lane.run_for_copy(options, |keys| keys.copy_piece(key, 0))?;
+        self.forget_stale(key);
+        let Some(cursor) = next else { return Ok(Some(copy)) };
+        if !self.bulky.insert(key.to_vec()) && !self.is_closed {
+            self.deferred.insert(key.to_vec());
+            return Ok(None);
+        }
+        self.unfinished.insert(key.to_vec(), cursor);
+        Ok(Some(copy))
+    }
+
+    fn mark_stale(&mut self, key: Name) {
+        // The cursor was one into the key's former value.
+        self.unfinished.remove(&key);
+        self.unfinished_stale.remove(&key);
+        self.forget_stale(&key);
+        self.stale_bytes += entry_bytes(&key);
+        self.stale.insert(key, Staleness::Whole);
+    }
+
+    fn forget_stale(&mut self, key: &[u8]) {
+        self.stale_bytes -= self.stale.remove(key).map_or(0, |it| it.size_bytes(key));
+    }
+
+    fn forget_names(&mut self, key: &[u8], count: usize) {
+        let Some(Staleness::Members(names)) = self.stale.get_mut(key) else { return };
+        for name in std::iter::from_fn(|| names.pop_first()).take(count) {
+            self.stale_bytes -= entry_bytes(&name);
+        }
+        if names.is_empty() {
+            self.forget_stale(key);
+        }
+    }
+}

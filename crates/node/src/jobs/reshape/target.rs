@@ -1,0 +1,112 @@
+//! The owner of a target lane: it writes the keys that sources send, and tells each source when they are saved.
+
+use std::collections::VecDeque;
+
+use cluster::{CopyState, MonoTime, NodeId};
+use keyspace::{KeyCopy, TxnAbort};
+
+use super::ROOM_TIMEOUT;
+use crate::jobs::JobTable;
+use crate::lanes::{GateState, ReplyGate, TxnDenial};
+use crate::transport::{CopyFlow, PeerMessage, ReshapeMessage};
+
+/// One message of a source.
+struct Delivery {
+    /// The copies that have yet to be applied.
+    copies: VecDeque<KeyCopy>,
+    bytes: usize,
+    added_keys: i64,
+}
+
+/// What one source lane has sent to one target lane, and has not been told is saved.
+pub struct Inflow {
+    flow: CopyFlow,
+    source_owner: NodeId,
+    /// The lane's generation when the flow began. In any other, unsaved writes may have been retracted.
+    generation: u64,
+    unapplied: VecDeque<Delivery>,
+    unsaved: VecDeque<(Delivery, ReplyGate)>,
+    full_since: Option<MonoTime>,
+    has_failed: bool,
+}
+
+impl Inflow {
+    pub fn new(flow: CopyFlow, source_owner: NodeId, generation: u64) -> Self {
+        let (unapplied, unsaved) = Default::default();
+        Self {
+            flow,
+            source_owner,
+            generation,
+            unapplied,
+            unsaved,
+            full_since: None,
+            has_failed: false,
+        }
+    }
+
+    pub fn buffer_bytes(&self) -> usize {
+        self.unapplied.iter().map(|it| it.bytes + it.copies.len() * size_of::<KeyCopy>()).sum()
+    }
+
+    pub fn handle_keys(&mut self, copies: Vec<KeyCopy>) {
+        if !self.has_failed {
+            let bytes = copies.iter().map(KeyCopy::size_bytes).sum();
+            self.unapplied.push_back(Delivery { copies: copies.into(), bytes, added_keys: 0 });
+        }
+    }
+
+    /// Applies one delivery, as far as the lane takes writes. Returns whether it has applied all of one.
+    pub fn apply(&mut self, table: &mut JobTable<'_>) -> bool {
+        let options = table.options;
+        let Some(delivery) = self.unapplied.front_mut() else { return false };
+        let Some(mut lane) = table.lane(self.flow.target) else { return false };
+        while let Some(copy) = delivery.copies.front() {
+            match lane.run_for_copy(options, |keys| keys.apply_copy(copy)) {
+                Ok(added_keys) => delivery.added_keys += added_keys,
+                // Other lanes give back what they have claimed beyond their needs.
+                Err(TxnDenial::Aborted(TxnAbort::Full)) => {
+                    if options.now - *self.full_since.get_or_insert(options.now) > ROOM_TIMEOUT {
+                        self.fail(CopyState::OutOfRoom, table);
+                    }
+                    return false;
+                }
+                // An event of the lane or a tick brings the next try.
+                Err(_) => return false,
+            }
+            self.full_since = None;
+            delivery.copies.pop_front();
+        }
+        let gate = lane.gate_of_all_writes();
+        self.unsaved.extend(self.unapplied.pop_front().map(|delivery| (delivery, gate)));
+        true
+    }
+
+    /// Tells the source of the deliveries that have been saved.
+    pub fn acknowledge(&mut self, table: &mut JobTable<'_>) {
+        super::confirm_epoch(table, self.flow.target);
+        if self.unsaved.is_empty() {
+            return;
+        }
+        if table.generation(self.flow.target) != Some(self.generation) {
+            return self.fail(CopyState::Failed, table);
+        }
+        while let Some((delivery, gate)) = self.unsaved.front()
+            && table.check_gate(gate) == GateState::Open
+        {
+            let Delivery { bytes, added_keys, .. } = *delivery;
+            self.reply(ReshapeMessage::Saved { bytes: bytes as u64, added_keys }, table);
+            self.unsaved.pop_front();
+        }
+    }
+
+    fn fail(&mut self, state: CopyState, table: &mut JobTable<'_>) {
+        self.has_failed = true;
+        self.unapplied.clear();
+        self.unsaved.clear();
+        self.reply(ReshapeMessage::Failed { lacks_room: state == CopyState::OutOfRoom }, table);
+    }
+
+    fn reply(&self, message: ReshapeMessage, table: &mut JobTable<'_>) {
+        table.outbox_mut().send(self.source_owner, &PeerMessage::Reshape(self.flow, message));
+    }
+}

@@ -1,0 +1,78 @@
+//! What a data lane does for a reshape, as a source or as a target.
+
+use cluster::Stripe;
+use keyspace::{KeyChange, Keyspace, TxnAbort, ValueError};
+use probes::{Rule, follows_rule};
+
+use super::data::DataLane;
+use super::handle::LaneHandle;
+use super::txn::{ReplyGate, TxnDenial, TxnOptions};
+
+/// Whether clients can use a lane, as far as a reshape decides that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LaneService {
+    Serving,
+    /// The lane's slots are about to switch, so nothing may change it. [reshape-closes-sources]
+    Closed,
+    /// The lane is a target, or was left with no slot. Its keys are not counted, backed up or expired.
+    WithoutClients,
+}
+
+impl DataLane {
+    pub fn follow_stage(&mut self, stripe: &Stripe) {
+        self.service = if !stripe.has_slots() || self.superblock.slots().is_empty() {
+            LaneService::WithoutClients
+        } else if stripe.is_closed() && follows_rule(Rule::ReshapeClosesSources) {
+            LaneService::Closed
+        } else {
+            LaneService::Serving
+        };
+        self.admission.revoke();
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.service != LaneService::WithoutClients
+    }
+
+    /// Begins or ends the log of which keys change.
+    pub fn set_change_logging(&mut self, is_on: bool) {
+        self.change_log = is_on.then(Vec::new);
+    }
+
+    pub fn take_changes(&mut self) -> Vec<KeyChange> {
+        self.change_log.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// The time of day for background work. Nothing expires in a target, whose source may yet prolong any key.
+    pub(super) fn background_unix_ms(&self, options: TxnOptions) -> u64 {
+        if self.has_clients() { self.unix_ms(options) } else { TxnOptions::HELD_UNIX_MS }
+    }
+}
+
+impl LaneHandle<'_> {
+    /// Like [`Self::transact`], but also in a source that is closed. Returns what `work` gives.
+    pub fn run_for_copy<T>(
+        &mut self,
+        options: TxnOptions,
+        mut work: impl FnMut(&mut Keyspace<'_>) -> Result<T, ValueError>,
+    ) -> Result<T, TxnDenial> {
+        if !self.data.owner.is_serving() || self.data.is_closed() {
+            return Err(TxnDenial::NotServing);
+        }
+        let mut outcome = None;
+        self.attempt::<false>(self.data.background_unix_ms(options), false, &mut |keys| {
+            outcome = Some(work(keys).map_err(|error| match error {
+                ValueError::Aborted(abort) => abort,
+                _ => TxnAbort::DamagedValue,
+            })?);
+            Ok(())
+        })?;
+        Ok(outcome.expect("the work ran to its end"))
+    }
+
+    /// A gate that opens once every write so far is saved.
+    pub fn gate_of_all_writes(&self) -> ReplyGate {
+        let (generation, position) = (self.data.generation, self.data.owner.position());
+        ReplyGate { lane: self.io.lane(), generation, position, wrote: true }
+    }
+}

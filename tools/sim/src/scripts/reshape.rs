@@ -1,0 +1,148 @@
+//! Changes of the code and of the number of stripes: in the random storms, and with a fault at each step.
+
+use std::ops::ControlFlow;
+
+use cluster::{ClusterMap, StripeStage};
+use controller::{AdminRequest, StripeCount};
+use probes::Rule;
+
+use super::{CONTROLLERS, cluster, play_seeds};
+use crate::actor::{ActorId, NodeAddress};
+use crate::clients::LoadLevel;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::rng::SimRng;
+use crate::time::millis;
+use crate::world::World;
+use crate::{FIRST_RESHAPE_SEED, run, sweep};
+
+/// What the map shows at each step of the first batch.
+const STEPS: [fn(&ClusterMap) -> bool; 3] = [
+    |map| map.stripes.iter().any(|it| matches!(it.stage, StripeStage::Target { .. })),
+    |map| map.stripes.iter().any(|it| it.is_closed()),
+    |map| map.stripes.iter().any(|it| it.has_slots() && it.code == map.code),
+];
+
+impl World {
+    fn begin_reshape(&mut self, code: &str, stripes: u16) {
+        let (code, stripes) = (code.parse().ok(), Some(StripeCount::About(stripes)));
+        let keeps_code = Some(self.map().code) == code;
+        self.inject(Fault::AdminRequest(AdminRequest::Reshape { code, stripes }));
+        self.wait_until(|it| {
+            Some(it.map().code) == code && (!keeps_code || it.map().settings.reshape.is_some())
+        });
+    }
+
+    #[track_caller]
+    fn assert_reaches(&mut self, code: &str) {
+        self.assert_heals();
+        let map = self.map();
+        assert_eq!(map.settings.reshape, None);
+        assert!(map.stripes_with_ids().all(|(_, it)| it.code.to_string() == code));
+    }
+
+    fn ask_owner(&mut self, key: &str, words: &[&str]) -> String {
+        DirectClient::connect(self, key).ask_briefly(self, words, millis(10))
+    }
+}
+
+#[test]
+fn reshapes_keep_every_promise_in_random_storms() {
+    let failure = sweep(FIRST_RESHAPE_SEED..FIRST_RESHAPE_SEED + 100, None, 4, |report| {
+        report
+            .violation
+            .map_or(ControlFlow::Continue(()), |it| ControlFlow::Break((report.seed, it)))
+    });
+    assert_eq!(failure, None);
+}
+
+#[test]
+fn each_rule_of_a_reshape_is_needed() {
+    for rule in [Rule::ReshapeFollowsWrites, Rule::ReshapeClosesSources, Rule::ReshapeAwaitsTargets]
+    {
+        let catches =
+            |seed| run(seed, Some(rule)).violation.is_some() && run(seed, None).violation.is_none();
+        assert!((FIRST_RESHAPE_SEED..).take(300).any(catches), "no seed misses {}", rule.name());
+    }
+}
+
+#[test]
+fn a_reshape_survives_two_deaths_or_any_restart_at_each_step() {
+    play_seeds(0..36, |seed| {
+        let mut rng = SimRng::new(seed);
+        let mut world = cluster("4+2", 14, |it| {
+            it.keeps_lanes = true;
+            it.has_large_collections = true;
+        });
+        world.set_load_level(LoadLevel::Steady);
+        world.begin_reshape("10+2", 3);
+        world.wait_until(|it| STEPS[seed as usize % 3](&it.map()));
+        world.inject(Fault::LoadBurst(millis(3)));
+        world.run_until(world.network.now + rng.micros(1, 2000)).unwrap();
+
+        let (map, nodes) = (world.map(), world.nodes_except(&[]));
+        match seed / 3 % 4 {
+            kind @ (0 | 1) => {
+                let (_, stripe) = rng.any(map.stripes_with_ids()).unwrap();
+                let holders = stripe.nodes().map(|it| ActorId::Node(NodeAddress::of(it, &map)));
+                let victims = holders.skip(rng.between(0, stripe.code.width() - 2)).take(2);
+                let power =
+                    if kind == 0 { MachineState::Stopped } else { MachineState::PoweredOff };
+                world.end_all(&Vec::from_iter(victims), power);
+            }
+            2 => world.restart_all(&CONTROLLERS),
+            _ => world.restart_all(&[&nodes[..], &CONTROLLERS].concat()),
+        }
+        world.wait(300);
+        world.set_load_level(LoadLevel::Trickle);
+        world.assert_reaches("10+2");
+    });
+}
+
+#[test]
+fn a_reshape_can_be_turned_back_at_each_step() {
+    for step in STEPS {
+        let mut world = cluster("4+2", 13, |it| it.layout.stripes = 10);
+        world.set_load_level(LoadLevel::Steady);
+        world.begin_reshape("10+2", 4);
+        world.wait_until(|it| step(&it.map()));
+        world.begin_reshape("4+2", 10);
+        world.assert_reaches("4+2");
+    }
+}
+
+/// The scan stops half way through a lane, which is then split or merged.
+#[test]
+fn a_scan_whose_lane_has_been_replaced_gets_an_error() {
+    for (stripes, start) in [(1, "0"), (9, "0"), (1, "p"), (9, "p")] {
+        let mut world = cluster("3+2", 7, |it| it.layout.stripes = 3);
+        let tag = DirectClient::tag_of_every_lane(&world).remove(0);
+        DirectClient::fill_every_lane(&mut world, 100, "value");
+        let scan = |world: &mut World, cursor: &str| {
+            world.ask_owner(cursor, &["CLUSTERSCAN", cursor, "COUNT", "20"])
+        };
+        let reply = scan(&mut world, &format!("{start}-{tag}-0"));
+        let cursor = reply.lines().nth(2).expect(&reply);
+        assert!(scan(&mut world, cursor).starts_with("*2"));
+        world.begin_reshape("3+2", stripes);
+        world.assert_reaches("3+2");
+        assert!(scan(&mut world, cursor).contains("the stripes have changed"));
+
+        let reply = scan(&mut world, &format!("{start}-{tag}-0"));
+        assert!(scan(&mut world, reply.lines().nth(2).expect(&reply)).starts_with("*2"));
+    }
+}
+
+/// A sealed owner cannot tell whether the switch has been stored, and so whether another has taken writes.
+#[test]
+#[should_panic(expected = "the key is not served")]
+fn known_bug_slots_that_are_switching_wait_for_a_controller() {
+    let mut world = cluster("4+2", 8, |_| ());
+    let key = world.key_at(0);
+    world.begin_reshape("6+2", 1);
+    world.wait_until(|it| it.processes.living().all(|(_, node)| node.map().is_some_and(STEPS[1])));
+    world.end_all(&CONTROLLERS, MachineState::Stopped);
+    world.wait(10_000);
+    assert_eq!(world.ask_owner(&key, &["GET", &key]), "$-1\r\n", "the key is not served");
+}
