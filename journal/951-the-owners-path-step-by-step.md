@@ -102,7 +102,16 @@ Its ratios are lower than those above. Each node here has four peers instead of 
 |reads of one key|97|73|238|void|
 |the same with TLS|70|56|139|void|
 
-**The last four rows set one of our threads against Valkey's four.** The suite asks for I/O threads through the environment, and `up` removed that variable before it started its nodes. The row of busy cores showed it. `up` now passes it on, but those rows have yet to be run again.
+**The last four rows set one of our threads against Valkey's four.** The suite asks for I/O threads through the environment, and `up` removed that variable before it started its nodes. The row of busy cores showed it. `up` now passes it on, and one more round gave:
+
+|thousands of requests a second|now|its busy cores|Valkey|its busy cores|over Valkey|
+|---|---|---|---|---|---|
+|the peak|290|9.7|600|19.3|0.48|
+|the same with TLS|281|10.3|365|19.1|0.77|
+|reads of one key|313|4.0|177|7.9|1.77|
+|the same with TLS|246|4.0|127|9.0|1.94|
+
+The peaks are about half those of [873](873-io-threads.md), and half our cores are idle. There the parities had nodes and cores of their own, while here they share each node's one thread. That is the likely cause, but it was not profiled, and the machine's host was contended in those two runs.
 
 ## Next
 
