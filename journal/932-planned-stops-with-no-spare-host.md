@@ -65,7 +65,8 @@ The stopping nodes had ended their wait for watches, so they accepted new ones, 
 
 ## What is left
 
-- The withdrawn wait could be tried again, now that waits no longer add up.
+- The withdrawn wait could be tried again.
+- Waits for pages still add up. On saturated cores, with a host restarted empty and its rebuild held to 1 MiB a second, pipelines outlasted go-redis's timeout, and five increments ran twice (`game-update`, 4+2/6x3, seed 105002). That cause is not confirmed.
 - go-redis's `Watch` can still spend its last try on a redirect when several hosts stop together. These runs left it its default of four tries, where the guide advises nine.
 - With no spare host, a restart of over 0.25 s refuses writes, and a few get `UNCERTAIN`, which was not traced.
 
