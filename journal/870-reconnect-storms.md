@@ -39,7 +39,7 @@ The 9,800 with ECDSA take longer than in the study because the machines differ. 
 |Close a late connection.|It tells a client with a longer timeout to dial again, and after a pause of the node it closes everyone.|
 |Serve late connections only when no other waits.|One standing flood would starve a client that became late in a pause.|
 |Queue the hellos at the threads, with their own order.|Each would hold a session. A small node allows 256 of those, and would evict handshakes that it had already signed.|
-|Sign RSA with `aws-lc-rs`.|0.29 ms against ring's 0.68 on a busy Zen 5. That needs AVX-512 IFMA, which Zen 3 lacks. It would add a second library of cryptography, 2.7 MB and 90 CPU seconds to each clean build. Not taken.|
+|Sign RSA with `aws-lc-rs`.|0.29 ms against ring's 0.68 on a busy Zen 5. That needs AVX-512 IFMA, which Zen 3 lacks. It would add a second library of cryptography, 2.7 MB and 90 CPU seconds to each clean build. Not taken then: see [1021](1021-rsa-signatures.md).|
 |Session tickets.|They would not outlive the restart, and Go's clients keep none by default.|
 
 **What failed.** The first version moved a late source's connections one at a time. The common queue's turn then came before the newest had been moved, and an old test of the order caught that.
