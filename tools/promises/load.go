@@ -38,6 +38,7 @@ type load struct {
 	toChase           chan *key
 	ids               atomic.Uint64
 	clients, requests atomic.Int64
+	isReshaped        atomic.Bool
 	isFlushed         atomic.Bool
 	stopped, closed   atomic.Bool
 	running           sync.WaitGroup

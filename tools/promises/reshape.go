@@ -12,6 +12,7 @@ import (
 func reshapes(kinds ...string) func(*run) {
 	return func(r *run) {
 		r.rec.tested("P82")
+		r.load.isReshaped.Store(true)
 		narrowest, widest := r.m+1, r.layout.hosts-2*r.m
 		// Hosts are kept for the widest code, and memory is allowed for the narrowest.
 		r.k = widest

@@ -27,8 +27,13 @@ func (c *client) scanCluster() bool {
 		}
 		node, call := c.owner(slotOf(cursor)), now()
 		replies, times := c.send(node, command{"CLUSTERSCAN", cursor, "MATCH", "ship:*", "COUNT", oneOf(c.rng, "100", "1000")})
+		text, _ := replies[0].(failure)
+		if c.isReshaped.Load() && strings.HasPrefix(string(text), "ERR Invalid cursor: the stripes have changed") {
+			c.rec.note("rounds of CLUSTERSCAN that a reshape ended with an error", 1)
+			return true
+		}
 		page, ok := as[[]reply](c, replies[0], c.outcome(node, "CLUSTERSCAN", replies[0], call, times[0]))
-		if text, _ := replies[0].(failure); strings.HasPrefix(string(text), "ERR unknown command") {
+		if strings.HasPrefix(string(text), "ERR unknown command") {
 			return false
 		}
 		if !ok {
