@@ -7,13 +7,14 @@ use commands::UserTable;
 
 use crate::client::{Pipeline, PipelineClient, ReadPolicy};
 use crate::cluster::{ClusterShape, InProcessCluster};
-use crate::lua;
 use crate::random::Random;
 use crate::requests::{self, MAX_KEY_BYTES, MAX_REQUEST_BYTES, Request, TAG};
 use crate::signatures::{self, Signature};
+use crate::{lua, modes};
 
 const ATTACKS_PER_SEED: usize = 60;
 const LOG_OUT_ATTACKS_PER_SEED: usize = 12;
+const MODE_ATTACKS_PER_SEED: usize = 8;
 /// An attack's clients hang up once the nodes have spent this much CPU time on it.
 const ATTACK_CPU_TIME: Duration = Duration::from_millis(150);
 /// Filling a node gets longer than [`ATTACK_CPU_TIME`], or no keyspace would be large.
@@ -79,6 +80,10 @@ pub fn run_seed(
     }
     for _ in 0..LOG_OUT_ATTACKS_PER_SEED {
         attacker.log_outs()?;
+        attacker.check_service()?;
+    }
+    for _ in 0..MODE_ATTACKS_PER_SEED {
+        attacker.changed_modes()?;
         attacker.check_service()?;
     }
     let members = attacker.cluster.map().members.values();
@@ -248,6 +253,37 @@ impl Attacker<'_> {
         Ok(())
     }
 
+    /// Clients subscribe, turn their replies off or pause the node, and another then publishes to them.
+    fn changed_modes(&mut self) -> anyhow::Result<()> {
+        let count = self.random.size(3000);
+        let most_bytes = self.random.size(MAX_REQUEST_BYTES.min((64 << 20) / count));
+        let mut pipeline = self.opening();
+        pipeline.stop_counting();
+        let mut what = format!("{count} clients send");
+        for _ in 0..self.random.size(4) {
+            let request = modes::change(&mut self.random, most_bytes);
+            pipeline.push(&request, 1);
+            what += &format!(" {request},");
+        }
+        pipeline.push(&self.any_request(2 << 10), 1);
+        let request = modes::broadcast(&mut self.random);
+        let times = self.random.size(2000.min(MAX_REQUEST_BYTES / request.size_bytes()));
+        let reading = self.reading();
+        (self.log)(&format!("{what} ({reading:?}) and another {times} times {request}"));
+
+        let connect = |_| self.client(&pipeline, reading);
+        let mut clients = (0..count).map(connect).collect::<anyhow::Result<Vec<_>>>()?;
+        self.cluster.serve(&mut clients, ATTACK_CPU_TIME)?;
+        // With no count of replies, `serve` cannot tell when the node has run all that was sent.
+        self.cluster.serve_for_rounds(&mut clients, 20)?;
+        let mut messages = Pipeline::default();
+        messages.push(&request, times);
+        clients.push(self.client(&messages, ReadPolicy::Discards)?);
+        self.cluster.serve(&mut clients, ATTACK_CPU_TIME)?;
+        clients.into_iter().for_each(PipelineClient::hang_up);
+        Ok(())
+    }
+
     /// A few requests of any kind and in either form, among which the client logs in and out.
     fn guest_pipeline(&mut self) -> Pipeline {
         let mut pipeline = self.opening();
@@ -270,7 +306,7 @@ impl Attacker<'_> {
 
     /// Gives the attacked node these users, beside one that needs no password.
     fn set_users(&mut self, users: &str) -> anyhow::Result<()> {
-        let file = format!("user default on nopass ~* +@all\n{users}");
+        let file = format!("user default on nopass ~* &* +@all\n{users}");
         let node = self.cluster.owner(TAG.as_bytes()).context("the key has no owner")?;
         node.set_users(UserTable::new(Some(&file), &[]).map_err(anyhow::Error::msg)?);
         Ok(())

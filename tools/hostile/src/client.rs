@@ -12,6 +12,7 @@ use crate::socket::Socket;
 pub struct Pipeline {
     pub bytes: Rc<Vec<u8>>,
     requests: usize,
+    is_uncounted: bool,
 }
 
 impl Pipeline {
@@ -29,6 +30,11 @@ impl Pipeline {
         let line = words.collect::<Vec<_>>().join(" ") + "\r\n";
         Rc::make_mut(&mut self.bytes).extend(line.as_bytes());
         self.requests += 1;
+    }
+
+    /// Lets any number of replies come, or none. Those that do must still be well formed.
+    pub fn stop_counting(&mut self) {
+        self.is_uncounted = true;
     }
 
     /// Leaves the last request unfinished for ever.
@@ -94,7 +100,8 @@ impl PipelineClient {
             self.counter.feed(bytes)
         })?;
         // A request that is too large is answered before all of it has arrived.
-        ensure!(self.counter.replies <= self.pipeline.requests + 1, "too many replies came");
+        let is_in_bounds = self.counter.replies <= self.pipeline.requests + 1;
+        ensure!(is_in_bounds || self.pipeline.is_uncounted, "too many replies came");
         Ok(true)
     }
 
@@ -103,7 +110,7 @@ impl PipelineClient {
     }
 
     pub fn is_answered(&self) -> bool {
-        self.counter.replies >= self.pipeline.requests
+        self.pipeline.is_uncounted || (self.counter.replies >= self.pipeline.requests)
     }
 
     pub fn is_done(&self) -> bool {

@@ -9,6 +9,7 @@ mod attacks;
 mod client;
 mod cluster;
 mod lua;
+mod modes;
 mod node_process;
 mod payloads;
 mod random;

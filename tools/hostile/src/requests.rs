@@ -216,7 +216,7 @@ fn argument(random: &mut Random, kind: ArgKind, most_bytes: usize) -> Vec<u8> {
 }
 
 /// A pattern that nearly matches a run of `a`s at every place.
-fn glob(random: &mut Random, length: usize) -> Vec<u8> {
+pub fn glob(random: &mut Random, length: usize) -> Vec<u8> {
     let part = random.word(GLOB_PARTS);
     let (start, end) = random.pick(&[("*", "b"), ("*", "b*"), ("*[", "]b*"), ("", "*")]);
     [start, &part.repeat(length / part.len()), end].concat().into()
