@@ -20,8 +20,8 @@ use crate::io::ActionQueue;
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// The most that is delivered before the sockets get a turn. It takes a few milliseconds.
 const MAX_BYTES_PER_TURN: usize = 8 << 20;
-/// The work of delivering to one subscriber, in bytes that take as long to copy.
-const RECIPIENT_WORK_BYTES: usize = 64;
+/// The work of delivering to one subscriber whose state is not in the cache, in bytes that take as long to copy.
+const RECIPIENT_WORK_BYTES: usize = 1024;
 /// A pause ends in closes once the backlog has not shrunk for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 /// Pauses may take this long together, and one part in [`PAUSE_SHARE`] of the time after that.
