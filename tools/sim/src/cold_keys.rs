@@ -188,10 +188,16 @@ fn a_write_does_not_wait_for_a_hole_to_be_decoded() {
     assert_within(&hops, 4.2);
 }
 
-/// One of the four other holders is spare.
+/// One of the four other holders is spare. It is timed once in a tick, so it matters when in a tick it becomes late.
 #[test]
 fn cold_reads_pass_over_a_holder_that_answers_late() {
+    (0..100).step_by(10).map(millis).for_each(pass_over_a_holder_that_is_late_after);
+}
+
+fn pass_over_a_holder_that_is_late_after(time: Duration) {
     let mut lane = ColdLane::new();
+    lane.wait(time);
+    lane.get(KEYS - 1..KEYS);
     let map = lane.world.map();
     let place = (map.lane_of(commands::slot_of(key(0).as_bytes())).place + 1) % map.code.k;
     let holder = map.stripes[0].places[usize::from(place)].unwrap();
