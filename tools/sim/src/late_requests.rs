@@ -491,6 +491,31 @@ fn a_connection_is_closed_only_if_its_client_keeps_ignoring_refusals() {
     }
 }
 
+#[test]
+fn a_nameless_client_that_only_repeats_a_refused_set_is_closed_at_once() {
+    let (world, [deaf, pipelined, counting, pooled, other]) = &mut after_a_return();
+    let mut ask_quickly = |socket: SocketId, requests: &[&[&str]]| {
+        send(world, socket, &encode(requests));
+        wait(world, 20);
+        let mut input = Vec::new();
+        let has_ended = world.network.read(socket, &mut input).is_some();
+        (String::from_utf8_lossy(&input).into_owned(), has_ended)
+    };
+    let set = |value| ["SET", KEY, value];
+    for is_last in [false, false, true] {
+        let (reply, has_ended) = ask_quickly(*deaf, &[&set("a")]);
+        assert!(reply.starts_with("-ASK") && has_ended == is_last, "{reply}");
+    }
+    assert!(!ask_quickly(*pipelined, &[&set("b")[..]; 5]).1);
+    for _ in 0..5 {
+        assert!(!ask_quickly(*counting, &[&["APPEND", KEY, "c"]]).1);
+    }
+    for _ in 0..5 {
+        assert!(!ask_quickly(*pooled, &[&set("d")]).1);
+        assert_eq!(ask_quickly(*other, &[&["ASKING"], &set("d")]).0, "+OK\r\n+OK\r\n");
+    }
+}
+
 /// Its answers go to other connections, and one identical refusal that is open hides them.
 #[test]
 fn a_pooled_connection_of_go_redis_is_never_taken_to_ignore_refusals() {

@@ -27,6 +27,10 @@ const MAX_REMEMBERED_REFUSALS: usize = 64;
 /// A client follows no `ASK` if it has ignored so many, this far apart, and has gone on writing.
 const MAX_IGNORED_REFUSALS: usize = 3;
 const IGNORED_REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
+/// So does one that names no library, and sends a refused `SET` again this often with no `ASKING`, each time
+/// within this long of the last refusal. An old redis-py does so once (`journal/963`).
+const MAX_BARE_REPEATS: usize = 2;
+const BARE_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Where a request is in its connection's input, in bytes from the start.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +48,8 @@ pub struct KeyedRequest {
     pub slot: HashSlot,
     pub fingerprint: Fingerprint,
     pub position: InputPosition,
+    /// Whether it is `SET key value`. An application seldom sends the same one twice, as it does an `INCR`.
+    pub is_plain_set: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +95,11 @@ struct Doubt {
     watch: Option<(HashSlot, SentReply)>,
     refused_flush: Option<SentReply>,
     ignored: Option<IgnoredRefusals>,
+    names_library: bool,
+    /// A refused `SET`, and how often it has come again with no `ASKING`.
+    repeated: Option<IgnoredRefusals>,
+    /// How much input had arrived when that `SET` was last refused.
+    repeated_input: u64,
 }
 
 /// A reply that a later request may show its client to have read.
@@ -142,6 +153,7 @@ impl Recency {
 
     pub fn handle_library(&mut self, library: &str) {
         let doubt = self.doubt.get_or_insert_default();
+        doubt.names_library = !library.is_empty();
         // Jedis's pipelines hand `ASK` to the application, which can only send the request again.
         doubt.repeats_without_asking = library.starts_with("jedis");
         doubt.waits_for_watch = library.starts_with("go-redis");
@@ -153,6 +165,7 @@ impl Recency {
         let doubt = self.doubt.get_or_insert_default();
         doubt.is_asking = true;
         doubt.ignored = None;
+        doubt.repeated = None;
     }
 
     /// A `WATCH` has been answered.
@@ -234,6 +247,7 @@ impl Recency {
         if was_late {
             doubt.refused_at = now;
             doubt.count_ignored(request, challenges, now);
+            doubt.count_repeated(request, challenges, now);
         }
         doubt.remember_refusal(request, latest);
         doubt.block_slot(request);
@@ -252,8 +266,10 @@ impl Recency {
     /// Whether the client follows no `ASK`, so that only a new connection would let it write again.
     #[inline]
     pub fn is_hopeless(&self) -> bool {
-        let ignored = self.doubt.as_ref().and_then(|it| it.ignored);
-        ignored.is_some_and(|it| it.count >= MAX_IGNORED_REFUSALS)
+        self.doubt.as_ref().is_some_and(|doubt| {
+            doubt.ignored.is_some_and(|it| it.count >= MAX_IGNORED_REFUSALS)
+                || doubt.repeated.is_some_and(|it| it.count >= MAX_BARE_REPEATS)
+        })
     }
 
     /// Stops keeping order for refused requests that have gone to other connections, or been given up. Call it
@@ -290,7 +306,7 @@ impl Doubt {
         request: KeyedRequest,
         challenges: &mut Challenges,
     ) -> Option<OwnershipStamp> {
-        let KeyedRequest { slot, fingerprint, position } = request;
+        let KeyedRequest { slot, fingerprint, position, .. } = request;
         let own = self.refusals.get(&fingerprint).copied();
         if !std::mem::take(&mut self.is_asking) {
             let is_repeat = |it: &SentReply| position.drained >= it.received;
@@ -356,6 +372,26 @@ impl Doubt {
         if self.answer_start == Some(start) && start >= blocked.received {
             blocked.received = received;
         }
+    }
+
+    fn count_repeated(&mut self, request: KeyedRequest, challenges: &Challenges, now: MonoTime) {
+        if self.names_library || !request.is_plain_set {
+            return;
+        }
+        let KeyedRequest { fingerprint, position, .. } = request;
+        let count = match self.repeated.filter(|it| now - it.sampled_at < BARE_REPEAT_INTERVAL) {
+            Some(repeated) if repeated.sample != fingerprint => return,
+            // A pool answers on other connections, and input that came before the refusal is no reply to it.
+            Some(repeated)
+                if challenges.may_be_unanswered(fingerprint)
+                    && (position.start >= self.repeated_input) =>
+            {
+                repeated.count + 1
+            }
+            _ => 0,
+        };
+        self.repeated = Some(IgnoredRefusals { count, sample: fingerprint, sampled_at: now });
+        self.repeated_input = position.received;
     }
 
     fn count_ignored(&mut self, request: KeyedRequest, challenges: &Challenges, now: MonoTime) {
