@@ -23,7 +23,7 @@ mod window;
 use std::time::Duration;
 
 use cluster::timeouts::HEARTBEAT_INTERVAL;
-use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId, Stripe};
 use stripe::{Geometry, RepairScope, SpanAllowance};
 
 use self::hurry::RebuildHurrier;
@@ -51,6 +51,8 @@ pub struct RepairScheduler {
     window: BackgroundWindow,
     hurrier: RebuildHurrier,
     postponed: PostponedRepairs,
+    /// Whether another node of this host is taking in a lane, over the link that they share.
+    is_neighbour_filling: bool,
 }
 
 impl RepairScheduler {
@@ -61,6 +63,7 @@ impl RepairScheduler {
             window: BackgroundWindow::new(geometry),
             hurrier: RebuildHurrier::default(),
             postponed: PostponedRepairs::default(),
+            is_neighbour_filling: false,
         }
     }
 
@@ -72,6 +75,10 @@ impl RepairScheduler {
         table.rate_limiter_mut().tick(clients_need_room && !is_urgent);
         self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
         self.hurrier.tick();
+        // A node that took its neighbour's queue for calm would later allow itself twice that queue.
+        if self.is_neighbour_filling {
+            table.outbox_mut().record_queue();
+        }
     }
 
     pub fn enqueue(&mut self, lane: LaneId, slack: u8) {
@@ -84,6 +91,7 @@ impl RepairScheduler {
     pub fn handle_map(&mut self, map: &ClusterMap, node: NodeId, now: MonoTime) {
         self.lanes.clear();
         self.postponed.handle_map(map, node, now);
+        self.is_neighbour_filling = is_neighbour_filling(map, node);
     }
 
     /// When a repair that is resting, or waiting for tokens or for a more urgent repair can go on.
@@ -233,6 +241,14 @@ impl RepairScheduler {
     fn repairs(&self, now: MonoTime) -> impl Iterator<Item = (u8, LaneId)> {
         self.lanes.iter().copied().filter(move |&(_, id)| !self.postponed.contains(id, now))
     }
+}
+
+fn is_neighbour_filling(map: &ClusterMap, node: NodeId) -> bool {
+    let host = |node: NodeId| map.members.get(&node).map(|member| &member.profile.host);
+    let mut holders = map.stripes.iter().flat_map(Stripe::holders).map(|(_, holder)| holder);
+    // A stand-in is never whole, however long it stays.
+    holders
+        .any(|it| !it.whole && !it.stand_in && (it.node != node) && (host(it.node) == host(node)))
 }
 
 fn visit_lanes(

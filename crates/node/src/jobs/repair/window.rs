@@ -66,7 +66,8 @@ pub struct BackgroundWindow {
     pacer: SpanPacer,
     /// What a round trip to the median peer takes in calm.
     round_trip: Duration,
-    /// The highest target of the paths that answered in the last round.
+    /// The highest target of the paths that answered in the last round, before any rise. A full link can
+    /// raise the targets, and must not widen the spans' margin too.
     highest_target: Duration,
     /// How much of a delay may be waits for a core, which no rest would shorten (`journal/913`).
     core_wait: Duration,
@@ -110,7 +111,7 @@ impl BackgroundWindow {
         // A span waits for the slowest of k sources, and so is allowed a round trip more than a ping.
         let tolerance = if self.is_urgent { URGENT_SPAN_TOLERANCE } else { 1.0 };
         let margin = (self.highest_target + self.round_trip).mul_f32(tolerance);
-        self.pacer.handle_turn(in_flight > 0, margin, now);
+        self.pacer.handle_turn(in_flight > 0, margin + self.core_wait, now);
     }
 
     pub fn rest_ends(&self) -> Option<MonoTime> {
@@ -150,6 +151,8 @@ impl BackgroundWindow {
         is_urgent: bool,
         now: MonoTime,
     ) {
+        let mut fixed_target = Duration::ZERO;
+        let delays = delays.inspect(|it| fixed_target = fixed_target.max(it.fixed_target));
         let delays = delays.map(|it| PathDelay { target: it.target + self.core_wait, ..it });
         let ratios = delays.map(|it| (it.standing.div_duration_f32(it.target), it.target));
         let Some((ratio, target)) = ratios.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1))) else {
@@ -177,7 +180,7 @@ impl BackgroundWindow {
         };
         self.pages = pages.clamp(least_pages, most_pages);
         self.is_urgent = is_urgent;
-        self.highest_target = target;
+        self.highest_target = fixed_target;
         let share = if self.tight_since.is_some() {
             PathDelay::ROOMY_SHARE
         } else {

@@ -241,7 +241,7 @@ fn a_window_stays_modest_while_its_requests_wait_for_the_rate_limit() {
     let mut window = BackgroundWindow::new(&Geometry::REAL);
     window.pacer = SpanPacer::at_full_speed(window.min_span_pages());
     for round in 1..100 {
-        let delay = PathDelay { standing: MS / 5, target: MS };
+        let delay = PathDelay { standing: MS / 5, target: MS, fixed_target: MS };
         window.end_round([delay].into_iter(), false, MonoTime(0) + round * 100 * MS);
     }
     assert_eq!(window.pages(), 16 * 64);
