@@ -222,6 +222,8 @@ What was decided.
 - [921 A controller on etcd records the version](921-a-controller-on-etcd-records-the-version.md). With `--etcd` and no `--members-file`, a controller keeps the map's latest version in its user's state folder, so the fork of 832 is closed by default.
 - [931 Controllers pool their records](931-controllers-pool-their-records.md). One controller's record of an accepted loss now stops every controller from undoing it, and the history in which no trace can be reached is a known issue, where it was an exception to a promise. *Open.*
 - [971 What a change of the map costs](971-what-a-change-of-the-map-costs.md). Every node still has the whole map, but gets each change once, in under a third of the bytes, and saves only the change. *Open.*
+- [980 Another code or number of stripes, by copying keys](980-reshape.md). One mechanism splits, merges and recodes: the keys of a few old stripes are copied into new ones, and one version of the map switches their slots.
+- [981 Which stripes a reshape converts together](981-blocks-of-a-reshape.md). A reshaped cluster is within a tenth of a new one in memory and evenness, but its `CLUSTER SLOTS` is longer, and not all stripes can merge. *Open.*
 
 ## Memory
 
@@ -313,6 +315,7 @@ What was decided.
 - [911 Finding a hot key](911-finding-a-hot-key.md). Nodes count each slot's bytes exactly and sample their keys, and loaders can share one Zipf law without giving up any check.
 - [945 The controls that stay](945-the-controls-that-stay.md). A second look found no more of the nine flow controls that a follower's window could replace without giving up a bound.
 - [1020 A quota for each visit](1020-a-quota-for-each-visit.md). An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes.
+- [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
 
 ## Commands and clients
 
@@ -354,7 +357,7 @@ What was decided.
 - [923 A write behind a lost reply](923-a-write-behind-a-lost-reply.md). No write that follows a silence runs while TCP is sending an earlier reply of its connection again, which closes the gap of 842 and an older one in the probe itself.
 - [930 Every write after a silence is probed](930-every-write-after-a-silence-is-probed.md). A write whose client has timed out and closed is dropped whatever its command, so the table that spared plain overwrites is gone.
 - [932 Planned stops with no spare host](932-planned-stops-with-no-spare-host.md). When hosts stop one at a time, commands fail only in a cluster with no spare host; making their writes wait was built and withdrawn, and a run with overlapping stops doubled an increment. *Open.*
-- [963 A client that follows no ASK](963-a-client-that-follows-no-ask.md). A client that names no library, and twice repeats a refused `SET` with no `ASKING`, is closed at once; it still gets the `ASK` first.
+- [963 A client that follows no ASK](963-a-client-that-follows-no-ask.md). Closing a nameless client as soon as it repeats a refused `SET` shortened its waits, and was withdrawn because it rests on a guess.
 - [991 A blocked request is run again](991-a-blocked-request-is-run-again.md). A blocking command that finds nothing stays unanswered at the front of its connection, and is run afresh when its turn comes.
 - [1002 Large values in slices](1002-large-values-in-slices.md). A command on millions of members locks its keys against writes, runs in slices of 2 ms, and builds its result in a hidden key that one last transaction links.
 - [1004 HyperLogLogs](1004-hyperloglogs.md). A HyperLogLog is a string with Redis's very bytes, and `PFCOUNT` is only a read.
@@ -525,7 +528,7 @@ What was decided.
 - [056 Large nodes on separate machines: coming back, and a death](056-large-nodes-on-separate-machines.md). At 20 GiB a node, a pause or a restart heals in seconds.
 - [057 Slow nodes and restarts on separate machines](057-slow-nodes-on-separate-machines.md). Restarts and slow nodes at 10 GiB a node, and a needless probation.
 - [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Open.*
-- [972 Ten real hosts again](972-ten-real-hosts-again.md). Do admission, roll calls and paced rebuilds hold on separate machines, at Kestrel's real rate a host? *Open.*
+- [972 Ten real hosts again](972-ten-real-hosts-again.md). On separate machines a pause or a death keeps keys waiting for under a second, but a rebuild is no gentler than in 0.1.0, and living nodes are still put on probation. *Open.*
 
 ## The code and its documents
 
