@@ -1,6 +1,6 @@
 # 1020 A quota for each visit
 
-Subject: overload. State: current.
+Subject: overload. State: open.
 
 An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes.
 
@@ -51,6 +51,24 @@ So the quota does nothing for the one node, whose rounds were short already. The
 **In a rebuild.** Ten nodes shared a core and 330 MB, and were offered twice their capacity. One was killed. Good answers stayed between 43,000 and 65,000 in every second, as before the kill, with no timeout. The cluster was protected again after 29 s, of which 25 were in the overload.
 
 **With 5,000 pooled connections** and a pool's timeout of 50 ms, a node with 0.4 of a core served 10,300 a second at 25,000 offered, and 8,000 and 8,200 at twice and three times that. It refuses nothing there, since the queue is in the clients.
+
+## On a quiet machine
+
+56c99220 and 0.1.0 ran alternately on 32 Zen 3 cores, three times, with the shapes side by side. The host kept the machine waiting for about 5 s in the new build's last two runs, and for 0.2 s in its first.
+
+|share of the best goodput that is kept|goal|0.1.0|56c99220|
+|---|---|---|---|
+|one node, offered 160,000 a second (about 2x)|80%|35, 37, 34%|100, 80, 89%|
+|the same at 240,000|80%|29, 30, 30%|89, 67, 71%|
+|six clients at 60,000 (about 2x)|80%|45, 36, 34%|100, 77, 83%|
+|the same at 90,000|80%|11, 15, 15%|77, 64, 61%|
+|32 nodes on one core at 70,000 (about 2x)|80%|10, 16, 7%|100, 63, 98%|
+|the same at 130,000|70%|4, 3, 2%|100, 85, 68%|
+
+Every run of the new build was 100% good afterwards, where 910's were as low as 80%. Offered 80,000, the one node served 72,000 to 80,000, and 0.1.0 58,000 to 69,000. So it no longer serves less near capacity.
+**The goal at twice capacity is met in seven runs of nine, and that at the highest load in three.** Sending and receiving refusals is what remains.
+
+The project's own `measure overload` had one quick run on eight shared cores. At 2x it gave 0.66 for a crowd and 0.34 for a few clients, and Valkey 0.40 for both. Its generator was probably the limit, which was not confirmed.
 
 ## What failed
 

@@ -12,7 +12,9 @@ But RSA is what most companies' authorities issue, and nothing else shortens a s
 |with three cores for the clients|5.0, 4.6|2.9, 3.1|
 |with seven|3.9, 3.9|2.2, 3.1, 2.9|
 
-The builds ran alternately. The program grows by 3.5 MB, which a node with another kind of key never touches, and a clean build by about 90 CPU seconds. A processor without IFMA gains little.
+The builds ran alternately. The program grows by 3.5 MB, which a node with another kind of key never touches, and a clean build by about 90 CPU seconds.
+
+**A processor without IFMA gains nothing.** On one core of a quiet Zen 3, the clients were back after 5.3, 5.7 and 5.8 s, so the goal of 3 s is still missed there.
 
 |option|verdict|
 |---|---|
