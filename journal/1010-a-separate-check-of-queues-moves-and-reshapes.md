@@ -59,3 +59,5 @@ Three of the first six seeds took turns of 57 to 62 ms, since one command could 
 |the oracle's crowded racks|**Wider than the promise.** With the setting, it allows crowding though no rack is away, and objects only if that lasts.|
 |the oracle's heir that is left out in a halt|Sound. Fewer holders can then spoil the place, so the oracle excuses fewer losses.|
 |a drill's count of missed messages|Sound, and stricter: it now also counts those before the first that was heard.|
+
+A full build ran on every core during the runs of 85144e7f, also on those that were reserved. Both episodes with doubled increments show a controller stalled for over 0.2 s. The waits themselves have not been traced.
