@@ -1,18 +1,6 @@
 //! The log of which keys have changed, in a lane that is being copied.
 
-use crate::memory::TxnMemory;
-
-/// One entry of a [change log](TxnMemory::change_log).
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum KeyChange {
-    /// Anything about this key may have changed.
-    Whole(Vec<u8>),
-    /// This key holds a large collection. Its expiry and the members with these names may have changed, and
-    /// fields may have expired.
-    Members(Vec<u8>, Vec<Vec<u8>>),
-    /// Every key may have been removed.
-    All,
-}
+use crate::memory::{KeyChange, TxnMemory};
 
 /// A change to some members of a large collection that is about to be made.
 ///

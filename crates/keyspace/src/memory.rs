@@ -83,6 +83,18 @@ impl LaneBytes for [u8] {
     }
 }
 
+/// One entry of a [change log](TxnMemory::change_log).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyChange {
+    /// Anything about this key may have changed.
+    Whole(Vec<u8>),
+    /// This key holds a large collection. Its expiry and the members with these names may have changed, and
+    /// fields may have expired.
+    Members(Vec<u8>, Vec<Vec<u8>>),
+    /// Every key may have been removed.
+    All,
+}
+
 /// One transaction on a flat range of bytes, which starts out empty.
 ///
 /// Every changed byte is sent over the network, and every page that is accessed may have to be
@@ -134,7 +146,7 @@ pub trait TxnMemory {
     fn record_access(&mut self, access: KeyAccess);
 
     /// Where to list the keys that change, while the lane is being copied. Entries need not be rolled back.
-    fn change_log(&mut self) -> Option<&mut Vec<crate::KeyChange>> {
+    fn change_log(&mut self) -> Option<&mut Vec<KeyChange>> {
         None
     }
 

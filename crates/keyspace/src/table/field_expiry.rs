@@ -8,8 +8,9 @@ use super::HashTable;
 use crate::block::{HeapRecord, RecordMeta};
 use crate::entry::ValueKind;
 use crate::index::{KeyHash, KeyLocation};
+use crate::key::LookupKey;
 use crate::member::{Member, pack, packed_members};
-use crate::memory::{ExpiredItem, KeyAccess, TxnAbort};
+use crate::memory::{ExpiredItem, KeyAccess, KeyChange, TxnAbort};
 
 /// How many leaves of a trimmed sorted set one step sweeps.
 const SWEPT_LEAVES_PER_STEP: usize = 6;
@@ -31,11 +32,7 @@ impl HashTable<'_> {
     }
 
     /// Expires the fields that the original of a copied key has lost by `now_ms`. Its owner has announced those.
-    pub fn follow_field_expiry(
-        &mut self,
-        key: crate::LookupKey<'_>,
-        now_ms: u64,
-    ) -> Result<(), TxnAbort> {
+    pub fn follow_field_expiry(&mut self, key: LookupKey<'_>, now_ms: u64) -> Result<(), TxnAbort> {
         if let (hash, Some(found)) = self.look_up(key)?
             && found.record.meta.kind.has_expiring_fields()
             && now_ms > self.soonest_field_expiry(found.record)?
@@ -157,7 +154,7 @@ impl HashTable<'_> {
             return self.delete(hash, found).map(|()| None);
         }
         self.heap.memory.record_access(KeyAccess::Expired(hash.0));
-        self.log_key(found.record, |key| crate::KeyChange::Members(key, Vec::new()))?;
+        self.log_key(found.record, |key| KeyChange::Members(key, Vec::new()))?;
         self.heap.store_anchor(&large.anchor)?;
         self.list_bulky(hash, Some(found.record)).map(|()| Some(found))
     }
