@@ -11,6 +11,8 @@ Those departures would have lasted a week, and the pod's limit on writes counts 
 
 **The fix.** A node is no departure if another process has taken up its pages, or if it holds nothing and its host has a living node. And a pod gets no further group while any member is unheard or has lanes to take back.
 
+The first version counted only the groups that had stripes, and so dissolved the others whenever a node was unheard. Two scripts of the simulator caught the moves that followed.
+
 A partial return on a host of several nodes can now cancel one departure too many. By reading, that only lowers the limit on writes a little early.
 
 **Test.** `nodes_that_all_return_at_new_addresses_resume_their_lanes`.
