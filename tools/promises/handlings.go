@@ -131,7 +131,8 @@ func (r *Record) judgeQueue(q queue, history []Handling) (what string, proof []H
 func (r *Record) wasHindered(pop Handling, span Span) bool {
 	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
 		// A machine that loses its power closes nothing, so a client that only waits never hears of it.
-		isInTime := f.overlaps(span) || (f.Class == destroyed && f.overlaps(pop.Span))
+		isOrphaned := f.What == "power off" && pop.Out == unknown && f.overlaps(pop.Span)
+		isInTime := f.overlaps(span) || isOrphaned
 		return f.Class != harmless && isInTime && (f.Class == badLinks || slices.Contains(f.Hosts, r.hostOf(pop.Node)))
 	})
 }

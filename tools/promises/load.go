@@ -38,7 +38,7 @@ type load struct {
 	toChase           chan *key
 	ids               atomic.Uint64
 	clients, requests atomic.Int64
-	isReshaped        atomic.Bool
+	reshapedUntil     atomic.Int64 // Forever, while a change of the code or the stripes may be under way.
 	isFlushed         atomic.Bool
 	stopped, closed   atomic.Bool
 	running           sync.WaitGroup

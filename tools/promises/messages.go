@@ -66,7 +66,7 @@ func (r *Record) judgeSubscription(s Subscription, byID map[uint64]Publication) 
 		heard[id] = true
 		latest[it.Connection] = id
 	}
-	owedFrom := r.troubleAround(s.Span).End
+	owedFrom := troubleAround(r.Faults, s.Span).End
 	for _, it := range r.Publications {
 		// A connection that has ended may have lost its last messages, but none from the middle.
 		isDue := s.HasLasted || it.ID < latest[it.Connection]
@@ -84,9 +84,9 @@ func (r *Record) judgeSubscription(s Subscription, byID map[uint64]Publication) 
 }
 
 // troubleAround lengthens a span to the end of the unbroken run of faults that it meets, if it meets any.
-func (r *Record) troubleAround(span Span) Span {
+func troubleAround(faults []Fault, span Span) Span {
 	// The faults are in the order of their starts.
-	for _, f := range r.Faults {
+	for _, f := range faults {
 		if f.Class != harmless && f.Class != noControl && f.overlaps(span) {
 			span.End = max(span.End, min(f.End, forever-faultGrace)+faultGrace)
 		}
@@ -96,10 +96,26 @@ func (r *Record) troubleAround(span Span) Span {
 
 // hasFailedInTrouble tells whether the node that took a message may have ended before it could pass it on.
 func (r *Record) hasFailedInTrouble(it Publication) bool {
-	trouble := r.troubleAround(it.Span)
-	return slices.ContainsFunc(r.Faults, func(f Fault) bool {
-		endsNode := f.Class == destroyed || f.Class == stopped || strings.Contains(f.What, "kill") || strings.Contains(f.What, "restarted") ||
-			strings.Contains(f.What, "power off") || (f.Class == away && f.End-f.Start > dropTime)
-		return endsNode && slices.Contains(f.Hosts, r.hostOf(it.Node)) && f.Start <= trouble.End && f.End >= it.Start
-	})
+	for i, f := range r.Faults {
+		if !slices.Contains(f.Hosts, r.hostOf(it.Node)) || f.End < it.Start {
+			continue
+		}
+		hindrances := r.Faults
+		if mayBeDropped := f.Class == away && f.End-f.Start > dropTime; !mayBeDropped {
+			// In calm, a message is with its subscribers before it is answered. So the end of its node excuses nothing alone.
+			hindrances = slices.Concat(r.Faults[:i], r.Faults[i+1:])
+			if !f.endsProcess() {
+				continue
+			}
+		}
+		if trouble := troubleAround(hindrances, it.Span); trouble != it.Span && f.Start <= trouble.End {
+			return true
+		}
+	}
+	return false
+}
+
+func (f Fault) endsProcess() bool {
+	isNamed := func(word string) bool { return strings.Contains(f.What, word) }
+	return f.Class == destroyed || f.Class == stopped || slices.ContainsFunc([]string{"kill", "restarted", "power off"}, isNamed)
 }

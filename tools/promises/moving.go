@@ -90,9 +90,10 @@ func (r *run) moveIn() {
 		r.load.spawn(&r.load.running, i%2, 4*time.Second, func(c *client) { c.workOnEitherSide(source, &isImporting) })
 	}
 	// The command is killed a little later each time, until it has closed the cluster.
-	for try := 1; !c.isLoading(); try++ {
+	// A command that succeeds has said so, and clients take its word.
+	for try, ok := 1, false; !ok && !c.isLoading(); try++ {
 		must(try < 20, "the import did not begin")
-		r.operate(time.Duration(try)*time.Second/2, "import", "--from", sourceAddress)
+		_, ok = r.operate(time.Duration(try)*time.Second/2, "import", "--from", sourceAddress)
 	}
 	isImporting.Store(true)
 	if !r.switchSides("import", "--from", sourceAddress) || !r.switchSides("cut-over") {

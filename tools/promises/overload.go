@@ -62,7 +62,7 @@ func (r *Record) judgeSurges() (breaches []Breach) {
 		return nil
 	}
 	last := r.Surges[len(r.Surges)-1]
-	calmFrom := max(last.End+surgeGrace, r.troubleAround(last).End)
+	calmFrom := max(last.End+surgeGrace, troubleAround(r.Faults, last).End)
 	for _, op := range r.Ops {
 		if r.Words[op.Note] != "OVERLOADED" {
 			continue

@@ -12,7 +12,6 @@ import (
 func reshapes(kinds ...string) func(*run) {
 	return func(r *run) {
 		r.rec.tested("P82")
-		r.load.isReshaped.Store(true)
 		narrowest, widest := r.m+1, r.layout.hosts-2*r.m
 		// Hosts are kept for the widest code, and memory is allowed for the narrowest.
 		r.k = widest
@@ -24,6 +23,7 @@ func reshapes(kinds ...string) func(*run) {
 			}
 			r.setRepairRate(oneOf(r.rng, 2*MiB, 8*MiB, GiB))
 			r.begin(harmless, fmt.Sprint(goal))()
+			r.load.reshapedUntil.Store(forever)
 			if _, ok := r.operate(10*time.Second, append(goal, "--no-wait")...); !ok {
 				r.rec.note("changes of the code or the stripes that were refused", 1)
 				sleep(1)
@@ -41,6 +41,7 @@ func reshapes(kinds ...string) func(*run) {
 func (r *run) finishReshape(goal []string) {
 	r.setRepairRate(GiB)
 	if out, ok := r.operate(2*time.Minute, goal...); ok {
+		r.load.reshapedUntil.Store(now())
 		r.rec.note("changes of the code or the stripes that were followed to their end", 1)
 	} else {
 		r.operate(8*time.Second, "status", "--all")

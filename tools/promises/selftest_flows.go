@@ -10,13 +10,17 @@ func testHandlings() (code int) {
 		h.Out = out
 		return h
 	}
-	// Handling number i begins at i seconds, and takes half a second unless it is given an end.
+	// Handling number i begins at i seconds and takes half a second, unless it is given a start or an end.
+	from := func(start int64, h Handling) Handling {
+		h.Start = start * second
+		return h
+	}
 	until := func(end int64, h Handling) Handling {
 		h.End = end * second
 		return h
 	}
 	const list, moved, patient = queue(poppedList), queue(movedList), queue(queueCount / 2)
-	powerCut := []Fault{{Class: destroyed, Hosts: []int{0}, End: second}}
+	powerCut := []Fault{{What: "power off", Class: destroyed, Hosts: []int{0}, End: second}}
 	for _, test := range []struct {
 		name, broken string
 		queue        queue
@@ -41,11 +45,14 @@ func testHandlings() (code int) {
 		{"a prompt wake-up", "", patient, nil, []Handling{until(2, pop(1)), push(1)}},
 		{"a wake-up at the timeout", "P81", patient, nil, []Handling{until(8, pop(1)), push(1)}},
 		{"the same on a host that is off", "", patient, powerCut, []Handling{until(8, pop(1)), push(1)}},
+		{"a wait that a power cut left open", "", patient, powerCut, []Handling{until(25, with(unknown, pop(0))), until(5, push(1)), from(26, pop(1))}},
+		{"a late wake-up by a host that is back", "P81", patient, powerCut, []Handling{until(11, pop(1)), until(5, push(1))}},
 	} {
 		for i := range int64(len(test.history)) {
 			it := &test.history[i]
 			it.Queue = test.queue
-			it.Span = Span{i * second, max(it.End, i*second+second/2)}
+			it.Start = max(it.Start, i*second)
+			it.End = max(it.End, it.Start+second/2)
 		}
 		r := &Record{Layout: "4+2/6", Handlings: test.history, Faults: test.faults}
 		code |= expectBreaches(test.name, test.broken, r.judgeHandlings())
@@ -80,7 +87,8 @@ func testMessages() (code int) {
 		{"a gap in a pause", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(away, 0, 19, 22)}},
 		{"a gap in another's death", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(destroyed, 2, 19, 22)}},
 		{"a gap in calm before the publisher's death", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(destroyed, 0, 21, 22)}},
-		{"the same death in a partition", "", []uint64{1, 3}, true, []Fault{fault(away, 1, 19, 22), fault(destroyed, 0, 21, 22)}},
+		{"a gap while the publisher alone stops", "P77 " + missedMessage, []uint64{1, 3}, true, []Fault{fault(stopped, 0, 19, 22)}},
+		{"the publisher's death in a partition", "", []uint64{1, 3}, true, []Fault{fault(away, 1, 19, 22), fault(destroyed, 0, 21, 22)}},
 		{"a subscription in a partition", "", []uint64{2, 3}, true, []Fault{fault(away, 2, 0, 11)}},
 		{"one that stays deaf after it", "P77 " + missedMessage, []uint64{3}, true, []Fault{fault(away, 2, 0, 11)}},
 	} {

@@ -28,7 +28,7 @@ func (c *client) scanCluster() bool {
 		node, call := c.owner(slotOf(cursor)), now()
 		replies, times := c.send(node, command{"CLUSTERSCAN", cursor, "MATCH", "ship:*", "COUNT", oneOf(c.rng, "100", "1000")})
 		text, _ := replies[0].(failure)
-		if c.isReshaped.Load() && strings.HasPrefix(string(text), "ERR Invalid cursor: the stripes have changed") {
+		if start < c.reshapedUntil.Load() && strings.HasPrefix(string(text), "ERR Invalid cursor: the stripes have changed") {
 			c.rec.note("rounds of CLUSTERSCAN that a reshape ended with an error", 1)
 			return true
 		}
