@@ -49,7 +49,7 @@ func judge(r *Record) (Verdict, []Breach) {
 		}
 	}
 	breaches := slices.Concat(r.Seen, r.judgeHistories(), r.judgeOutages(&v), r.judgeMemory(&v), r.judgeSpans(), r.judgeUses(), r.judgeSightings(),
-		r.judgeHandlings(), r.judgeMessages(), r.judgeSurges())
+		r.judgeHandlings(), r.judgeMessages(), r.judgeSurges(), r.judgeStops())
 	slices.SortStableFunc(breaches, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	counts := map[string]int{}
 	for _, b := range breaches {

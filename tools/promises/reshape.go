@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand"
 	"time"
 )
 
@@ -11,21 +12,11 @@ import (
 // count of destroyed machines holds throughout. Some changes are finished, and others are overtaken by the next.
 func reshapes(kinds ...string) func(*run) {
 	return func(r *run) {
-		r.rec.tested("P82")
-		narrowest, widest := r.m+1, r.layout.hosts-2*r.m
-		// Hosts are kept for the widest code, and memory is allowed for the narrowest.
-		r.k = widest
-		r.rec.locked(func() { r.rec.K = narrowest })
+		r.prepareReshapes()
 		for end := now() + faultTime; now() < end && !r.isStuck; {
-			goal := []string{"set", "code", fmt.Sprint(narrowest+r.rng.Intn(widest-narrowest+1), "+", r.m)}
-			if r.rng.Intn(3) == 0 {
-				goal = []string{"set", "stripes", fmt.Sprint(oneOf(r.rng, 40, 100, 300, 600))}
-			}
+			goal := r.drawShape(r.rng)
 			r.setRepairRate(oneOf(r.rng, 2*MiB, 8*MiB, GiB))
-			r.begin(harmless, fmt.Sprint(goal))()
-			r.load.reshapedUntil.Store(forever)
-			if _, ok := r.operate(10*time.Second, append(goal, "--no-wait")...); !ok {
-				r.rec.note("changes of the code or the stripes that were refused", 1)
+			if !r.startReshape(goal) {
 				sleep(1)
 				continue
 			}
@@ -36,6 +27,33 @@ func reshapes(kinds ...string) func(*run) {
 			}
 		}
 	}
+}
+
+// prepareReshapes keeps hosts for the widest code, and allows memory for the narrowest.
+func (r *run) prepareReshapes() {
+	r.rec.tested("P82")
+	r.k = r.layout.hosts - 2*r.m
+	r.rec.locked(func() { r.rec.K = r.m + 1 })
+}
+
+// drawShape gives the command that asks for some code, or some number of stripes.
+func (r *run) drawShape(rng *rand.Rand) []string {
+	narrowest, widest := r.m+1, r.k
+	k := narrowest + rng.Intn(widest-narrowest+1)
+	if rng.Intn(3) == 0 {
+		return []string{"set", "stripes", fmt.Sprint(oneOf(rng, 40, 100, 300, 600))}
+	}
+	return []string{"set", "code", fmt.Sprint(k, "+", r.m)}
+}
+
+func (r *run) startReshape(goal []string) bool {
+	r.begin(harmless, fmt.Sprint(goal))()
+	r.load.reshapedUntil.Store(forever)
+	_, ok := r.operate(10*time.Second, append(goal, "--no-wait")...)
+	if !ok {
+		r.rec.note("changes of the code or the stripes that were refused", 1)
+	}
+	return ok
 }
 
 func (r *run) finishReshape(goal []string) {

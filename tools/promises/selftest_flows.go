@@ -132,3 +132,30 @@ func testRefusals() (code int) {
 	}
 	return code
 }
+
+// testStops sets a key at 10 s with this answer, and reads it at 20 s.
+func testStops() (code int) {
+	for _, test := range []struct {
+		name, broken string
+		class        Class
+		answer       reply
+		seen         uint64
+	}{
+		{"a write that a stop answers", "", stopped, "OK", 1},
+		{"one that meets the close", "", stopped, closed, 0},
+		{"one that runs with no answer", "P55", stopped, closed, 1},
+		{"one whose client did not wait", "", stopped, silent, 1},
+		{"one that a kill leaves unanswered", "", away, closed, 1},
+	} {
+		r := newRecord()
+		r.Nodes = []string{"ours"}
+		r.Cells = []Cell{{Key: "key"}}
+		r.Faults = []Fault{{Class: test.class, Hosts: []int{0}, Start: 9 * second, End: 12 * second}}
+		c := (&load{rec: r}).newClient(nil, 0)
+		c.add(c.outcome(0, "SET", test.answer, 10*second, 11*second), 0, write, 1)
+		c.add(c.outcome(0, "GET", "", 20*second, 21*second), 0, read, test.seen)
+		c.finish()
+		code |= expectBreaches(test.name, test.broken, r.judgeStops())
+	}
+	return code
+}
