@@ -57,7 +57,7 @@ cargo xtask measure compression --runs 1      # about 10 minutes; installs real 
 ```
 
 Eight nodes at 6+2 hold 2 GB raw, and every key is written three times. [The table](../results/compression.md) has only one or two runs of each. Two runs for CPU differed by up to 0.12.
-[compression.md](../../docs/develop.md#compression) says what is compressed.
+[compression.md](../../docs/limits.md#compression) says what is compressed.
 
 | values | memory over raw data | goal | with `tight` | CPU over `none`: unpipelined, 16 deep | goal |
 |---|---|---|---|---|---|

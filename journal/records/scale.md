@@ -286,7 +286,7 @@ with 8 or 9 data lanes, and 10 or 11 in all. With only 22 MiB raw a node, the pr
 ## Kestrel's 6 TB on 240 servers
 
 Run **`stripewell server` with its defaults, which are four nodes of 14 GiB, at 6+2, in the default pods of 24, with ten racks or more**, and three
-controllers on an etcd of three ([sizing](../../docs/deploy.md#sizing)). One node would carry the load, but four rebuild with four threads, and a crash costs a quarter as much.
+controllers on an etcd of three ([sizing](../../docs/sizing.md#memory)). One node would carry the load, but four rebuild with four threads, and a crash costs a quarter as much.
 The figures below are of one node a server, from before nodes had [few peers](../089-few-peers.md). Four to a machine then gave 57% of the throughput,
 with 44 peers each (`3a66706`). They now have 8, which has not been measured on separate machines.
 
@@ -294,7 +294,7 @@ with 44 peers each (`3a66706`). They now have 8, which has not been measured on 
 |---|---|---|---|
 | peers | 11 | 23 | 8 |
 | raw data | 1.9 GiB | 1.9 GiB | 23.3 GiB, which is 12 times as much |
-| memory over raw data, as loaded, and after rewrites and rebuilds | 1.37x and 1.40x | the same | 32.6 GiB at 1.40x, and 39.6 GiB at the promised 1.7x. [Writes may fill](../../docs/deploy.md#sizing) 42.6 GiB. |
+| memory over raw data, as loaded, and after rewrites and rebuilds | 1.37x and 1.40x | the same | 32.6 GiB at 1.40x, and 39.6 GiB at the promised 1.7x. [Writes may fill](../../docs/sizing.md#memory) 42.6 GiB. |
 | requests a second | 21,667 | 21,667 | the same |
 | the node's CPU at that load, without the tunnel | 0.37 of a core | 0.33 | somewhat more, with more data and perhaps more clients |
 | network at that load, in and out | 23 and 35 MB/s | 22 and 34 MB/s | the same |

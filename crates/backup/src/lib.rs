@@ -1,4 +1,4 @@
-//! The objects of a backup: how they are named, checked, read back and removed. `docs/data.md` is
+//! The objects of a backup: how they are named, checked, read back and removed. `docs/backups.md` is
 //! the operator's view, and `node` decides when to write.
 //!
 //! A *checkpoint* is a copy of one data lane. A *log* is a series of *segments*, each with the deltas

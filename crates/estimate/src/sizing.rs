@@ -11,7 +11,7 @@ const PARITY_EXCESS: f64 = 1.03;
 const CHECKSUM_SHARE: f64 = 1.0 / 256.0;
 /// Room for the holes that rewrites leave, as in docs/benchmarks.md.
 const CHURN_EXCESS: f64 = 1.05;
-/// The part of a server's memory that is given to its nodes, as docs/deploy.md advises.
+/// The part of a server's memory that is given to its nodes, as docs/sizing.md advises.
 const NODES_SHARE: f64 = 7.0 / 8.0;
 /// A write's deltas take this multiple of its record, with compaction's, and some bytes more (journal 114).
 const DELTA_EXCESS: f64 = 1.15;
@@ -79,7 +79,7 @@ impl BackupSize {
 mod tests {
     use super::*;
 
-    /// docs/deploy.md says that a server of 64 GiB holds about 30 GiB at 1.4x.
+    /// docs/sizing.md says that a server of 64 GiB holds about 30 GiB at 1.4x.
     #[test]
     fn servers_are_as_many_as_the_advice_on_sizing_gives() {
         let servers = |gib: u64| {

@@ -7,7 +7,7 @@ use crate::rng::SimRng;
 
 /// Each code as (k, m), with the percentage of random layouts that have it.
 const CODE_SHARES: &[((u8, u8), usize)] = &[
-    // The codes that docs/deploy.md recommends.
+    // The codes that docs/sizing.md recommends.
     ((6, 2), 38),
     ((4, 2), 18),
     ((10, 2), 6),

@@ -1,4 +1,4 @@
-//! Rolling upgrades and rollbacks, as docs/runbook.md describes them.
+//! Rolling upgrades and rollbacks, as docs/maintenance.md describes them.
 
 use cluster::ProtocolVersion;
 use controller::{AdminReply, AdminRequest};

@@ -17,7 +17,7 @@ const MAX_AWAITED_KEYS: usize = 1024;
 /// A longer wait counts as one without end, so that no time overflows.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(1 << 32);
 
-pub const BLOCKING_NOTE: &str = "See [blocking commands](../develop.md#blocking-commands).";
+pub const BLOCKING_NOTE: &str = "See [blocking commands](../messaging.md#blocking-commands).";
 
 /// Runs a blocking command that is a request of its own, and so may wait.
 #[inline(never)]

@@ -23,7 +23,7 @@ use crate::scan_progress::{ScanCursor, ScanProgress};
 pub const COMMANDS: &[CommandSpec] = &[
     node("clusterscan", -2, &[Read, NoMulti, RoutedByCursor], clusterscan, "Goes over the keys of the whole cluster, a few at a time.")
         .tips(&["nondeterministic_output", "request_policy:special", "response_policy:special"])
-        .with_difference("From Valkey 9.1. [It misses no key](../develop.md#going-over-every-key), whatever moves or fails. `COUNT` is capped at 10,000. Any node answers the cursor `0`."),
+        .with_difference("From Valkey 9.1. [It misses no key](../scanning.md#going-over-every-key), whatever moves or fails. `COUNT` is capped at 10,000. Any node answers the cursor `0`."),
 ];
 
 /// The types that `TYPE` accepts. No key here has either of the last two.

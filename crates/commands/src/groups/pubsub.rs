@@ -14,7 +14,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     data("publish", 3, &[Fast], |txn, args| publish(txn, args, MessageOrigin::Plain),
         "Sends a message to a channel's subscribers on every node, and counts those on this one.")
         .keyless()
-        .with_difference("A channel may take 2 KiB, and a message 8 MiB. See [publish and subscribe](../develop.md#publish-and-subscribe)."),
+        .with_difference("A channel may take 2 KiB, and a message 8 MiB. See [publish and subscribe](../messaging.md#publish-and-subscribe)."),
     data("spublish", 3, &[Fast], |txn, args| publish(txn, args, MessageOrigin::Sharded),
         "`PUBLISH`, for a shard channel, at the owner of its slot.")
         .with_difference("A shard channel may take 1 KiB."),

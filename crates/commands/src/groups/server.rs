@@ -29,7 +29,7 @@ const CONFIG: &[CommandSpec] = &[
     node("config|set", -4, &[NoMulti], config_set, "Chooses which events of keys are announced.")
         .admin()
         .tips(&["request_policy:all_nodes", "response_policy:all_succeeded"])
-        .with_difference("Sets only `notify-keyspace-events`, and does so [for the whole cluster](../develop.md#events-of-keys)."),
+        .with_difference("Sets only `notify-keyspace-events`, and does so [for the whole cluster](../messaging.md#events-of-keys)."),
     node("config|help", 2, &[], help, "Lists the subcommands."),
 ];
 

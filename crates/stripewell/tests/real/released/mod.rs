@@ -50,14 +50,14 @@ fn await_rest(cluster: &mut TestCluster) -> Result<StatusJson> {
     await_status(cluster, "no lane to move", |it| it.stripes.iter().all(|stripe| !stripe.moving))
 }
 
-/// The controllers that are not dead, and then the nodes, which is the runbook's order.
+/// The controllers that are not dead, and then the nodes, which is the guide's order.
 fn living(cluster: &TestCluster) -> Vec<ProcessId> {
     let controllers = (0..cluster.plan().controllers()).map(ProcessId::Controller);
     let processes = controllers.chain(cluster.nodes().map(ProcessId::Node));
     processes.filter(|&it| cluster.supervised(it).state() != ProcessState::Killed).collect()
 }
 
-/// Stops everything as the runbook says, and returns what it has stopped.
+/// Stops everything as docs/maintenance.md says, and returns what it has stopped.
 fn stop_all(cluster: &mut TestCluster) -> Result<Vec<ProcessId>> {
     let processes = living(cluster);
     processes.iter().try_for_each(|&process| cluster.terminate(process))?;

@@ -1,4 +1,4 @@
-//! The runbook's upgrade, under a load whose every answer is checked: stop all, and start this build on the
+//! The guide's upgrade, under a load whose every answer is checked: stop all, and start this build on the
 //! same directories.
 
 use std::convert::identity;
