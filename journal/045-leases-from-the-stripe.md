@@ -43,7 +43,7 @@ renewing it reads no store. And a read may look back past a write of any age, so
 **Wrong guesses.**
 
 - That a vacant place could count as a grant, since nobody there can object. It is sound against any takeover, but an owner with m vacant parities then needs
-  nobody at all, and goes on reading after an operator has given it up. A test from the first round already had that case. Now all filled places must grant if there are under m+1.
+  nobody at all, and goes on reading after an operator has given it up. An earlier test already had that case. Now all filled places must grant if there are under m+1.
 - That a read could run first and have its reply wait for a grant, as before. A lane that moves away meanwhile can never get that grant, so a drain would fail requests.
   Requests now wait *before* they run, and are redirected like any other. That also replaced the 200 ms hold after a pause: a node that wakes has no lease.
 - That `hear-majority` was needed for right answers at 4+2. It guarded the controllers' leases. Dropped now, it failed 1 of 20,000 seeds, and that one was another bug: a merge of timelines

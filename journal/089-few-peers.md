@@ -64,6 +64,6 @@ Forming 1,000 nodes at 20 to a host took 0.95 s instead of 0.40, on a busy machi
 - That the cheapest move was all that mattered. The real planner first lost the layout, at 13 to 14 peers where the model had 8.6. It filled a new node's data lanes
   before its parities, and data lanes alone do not show whose place the node is taking. With parities first it was 10 to 11. The rest came from lanes that moved between
   old nodes, to one that was barely under the mean, while the newcomer was busy.
-- That eight nodes could have a ring too. At 4+2 it gives 5 peers for 7, and may gain a tenth; in that session runs of one layout differed by more.
+- That eight nodes could have a ring too. At 4+2 it gives 5 peers for 7, and may gain a tenth; that day, runs of one layout differed by more.
   But two lost hosts then leave no choice of where their lanes go, and a node was 13% from even in slots, over the 10% allowed. So a pod needs 2(k+m) nodes for a ring.
 - That moves could always even out a ring. With 24 hosts in seven racks at 4+2, a node stayed at 64 data lanes for a mean of 85. Such a pod is dealt lane by lane instead.

@@ -22,7 +22,7 @@ The guides went from 21,500 words to about 6,000. A test holds them and the READ
 
 ## What keeps them true
 
-Whatever is also in the code is generated from it or run against it, since a reviewer had not been enough.
+Whatever is also in the code is generated from it or run against it, since reading them over had not been enough.
 
 |part|held by|
 |---|---|

@@ -4,7 +4,7 @@ Subject: testing. State: current.
 
 One check had been loosened without need, and is back.
 
-Someone who wrote none of the fixes read every line that had been taken out of a test, the simulator or torture between d1f111d and cb5d34dd, and every change to promises.md.
+A separate review, by a model that wrote none of the fixes, read every line that had been taken out of a test, the simulator or torture between d1f111d and cb5d34dd, and every change to promises.md.
 The programs in `clients/` are unchanged, and no test has been set to be ignored but one new measurement.
 
 ## Less strict than before
@@ -40,7 +40,7 @@ It still excuses all lanes of a directory for one spoilt file, any `OOM` but a d
 
 ## Three later changes
 
-Another reader, who wrote none of them, compared these with d1f111d and with the commit before each.
+Another separate review compared these with d1f111d and with the commit before each.
 
 |what changed|verdict|
 |---|---|
@@ -75,7 +75,7 @@ The tests of the keyspace, the commands and backups were run with a note of each
 
 ## The checker's three mistakes
 
-Someone who did not write them checked the changes of [415](415-an-audit-that-came-before-the-scrub.md).
+A separate review checked the changes of [415](415-an-audit-that-came-before-the-scrub.md).
 
 |what changed|verdict|
 |---|---|
@@ -85,7 +85,7 @@ Someone who did not write them checked the changes of [415](415-an-audit-that-ca
 
 ## The audit of bulky keys
 
-After [491](491-one-dead-key-hurried-a-rebuild.md), the audit let keys of 2% of the lane be due before the header's time, where it had let none. Someone who did not write that checked it.
+After [491](491-one-dead-key-hurried-a-rebuild.md), the audit let keys of 2% of the lane be due before the header's time, where it had let none. A separate review checked it.
 
 **It was twice as loose as the rule, and could still fail for no fault.** A new owner makes no summary until it has surveyed its lane, which may shrink to any part meanwhile: `a_lane_that_shrinks_to_a_third_during_its_survey_passes_the_audit`.
 A surveyed lane is now held to the rule's 1%, of its length before the last step of shrinking. So under 1.6 MB no key may be overlooked, as before 491.
@@ -96,7 +96,7 @@ Test memories that only wrap another, but for the model's, do not tell that leng
 
 ## The recorded check's restarts
 
-Someone who did not write them checked 0b1144ce and b88a422b.
+A separate review checked 0b1144ce and b88a422b.
 
 |what changed|verdict|
 |---|---|
@@ -108,11 +108,11 @@ With both, three episodes of each passed at cfeef910, from seed 530000.
 
 ## Damaged files, and lanes between two reports
 
-Someone who did not write them checked 0104c24a ([520](520-a-flip-in-unused-bytes-counted-as-a-failure.md)) and bf5ad024 ([511](511-lanes-between-two-reports.md)).
+A separate review checked 0104c24a ([520](520-a-flip-in-unused-bytes-counted-as-a-failure.md)) and bf5ad024 ([511](511-lanes-between-two-reports.md)).
 
 |what changed|verdict|
 |---|---|
 |Damage to one file fails one lane or none, where it failed the directory.|Stands. The failures are a subset of the old ones, so fewer losses and refusals are excused, and more lanes must be kept. A status may claim more than before, but only by lanes that the node is now bound to keep. The offsets match the log's layout, and recovery has no say. So one spoilt file now excuses a directory only if its lane has no readable log.|
 |Torture's bound on memory also counts the greatest size that a node's lanes had before a change of the map.|**Looser than before for the few seconds around lanes that came and went, and no looser than the promise**, which is of the lanes that a node has. The old check could fail a node that kept it. The limits, the sampling and the window are the same, and the peak earns no surplus. As in every report, an unfinished lane counts at the length that is allocated for it.|
 |The failure of seed 146551 is put down to that.|**Likely, and not proved.** The logs have the stand-ins in the very second that was judged, and the excess of 1.7 MiB is less than such lanes took in later runs. But nothing ties the node's address to a stand-in, and its files were not sampled. Other runs reach 94% of the bound, so a real excess is not ruled out.|
-|Old files over a node's lanes fail only the lanes that they change (3b11cc3d).|Stands, by another reader. The failures are a subset of the old ones, and come from the bytes alone. Its test does not show that *every* other lane is kept, which only the search does.|
+|Old files over a node's lanes fail only the lanes that they change (3b11cc3d).|Stands, by a separate review. The failures are a subset of the old ones, and come from the bytes alone. Its test does not show that *every* other lane is kept, which only the search does.|

@@ -28,7 +28,7 @@ The map does not call a node away while only its parities are replaced. If it di
 
 ## The prototype's stuck seeds
 
-The prototype is not in the history, so those seeds were not replayed. The causes are read from its code and its notes.
+The prototype is not in the history, so those seeds were not replayed. The causes are read from its code and its recorded results.
 
 - In six, a probation of a fixed 30 s had not ended. A starved host is now marked through the ordinary probation, which ends after 4 s of good behaviour, and doubles with each relapse.
 - In one, with 6.6 ms of latency, alarms never ceased and layers piled up. The 25 ms did not follow the round trip, and a verdict stayed open to more nodes. Now each wait grows by four to six usual waits, and only a whole pod acts, so a stop adds no second layer.
