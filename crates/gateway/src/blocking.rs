@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::budget::Holding;
 use crate::caller::{Caller, Part, Via};
 use crate::frames;
+use crate::split::Dividing;
 
 /// Keys of several slots are polled, first at the one interval and at last at the other.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -17,12 +18,45 @@ const LAST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
     let is_pop = matches!(route.name, "blpop" | "brpop" | "bzpopmin" | "bzpopmax");
-    if is_pop && route.crosses_slots && !caller.nodes.gateway.args.one_slot {
+    if is_pop && route.crosses_slots && caller.nodes.gateway.args.divide != Dividing::Nothing {
         return poll(caller, args).await;
     }
-    caller
-        .call(Part::new(route.slot, frames::request_of(args), route.is_repeatable), Via::Own)
-        .await
+    let request = match route.name {
+        "xread" => match with_last_ids(caller, args).await {
+            Ok(request) => request,
+            Err(error) => return error,
+        },
+        _ => frames::request_of(args),
+    };
+    caller.call(Part::new(route.slot, request, route.is_repeatable), Via::Own).await
+}
+
+/// An `XREAD` in which each `$` is replaced by the id of its stream's last entry. The request may have to be sent
+/// again after a move or a failover, and `$` would then skip the entries that came in between.
+async fn with_last_ids(caller: &mut Caller, args: RequestArgs<'_>) -> Result<Bytes, Bytes> {
+    let mut words = Vec::from_iter(args.iter().map(<[u8]>::to_vec));
+    // Each option before `STREAMS` has one operand. A request of any other form is left for a node to refuse.
+    let keyword = (1..args.len()).step_by(2).find(|&at| args[at].eq_ignore_ascii_case(b"streams"));
+    let count = keyword.map_or(0, |at| (args.len() - at - 1) / 2);
+    for at in (args.len() - count..args.len()).filter(|&at| args[at] == *b"$") {
+        let key = &args[at - count];
+        let request = frames::request(&[b"XREAD", &b"STREAMS"[..], key, b"+"]);
+        let reply = caller.call(Part::new(Some(slot_of(key)), request, true), Via::Shared).await;
+        if frames::is_error(&reply) {
+            return Err(reply);
+        }
+        words[at] = first_id(&frames::parse(&reply)).unwrap_or(b"0").to_vec();
+    }
+    Ok(frames::request(&words))
+}
+
+/// The id of the first entry in a reply to `XREAD`.
+fn first_id<'r>(reply: &RespReply<'r>) -> Option<&'r [u8]> {
+    let entries = match reply {
+        RespReply::Map(streams) => &streams.first()?.1,
+        _ => reply.as_array()?.first()?.as_array()?.get(1)?,
+    };
+    entries.as_array()?.first()?.as_array()?.first()?.as_bytes()
 }
 
 /// To block at several nodes at once could take an element from each, where only one can be returned. So the keys

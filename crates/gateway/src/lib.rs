@@ -38,6 +38,7 @@ use tokio::sync::{mpsc, watch};
 
 use self::budget::Budget;
 use self::scripts::ScriptBodies;
+use self::split::Dividing;
 
 const MAX_DEFAULT_THREADS: usize = 4;
 
@@ -57,9 +58,9 @@ pub struct GatewayArgs {
     /// How many threads serve clients [default: one for each core, and at most 4]
     #[arg(long, value_name = "N", value_parser = values::count)]
     threads: Option<usize>,
-    /// Refuse a command or a transaction whose keys are in several slots, rather than run it slot by slot
-    #[arg(long)]
-    one_slot: bool,
+    /// What to run slot by slot if its keys are in several slots. That is not all or nothing. The rest gets CROSSSLOT
+    #[arg(long, value_name = "WHAT", default_value = "cache")]
+    divide: Dividing,
     /// Speak TLS to clients and nodes, and trust the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE", requires = "tls_cert", help_heading = "Security")]
     tls_ca: Option<PathBuf>,

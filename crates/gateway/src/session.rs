@@ -245,7 +245,7 @@ impl Session {
                 &route,
                 args,
                 Bytes::copy_from_slice(request),
-                !gateway.args.one_slot,
+                gateway.args.divide,
                 &mut wave.parts,
             );
             wave.requests.push((joining, wave.parts.len() - part_count));
@@ -437,7 +437,7 @@ impl SessionCommands {
                     route,
                     args,
                     frames::request_of(args),
-                    !caller.nodes.gateway.args.one_slot,
+                    caller.nodes.gateway.args.divide,
                     &mut parts,
                 );
                 caller.call_all(&mut parts, Via::Shared).await;

@@ -9,6 +9,49 @@ use rustc_hash::FxHashMap;
 use crate::caller::Part;
 use crate::frames::{self, error_in};
 
+/// Which requests on several slots a gateway divides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Dividing {
+    /// Every request keeps to one slot
+    Nothing,
+    /// What caches send: requests that only read keys, or only set, expire and delete them
+    Cache,
+    // This lets redis-py's default pipelines hold any command. It is off because a failure could then leave half
+    // of a transfer between two keys. Turn it on only where `MULTI` is mere batching (journal/1092).
+    /// Also any other transaction that follows no WATCH
+    Transactions,
+}
+
+/// What a command does, as far as that decides whether its transaction may be divided.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Reads,
+    /// It leaves its keys the same whatever they held, so a client can mend a part that failed by sending it all again.
+    Overwrites,
+    Other,
+}
+
+impl Effect {
+    pub fn of(route: &Route, args: RequestArgs<'_>) -> Self {
+        let is_expiry = |word: &[u8]| {
+            ["ex", "px", "exat", "pxat"].iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+        };
+        match (route.name, args.len()) {
+            _ if route.is_repeatable => Self::Reads,
+            ("mset" | "setex" | "psetex" | "del" | "unlink" | "persist", _) => Self::Overwrites,
+            // A further word would be a condition.
+            ("set" | "expire" | "pexpire" | "expireat" | "pexpireat", 3) => Self::Overwrites,
+            ("set", 5) if is_expiry(&args[3]) => Self::Overwrites,
+            _ => Self::Other,
+        }
+    }
+
+    /// A read beside a write may be a claim, such as `GET` and `DEL` of two tickets.
+    pub fn and(self, other: Self) -> Self {
+        if self == other { self } else { Self::Other }
+    }
+}
+
 /// How the replies to a command's parts make its own.
 pub enum Joining {
     /// It has one part.
@@ -24,11 +67,11 @@ pub fn split(
     route: &Route,
     args: RequestArgs<'_>,
     request: Bytes,
-    may_split: bool,
+    dividing: Dividing,
     parts: &mut Vec<Part>,
 ) -> Joining {
     let (words_per_key, joining) = match route.name {
-        _ if !(route.crosses_slots && may_split) => (0, Joining::Whole),
+        _ if !route.crosses_slots || dividing == Dividing::Nothing => (0, Joining::Whole),
         "del" | "unlink" | "exists" | "touch" => (1, Joining::Sum),
         "mget" => (1, Joining::Values(Vec::new())),
         "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),

@@ -1,8 +1,8 @@
 //! `MULTI`, `EXEC` and `WATCH`.
 //!
 //! Commands are queued here, since their node is not known before their keys are. A transaction on one slot then
-//! goes to its owner whole. One on several slots becomes a transaction for each, which is what the libraries that
-//! wrap every pipeline in `MULTI` need. A watched transaction is never divided: its client counts on all or nothing.
+//! goes to its owner whole. One on several slots cannot be all or nothing, and is refused, unless it is what a
+//! cache sends through a library that wraps every pipeline in `MULTI`. That becomes a transaction for each slot.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -18,9 +18,10 @@ use crate::caller::{Caller, Part, Via};
 use crate::frames;
 use crate::link::Link;
 use crate::nodes::Address;
-use crate::split::{Joining, first_error, split};
+use crate::split::{Dividing, Effect, Joining, first_error, split};
 
-const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
+const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
+                          or send them in a pipeline with no MULTI";
 const WATCHED_CROSS_SLOT: &str =
     "CROSSSLOT a transaction that uses WATCH must keep to one slot: give its keys one hash tag";
 const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
@@ -38,6 +39,8 @@ struct Queue {
     /// Each command, and which of `parts` are its own.
     commands: Vec<(Joining, Range<usize>)>,
     parts: Vec<Part>,
+    /// What the commands do together, once there is one.
+    effect: Option<Effect>,
     /// Whether a command was refused, so that `EXEC` must run none.
     is_dirty: bool,
 }
@@ -71,12 +74,14 @@ impl Transaction {
 
     pub fn enqueue(&mut self, caller: &Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
         let queue = self.queue.as_mut().expect("the transaction is open");
+        let effect = Effect::of(route, args);
+        queue.effect = Some(queue.effect.map_or(effect, |earlier| earlier.and(effect)));
         // A missing script would fail after the commands before it have run, when it is too late to send its body.
         let request = frames::request_of(args);
         let request = caller.with_script_body(&request).unwrap_or(request);
         let (first, length) = (queue.parts.len(), request.len());
         let joining =
-            split(route, args, request, !caller.nodes.gateway.args.one_slot, &mut queue.parts);
+            split(route, args, request, caller.nodes.gateway.args.divide, &mut queue.parts);
         queue.commands.push((joining, first..queue.parts.len()));
         caller
             .account
@@ -157,7 +162,9 @@ impl Queue {
             None if groups.len() == 1 => {
                 return caller.call(transactions.remove(0), Via::Shared).await;
             }
-            None if caller.nodes.gateway.args.one_slot => return frames::error(CROSS_SLOT),
+            None if !self.may_be_divided(caller.nodes.gateway.args.divide) => {
+                return frames::error(CROSS_SLOT);
+            }
             None => caller.call_all(&mut transactions, Via::Shared).await,
         }
         if let Some(error) = first_error(&transactions) {
@@ -175,6 +182,14 @@ impl Queue {
             .iter()
             .map(|(joining, range)| joining.join(&mut self.parts[range.clone()]));
         frames::array(&Vec::from_iter(replies))
+    }
+
+    fn may_be_divided(&self, dividing: Dividing) -> bool {
+        match dividing {
+            Dividing::Nothing => false,
+            Dividing::Cache => self.effect != Some(Effect::Other),
+            Dividing::Transactions => true,
+        }
     }
 
     /// The parts of each slot, of which there is at least one. A command with no keys goes with the one before

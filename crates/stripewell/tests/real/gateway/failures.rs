@@ -111,6 +111,7 @@ fn no_increment_through_a_gateway_is_lost_or_doubled_while_nodes_die_pause_and_r
 }
 
 /// A node that owns every slot, and hangs up on each `INCR` and on the first `GET`. It counts the increments.
+/// Its streams end at 7-1. It hangs up on the first blocking read, and tells the next which id that has asked for.
 fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 2]) -> Result<()> {
     let (port, mut requests) = (socket.local_addr()?.port(), RawClient::over(socket.try_clone()?));
     loop {
@@ -118,6 +119,11 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
         let reply = match request.lines().nth(2) {
             Some("INCR") => bail!("this is increment {}", seen[0].fetch_add(1, Relaxed)),
             Some("GET") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first read"),
+            Some("XREAD") if !request.contains("BLOCK") => {
+                "*1\r\n*2\r\n$1\r\ns\r\n*1\r\n*2\r\n$3\r\n7-1\r\n*0\r\n".to_owned()
+            }
+            Some("XREAD") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first wait"),
+            Some("XREAD") => format!("+{}\r\n", request.lines().last().unwrap_or_default()),
             Some("CLUSTER") => {
                 format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{port}\r\n")
             }
@@ -127,16 +133,31 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
     }
 }
 
-#[test]
-fn a_gateway_repeats_a_read_that_got_no_answer_and_never_a_write() -> Result<()> {
-    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+fn gateway_to_unreliable_node(
+    seen: &'static [AtomicU64; 2],
+) -> Result<(TestGateway, tempfile::TempDir)> {
     let (node, dir) = (std::net::TcpListener::bind("127.0.0.1:0")?, tempfile::tempdir()?);
     let gateway = TestGateway::at(&node.local_addr()?.to_string(), dir.path(), "")?;
     thread::spawn(move || {
         for socket in node.incoming().flatten() {
-            thread::spawn(|| serve_as_unreliable_node(socket, &SEEN));
+            thread::spawn(|| serve_as_unreliable_node(socket, seen));
         }
     });
+    Ok((gateway, dir))
+}
+
+#[test]
+fn a_wait_for_new_entries_that_a_gateway_repeats_starts_where_it_first_did() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
+    assert_eq!(gateway.client()?.call(&["XREAD", "BLOCK", "0", "STREAMS", "s", "$"])?, "7-1");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_repeats_a_read_that_got_no_answer_and_never_a_write() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
     let mut client = gateway.client()?;
     assert_eq!(client.call(&["GET", "key"])?, "OK");
     ensure!(client.call(&["INCR", "key"])?.starts_with("-UNCERTAIN"));

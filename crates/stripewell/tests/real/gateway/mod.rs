@@ -67,8 +67,10 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
         CLIENT SETNAME shop, CLIENT GETNAME, CLUSTER INFO, PUBLISH channel text, DEL a b nobody, \
         FLUSHDB, DBSIZE, RANDOMKEY, SET only 1, RANDOMKEY, UNLINK only other";
     let cluster = TestCluster::start(small_plan())?;
-    let (gateway, redis) =
-        (TestGateway::start(&cluster, "")?, SourceServers::single("redis-server", "")?);
+    let (gateway, redis) = (
+        TestGateway::start(&cluster, "--divide transactions")?,
+        SourceServers::single("redis-server", "")?,
+    );
     for protocol in ["2", "3"] {
         let (mut ours, mut theirs) = (gateway.client()?, RawClient::connect(redis.address(0))?);
         ensure!(!ours.call(&["HELLO", protocol])?.starts_with('-'));
@@ -80,9 +82,13 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
         }
     }
 
-    let strict = TestGateway::start(&cluster, "--one-slot")?;
+    let strict = TestGateway::start(&cluster, "--divide nothing")?;
+    let usual = TestGateway::start(&cluster, "")?;
     for (gateway, commands) in [
         (&gateway, "WATCH a, MULTI, SET a 1, SET b 1, EXEC"),
+        (&usual, "MULTI, DECRBY a 5, INCRBY b 5, EXEC"),
+        (&usual, "MULTI, SET a 1 NX, SET b 1 NX, EXEC"),
+        (&usual, "MULTI, GET b, SET a 1, EXEC"),
         (&strict, "MULTI, SET a 1, SET b 1, EXEC"),
         (&strict, "MSET a 1 b 1"),
     ] {
