@@ -24,4 +24,4 @@ A patrol must not raise the fence behind `go-back`. That command ends the sender
 
 **The price.** A server that is down during `go-back` now comes back fenced, and the command says what to run for it. A source with no writable file needs `--unsaved-fence`.
 
-**Left.** `FLUSHALL` names no key, and so passes the fence. A replica of a single master that is down at the cut-over is unknown to its master, and is fenced only when it is back.
+**Left.** `FLUSHALL` names no key, and so passed the fence until [1090](1090-the-source-is-usable-at-any-moment.md). A replica of a single master that is down at the cut-over is unknown to its master, and is fenced only when it is back.

@@ -79,10 +79,14 @@ impl KeyLocks {
     /// Lets `client` write its keys until [`Self::end_run`]. Returns whether it still has them, and so whether
     /// nobody else has written them.
     pub fn begin_run(&mut self, client: ClientId, now: MonoTime) -> bool {
-        let Some(holder) = self.holders.get_mut(&client) else { return false };
-        holder.ran_at = now;
-        self.running = Some(client);
-        true
+        let has_keys = self.renew(client, now);
+        self.running = has_keys.then_some(client);
+        has_keys
+    }
+
+    /// Notes that `client` has not stalled, and returns whether it still has its keys.
+    pub fn renew(&mut self, client: ClientId, now: MonoTime) -> bool {
+        self.holders.get_mut(&client).map(|holder| holder.ran_at = now).is_some()
     }
 
     pub fn end_run(&mut self) {

@@ -77,6 +77,11 @@ impl PartTable {
         &self.parts
     }
 
+    /// The part that has `key`, if the shard has it.
+    pub fn part_of(&self, key: &[u8]) -> Option<Part> {
+        self.index_of(commands::slot_of(key)).map(|index| self.parts[index])
+    }
+
     /// The index of the part that has `slot`, if the shard has it.
     pub fn index_of(&self, slot: HashSlot) -> Option<usize> {
         let run = self.runs.get(self.runs.partition_point(|&(_, last, _)| last < slot.0))?;

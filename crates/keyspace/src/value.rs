@@ -24,7 +24,7 @@ const MEMBER_COPY_BYTES: usize = 100;
 /// What a key holds, or a piece of that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
-    /// Plain bytes, which are always in one piece.
+    /// Plain bytes, which a lane takes only in one piece.
     String(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Fields.
     Hash(Vec<HashField>),
@@ -94,13 +94,14 @@ impl Value {
     /// Adds the members of a later piece.
     pub fn append(&mut self, piece: Self) {
         match (self, piece) {
+            (Self::String(all), Self::String(more)) => all.extend(more),
             (Self::Hash(all), Self::Hash(more)) => all.extend(more),
             (Self::Set(all), Self::Set(more)) | (Self::List(all), Self::List(more)) => {
                 all.extend(more)
             }
             (Self::Stream(all), Self::Stream(more)) => all.append(*more),
             (Self::SortedSet(all), Self::SortedSet(more)) => all.extend(more),
-            _ => unreachable!("a value's pieces are of one kind, and a string has only one"),
+            _ => unreachable!("a value's pieces are of one kind"),
         }
     }
 

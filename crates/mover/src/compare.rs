@@ -14,7 +14,7 @@ use resp::{RespReply, encode_request};
 use crate::connection::{Connection, text};
 use crate::lanes::LaneClient;
 use crate::source;
-use crate::values::{KeyWalk, StoredValue, read_values};
+use crate::values::{KeyWalk, StoredValue, read_under_lock, read_values};
 
 const KEYS_PER_STEP: usize = 512;
 /// What expires this soon counts as gone, since the two sides have different clocks.
@@ -112,10 +112,14 @@ impl Comparison<'_> {
         }
         self.master.send(&requests)?;
         let mut ours = BTreeMap::new();
-        read_values(self.lanes, self.table, keys.iter().cloned(), |key, stored| {
-            ours.extend(stored.map(|stored| (key, stored)));
-            Ok(())
-        })?;
+        let long_keys =
+            read_values(self.lanes, self.table, keys.iter().cloned(), |key, stored| {
+                ours.extend(stored.map(|stored| (key, stored)));
+                Ok(())
+            })?;
+        for key in long_keys {
+            ours.extend(read_under_lock(self.lanes, self.table, &key)?.map(|stored| (key, stored)));
+        }
         let theirs =
             keys.iter().map(|_| receive_value(self.master)).collect::<anyhow::Result<Vec<_>>>()?;
         let horizon_ms = latest_clock_ms(self.master)? + EXPIRY_MARGIN_MS;

@@ -8,6 +8,7 @@
 //!
 //! A part that has no log with that basis is sent whole, and the keys that only the master has are deleted.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -22,7 +23,7 @@ use crate::guard::{FenceGuard, describe_breach};
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
 use crate::random_name;
 use crate::source;
-use crate::values::{KeyWalk, StoredValue, read_values};
+use crate::values::{KeyWalk, StoredValue, read_under_lock, read_values};
 use crate::worker::{Attempt, Periodic, Worker};
 
 /// The role in which a sender logs in to the master.
@@ -40,6 +41,8 @@ const REPLICA_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Commands for the master are sent once they take this much.
 const FLUSH_BYTES: usize = 256 << 10;
 const KEYS_PER_SCAN: usize = 1024;
+/// A key that was locked to be read is then left to its writers for so many times as long.
+const REST_PER_LOCKED_TIME: u32 = 9;
 
 /// Sends changes until the node stops the worker.
 pub fn run(mut worker: Worker) {
@@ -62,7 +65,8 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
     let logs = vec![PartLog { basis: id.clone(), confirmed: 0 }; table.parts().len()];
     let master =
         MasterWriter { server: master, dialect: info.dialect(), requests: Vec::new(), count: 0 };
-    let mut sender = Sender { table, lanes, master, id, logs, resend: None };
+    let mut sender =
+        Sender { table, lanes, master, id, logs, resend: None, resting: BTreeMap::new() };
     let mut patrols = Periodic::new(PATROL_INTERVAL);
     let mut replica_retries = Periodic::new(REPLICA_RETRY_INTERVAL);
     let mut complete_at = Instant::now();
@@ -93,6 +97,9 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         }
 
         let began = Instant::now();
+        // No key rests while the lanes are closed, since nobody writes and the clients are waiting.
+        let is_awaited = worker.phase() == Some(ImportPhase::GoingBack);
+        sender.resting.retain(|_, rest| !is_awaited && began < rest.until);
         let round = sender.send_changes()?;
         if sender.resend.is_none() && !round.stale.is_empty() {
             worker.state.update(|progress| progress.copies += 1);
@@ -102,9 +109,12 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         if is_whole && round.obstacle.is_none() && !round.has_more {
             complete_at = began;
         }
+        let sent_up_to =
+            sender.resting.values().map(|rest| rest.locked_at).fold(complete_at, Ord::min);
         worker.state.update(|progress| {
             progress.state = if is_whole { ShardState::Streaming } else { ShardState::Copying };
-            progress.lag_ms = complete_at.elapsed().as_millis() as u64;
+            progress.lag_ms = sent_up_to.elapsed().as_millis() as u64;
+            progress.copied_keys = sender.resend.as_ref().map_or(0, |resend| resend.visited_keys);
         });
         let is_lasting = complete_at.elapsed() > FAILOVER_PATIENCE / 2;
         worker.set_problem(
@@ -115,7 +125,7 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
         if !is_whole {
             // Under load a round takes far longer than a slice, and must not starve the resend.
             sender.resend_for(RESEND_SLICE.max(began.elapsed()))?;
-        } else if worker.phase() == Some(ImportPhase::GoingBack) {
+        } else if is_awaited {
             worker.state.stop.sleep(RETRY_DELAY)?;
         } else if !round.has_more {
             worker.state.stop.sleep(RETRY_DELAY.max(PAUSE_PER_PART * sender.logs.len() as u32))?;
@@ -146,6 +156,14 @@ struct Resend {
     walk: KeyWalk,
     /// Where the scan for keys that only the master has goes on.
     master_cursor: u64,
+    /// How many keys it has gone over, on both sides. `go-back` waits for as long as this rises.
+    visited_keys: u64,
+}
+
+struct Rest {
+    /// The master has the key as it was then, or later.
+    locked_at: Instant,
+    until: Instant,
 }
 
 /// What came of asking each part for its changes.
@@ -166,6 +184,8 @@ struct Sender {
     id: String,
     logs: Vec<PartLog>,
     resend: Option<Resend>,
+    /// The long keys that are not to be locked again yet.
+    resting: BTreeMap<Vec<u8>, Rest>,
 }
 
 impl Sender {
@@ -239,16 +259,33 @@ impl Sender {
         Ok(outcome)
     }
 
-    /// Returns once the master has confirmed those of `keys` whose values are `wanted`.
+    /// Returns once the master has confirmed those of `keys` whose values are `wanted`. A key that rests is put
+    /// back in its part's log instead.
     fn send_keys(
         &mut self,
         keys: Vec<Vec<u8>>,
         wanted: fn(&Option<StoredValue>) -> bool,
     ) -> anyhow::Result<()> {
-        read_values(&mut self.lanes, &self.table, keys, |key, stored| match wanted(&stored) {
-            true => self.master.write(&key, stored),
-            false => Ok(()),
-        })?;
+        let long_keys =
+            read_values(&mut self.lanes, &self.table, keys, |key, stored| match wanted(&stored) {
+                true => self.master.write(&key, stored),
+                false => Ok(()),
+            })?;
+        for key in long_keys {
+            if self.resting.contains_key(&key) {
+                let part = self.table.part_of(&key).expect("the key has just been read");
+                let request = (part, part.request("RELIST", &[&key]));
+                self.lanes.ask_all(&[request], FAILOVER_PATIENCE, |_, _| Ok(()))?;
+                continue;
+            }
+            let locked_at = Instant::now();
+            let stored = read_under_lock(&mut self.lanes, &self.table, &key)?;
+            let until = Instant::now() + REST_PER_LOCKED_TIME * locked_at.elapsed();
+            if wanted(&stored) {
+                self.master.write(&key, stored)?;
+            }
+            self.resting.insert(key, Rest { locked_at, until });
+        }
         self.master.flush()
     }
 
@@ -263,7 +300,8 @@ impl Sender {
         for &index in stale {
             self.logs[index].basis.clone_from(&basis);
         }
-        self.resend = Some(Resend { basis, walk: KeyWalk::new(parts), master_cursor: 0 });
+        self.resend =
+            Some(Resend { basis, walk: KeyWalk::new(parts), master_cursor: 0, visited_keys: 0 });
         Ok(())
     }
 
@@ -272,11 +310,13 @@ impl Sender {
             (self.resend.take().expect("a resend is under way"), Instant::now());
         while start.elapsed() < time {
             if let Some(keys) = resend.walk.step(&mut self.lanes)? {
+                resend.visited_keys += keys.len() as u64;
                 self.send_keys(keys, Option::is_some)?;
                 continue;
             }
             let (cursor, mut keys) =
                 source::scan(&mut self.master.server, resend.master_cursor, KEYS_PER_SCAN)?;
+            resend.visited_keys += keys.len() as u64;
             keys.retain(|key| {
                 self.table
                     .index_of(slot_of(key))

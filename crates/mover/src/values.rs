@@ -1,4 +1,4 @@
-//! Reads whole keys from the lanes. It knows no type: a value is whatever its pieces add up to.
+//! Reads whole keys from the lanes. A value is whatever its pieces add up to.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
@@ -35,16 +35,18 @@ impl Reading {
     }
 }
 
-/// Shows `handle` what each of `keys` holds. Those of other shards are left out.
+/// Shows `handle` what each of `keys` holds. Those of other shards are left out. So are the strings, lists and
+/// streams that one request cannot read: their keys are returned, for [`read_under_lock`].
 ///
-/// A large collection is read in pieces, and may be shown as it never was if it changes meanwhile. It is then
-/// in its part's log, and so is read again.
+/// A large hash or set is read in pieces. If it changes meanwhile, it has every member that stayed, but some as
+/// they were before a write and some as after it. It is then in its part's log, and so is read again.
 pub fn read_values(
     lanes: &mut LaneClient,
     table: &PartTable,
     keys: impl IntoIterator<Item = Vec<u8>>,
     mut handle: impl FnMut(Vec<u8>, Option<StoredValue>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<Vec<u8>>> {
+    let mut long_keys = Vec::new();
     let mut queue = VecDeque::from_iter(keys.into_iter().map(Reading::new));
     while !queue.is_empty() {
         let mut by_part = BTreeMap::<usize, Vec<Reading>>::new();
@@ -69,13 +71,51 @@ pub fn read_values(
                     Some(piece) => add_piece(reading, piece, &mut handle)?,
                     None => Some(reading),
                 };
-                // It goes first, so that few large values are held at once.
-                unfinished.into_iter().for_each(|reading| queue.push_front(reading));
+                match unfinished {
+                    Some(Reading { key, so_far: Some(value), .. })
+                        if !value.kind().has_members() =>
+                    {
+                        long_keys.push(key);
+                    }
+                    // It goes first, so that few large values are held at once.
+                    Some(reading) => queue.push_front(reading),
+                    None => {}
+                }
             }
             Ok(())
         })?;
     }
-    Ok(())
+    Ok(long_keys)
+}
+
+/// What a key of the `table`'s shard held at one moment. Its writers wait while it is read.
+pub fn read_under_lock(
+    lanes: &mut LaneClient,
+    table: &PartTable,
+    key: &[u8],
+) -> anyhow::Result<Option<StoredValue>> {
+    let part = table.part_of(key).expect("the key is this shard's");
+    let mut unfinished = Some(Reading::new(key.to_vec()));
+    let mut token = Vec::new();
+    let mut whole = None;
+    while let Some(cursor) = unfinished.as_ref().map(|reading| reading.cursor.to_string()) {
+        let request = part.request("HOLD", &[key, cursor.as_bytes(), &token]);
+        lanes.ask_all(&[(part, request)], FAILOVER_PATIENCE, |_, reply| {
+            let reading = unfinished.take().expect("a request has one answer");
+            let Some([next_token, piece]) = reply.as_array() else {
+                // The lock has been lost.
+                unfinished = Some(Reading::new(reading.key));
+                return Ok(());
+            };
+            token = next_token.as_bytes().context(UNREADABLE_REPLY)?.to_vec();
+            unfinished = add_piece(reading, piece, &mut |_, stored| {
+                whole = stored;
+                Ok(())
+            })?;
+            Ok(())
+        })?;
+    }
+    Ok(whole)
 }
 
 /// Returns the reading if more of it must be asked for.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use cluster::ImportPhase::{self, Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
-use cluster::ShardState;
+use cluster::{ShardProgress, ShardState};
 use mover::{Fence, Source, SourceArgs, SourceCheck, Switch};
 use runtime::settings::values;
 use status::format;
@@ -25,6 +25,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(1900);
 const CATCH_UP_TIME: Duration = Duration::from_millis(1000);
 /// How long the other side may take to catch up before the pause. That outlasts a failover.
 const PREPARATION_TIME: Duration = Duration::from_secs(15);
+/// How often `go-back` waits for one shard's lanes to be sent back in full.
+const MAX_RESENDS: u64 = 3;
 /// A part's log that is no longer than this is emptied in one round.
 const SHORT_LOG_KEYS: u64 = 1000;
 /// How long a command tries to learn whether its change of the map has landed.
@@ -199,15 +201,9 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
                 switch.overwrite_source()?;
             }
             switch.check_unbreached().context(UNCHANGED)?;
-            let compared = (switch
-                .await_way_back(SHORT_LOG_KEYS, Instant::now() + PREPARATION_TIME))
-            .and_then(|()| compare(&mut switch, args.compare, true))
-            .and_then(|compared| {
-                switch
-                    .await_way_back(SHORT_LOG_KEYS, Instant::now() + PREPARATION_TIME)
-                    .map(|()| compared)
-            })
-            .context(UNCHANGED)?;
+            await_short_logs(client, &mut switch).await.context(UNCHANGED)?;
+            let compared = compare(&mut switch, args.compare, true).context(UNCHANGED)?;
+            await_short_logs(client, &mut switch).await.context(UNCHANGED)?;
             let start = Instant::now();
             close_lanes(client, &mut handle, &mut switch).await?;
             (switch, Some((compared, start)))
@@ -246,6 +242,46 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
          `stripewell import --cancel` deletes the keys that are left here."
     ));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Waits until the source lacks only a few writes. To send whole lanes again may take minutes, so this waits for
+/// as long as that advances.
+async fn await_short_logs(
+    client: &mut ControllerClient,
+    switch: &mut Switch,
+) -> anyhow::Result<()> {
+    let mut shards_now = async || {
+        anyhow::Ok(client.status().await?.import.map(|import| import.shards).unwrap_or_default())
+    };
+    let first = shards_now().await?;
+    let mut previous = first.clone();
+    while let Err(error) = switch.await_way_back(SHORT_LOG_KEYS, Instant::now() + PREPARATION_TIME)
+    {
+        let latest = shards_now().await?;
+        if !is_resend_advancing(&first, &previous, &latest) {
+            return Err(error);
+        }
+        let keys = latest.iter().map(|shard| shard.copied_keys).sum();
+        print_line(format!(
+            "Waiting for lanes that are being sent back in full: {} keys so far.",
+            format::amount(keys)
+        ));
+        previous = latest;
+    }
+    Ok(())
+}
+
+/// Whether some shard has got further since the `previous` look. One that has begun again and again since the
+/// `first` is outrun by the clients' writes, and would never end.
+fn is_resend_advancing(
+    first: &[ShardProgress],
+    previous: &[ShardProgress],
+    latest: &[ShardProgress],
+) -> bool {
+    first.iter().zip(previous).zip(latest).any(|((first, previous), latest)| {
+        let has_advanced = latest.copied_keys != previous.copied_keys;
+        has_advanced && (latest.copies <= first.copies + MAX_RESENDS)
+    })
 }
 
 /// Closes the lanes for good, once the source has every write.
@@ -330,4 +366,20 @@ async fn settle(
 fn defer_signals() -> anyhow::Result<impl Sized> {
     let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
     Ok(kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn go_back_waits_for_a_resend_until_it_stalls_or_keeps_starting_again() {
+        let shard =
+            |copies, copied_keys| [ShardProgress { copies, copied_keys, ..Default::default() }];
+        let advances = |latest: [_; 1]| is_resend_advancing(&shard(1, 0), &shard(1, 500), &latest);
+        assert!(advances(shard(1, 900)));
+        assert!(advances(shard(2, 100)), "a second failure has it begin again");
+        assert!(!advances(shard(1, 500)));
+        assert!(!advances(shard(2 + MAX_RESENDS, 900)));
+    }
 }

@@ -17,13 +17,14 @@ use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
 use keyspace::ValuePiece;
 use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
-use resp::{ParseProgress, RequestArgs, RequestParser};
+use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser};
 
 use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
 use crate::failure::{CommandFailure, CommandResult, NOT_FORMED, SYNTAX, exceed, fail};
 use crate::host::RequestNote;
+use crate::observers::TxnObservers;
 use crate::request::{CommandFlag, CommandHandler, CommandSpec, CommandTable};
 use crate::request::{CommandTxn, RequestContext};
 use crate::settings::MAX_REQUEST_BYTES;
@@ -143,6 +144,8 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         _ if matches!(phase, ImportPhase::Checking | ImportPhase::GoneBack) => fail(WRONG_PHASE),
         (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
         (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
+        (b"hold", 3) => read_under_lock(context, part, &words[0], number(&words[1])?, &words[2]),
+        (b"relist", 1) => relist(context, part, &words[0]),
         (b"track", 1 | 2) => track(context, part, &words[0], words.get(1)),
         (b"changes", 2) if phase.sends_back() => changes(context, part, &words[0], &words[1]),
         _ => fail(WRONG_PHASE),
@@ -249,7 +252,7 @@ fn list_keys(txn: &mut CommandTxn, part: &Part, cursor: &[u8]) -> CommandResult 
 }
 
 /// `READ key cursor...` replies for as many keys as there is time for. A key that exists gives its expiry, the
-/// next cursor and a piece of its value. Zero stands for no expiry, and for no further piece.
+/// next cursor and a piece of its value.
 fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
     let (mut pieces, mut bytes) = (Vec::new(), 0);
     for (key, cursor) in words.pairs() {
@@ -258,31 +261,102 @@ fn read(txn: &mut CommandTxn, words: RequestArgs) -> CommandResult {
             ..=keyspace::MAX_KEY_BYTES => read_piece(txn, key, number(cursor)?)?,
             _ => None,
         };
-        let piece = piece.map(|it| (it.expires_at_ms, it.next_cursor, rdb::dump(&it.value)));
-        bytes += piece.as_ref().map_or(0, |(_, _, payload)| payload.len());
+        let piece = piece.map(EncodedPiece::new);
+        bytes += piece.as_ref().map_or(0, |piece| piece.payload.len());
         pieces.push(piece);
         if bytes > BATCH_REPLY_BYTES || txn.meter.elapsed_us() > BATCH_TIME_US {
             break;
         }
     }
     txn.reply.array(pieces.len());
-    for piece in pieces {
-        let Some((expires_at_ms, next_cursor, payload)) = piece else {
-            txn.reply.null();
-            continue;
-        };
-        txn.reply.array(3);
-        txn.reply.integer(expires_at_ms.unwrap_or(0).cast_signed());
-        txn.reply.integer(next_cursor.unwrap_or(0).cast_signed());
-        txn.reply.bulk(payload);
-    }
+    pieces.into_iter().for_each(|piece| write_piece(&mut txn.reply, piece));
     Ok(())
 }
 
-/// The pieces of a list or a stream are found by rank, so a pop between two of them would hide an element
-/// that stays. As many of them as a request has time for are therefore read as one.
+/// `HOLD key cursor token` reads a string, a list or a stream that is too long for one `READ`. Its pieces are found
+/// by rank, so a pop between two of them would hide an element that stays. Writes to the key therefore wait from
+/// the first piece until the last, or until the reader has gone or stalled.
+///
+/// The reply is a token for the next request, and what `READ` would give. It is null if the key may have changed
+/// since the first piece.
+fn read_under_lock(
+    context: &mut RequestContext,
+    part: &Part,
+    key: &[u8],
+    cursor: u64,
+    token: &[u8],
+) -> CommandResult {
+    // A lock does not keep a lane from leaving, or from losing its unsaved writes.
+    let own_token = format!("{}:{}", context.host.id().0, part.generation(context, false)?);
+    let (client, now) = (context.client, context.host.now());
+    let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+    if cursor == 0 {
+        long.locks.release(client, watches);
+        long.locks.release_stalled(watches, now);
+        if !long.locks.acquire(client, [key].into_iter(), watches, now) {
+            return fail("TRYAGAIN another request has locked the key");
+        }
+    } else if token != own_token.as_bytes() || !long.locks.renew(client, now) {
+        long.locks.release(client, watches);
+        context.reply.null();
+        return Ok(());
+    }
+    let mut has_more = false;
+    let outcome = context.transact(Some(part.slot), |txn| {
+        let piece = read_piece(txn, key, cursor)?.map(EncodedPiece::new);
+        has_more = piece.as_ref().is_some_and(|piece| piece.next_cursor != 0);
+        txn.reply.array(2);
+        txn.reply.bulk(&own_token);
+        write_piece(&mut txn.reply, piece);
+        Ok(())
+    });
+    let goes_on = match &outcome {
+        Ok(()) => has_more,
+        Err(failure) => matches!(failure, CommandFailure::Wait | CommandFailure::Yield),
+    };
+    if !goes_on {
+        let TxnObservers { long, watches, .. } = &mut context.shared.observers;
+        long.locks.release(client, watches);
+    }
+    outcome
+}
+
+/// `RELIST key` puts a key in the part's log as a write would, for a sender that means to send it later.
+fn relist(context: &mut RequestContext, part: &Part, key: &[u8]) -> CommandResult {
+    part.generation(context, true)?;
+    context.shared.observers.changes.record_write(key);
+    context.reply.ok();
+    Ok(())
+}
+
+/// Zero stands for no expiry, and for no further piece.
+struct EncodedPiece {
+    expires_at_ms: u64,
+    next_cursor: u64,
+    payload: Vec<u8>,
+}
+
+impl EncodedPiece {
+    fn new(piece: ValuePiece) -> Self {
+        Self {
+            expires_at_ms: piece.expires_at_ms.unwrap_or(0),
+            next_cursor: piece.next_cursor.unwrap_or(0),
+            payload: rdb::dump(&piece.value),
+        }
+    }
+}
+
+fn write_piece(reply: &mut ReplyWriter<'_>, piece: Option<EncodedPiece>) {
+    let Some(piece) = piece else { return reply.null() };
+    reply.array(3);
+    reply.integer(piece.expires_at_ms.cast_signed());
+    reply.integer(piece.next_cursor.cast_signed());
+    reply.bulk(piece.payload);
+}
+
+/// As many pieces of a list or a stream as a request has time for are read as one, so that few need a lock.
 fn read_piece(txn: &mut CommandTxn, key: &[u8], cursor: u64) -> CommandResult<Option<ValuePiece>> {
-    let Some(mut piece) = txn.keys.read_piece(key, cursor)? else { return Ok(None) };
+    let Some(mut piece) = txn.keys.read_short_piece(key, cursor)? else { return Ok(None) };
     let (mut bytes, ends_us) = (0, txn.meter.elapsed_us() + SEQUENCE_TIME_US);
     while let Some(cursor) = piece.next_cursor.filter(|_| piece.value.is_sequence())
         && bytes < txn.meter.max_bytes() / SEQUENCE_MEMORY_RATIO

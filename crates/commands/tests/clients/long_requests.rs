@@ -42,6 +42,7 @@ fn writes_to_the_keys_of_a_long_request_wait_and_all_else_goes_on() {
     assert_eq!(clients.other_asks("set {t}other 1; get {t}week"), "old");
     assert_eq!(clients.other_asks("zscore {t}board player:7"), "7");
     assert_eq!(clients.other_asks("keys *").len(), "[{t}board {t}week {t}other]".len());
+    assert_eq!(clients.other_asks("dbsize"), "3");
     let script =
         b"eval \"redis.call('incr', KEYS[1]) redis.call('del', '{t}board')\" 1 {t}other\r\n";
     for write in
@@ -84,6 +85,7 @@ fn a_client_that_leaves_in_a_long_request_leaves_the_old_value_and_no_lock() {
     clients.clients.close(clients.ids[0]);
     assert!(matches!(clients.offer(1, b"append {t}week er\r\n"), StepResult::Answered { .. }));
     assert_eq!(clients.other_asks("get {t}week"), "older");
+    assert_eq!(clients.other_asks("dbsize"), "2");
     assert_eq!(clients.clients.held_bytes(), 0);
 }
 

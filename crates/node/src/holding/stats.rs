@@ -55,8 +55,8 @@ impl Holding {
                 }
                 LaneRole::Data(data) => {
                     let (usage, owner) = (data.progress().usage, data.owner_mut());
-                    stats.keys += usage.keys;
-                    stats.expiring_keys += usage.expiring_keys;
+                    stats.keys += usage.clients_keys();
+                    stats.expiring_keys += usage.expiring_keys.saturating_sub(usage.drafts);
                     memory.raw += usage.raw_bytes;
                     stats.compression.saved_bytes += usage.saved_bytes;
                     stats.compression.dictionary_bytes += usage.dictionary_bytes;

@@ -4,8 +4,11 @@ use super::way_back::{go_back_and_compare, moved_in};
 use super::*;
 
 fn check_fenced(source: &SourceServers, server: usize) -> Result<()> {
-    let reply = RawClient::connect(source.address(server))?.call(&["GET", "key"])?;
-    ensure!(reply.starts_with("-NOPERM"), "a client gets {reply}");
+    let mut client = RawClient::connect(source.address(server))?;
+    for words in [&["GET", "key"][..], &["FLUSHALL"], &["FLUSHDB"], &["SWAPDB", "0", "1"]] {
+        let reply = client.call(words)?;
+        ensure!(reply.starts_with("-NOPERM"), "{words:?} gets {reply}");
+    }
     Ok(())
 }
 

@@ -22,6 +22,51 @@ pub fn go_back_and_compare(
     check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(master)]))?)
 }
 
+/// A client of the source whose user the fence leaves alone.
+fn unfenced_client(source: &SourceServers) -> Result<RawClient> {
+    source.call(0, "ACL SETUSER stripewell-move:rescuer on nopass allkeys +@all")?;
+    let mut client = RawClient::connect(source.address(0))?;
+    ensure!(client.call(&["AUTH", "stripewell-move:rescuer", "any"])? == "OK");
+    Ok(client)
+}
+
+/// The source must be usable at any moment, since `go-back --lose-unsent-writes` takes it as it is.
+#[test]
+fn a_long_queue_and_a_long_string_that_keep_changing_are_never_torn_at_the_source() -> Result<()> {
+    const FILL_QUEUE: &str = "for job = 1, 60000 do redis.call('RPUSH', '{q}jobs', job) end";
+    // The queue always has 60,000 consecutive jobs, and the string the same number at both its ends.
+    const ADVANCE: &str = "local job = redis.call('LPOP', '{q}jobs') + 60000
+        redis.call('RPUSH', '{q}jobs', job)
+        redis.call('SETRANGE', '{q}text', 0, string.format('%09d', job))
+        redis.call('SETRANGE', '{q}text', 7000000, string.format('%09d', job))";
+    const INSPECT: &str = "local first = redis.call('LINDEX', '{q}jobs', 0)
+        assert(redis.call('LLEN', '{q}jobs') == 60000, 'the length is wrong')
+        assert(redis.call('LINDEX', '{q}jobs', -1) - first == 59999, 'the queue has a gap')
+        local head = redis.call('GETRANGE', '{q}text', 0, 8)
+        assert(head == redis.call('GETRANGE', '{q}text', -9, -1), 'the string is torn')
+        return first";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    RawClient::connect(source.address(0))?.call(&["EVAL", FILL_QUEUE, "0"])?;
+    source.call(0, "SETRANGE {q}text 0 000000000")?;
+    source.call(0, "SETRANGE {q}text 7000000 000000000")?;
+    let cluster = moved_in(&source)?;
+    let mut observer = unfenced_client(&source)?;
+    let mut writer = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let slot = Slot(commands::slot_of(b"q").0);
+    let mut versions = std::collections::BTreeSet::new();
+    let start = std::time::Instant::now();
+    while versions.len() < 4 {
+        ensure!(start.elapsed() < 4 * TEST_TIMEOUT, "the queue is not sent while it changes");
+        wait_for("a write", TEST_TIMEOUT, || {
+            Ok(writer.ask(slot, redis::cmd("EVAL").arg(ADVANCE).arg(1).arg("{q}jobs"))?)
+        })?;
+        let first = observer.call(&["EVAL", INSPECT, "0"])?;
+        ensure!(!first.starts_with('-'), "{first}");
+        versions.insert(first);
+    }
+    go_back_and_compare(&cluster, &source, 0)
+}
+
 /// Changes, creates and deletes keys in every lane.
 fn change_many(cluster: &TestCluster) -> Result<()> {
     let commands =
@@ -117,7 +162,7 @@ fn a_command_that_is_killed_at_any_moment_never_leaves_both_sides_open() -> Resu
 fn a_source_that_something_else_has_written_to_is_found_out_and_can_be_overwritten() -> Result<()> {
     let source = filled_valkey("")?;
     let cluster = moved_in(&source)?;
-    source.call(0, "FLUSHALL")?;
+    ensure!(unfenced_client(&source)?.call(&["FLUSHALL"])? == "OK");
     wait_for("a difference", TEST_TIMEOUT, || {
         ensure!(cluster.run(&["go-back"]).is_err_and(|it| it.to_string().contains("differ")));
         Ok(())
