@@ -517,7 +517,7 @@ What was decided.
 - [773 Verdicts of the recorded check, with the vote and stock clients](773-verdicts-with-the-vote-and-stock-clients.md). No episode lost a saved write or forked the map, but on saturated cores stock clients still time out and run increments twice. *Open.*
 - [820 A separate review of the tests and promises after the vote](820-a-review-of-the-tests-after-the-vote.md). One test had been deleted without need, and three cases that release 0.1.0 kept are now conditions or limits of the promises. *Open.*
 - [833 The seeds that failed after the vote](833-the-seeds-that-failed-after-the-vote.md). Of the seeds that 712 left open, most were faults of the product and are fixed; two more were left for a separate judgement.
-- [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A check by someone who wrote none of the code found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
+- [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A separate check found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
 - [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
 - [1010 A separate check of queues, moves and reshapes](1010-a-separate-check-of-queues-moves-and-reshapes.md). The recorded check now judges blocked pops, messages, large values, overloads, live imports and changes of the code, and its runs found no lost or stale key, but increments that clients doubled in planned restarts on busy cores, and a reshape that does not end while large values are rewritten. *Open.*
 
