@@ -5,7 +5,7 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::timeouts::{HEARTBEAT_INTERVAL, MAX_TURN, REPLACEMENT_TIMEOUT};
+use cluster::timeouts::{HEARTBEAT_INTERVAL, MAX_TURN, NODE_ROLL_CALL_WAIT, REPLACEMENT_TIMEOUT};
 use testkit::raw_client::{RawClient, read_until_closed};
 use testkit::{ClusterPlan, CoreWaitWatch, ProcessId, TEST_TIMEOUT, TestCluster, wait_for};
 
@@ -20,8 +20,8 @@ const SLOW_SCRIPT: &str = "for i = 1, 2000000 do end";
 ///
 /// A turn is bounded in CPU time, but silence is measured in real time, so a node that gets no core is
 /// rightly replaced. A failed round is void only if the kernel shows that of every node that was found
-/// silent: it waited for all of a silence but what a sound node takes between two heartbeats. A wrong
-/// answer is never void.
+/// silent: it waited for all of a silence but what a sound node takes between two heartbeats, or takes to
+/// answer a roll call. A wrong answer is never void, and a void round is no pass.
 fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<()>) -> Result<()> {
     const ROUNDS: usize = 8;
     let excess = REPLACEMENT_TIMEOUT - HEARTBEAT_INTERVAL - MAX_TURN;
@@ -38,7 +38,10 @@ fn unless_starved(plan: ClusterPlan, scene: impl Fn(&mut TestCluster) -> Result<
         let was_silent =
             |&node: &usize| log.contains(&format!("{} is silent", cluster.address(node)));
         let silent = Vec::from_iter(cluster.nodes().filter(was_silent));
-        let was_starved = |&node: &usize| waits[node].reached(excess, REPLACEMENT_TIMEOUT);
+        let was_starved = |&node: &usize| {
+            waits[node].reached(excess, REPLACEMENT_TIMEOUT)
+                || waits[node].reached(NODE_ROLL_CALL_WAIT - MAX_TURN, NODE_ROLL_CALL_WAIT)
+        };
         if error.is::<WrongAnswer>() || silent.is_empty() || !silent.iter().all(was_starved) {
             return Err(error.context(format!("the controller logged:\n{log}")));
         }
