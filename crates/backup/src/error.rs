@@ -6,6 +6,8 @@ use crate::{SlotSpan, StoreError};
 
 /// How the text of a [`BackupError::Store`] begins. Nodes report errors as text.
 pub const STORE_FAILED: &str = "the store failed";
+/// The words by which the report of a lane tells that it could not be restored for want of memory.
+pub const NO_MEMORY_LEFT: &str = "their nodes have no memory left";
 
 /// Why some of a backup cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -44,7 +44,7 @@ pub use catalog::{
     Catalog, CatalogSummary, ChosenCheckpoint, ListedSlots, OBJECTS_PER_LISTING, clusters,
 };
 pub use doubts::{DateDoubt, DoubtChange};
-pub use error::{BackupError, ObjectFlaw, STORE_FAILED, SlotsError};
+pub use error::{BackupError, NO_MEMORY_LEFT, ObjectFlaw, STORE_FAILED, SlotsError};
 pub use import::{StagedKeys, StagingWriter};
 pub use load::{BackupKeys, KeyPiece, KeySource, KeyVisitor, LaneLoader, LoadedLane};
 pub use marks::Mark;

@@ -11,6 +11,7 @@ mod import_job;
 mod init;
 mod live_import;
 mod loss;
+mod memory_patience;
 mod node_client;
 mod progress;
 mod report;

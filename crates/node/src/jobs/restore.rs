@@ -285,7 +285,7 @@ impl RestoreScheduler {
                 if now - *write.refused_since.get_or_insert(now) < MEMORY_TIMEOUT => {}
             Err(TxnError::Full) => {
                 let slots = SlotSpan::from(lane.data().superblock().slots());
-                return Err(format!("slots {slots}: their nodes have no memory left: add nodes"));
+                return Err(format!("slots {slots}: {}", backup::NO_MEMORY_LEFT));
             }
         }
         Ok(RestoreStep::Writing(write))
