@@ -19,6 +19,10 @@ use clap::{Parser, ValueEnum};
 use crate::lint::{Formatting, Language};
 use crate::shell::cargo;
 
+/// Most real tests run a whole cluster under load. With one test a core, they starve each other's nodes,
+/// which adds failures to those that a test has planned (`journal/1110`).
+const CORES_PER_TEST: usize = 4;
+
 /// The project's development tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -122,7 +126,9 @@ fn test() -> anyhow::Result<()> {
     // The tests would build these themselves, but while other tests are timing real processes.
     cargo("build --locked --release --package stripewell")?;
     cargo("build --locked --package stripewell-torture")?;
-    cargo("test --workspace --locked --no-fail-fast")?;
+    cargo("build --locked --package stripewell --example next-release --features next-release")?;
+    let at_once = (std::thread::available_parallelism()?.get() / CORES_PER_TEST).max(2);
+    cargo(&format!("test --workspace --locked --no-fail-fast -- --test-threads {at_once}"))?;
     eprintln!("\nEvery check passed.");
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Cmd, Value, cmd};
+use status::NodeStatus;
 use testkit::program::CapturedRun;
 use testkit::{
     ClusterClient, ClusterPlan, ProcessId, RequestError, Slot, TEST_TIMEOUT, TestCluster, wait_for,
@@ -259,9 +260,13 @@ fn grow_through_a_return(
         })
     };
     write(0..40)?;
-    let status = await_rest(cluster)?;
+    await_rest(cluster)?;
     // The client would wait for a paused node that served any keys.
-    let parity = status.nodes.iter().find(|it| it.data_lanes == 0).context("no parity node")?;
+    let has_only_parities = |it: &&NodeStatus| it.data_lanes == 0 && it.parity_lanes > 0;
+    let status = await_status(cluster, "a parity node", |status| {
+        status.nodes.iter().any(|it| has_only_parities(&it))
+    })?;
+    let parity = status.nodes.iter().find(has_only_parities).context("no parity node")?;
     let node = ProcessId::Node(cluster.node_at(&parity.address).context("no such node")?);
     with_slow_repair(cluster, |cluster| {
         leave(cluster, node);
