@@ -9,6 +9,7 @@ use crate::acl::UserTable;
 use crate::groups::COMMAND_TABLE;
 use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
+use crate::lost_watches::LostWatches;
 use crate::meter::RequestMeter;
 use crate::pubsub::{PubSubAction, Subscriptions, TopicKind};
 use crate::random::SplitMix64;
@@ -86,10 +87,24 @@ impl CommandEngine {
         client
     }
 
+    /// A client has closed its side of the connection in good order, with no reset.
+    pub fn handle_finish(&mut self, client: ClientId, now: cluster::MonoTime) {
+        if let Some(session) = self.shared.sessions.get_mut(&client) {
+            session.watches.marks().handle_finish(now);
+        }
+    }
+
+    /// The node tells this of its lanes, and stores their marks when watches have ended.
+    #[inline]
+    pub fn lost_watches(&mut self) -> &mut LostWatches {
+        &mut self.shared.lost_watches
+    }
+
     /// Forgets a client. Its watches may take milliseconds to drop, and thousands of clients may
     /// close at once, so that is left to [`Self::release_closed`].
     pub fn close(&mut self, client: ClientId) {
-        let Some(session) = self.shared.sessions.remove(&client) else { return };
+        let Some(mut session) = self.shared.sessions.remove(&client) else { return };
+        session.watches.marks().handle_close(session.latest_us);
         let observers = &mut self.shared.observers;
         observers.long.locks.release(client, &mut observers.watches);
         self.shared.observers.tracker.disable(client);
@@ -136,7 +151,7 @@ impl CommandEngine {
             && let Some(watches) = self.shared.closed.pop()
         {
             released_bytes += watches.held_bytes();
-            self.shared.observers.watches.end_all(watches);
+            self.shared.end_watches(watches);
         }
     }
 

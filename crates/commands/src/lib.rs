@@ -14,7 +14,7 @@
 //! 4. `request`: what a command is, and what it is given to work on.
 //! 5. `acl`, `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
-//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `slowlog`, `cost`, `topology`, `glob`,
+//!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
 //! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
@@ -44,6 +44,7 @@ mod long_double;
 mod long_plan;
 mod long_request;
 mod lookahead;
+mod lost_watches;
 mod manual;
 mod meter;
 mod observers;
@@ -84,6 +85,7 @@ pub use host::{
 pub use hot_keys::HotKeys;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
+pub use lost_watches::{LostWatches, MarkUpdate, can_lose_watch};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,

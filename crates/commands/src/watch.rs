@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siphasher::sip::SipHasher13;
 
+use crate::lost_watches::SessionMarks;
+
 /// About what one watch costs, beside its key.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -28,11 +30,16 @@ pub struct KeyWatch {
 pub struct SessionWatches {
     by_key: BTreeMap<Box<[u8]>, KeyWatch>,
     key_bytes: usize,
+    marks: SessionMarks,
 }
 
 impl SessionWatches {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &KeyWatch)> {
         self.by_key.iter().map(|(key, watch)| (&**key, watch))
+    }
+
+    pub fn marks(&mut self) -> &mut SessionMarks {
+        &mut self.marks
     }
 
     pub fn key_bytes(&self) -> usize {

@@ -22,8 +22,11 @@ pub const FAN_OUT: u32 = 256;
 
 /// The number of root pointers in the lane's first page.
 pub const ROOT_COUNT: u32 = 3 * ROOTS_PER_LEVEL;
-/// The most buckets that the directory can address, which is enough for 470 million keys.
-pub const MAX_BUCKETS: u32 = ROOTS_PER_LEVEL * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
+/// The last so many of those point to nothing. Their bytes hold the [marks of watches](crate::WatchMarks).
+pub const UNUSED_ROOTS: u32 = 6;
+/// The most buckets that the directory can address. That is enough for 380 million keys, which no lane has room for.
+pub const MAX_BUCKETS: u32 =
+    (ROOTS_PER_LEVEL - UNUSED_ROOTS) * FAN_OUT * FAN_OUT * BUCKETS_PER_SEGMENT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexLevel {

@@ -172,6 +172,8 @@ fn reset(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
 }
 
 fn quit(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
+    // The program gives its watches up, so they are not lost with the connection.
+    context.shared.end_transaction(context.client);
     context.closing = true;
     context.reply.ok();
     Ok(())

@@ -1,15 +1,16 @@
 //! What a node remembers of one connection.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
+use cluster::HashSlot;
 use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
-use rustc_hash::FxBuildHasher;
 
 use super::CommandSpec;
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
+use crate::host::Fingerprint;
+use crate::lost_watches::LossStamp;
 use crate::scan_progress::ScanProgress;
 use crate::sweep_guard::SweepWarnings;
 use crate::topology::{MasterAddresses, split_address};
@@ -33,6 +34,8 @@ pub struct ClientSession {
     pub watches: SessionWatches,
     /// Whether the last `EXEC` found watches in other slots, beside those in its own.
     pub had_stray_watches: bool,
+    /// When the last `EXEC` got a reply after which its library does not send it again.
+    pub last_exec: LossStamp,
     /// The progress of a request over many lanes, while it waits or yields.
     pub scan: Option<Box<ScanProgress>>,
     pub sweep_warnings: SweepWarnings,
@@ -141,10 +144,15 @@ impl ClientSession {
         self.user.as_ref().map_or(DEFAULT_USER, |user| &user.name)
     }
 
-    /// A hash of all that the client's next connection would have in common with this one.
+    /// A hash of all that the client's next connection would have in common with this one. It is the same on every
+    /// node, and in every release.
     pub fn fingerprint(&self) -> u64 {
         let (host, _) = split_address(&self.address);
-        FxBuildHasher.hash_one((host, self.user_name(), &self.name, &self.library))
+        Fingerprint::of([host, self.user_name(), &self.name, &self.library].map(str::as_bytes)).0
+    }
+
+    pub fn fingerprint_in(&self, slot: HashSlot) -> u64 {
+        Fingerprint::of([&self.fingerprint().to_le_bytes()[..], &slot.0.to_le_bytes()]).0
     }
 
     /// The bytes that the session holds between requests.

@@ -11,6 +11,7 @@ pub use self::repack::RepackState;
 use crate::index::Crowding;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
+use crate::watch_marks::WatchMarks;
 
 /// The most that one step shrinks the lane by.
 pub const SHRINK_BYTES: u32 = 8 * 1024;
@@ -205,7 +206,11 @@ impl HashTable<'_> {
     fn shrink(&mut self) -> Result<bool, TxnAbort> {
         let (top, length) = (self.heap.free_map().top(), self.heap.memory.length());
         let mut shorter = length.saturating_sub(SHRINK_BYTES).max(top);
-        if self.heap.header.keys == 0 && shorter == top {
+        // A client may be watching a key that does not exist.
+        if self.heap.header.keys == 0
+            && shorter == top
+            && WatchMarks::read(self.heap.memory)?.is_empty_at(self.now_ms)
+        {
             shorter = 0;
         }
         if shorter < length {

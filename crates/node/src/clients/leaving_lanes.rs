@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use cluster::timeouts::{
     LEAVING_LANE_HOLD, LEAVING_LANE_REPORT_PERIOD, OPEN_WATCH_TIMEOUT, UNPINNED_WATCH_TIMEOUT,
+    WATCH_UNMARK_DELAY,
 };
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
-use commands::CommandEngine;
+use commands::{CommandEngine, can_lose_watch};
 use rustc_hash::FxHashMap;
 
 /// A lane stays this long after its last watch. go-redis keeps its connection for the rest of a `Watch` callback
@@ -19,6 +20,9 @@ use rustc_hash::FxHashMap;
 const AFTERMATH: Duration = Duration::from_millis(30);
 /// Finding the open watches takes a look at every client.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
+
+// The next owner would take a watch for lost if its mark was still in the lane.
+const _: () = assert!(2 * WATCH_UNMARK_DELAY.as_micros() <= AFTERMATH.as_micros());
 
 #[derive(Default)]
 pub struct LeavingLanes {
@@ -44,8 +48,7 @@ enum OpenWatch {
 
 impl OpenWatch {
     fn of(library: &str) -> Self {
-        let routes_each_command = ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it));
-        if routes_each_command { Self::Unpinned } else { Self::Pinned }
+        if can_lose_watch(library) { Self::Unpinned } else { Self::Pinned }
     }
 }
 

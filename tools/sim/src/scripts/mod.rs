@@ -20,6 +20,7 @@ mod handovers;
 mod import;
 mod late_changes;
 mod long_requests;
+mod lost_watches;
 mod overload;
 mod quick_failovers;
 mod quorum;

@@ -1,0 +1,226 @@
+//! Recognises a transaction that may have lost its `WATCH` (journal/1030).
+//!
+//! ioredis routes each command by its latest map, and replaces a closed connection in silence. So after a failover
+//! it sends `MULTI` on a connection that has no watch. To let the next owner know, a `WATCH` of that library saves
+//! a *mark* in the lane: one bit, chosen by the client's identity and the slot. The mark is cleared when the watch
+//! ends. If the lane changes owner first, or the connection breaks, the mark is *lost*.
+//!
+//! A transaction is refused if its mark is lost and it is its connection's first since the loss. A later one cannot
+//! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cluster::timeouts::LOST_WATCH_MEMORY;
+use cluster::{HashSlot, LaneId, MonoTime};
+use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
+use rustc_hash::FxHashMap;
+
+/// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
+/// then closes its connection, and tells the program nothing.
+const STALE_MAP_TIME: Duration = Duration::from_secs(3);
+
+/// Whether a library can send a transaction on another connection than its `WATCH`.
+pub fn can_lose_watch(library: &str) -> bool {
+    ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it))
+}
+
+/// A moment in the order of the events by which this node can have lost watches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LossStamp(u64);
+
+/// The mark of one client in one slot.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    lane: LaneId,
+    generation: u64,
+    bit: u64,
+}
+
+impl Mark {
+    pub fn new(lane: LaneId, generation: u64, hash_of_client_and_slot: u64) -> Self {
+        Self { lane, generation, bit: 1 << (hash_of_client_and_slot % 64) }
+    }
+}
+
+/// The marks of one connection's open watches.
+#[derive(Default)]
+pub struct SessionMarks {
+    by_slot: BTreeMap<HashSlot, Mark>,
+    /// The Unix time of the connection's last request, if it has ended with the watches open.
+    last_used_us: Option<u64>,
+    /// When the client closed it in good order, if it did.
+    finished_at: Option<MonoTime>,
+}
+
+impl SessionMarks {
+    pub fn handle_finish(&mut self, now: MonoTime) {
+        self.finished_at = Some(now);
+    }
+
+    pub fn handle_close(&mut self, last_used_us: u64) {
+        self.last_used_us = Some(last_used_us);
+    }
+}
+
+/// The marks of every lane that serves on this node.
+#[derive(Default)]
+pub struct LostWatches {
+    lanes: FxHashMap<LaneId, LaneWatches>,
+    latest: LossStamp,
+    /// The lanes whose bytes have marks of watches that are no longer open.
+    outdated: BTreeSet<LaneId>,
+}
+
+/// The watches of one generation of a lane.
+struct LaneWatches {
+    generation: u64,
+    arrived_at: MonoTime,
+    last_loss: LossStamp,
+    /// How many connections have each open mark.
+    counts: BTreeMap<u64, usize>,
+    /// The marks that were lost with their connections.
+    disconnected: MarkSet,
+    /// Until this generation has stored marks, the open ones in the lane's bytes are a former owner's.
+    has_stored: bool,
+}
+
+/// What a node knows of a lane's marks at one moment, apart from the lane's bytes.
+#[derive(Clone, Copy)]
+pub struct MarkUpdate {
+    open: u64,
+    disconnected: MarkSet,
+    has_stored: bool,
+    now_us: u64,
+}
+
+impl MarkUpdate {
+    /// Brings the marks in a lane up to date.
+    pub fn store(self, keys: &mut Keyspace<'_>) -> Result<(), TxnAbort> {
+        let stored = keys.watch_marks()?;
+        keys.set_watch_marks(self.apply_to(stored))
+    }
+
+    fn apply_to(self, stored: WatchMarks) -> WatchMarks {
+        let (now_s, expiry_s) = (to_seconds(self.now_us), expiry_after(self.now_us));
+        let inherited = if self.has_stored { MarkSet::default() } else { stored.open };
+        let lost = stored.lost.union(inherited, now_s).union(self.disconnected, now_s);
+        // A former owner's clock may have been far ahead.
+        WatchMarks { open: MarkSet::new(self.open, expiry_s), lost: lost.expiring_by(expiry_s) }
+    }
+
+    pub(crate) fn is_lost(self, mark: Mark, stored: WatchMarks) -> bool {
+        self.apply_to(stored).lost.bits_at(to_seconds(self.now_us)) & mark.bit != 0
+    }
+}
+
+fn to_seconds(unix_us: u64) -> u32 {
+    (unix_us / 1_000_000) as u32
+}
+
+fn expiry_after(unix_us: u64) -> u32 {
+    to_seconds(unix_us).saturating_add(LOST_WATCH_MEMORY.as_secs() as u32 + 1)
+}
+
+impl LaneWatches {
+    fn update(&self, now_us: u64) -> MarkUpdate {
+        let open = self.counts.keys().fold(0, |bits, bit| bits | bit);
+        MarkUpdate { open, disconnected: self.disconnected, has_stored: self.has_stored, now_us }
+    }
+}
+
+impl LostWatches {
+    /// A lane serves here, in this generation. That may be known already.
+    pub fn handle_lane(&mut self, lane: LaneId, generation: u64, now: MonoTime) {
+        if self.lanes.get(&lane).is_some_and(|it| it.generation >= generation) {
+            return;
+        }
+        self.latest.0 += 1;
+        self.outdated.remove(&lane);
+        let watches = LaneWatches {
+            generation,
+            arrived_at: now,
+            last_loss: self.latest,
+            counts: BTreeMap::new(),
+            disconnected: MarkSet::default(),
+            has_stored: false,
+        };
+        self.lanes.insert(lane, watches);
+    }
+
+    /// This generation of a lane has ended.
+    pub fn forget_lane(&mut self, lane: LaneId, generation: u64) {
+        if self.lanes.get(&lane).is_some_and(|it| it.generation == generation) {
+            self.lanes.remove(&lane);
+            self.outdated.remove(&lane);
+        }
+    }
+
+    /// Whether [`Self::outdated_lanes`] has any.
+    #[inline]
+    pub fn has_outdated_lanes(&self) -> bool {
+        !self.outdated.is_empty()
+    }
+
+    /// Each lane whose marks the node must store anew, with its generation.
+    pub fn outdated_lanes(&self, now_us: u64) -> Vec<(LaneId, u64, MarkUpdate)> {
+        let lanes = self.outdated.iter().map(|lane| (*lane, &self.lanes[lane]));
+        lanes.map(|(lane, it)| (lane, it.generation, it.update(now_us))).collect()
+    }
+
+    /// A transaction has committed the latest [`MarkUpdate`] of a lane.
+    pub fn handle_stored(&mut self, lane: LaneId) {
+        self.lanes.get_mut(&lane).expect("the update was of a known lane").has_stored = true;
+        self.outdated.remove(&lane);
+    }
+
+    pub(crate) fn latest(&self) -> LossStamp {
+        self.latest
+    }
+
+    /// The update that a new watch must store before it [opens](Self::open).
+    pub(crate) fn update_with(&self, mark: Mark, now_us: u64) -> MarkUpdate {
+        let update = self.lanes[&mark.lane].update(now_us);
+        MarkUpdate { open: update.open | mark.bit, ..update }
+    }
+
+    /// Whether the lane of `mark` may have lost a watch after a connection's `last_exec`.
+    pub(crate) fn may_have_lost(&self, mark: Mark, last_exec: LossStamp) -> bool {
+        self.lanes[&mark.lane].last_loss > last_exec
+    }
+
+    pub(crate) fn open(&mut self, own: &mut SessionMarks, slot: HashSlot, mark: Mark) {
+        self.handle_stored(mark.lane);
+        let watches = self.lanes.get_mut(&mark.lane).expect("the mark has just been stored");
+        *watches.counts.entry(mark.bit).or_default() += 1;
+        if let Some(earlier) = own.by_slot.insert(slot, mark) {
+            self.end(earlier, &SessionMarks::default());
+        }
+    }
+
+    pub(crate) fn end_all(&mut self, own: &SessionMarks) {
+        own.by_slot.values().for_each(|&mark| self.end(mark, own));
+    }
+
+    fn end(&mut self, mark: Mark, session: &SessionMarks) {
+        // The mark of an earlier generation is lost already, and only expires.
+        let watches = self.lanes.get_mut(&mark.lane).filter(|it| it.generation == mark.generation);
+        let Some(watches) = watches else { return };
+        let count = watches.counts.get_mut(&mark.bit).expect("a mark ends once");
+        *count -= 1;
+        if *count == 0 {
+            watches.counts.remove(&mark.bit);
+        }
+        self.outdated.insert(mark.lane);
+
+        // A program may well give a watch up by closing its client.
+        let is_given_up =
+            session.finished_at.is_some_and(|at| at >= watches.arrived_at + STALE_MAP_TIME);
+        if let Some(last_used_us) = session.last_used_us.filter(|_| !is_given_up) {
+            let lost = MarkSet::new(mark.bit, expiry_after(last_used_us));
+            watches.disconnected = watches.disconnected.union(lost, to_seconds(last_used_us));
+            self.latest.0 += 1;
+            watches.last_loss = self.latest;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! ioredis sends its transaction on whichever connection it then has, with or without its watch (`journal/1030`).
+
+use cluster::timeouts::LOST_WATCH_MEMORY;
+
+use super::{cluster, play_seeds};
+use crate::actor::ActorId;
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::rng::SimRng;
+use crate::time::millis;
+use crate::world::World;
+
+const RAN: &str = "*1\r\n+OK\r\n";
+const CONFLICT: &str = "*-1\r\n";
+const REFUSED: &str = "-EXECABORT Transaction discarded because its WATCH may have been lost with another connection.\r\n";
+
+/// A connection that calls itself ioredis, to the owner of the first lane.
+#[derive(Clone, Copy)]
+struct Ioredis(DirectClient);
+
+impl Ioredis {
+    fn connect(world: &mut World) -> Self {
+        let client = Self(DirectClient::connect_to(world, world.holder(0)));
+        assert_eq!(client.ask(world, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]), "+OK\r\n");
+        client
+    }
+
+    fn watching(world: &mut World, key: &str) -> Self {
+        let client = Self::connect(world);
+        assert_eq!(client.ask(world, &["WATCH", key]), "+OK\r\n");
+        client
+    }
+
+    /// Returns as soon as the reply has come, so that the next fault follows it closely.
+    fn ask(self, world: &mut World, words: &[&str]) -> String {
+        self.0.send_and_forget(world, words);
+        let mut replies = (0..40_000).map(|_| {
+            world.run_until(world.network.now + millis(1) / 10).unwrap();
+            self.0.take_replies(world)
+        });
+        replies.find(|it| !it.is_empty()).expect("every request is answered")
+    }
+
+    fn transact(self, world: &mut World, key: &str) -> String {
+        assert_eq!(self.ask(world, &["MULTI"]), "+OK\r\n");
+        assert_eq!(self.ask(world, &["SET", key, "mine"]), "+QUEUED\r\n");
+        self.ask(world, &["EXEC"])
+    }
+}
+
+fn cluster_and_key() -> (World, String) {
+    let world = cluster("3+2", 8, |it| it.keeps_lanes = true);
+    let key = format!("{{{}}}", world.key_at(0));
+    (world, key)
+}
+
+/// Makes the owner of the first lane forget its watches, or lose the lane, in one of five ways.
+fn disturb_owner(world: &mut World, way: usize) {
+    let owner = world.holder(0);
+    match way {
+        0 => world.end_all(&[owner], MachineState::Stopped),
+        1 => world.end_all(&[owner], MachineState::PoweredOff),
+        2 => world.restart_all(&[owner]),
+        3 => world.inject(Fault::Pause(vec![owner], millis(700))),
+        _ => world.inject(Fault::Reset(ActorId::Nemesis, owner)),
+    }
+    world.wait(2000);
+}
+
+fn lose_a_watch(seed: u64) {
+    let mut rng = SimRng::new(seed);
+    let (mut world, key) = cluster_and_key();
+    world.wait(rng.between(0, 1000) as u64);
+    Ioredis::watching(&mut world, &key);
+    disturb_owner(&mut world, seed as usize % 5);
+    for _ in 0..rng.between(0, 1) {
+        // The marks of another client's transaction must not take the place of the lost one.
+        let other = Ioredis::connect(&mut world);
+        assert_eq!(other.ask(&mut world, &["CLIENT", "SETNAME", "other"]), "+OK\r\n");
+        assert_eq!(other.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+        assert_eq!(other.transact(&mut world, &key), RAN);
+        disturb_owner(&mut world, rng.between(0, 4));
+    }
+
+    let client = Ioredis::connect(&mut world);
+    assert_eq!(client.ask(&mut world, &["SET", &key, "rival"]), "+OK\r\n");
+    assert_eq!(client.transact(&mut world, &key), REFUSED);
+    assert_eq!(client.ask(&mut world, &["GET", &key]), "$5\r\nrival\r\n");
+    assert_eq!(client.ask(&mut world, &["WATCH", &key]), "+OK\r\n");
+    assert_eq!(client.transact(&mut world, &key), RAN);
+}
+
+#[test]
+fn a_transaction_that_has_lost_its_watch_is_refused_whatever_became_of_the_node() {
+    play_seeds(0..20, lose_a_watch);
+}
+
+#[test]
+fn a_lost_watch_refuses_only_the_first_transaction_of_a_connection_in_its_slot() {
+    let (mut world, key) = cluster_and_key();
+    let map = world.map();
+    let lane_of = |key: &str| map.lane_of(commands::slot_of(key.as_bytes()));
+    let neighbour =
+        (0..).map(|it| format!("n{it}")).find(|it| lane_of(it) == lane_of(&key)).unwrap();
+    Ioredis::watching(&mut world, &key);
+    disturb_owner(&mut world, 0);
+
+    let busy = Ioredis::connect(&mut world);
+    assert_eq!(busy.transact(&mut world, &neighbour), RAN);
+    assert_eq!(busy.transact(&mut world, &key), RAN);
+
+    // Its first `WATCH` may have gone to the former owner.
+    let with_second_watch = Ioredis::watching(&mut world, &format!("{key}second"));
+    assert_eq!(with_second_watch.transact(&mut world, &key), CONFLICT);
+
+    world.wait(LOST_WATCH_MEMORY.as_millis() as u64 + 1000);
+    assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), RAN);
+}
+
+#[test]
+fn a_watch_on_a_lane_with_no_keys_is_remembered_too() {
+    let (mut world, key) = cluster_and_key();
+    world.wait(2000);
+    assert_eq!(Ioredis::connect(&mut world).ask(&mut world, &["FLUSHALL"]), "+OK\r\n");
+    world.wait(1000);
+    Ioredis::watching(&mut world, &key);
+    world.wait(1000);
+    disturb_owner(&mut world, 0);
+    assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), REFUSED);
+}
+
+#[test]
+fn a_watch_that_its_program_has_ended_refuses_nothing() {
+    for ending in ["EXEC", "UNWATCH", "RESET", "QUIT", "a close"] {
+        let (mut world, key) = cluster_and_key();
+        world.wait(3000);
+        let watcher = Ioredis::watching(&mut world, &key);
+        match ending {
+            "EXEC" => assert_eq!(watcher.transact(&mut world, &key), RAN),
+            "a close" => watcher.0.hang_up(&mut world),
+            command => assert!(watcher.ask(&mut world, &[command]).starts_with('+')),
+        }
+        world.end_a_move(0);
+        world.wait(100);
+        assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), RAN, "after {ending}");
+    }
+}
+
+#[test]
+fn a_watch_that_outlasts_the_wait_of_a_planned_move_is_not_lost_in_silence() {
+    let (mut world, key) = cluster_and_key();
+    Ioredis::watching(&mut world, &key);
+    world.end_a_move(0);
+    world.wait(100);
+    assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), REFUSED);
+}
+
+/// ioredis closes its connection to a node that an outdated map leaves out.
+#[test]
+fn a_watch_whose_connection_is_closed_just_after_its_lane_has_arrived_counts_as_lost() {
+    let (mut world, key) = cluster_and_key();
+    world.end_a_move(0);
+    world.wait(100);
+    Ioredis::watching(&mut world, &key).0.hang_up(&mut world);
+    assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), REFUSED);
+}
