@@ -9,11 +9,20 @@ const { Cluster } = require("ioredis");
  * @typedef {{results?: Result[], error?: string, isConflict?: boolean, remark?: string}} Answer
  */
 
+// ioredis leaves the promise of its ASKING unhandled, so a connection that broke just then would end the process.
+/** @type {(node: import("ioredis").Redis) => void} */
+function handleAsking(node) {
+  const asking = node.asking.bind(node);
+  node.asking = () => asking().catch(() => /** @type {const} */ ("OK"));
+}
+
 const connect = () =>
   new Cluster(process.argv.slice(2), {
     slotsRefreshInterval: 1000,
     redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
-  }).on("error", (error) => console.error(error.message));
+  })
+    .on("+node", handleAsking)
+    .on("error", (error) => console.error(error.message));
 
 const shared = connect();
 
