@@ -5,6 +5,7 @@
 use cluster::HashSlot;
 use resp::{ParsedRequest, RequestParser};
 
+use crate::arg::ArgExt;
 use crate::category::Category;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
@@ -13,8 +14,40 @@ use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, Comma
 
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
+/// To run one of these twice in a row leaves what one run does.
+const IDEMPOTENT_WRITES: [&str; 16] = [
+    "hset",
+    "setex",
+    "expire",
+    "del",
+    "psetex",
+    "mset",
+    "hmset",
+    "unlink",
+    "hdel",
+    "sadd",
+    "srem",
+    "zrem",
+    "pexpire",
+    "expireat",
+    "pexpireat",
+    "getex",
+];
 
 impl CommandEngine {
+    /// Whether the write that `input` begins with may simply run again, if its reply is lost.
+    pub fn is_idempotent(&mut self, client: ClientId, input: &[u8]) -> bool {
+        let session = &self.shared.sessions[&client];
+        let Some((command, request)) = peek(&mut self.parser, session, input) else { return false };
+        if command.name != "set" {
+            return IDEMPOTENT_WRITES.contains(&command.name);
+        }
+        // With these options, the second reply would say that another client had come first.
+        let asks_about_old_value =
+            |option: &[u8]| ["nx", "get", "ifeq"].iter().any(|it| option.is_keyword(it));
+        !request.args.iter().skip(3).any(asks_about_old_value)
+    }
+
     /// Whether the first request in `input` may change a key.
     #[cold]
     pub fn may_write_next(&mut self, client: ClientId, input: &[u8]) -> bool {

@@ -9,6 +9,7 @@ use super::kill::ClientType;
 use super::{blocking, kill, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
+use crate::host::RequestNote;
 use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
 use crate::request::{
@@ -83,6 +84,9 @@ fn getname(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     Ok(())
 }
 
+/// Each has one pipeline at a time on a connection. After a timeout it closes that, and sends the pipeline on another.
+const RESENDING_LIBRARIES: [&str; 4] = ["go-redis", "redis-py", "valkey-py", "jedis"];
+
 fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (session, attribute) = (context.session(), args[2].excerpt());
     let label = match &*attribute.to_lowercase() {
@@ -91,6 +95,10 @@ fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         _ => return fail(format!("ERR Unrecognized option '{attribute}'")),
     };
     *label = parse_label(&args[3], &attribute)?;
+    if RESENDING_LIBRARIES.iter().any(|it| session.library.starts_with(it)) {
+        let note = RequestNote::ResendingClient(session.fingerprint());
+        context.host.note(note);
+    }
     context.reply.ok();
     Ok(())
 }

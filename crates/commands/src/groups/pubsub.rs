@@ -79,6 +79,7 @@ const MAX_CHANNEL_BYTES: usize = 2 << 10;
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// About as many subscriptions as can be changed in a request's time.
 const MAX_NAMES: usize = 25_000;
+const MAX_NAMES_IN_TRANSACTION: usize = 10_000;
 const MAX_NAMES_BYTES: usize = 2 << 20;
 /// About the time to count one subscriber, or to look one channel up.
 const SUBSCRIBER_NS: usize = 2;
@@ -157,6 +158,7 @@ fn unsubscribe_all(context: &mut RequestContext, verb: &str, kind: TopicKind) ->
         count -= 1;
         write_change(&mut context.reply, verb, Some(name), count);
         context.meter.check_reply(&context.reply)?;
+        context.meter.charge(CHANNEL_NS + name.len())?;
     }
     subscriptions.unsubscribe_all(context.client, kind);
     Ok(())
@@ -172,6 +174,27 @@ fn check_amount(context: &RequestContext, names: RequestArgs) -> CommandResult {
         );
     }
     context.meter.check_size(bytes + names.len() * MAX_FRAMING_BYTES)
+}
+
+/// A transaction may have to undo its changes of subscriptions, which takes a copy of all that its client has.
+/// So those count too, with the `names` of all its commands.
+pub fn check_amount_in_transaction<'a>(
+    context: &'a RequestContext,
+    names: impl Iterator<Item = &'a [u8]>,
+) -> CommandResult {
+    let subscriptions = &context.shared.observers.pubsub.subscriptions;
+    let present =
+        TopicKind::ALL.into_iter().flat_map(|kind| subscriptions.topics_of(context.client, kind));
+    let lengths = present.map(|it| it.len()).chain(names.map(<[u8]>::len));
+    let (count, bytes) = lengths
+        .take(MAX_NAMES_IN_TRANSACTION + 1)
+        .fold((0, 0), |(count, bytes), length| (count + 1, bytes + length));
+    if count > MAX_NAMES_IN_TRANSACTION || bytes > MAX_NAMES_BYTES {
+        return fail(
+            "ERR a transaction may change subscriptions only if it and its connection have 10,000 channels or fewer, of 2 MiB in all; nothing was changed",
+        );
+    }
+    Ok(())
 }
 
 /// Deals with a subscriber's request, unless it may run as usual. In RESP2 a subscriber takes whatever it

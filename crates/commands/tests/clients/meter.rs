@@ -365,3 +365,19 @@ fn many_stars_do_not_take_exponential_time() {
         assert!((800..=1000).contains(&attempts), "{attempts} attempts");
     }
 }
+
+#[test]
+fn a_change_of_too_many_subscriptions_is_refused_and_leaves_them_all() {
+    let mut clients = timed(|clients| {
+        clients.ask("hello 3");
+        for batch in 0..3 {
+            let mut bytes = Vec::new();
+            let channels = keys(20_000).map(|it| format!("{batch}{it}"));
+            encode_request(&mut bytes, &request("subscribe", channels));
+            clients.exchange(0, &bytes);
+        }
+    });
+    runs_out_of_time(&mut clients, &request("unsubscribe", []));
+    assert_contains(clients.ask("multi; unsubscribe 0{k}0; exec"), "10,000 channels or fewer");
+    assert_contains(clients.ask("subscribe 0{k}0"), "60000");
+}

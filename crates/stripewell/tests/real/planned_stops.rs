@@ -93,8 +93,10 @@ fn a_stopping_node_refuses_the_rest_of_a_pipeline_that_has_partly_arrived() -> R
         ensure!(cluster.statuses()?.living_at(&cluster.address(0)).is_none());
         Ok(())
     })?;
-    client.stream.write_all(rest)?;
+    // The node can reach no subscriber now, so it must not take a message either.
+    client.stream.write_all(&[rest, b"PUBLISH news late\r\n"].concat())?;
     assert_eq!(read_increments(&mut client, HALF)?, 0);
+    assert!(client.reply()?.starts_with("-CLUSTERDOWN"));
     cluster.terminate(NODE)?;
     assert_eq!(stored_count(&cluster.address(1), &key)?, HALF);
     Ok(())

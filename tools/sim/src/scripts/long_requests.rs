@@ -1,7 +1,9 @@
 //! Requests that run in slices, while their lane's nodes fail.
 
 use super::cluster;
+use crate::actor::ActorId;
 use crate::direct_client::DirectClient;
+use crate::faults::Fault;
 use crate::time::millis;
 use crate::world::World;
 
@@ -26,7 +28,10 @@ fn await_reply(world: &mut World, client: DirectClient) -> String {
 
 /// A quiet cluster, and two keys of its first lane: a large sorted set, and one that has a single member.
 fn cluster_with_a_board() -> (World, [String; 2]) {
-    let mut world = cluster("3+2", 7, |it| it.network.latency = millis(1));
+    board_in(cluster("3+2", 7, |it| it.network.latency = millis(1)))
+}
+
+fn board_in(mut world: World) -> (World, [String; 2]) {
     world.stop_clients().unwrap();
     let slot = commands::slot_of(world.key_at(0).as_bytes());
     let tag = (0..)
@@ -68,6 +73,22 @@ fn a_death_at_any_moment_of_a_long_request_leaves_the_old_value_or_the_new() {
         world.audit().unwrap();
     }
     assert_eq!(outcomes.len(), 2, "every death has come too early, or every one too late");
+}
+
+#[test]
+fn a_long_request_that_a_planned_stop_interrupts_is_redirected_and_not_uncertain() {
+    let (mut world, [board, week]) = board_in(cluster("3+2", 7, |it| {
+        it.network.latency = millis(1);
+        it.keeps_lanes = true;
+    }));
+    let client = DirectClient::connect(&mut world, &board);
+    let ActorId::Node(owner) = client.owner else { unreachable!("an owner is a node") };
+    world.inject(Fault::Terminate(owner));
+    world.wait(25);
+    client.send_and_forget(&mut world, &["ZUNIONSTORE", &week, "1", &board]);
+    let reply = await_reply(&mut world, client);
+    assert!(reply.starts_with("-MOVED"), "{reply}");
+    assert_eq!(call(&mut world, &board, &format!("ZCARD {week}")), ":1");
 }
 
 #[test]

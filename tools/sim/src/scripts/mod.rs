@@ -26,6 +26,7 @@ mod quick_failovers;
 mod quorum;
 mod random_splits;
 mod repair;
+mod resends;
 mod reshape;
 mod restarts;
 mod resumed_heirs;

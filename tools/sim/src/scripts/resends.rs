@@ -1,0 +1,109 @@
+//! Some libraries close a connection that has timed out, and send its pipeline again (`journal/1031`).
+
+use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
+
+use super::{CONTROLLERS, cluster};
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::time::millis;
+use crate::world::World;
+
+fn connect(world: &mut World, library: &str) -> DirectClient {
+    let client = DirectClient::connect_to(world, world.holder(0));
+    let reply = client.ask_briefly(world, &["CLIENT", "SETINFO", "LIB-NAME", library], millis(20));
+    assert_eq!(reply, "+OK\r\n");
+    client
+}
+
+/// Sends requests that are separated by `;`, with `@` for a tag of the first lane. Returns the first word of each
+/// line that has come back after `wait_ms`.
+fn exchange(world: &mut World, client: DirectClient, requests: &str, wait_ms: u64) -> String {
+    let requests = requests.replace('@', &format!("{{{}}}", world.key_at(0)));
+    client.send_pipeline(world, requests.split("; ").map(|it| Vec::from_iter(it.split(' '))));
+    world.wait(wait_ms);
+    let replies = client.take_replies(world);
+    Vec::from_iter(replies.lines().filter_map(|it| it.split(' ').next())).join(" ")
+}
+
+/// No write can be saved for so long, and nobody is replaced.
+fn stall_parity(world: &mut World, ms: u64) {
+    world.inject(Fault::Pause(CONTROLLERS[..1].to_vec(), millis(ms + 300)));
+    world.inject(Fault::Pause(vec![world.holder(4)], millis(ms)));
+}
+
+fn calm_cluster() -> World {
+    cluster("3+2", 5, |it| {
+        it.controllers = 1;
+        it.network.latency = millis(1);
+    })
+}
+
+#[test]
+fn a_write_that_a_library_sends_again_after_a_timeout_is_not_applied_twice() {
+    const PIPELINE: &str = "INCR @a; INCR @a; SET @s v EX 60; SET @old w GET; MULTI; INCR @b; EXEC";
+    for library in ["go-redis(,go1.26)", "redis-py", "jedis"] {
+        let mut world = calm_cluster();
+        let [first, second, third] = [(); 3].map(|()| connect(&mut world, library));
+        assert_eq!(exchange(&mut world, first, "INCR @earlier", 50), ":1");
+        // A write that made the lane grow would wait for the parity before it ran.
+        exchange(&mut world, first, "MSET @a 0 @b 0 @s v @old v; EXPIRE @s 99", 50);
+        stall_parity(&mut world, 1500);
+        assert_eq!(exchange(&mut world, first, PIPELINE, 900), "");
+        first.hang_up(&mut world);
+        world.wait(10);
+        // The second try times out too, since its `SET` waits.
+        exchange(&mut world, second, PIPELINE, 400);
+        second.hang_up(&mut world);
+        world.wait(10);
+        let replies = exchange(&mut world, third, PIPELINE, 1000);
+        assert_eq!(replies, "-UNCERTAIN -UNCERTAIN +OK -UNCERTAIN +OK +QUEUED -UNCERTAIN");
+        let counts = exchange(&mut world, third, "INCR @a; INCR @b; INCR @earlier", 50);
+        assert_eq!(counts, ":3 :2 :2", "through {library}");
+    }
+}
+
+#[test]
+fn a_slow_reply_that_crosses_its_clients_hangup_counts_as_unread() {
+    let mut world = calm_cluster();
+    let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
+    exchange(&mut world, first, "GET @a", 20);
+    stall_parity(&mut world, 900);
+    assert_eq!(exchange(&mut world, first, "INCR @a", 1000), ":1");
+    first.hang_up(&mut world);
+    world.wait(100);
+    assert_eq!(exchange(&mut world, second, "INCR @a", 50), "-UNCERTAIN");
+}
+
+#[test]
+fn an_equal_write_runs_if_the_first_was_answered_in_time_or_is_anothers_or_is_long_past() {
+    let mut world = calm_cluster();
+    let [brief, abandoning, later] = [(); 3].map(|()| connect(&mut world, "redis-py"));
+    let other = connect(&mut world, "go-redis");
+    assert_eq!(exchange(&mut world, brief, "INCR @a", 50), ":1");
+    brief.hang_up(&mut world);
+    world.wait(10);
+
+    stall_parity(&mut world, 500);
+    assert_eq!(exchange(&mut world, abandoning, "INCR @a", 400), "");
+    abandoning.hang_up(&mut world);
+    world.wait(500);
+    assert_eq!(exchange(&mut world, other, "INCR @a", 6000), ":3");
+    assert_eq!(exchange(&mut world, later, "INCR @a", 50), ":4");
+}
+
+/// Each write waits for backpressure, and none for long.
+#[test]
+fn a_pipeline_that_has_counted_is_answered_before_its_client_times_out_whatever_it_waits_for() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "go-redis");
+    exchange(&mut world, client, "GET @a", 20);
+    world.inject(Fault::Pause(CONTROLLERS[..1].to_vec(), millis(5000)));
+    let (owner, parity) = (vec![world.holder(0)], vec![world.holder(4)]);
+    world.inject(Fault::Delay(parity, owner, millis(150), millis(5000)));
+    let sets = (10..100).map(|it| format!("; SET @s {}", it.to_string().repeat(300)));
+    let pipeline = format!("INCR @a{}", String::from_iter(sets));
+    let replies =
+        exchange(&mut world, client, &pipeline, SHORTEST_CLIENT_TIMEOUT.as_millis() as u64);
+    assert!(replies.starts_with(":1 +OK") && replies.contains("-TRYAGAIN"), "{replies}");
+    assert_eq!(replies.split(' ').count(), 91);
+}
