@@ -271,7 +271,7 @@ impl Job for Repairs {
     }
 
     fn step(&mut self, table: &mut JobTable<'_>, budget: TurnBudget) {
-        self.rebuilds.run(table, &mut self.scrub, budget.load.usual_lateness);
+        self.rebuilds.run(table, &mut self.scrub, budget.load.core_wait);
     }
 
     fn deadline(&self, table: &LaneTable, _: NodeLoad, now: MonoTime) -> Option<MonoTime> {

@@ -113,7 +113,7 @@ impl RepairScheduler {
         &mut self,
         table: &mut JobTable<'_>,
         scrub: &mut ScrubScheduler,
-        lateness: Duration,
+        core_wait: Duration,
     ) {
         let options = table.options;
         let now = options.now;
@@ -125,7 +125,7 @@ impl RepairScheduler {
 
         self.hurrier.run(table, options);
         let in_flight = self.answer_rebuilds(table, now);
-        self.window.begin_turn(in_flight, lateness, now);
+        self.window.begin_turn(in_flight, core_wait, now);
         let allowance = self.window.allowance(in_flight);
         let mut requested = self.request_repairs(table, allowance, options);
         requested += scrub.run(table, self.window.allowance(in_flight + requested));

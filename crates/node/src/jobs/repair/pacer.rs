@@ -22,6 +22,10 @@ const LONG_REST_PER_PAGE: Duration = Duration::from_micros(1750);
 const MAX_REST_PER_PAGE: Duration = Duration::from_micros(2500);
 /// What the node has learnt to bear in that way fades over about this long.
 const PATIENCE_MEMORY: Duration = Duration::from_secs(3);
+/// So many cuts, with hardly a quick span between them, have drained any queue of the node's own.
+const FUTILE_CUTS: u32 = 4;
+/// So many quick spans in a row show that a cut has worked.
+const RELIEVED_SPANS: u32 = 4;
 /// This long after a cut, the rate grows twice as fast as just after it.
 const RECOVERY_TIME: Duration = Duration::from_millis(300);
 
@@ -52,6 +56,11 @@ pub struct SpanPacer {
     quickest: Duration,
     /// How much of a span's time has outlasted long rests, and so is put down to others.
     patience: Duration,
+    /// How many spans in a row have been quick, and how many cuts there have been since one worked.
+    quick_spans: u32,
+    futile_cuts: u32,
+    /// Whether the quickest recent pings met no queue.
+    are_pings_prompt: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +87,9 @@ impl SpanPacer {
             last_took: Duration::ZERO,
             quickest: Duration::MAX,
             patience: Duration::ZERO,
+            quick_spans: 0,
+            futile_cuts: 0,
+            are_pings_prompt: false,
         }
     }
 
@@ -101,6 +113,10 @@ impl SpanPacer {
         } else if matches!(self.phase, Phase::Ready) {
             self.phase = Phase::Awaiting { since: now };
         }
+    }
+
+    pub fn handle_pings(&mut self, are_prompt: bool) {
+        self.are_pings_prompt = are_prompt;
     }
 
     /// Pings have found a `delay` that is over their target.
@@ -150,9 +166,19 @@ impl SpanPacer {
         // One slow span is more often a source's long turn than a queue.
         let lasting = took.min(self.last_took);
         self.last_took = took;
+        self.quick_spans = if took <= limit { self.quick_spans.saturating_add(1) } else { 0 };
+        if self.quick_spans >= RELIEVED_SPANS {
+            self.futile_cuts = 0;
+        }
         if std::mem::take(&mut self.is_first_span) {
             self.rest = (FIRST_REST_SPANS * took).min(self.span_pages * MAX_FIRST_REST_PER_PAGE);
+        } else if (lasting > limit) && (self.futile_cuts >= FUTILE_CUTS) && self.are_pings_prompt {
+            // No link has a standing queue, so a source is short of CPU. The node bears that, and begins again.
+            let patience = self.patience.max(lasting * 2);
+            *self =
+                Self { quickest: self.quickest, patience, ..Self::at_full_speed(self.span_pages) };
         } else if lasting > limit {
+            self.futile_cuts += 1;
             if self.rest >= self.span_pages * LONG_REST_PER_PAGE {
                 self.patience += (lasting - limit) / 2;
             }

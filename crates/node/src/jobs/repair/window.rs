@@ -53,10 +53,11 @@ const WAITING_SPANS: f32 = 16.0;
 const URGENT_TOLERANCE: f32 = 3.0;
 /// A span's margin is this many times as wide while a stripe with no slack is being repaired.
 const URGENT_SPAN_TOLERANCE: f32 = 1.6;
-/// A timer is this late even on an idle host. Any more is a wait for a core.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-/// An answer waits for a core at both ends, and the slowest of k answers for several times the median.
-const CORE_WAITS_PER_ANSWER: u32 = 8;
+/// An answer waits for a core at both ends.
+const CORE_WAITS_PER_ANSWER: u32 = 2;
+/// A node whose waits for a core are this long is *crowded*, and never rests. Its clients already wait longer for
+/// cores than for one span, so a rest would only put off protection (`journal/1060`).
+const CROWDED_CORE_WAIT: Duration = Duration::from_millis(4);
 
 pub struct BackgroundWindow {
     full_span_pages: u32,
@@ -68,7 +69,7 @@ pub struct BackgroundWindow {
     round_trip: Duration,
     /// The highest target of the paths that answered in the last round.
     highest_target: Duration,
-    /// How much of a delay may be waits for a core, which no rest would shorten (`journal/913`).
+    /// How long the node often waits for a core. No rest would shorten that.
     core_wait: Duration,
     /// Whether the last round was for a stripe with no slack.
     is_urgent: bool,
@@ -104,12 +105,14 @@ impl BackgroundWindow {
         self.pages as u32
     }
 
-    /// `lateness` is how late the node's timers usually are.
-    pub fn begin_turn(&mut self, in_flight: u32, lateness: Duration, now: MonoTime) {
-        self.core_wait = CORE_WAITS_PER_ANSWER * lateness.saturating_sub(TIMER_RESOLUTION);
+    pub fn begin_turn(&mut self, in_flight: u32, core_wait: Duration, now: MonoTime) {
+        self.core_wait = core_wait;
+        if self.is_crowded() {
+            self.pacer = SpanPacer::at_full_speed(self.min_span_pages());
+        }
         // A span waits for the slowest of k sources, and so is allowed a round trip more than a ping.
         let tolerance = if self.is_urgent { URGENT_SPAN_TOLERANCE } else { 1.0 };
-        let margin = (self.highest_target + self.round_trip).mul_f32(tolerance);
+        let margin = (self.highest_target + self.round_trip + core_wait).mul_f32(tolerance);
         self.pacer.handle_turn(in_flight > 0, margin, now);
     }
 
@@ -150,7 +153,8 @@ impl BackgroundWindow {
         is_urgent: bool,
         now: MonoTime,
     ) {
-        let delays = delays.map(|it| PathDelay { target: it.target + self.core_wait, ..it });
+        let core_waits = CORE_WAITS_PER_ANSWER * self.core_wait;
+        let delays = delays.map(|it| PathDelay { target: it.target + core_waits, ..it });
         let ratios = delays.map(|it| (it.standing.div_duration_f32(it.target), it.target));
         let Some((ratio, target)) = ratios.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1))) else {
             return;
@@ -161,11 +165,13 @@ impl BackgroundWindow {
         let most_pages = self.pages.max(most_spans * self.full_span_pages as f32);
         let step = MAX_STEP.powf((1.0 - ratio / tolerance).max(-1.0));
         let fair_pages = FAIRNESS_SHARE * self.full_span_pages.div_ceil(UNIT_DIVISOR) as f32;
-        let gain = if self.holds_one_span() { SINGLE_SPAN_GAIN } else { 1.0 };
+        let may_rest = !self.is_crowded();
+        let gain = if may_rest && self.holds_one_span() { SINGLE_SPAN_GAIN } else { 1.0 };
         let least_pages = self.min_span_pages() as f32;
         let leeway = self.pacer.leeway().div_duration_f32(target);
+        self.pacer.handle_pings(ratio < PathDelay::ROOMY_SHARE);
         // The window can shrink no further, so only rests can shorten the queue.
-        if (ratio > tolerance + leeway) && (self.pages <= least_pages) {
+        if may_rest && (ratio > tolerance + leeway) && (self.pages <= least_pages) {
             self.pacer.handle_standing_queue(target.mul_f32(ratio), now);
         }
         let pages = if self.pacer.rests() {
@@ -211,6 +217,10 @@ impl BackgroundWindow {
             self.is_stuck = false;
             self.tight_since = None;
         }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.core_wait >= CROWDED_CORE_WAIT
     }
 
     fn holds_one_span(&self) -> bool {

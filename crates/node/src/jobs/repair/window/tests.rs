@@ -1,6 +1,7 @@
 //! Windows and pacers on a model of one link.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use cluster::timeouts::HEARTBEAT_INTERVAL;
 
@@ -18,8 +19,10 @@ struct SharedLink {
     burst: Duration,
     /// The round trip while no background page is queued.
     delay: Duration,
-    /// How late the nodes' timers are.
-    lateness: Duration,
+    /// How long the nodes know that they wait for a core.
+    core_wait: Duration,
+    /// The longest that an answer waits for its source to run. Most pings do not wait, but a span has six sources.
+    source_wait: Duration,
     /// Whether the nodes' spans arrive at random, so that pings now and then meet no queue.
     is_bursty: bool,
     is_urgent: bool,
@@ -45,7 +48,8 @@ impl SharedLink {
             pages_per_ms,
             burst: Duration::ZERO,
             delay,
-            lateness: Duration::ZERO,
+            core_wait: Duration::ZERO,
+            source_wait: Duration::ZERO,
             is_bursty: false,
             is_urgent: false,
             clients_need_room: false,
@@ -99,19 +103,26 @@ impl SharedLink {
         }
         requests.retain(|&(arrives_at, _)| now < arrives_at);
         let in_flight = requests.iter().map(|&(_, pages)| pages).sum();
-        window.begin_turn(in_flight, self.lateness, now);
+        window.begin_turn(in_flight, self.core_wait, now);
         let allowance = window.allowance(in_flight);
         let pages = allowance.spans() as u32 * allowance.span_pages;
         let sending = MS.mul_f32(pages as f32 / self.pages_per_ms);
+        let source_wait = |source: u8| {
+            let lot =
+                BuildHasherDefault::<DefaultHasher>::new().hash_one((now.0, node, source)) % 200;
+            self.source_wait * (lot as u32).saturating_sub(100) / 100
+        };
         for _ in 0..allowance.spans() {
             let saved_since = MonoTime(now.0.saturating_sub(self.burst.as_micros() as u64));
             self.free_at = self.free_at.max(saved_since) + sending / allowance.spans() as u32;
-            requests.push_back((self.free_at.max(now) + self.delay, allowance.span_pages));
+            let slowest = (0..6).map(source_wait).max().unwrap();
+            requests
+                .push_back((self.free_at.max(now) + self.delay + slowest, allowance.span_pages));
             // With several spans in flight, a ping meets the queue at its usual length.
             let is_behind_own = (in_flight > 0) && (round_trip > self.delay);
             let wait = if is_behind_own { round_trip + sending } else { round_trip };
             let is_lull = self.is_bursty && (now.0 / 1000 % 200 < 20);
-            let wait = if is_lull { self.delay } else { wait };
+            let wait = if is_lull { self.delay } else { wait + source_wait(0) };
             ping.get_or_insert((now + wait, wait));
         }
         if window.record_turn(allowance, pages, now) {
@@ -175,9 +186,25 @@ fn waits_for_a_core_are_not_taken_for_a_queue() {
     let mut link = SharedLink::new(100.0, MS, 2);
     link.run(1000 * MS);
     link.delay = 12 * MS;
-    link.lateness = 4 * MS;
+    // So it is on a machine whose median timer is 4 ms late.
+    link.core_wait = 9 * MS;
     let (used, _) = link.run(2000 * MS);
     assert!(used > 0.8, "{used}");
+}
+
+#[test]
+fn sources_that_wait_for_cores_leave_a_repair_within_two_and_a_half_times_the_links_floor() {
+    for source_wait in [10 * MS, 20 * MS, 40 * MS] {
+        // The heirs share their cores too, or have cores of their own.
+        for (core_wait, pages_per_ms) in
+            [source_wait / 2, Duration::ZERO].into_iter().flat_map(|it| [(it, 3.5), (it, 30.0)])
+        {
+            let mut link =
+                SharedLink { core_wait, source_wait, ..SharedLink::new(pages_per_ms, MS / 3, 2) };
+            let (used, _) = link.run(10_000 * MS);
+            assert!(used > 1.0 / 2.5, "{source_wait:?}, {core_wait:?}, {pages_per_ms}: {used}");
+        }
+    }
 }
 
 #[test]
