@@ -40,11 +40,11 @@ struct Host {
 }
 
 impl Blame<'_> {
-    /// A few nodes that explain all stalls between nodes `in_play`.
-    pub fn culprits(&self, in_play: impl Fn(NodeId) -> bool) -> Culprits {
+    /// A few nodes that explain every stall that `counts`.
+    pub fn culprits(&self, counts: impl Fn(&StalledLink) -> bool) -> Culprits {
         let is_newcomer = |node| !self.established.contains(&node);
         let is_heard = |node| self.evidence.heard.contains_key(&node);
-        let stalls = self.evidence.stalls.iter().filter(|it| it.ends().into_iter().all(&in_play));
+        let stalls = self.evidence.stalls.iter().filter(|it| counts(it));
         let (mut of_newcomers, others): (Vec<&StalledLink>, _) = stalls
             .partition(|stall| stall.ends().into_iter().any(is_newcomer) && is_heard(stall.peer));
         let mut culprits = self.cover(&others);

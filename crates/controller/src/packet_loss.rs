@@ -22,13 +22,14 @@ const DROPOUTS_PER_STRAY: usize = 8;
 /// A congested pod reports thousands, and a few hundred tell as much.
 const MAX_DROPOUTS_PER_POD: usize = 512;
 
+/// The recent dropouts on the links of each pod, or any other long waits.
 #[derive(Debug, Default)]
-pub(crate) struct Dropouts {
+pub(crate) struct LinkIncidents {
     /// Each pod's dropouts of the last [`SLOWNESS_WINDOW`], oldest first, with the ends of their links.
     by_pod: BTreeMap<PodId, Vec<(MonoTime, [NodeId; 2])>>,
 }
 
-impl Dropouts {
+impl LinkIncidents {
     pub fn record(&mut self, pod: PodId, ends: [NodeId; 2], now: MonoTime) {
         let dropouts = self.by_pod.entry(pod).or_default();
         if dropouts.len() < MAX_DROPOUTS_PER_POD {
@@ -46,6 +47,17 @@ impl Dropouts {
         });
     }
 
+    pub fn pods(&self) -> impl Iterator<Item = PodId> {
+        self.by_pod.keys().copied()
+    }
+
+    /// At how many moments this member's host has had a dropout.
+    pub fn moment_count(&self, node: NodeId, map: &ClusterMap) -> usize {
+        let mut times = Vec::from_iter(self.of_host(node, map).map(|(at, _)| at));
+        times.dedup_by(|later, earlier| *later - *earlier < MOMENT);
+        times.len()
+    }
+
     /// How many other hosts have had a dropout with this member's host.
     pub fn partner_count(&self, node: NodeId, map: &ClusterMap) -> usize {
         BTreeSet::from_iter(self.of_host(node, map).map(|(_, partner)| partner)).len()
@@ -59,11 +71,9 @@ impl Dropouts {
     }
 
     fn is_lossy(&self, node: NodeId, map: &ClusterMap) -> bool {
-        let mut times = Vec::from_iter(self.of_host(node, map).map(|(at, _)| at));
         let pod_count = self.by_pod.get(&map.members[&node].pod).map_or(0, Vec::len);
-        let stray_count = pod_count - times.len();
-        times.dedup_by(|later, earlier| *later - *earlier < MOMENT);
-        times.len() >= MIN_MOMENTS
+        let stray_count = pod_count - self.of_host(node, map).count();
+        self.moment_count(node, map) >= MIN_MOMENTS
             && stray_count * DROPOUTS_PER_STRAY <= pod_count
             && self.partner_count(node, map) >= MIN_PARTNERS
     }

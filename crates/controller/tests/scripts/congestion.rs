@@ -185,21 +185,65 @@ fn congestion_is_known_in_a_pod_of_few_hosts() {
     }
 }
 
-/// The links of two hosts stall in turn, and no others. That is also how it looks if those two are faulty.
-#[test]
-#[should_panic(expected = "a living node was replaced")]
-fn known_bug_congestion_at_two_hosts_alone_is_taken_for_their_failure() {
+/// The links of the first `hosts` stall in turn, and no others. Those hosts carry `factor` times as much as the rest.
+fn congested_at(hosts: usize, factor: u64) -> TestCluster {
     let mut cluster = TestCluster::of(8);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.peer_bytes_per_s = 1_000_000 * if index < hosts { factor } else { 1 };
+    }
     for peer in (2..8).cycle().take(20) {
-        (0..2).for_each(|parity| cluster.cut(parity, peer));
-        cluster.run(ms(300));
-        cluster.heal();
-        cluster.run(ms(200));
+        stall_briefly(&mut cluster, hosts, peer);
     }
     assert_eq!(cluster.ever_away(), []);
-    cluster.cut(0, 2);
-    cluster.run(ms(5000));
-    assert_eq!(cluster.ever_away(), [], "a living node was replaced");
+    cluster
+}
+
+fn stall_briefly(cluster: &mut TestCluster, hosts: usize, peer: usize) {
+    (0..hosts).for_each(|host| cluster.cut(host, peer));
+    cluster.run(ms(300));
+    (0..hosts).for_each(|host| cluster.restore_link(host, peer));
+    cluster.run(ms(200));
+}
+
+#[test]
+fn congestion_at_one_or_two_busy_hosts_is_not_taken_for_their_failure() {
+    for hosts in [1, 2] {
+        let mut cluster = congested_at(hosts, 3);
+        let before = cluster.map();
+        cluster.cut(0, 2);
+        cluster.nodes.iter_mut().for_each(|node| node.slow_peers.push((NodeId(0), ms(300))));
+        cluster.run(ms(5000));
+        assert_eq!(cluster.ever_away(), [], "a living node was replaced");
+        assert_eq!(cluster.map(), before);
+
+        // A full link holds up heartbeats too.
+        let mut cluster = congested_at(hosts, 3);
+        cluster.set([0], Paused);
+        cluster.run(ms(4000));
+        assert_eq!(cluster.ever_away(), []);
+    }
+}
+
+#[test]
+fn a_host_whose_links_stall_under_no_more_than_its_share_is_faulty() {
+    let mut cluster = congested_at(1, 1);
+    (2..4).for_each(|peer| cluster.cut(0, peer));
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(1500));
+}
+
+#[test]
+fn a_saturated_host_that_really_fails_is_replaced_within_ten_seconds() {
+    for (state, limit) in [(Killed, ms(20)), (Paused, ms(10_000))] {
+        let mut cluster = congested_at(1, 3);
+        cluster.set([0], state);
+        assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) <= limit);
+    }
+    let mut cluster = congested_at(1, 3);
+    (2..4).for_each(|peer| cluster.cut(0, peer));
+    for peer in (4..8).cycle().take(21) {
+        stall_briefly(&mut cluster, 1, peer);
+    }
+    assert_eq!(cluster.ever_away(), [0]);
 }
 
 #[test]

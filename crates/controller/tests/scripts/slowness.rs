@@ -82,6 +82,20 @@ fn a_node_that_is_late_for_its_own_timers_is_told_from_one_with_a_slow_network()
     }
 }
 
+/// On a noisy network, the first late answers of a pause can be all that a node lacks to be reported.
+#[test]
+fn a_node_that_is_reported_only_once_it_has_paused_is_not_put_on_probation() {
+    let mut cluster = TestCluster::of(8);
+    cluster.set([3], Paused);
+    cluster.slow_down(3);
+    cluster.run(ms(2000));
+    cluster.speed_up();
+    cluster.run(ms(3000));
+    cluster.set([3], ProcessState::Running);
+    cluster.run(ms(1000));
+    assert_eq!(cluster.slow_nodes(), [0; 0]);
+}
+
 #[test]
 fn slowness_never_costs_protection() {
     for m in [1, 2] {

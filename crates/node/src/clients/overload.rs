@@ -129,6 +129,7 @@ impl ClientConns {
         let reading = LinkReading {
             standing_delay: outbox.take_standing_delay(),
             is_strained,
+            cold_lanes: outbox.cold_lanes(),
             input_bytes: stats.input_bytes,
             output_bytes: stats.output_bytes,
         };

@@ -7,6 +7,9 @@
 //! Links are *congested* if even the quickest answers of peers are late, and TCP is *strained*: it loses
 //! packets, or cannot send what it has. Delay without strain is a shortage of CPU, which a pace would only
 //! make worse. Strain without delay is a lossy network, which a pace would not mend.
+//!
+//! A failover congests an heir's links with decodes, just as it raises the heir's demand, from nothing if that
+//! held only parities. That is no surge of the clients, so the demand is *inherited*, and counts as calm (`journal/1062`).
 
 use std::time::Duration;
 
@@ -39,6 +42,10 @@ const DEMAND_TICKS: f64 = 8.0;
 const CALM_DEMAND_TICKS: f64 = 32.0;
 const CALM_DELAY_TICKS: u32 = 256;
 const CALM_DELAY_TICKS_AT_FLOOR: u32 = 32;
+/// Clients find an heir, and `demand` follows them, within this many ticks.
+const INHERITING_TICKS: u32 = 30;
+/// Inherited demand is forgotten with this time constant, since a surge may have come at the same moment.
+const INHERITED_DEMAND_TICKS: f64 = 200.0;
 
 /// What the node has seen of its links in one tick.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +53,8 @@ pub struct LinkReading {
     /// The shortest wait for an answer of a typical peer, if any has answered.
     pub standing_delay: Option<Duration>,
     pub is_strained: bool,
+    /// How many lanes serve though they are still being rebuilt.
+    pub cold_lanes: usize,
     /// All that clients have sent and been sent, since the node started.
     pub input_bytes: u64,
     pub output_bytes: u64,
@@ -60,6 +69,9 @@ pub struct Pacer {
     /// The rate if every request were served, and a slower average of it while the links are clear.
     demand: f64,
     calm_demand: f64,
+    /// The demand that came with the last failover, and for how many more ticks it may rise.
+    inherited_demand: f64,
+    inheriting_ticks: u32,
     /// Moving sums over the requests that were served.
     request_bytes: f64,
     reply_bytes: f64,
@@ -128,7 +140,9 @@ impl Pacer {
     }
 
     pub fn tick(&mut self, reading: LinkReading, now: MonoTime) {
+        let has_new_lanes = reading.cold_lanes > self.last_reading.cold_lanes;
         self.measure_demand(reading, now);
+        self.follow_inheritance(has_new_lanes);
         self.strained_ticks = (self.strained_ticks << 1) | u16::from(reading.is_strained);
         let is_strained = self.strained_ticks.count_ones() >= MIN_STRAINED_TICKS;
         // Silence may be a dead peer as well as a full link, so it changes nothing.
@@ -165,10 +179,28 @@ impl Pacer {
         self.demand += (demand - self.demand) / DEMAND_TICKS;
     }
 
+    fn follow_inheritance(&mut self, has_new_lanes: bool) {
+        // Links that clients had filled before the failover are no emptier after it.
+        if has_new_lanes && !self.is_on() {
+            self.inheriting_ticks = INHERITING_TICKS;
+        }
+        if self.inheriting_ticks > 0 {
+            self.inheriting_ticks -= 1;
+            self.inherited_demand = self.inherited_demand.max(self.demand);
+        } else {
+            self.inherited_demand -= self.inherited_demand / INHERITED_DEMAND_TICKS;
+        }
+    }
+
+    /// The demand that is no surge.
+    fn usual_demand(&self) -> f64 {
+        self.calm_demand.max(self.inherited_demand)
+    }
+
     /// A delay that the lowest pace does not shorten is not of the clients' making: the path is longer.
     fn learn_calm_delay(&mut self, delay: Duration) {
         let is_at_floor =
-            self.pace.as_ref().is_some_and(|pace| pace.rate <= pace.floor(self.calm_demand));
+            self.pace.as_ref().is_some_and(|pace| pace.rate <= pace.floor(self.usual_demand()));
         let is_draining = delay < std::mem::replace(&mut self.last_delay, delay);
         let ticks =
             if is_at_floor && !is_draining { CALM_DELAY_TICKS_AT_FLOOR } else { CALM_DELAY_TICKS };
@@ -180,14 +212,15 @@ impl Pacer {
     /// `excess` is the share of the delay that is over the target.
     fn slow_down(&mut self, excess: f64, now: MonoTime) {
         self.congested_ticks = self.congested_ticks.saturating_add(1);
-        if self.congested_ticks >= MIN_CONGESTED_TICKS {
+        if (self.congested_ticks >= MIN_CONGESTED_TICKS) && (self.inheriting_ticks == 0) {
             self.pace.get_or_insert_with(|| Pace::new(self.demand, now));
         }
+        let usual_demand = self.usual_demand();
         let Some(pace) = &mut self.pace else { return };
         pace.clear_ticks = 0;
         pace.peak_demand = pace.peak_demand.max(self.demand);
         let lowered = pace.rate * (1.0 - MIN_DECREASE - MAX_EXTRA_DECREASE * excess);
-        pace.rate = lowered.max(pace.floor(self.calm_demand));
+        pace.rate = lowered.max(pace.floor(usual_demand));
     }
 
     fn speed_up(&mut self) {

@@ -346,6 +346,24 @@ fn clients_do_not_yield_to_congestion_that_others_cause() {
 }
 
 #[test]
+fn an_heir_whose_links_are_full_of_decodes_does_not_take_its_new_clients_for_a_surge() {
+    for calm in [0, 10] {
+        let mut link = Link { other_delay: 300 * MS, ..Link::calm_at(calm) };
+        link.reading.cold_lanes = 10;
+        assert!(link.run(6, 50).0 >= 49);
+    }
+}
+
+#[test]
+fn a_surge_that_comes_with_a_failover_is_paced_in_the_end() {
+    let mut link = Link::calm_at(50);
+    link.reading.cold_lanes = 10;
+    link.run(30, 200);
+    let (served, longest) = link.run(60, 200);
+    assert!(served >= 90 && longest < 150 * MS, "{served}%, {longest:?}");
+}
+
+#[test]
 fn held_connections_are_released_in_order_as_the_pace_allows() {
     let mut link = Link::calm_at(0);
     link.run(2, 200);

@@ -88,6 +88,11 @@ impl ReceiveWindow {
         u32::try_from(bytes).unwrap_or(u32::MAX)
     }
 
+    /// The recent rate of arrivals, as it stands just after a tick.
+    pub fn bytes_per_tick(&self) -> usize {
+        self.recent_bytes / (TICKS_REMEMBERED - 1)
+    }
+
     /// Whether the peer sends enough to need a share of this node's memory.
     pub fn is_busy(&self) -> bool {
         self.recent_bytes > self.least_bytes

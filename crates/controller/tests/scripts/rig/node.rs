@@ -49,6 +49,7 @@ pub struct FakeNode {
     pub relays_for: BTreeMap<NodeId, MonoTime>,
     pub cpu_percent: u8,
     pub client_bytes_per_s: u64,
+    pub peer_bytes_per_s: u64,
     pub tick_lateness: Duration,
     pub rejection: Option<String>,
     pub whole_maps_received: usize,
@@ -83,6 +84,7 @@ impl FakeNode {
             relays_for: BTreeMap::new(),
             cpu_percent: 0,
             client_bytes_per_s: 0,
+            peer_bytes_per_s: 0,
             tick_lateness: Duration::ZERO,
             rejection: None,
             whole_maps_received: 0,
@@ -182,6 +184,7 @@ impl FakeNode {
                 dropouts: Vec::new(),
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
+                peer_bytes_per_s: self.peer_bytes_per_s,
                 tick_lateness: self.tick_lateness,
             },
         }

@@ -75,6 +75,8 @@ impl RepairScheduler {
         table.rate_limiter_mut().tick(clients_need_room && !is_urgent);
         self.window.tick(table.outbox().round_trip(), !self.is_idle(scrub));
         self.hurrier.tick();
+        let cold_lanes = table.data_lanes().filter(|(_, data)| data.lacks_pages()).count();
+        table.outbox_mut().set_cold_lanes(cold_lanes);
         // A node that took its neighbour's queue for calm would later allow itself twice that queue.
         if self.is_neighbour_filling {
             table.outbox_mut().record_queue();

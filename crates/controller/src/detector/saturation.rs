@@ -1,0 +1,93 @@
+//! Finds the hosts whose links are full of the store's own traffic (`journal/1061`).
+//!
+//! A hot key fills the link of one host, and a hot group those of its two parity nodes. That is too narrow to be
+//! the congestion that `trouble` knows, and by its stalls alone it looks like a fault of those hosts. But a
+//! faulty host carries no more than the others do. So a host is *saturated* if it carries far more, and long
+//! waits keep ending on several of its links. Its load would only follow its lanes, so it is given as long as
+//! the hosts of a congested pod.
+
+use std::collections::BTreeMap;
+
+use cluster::timeouts::LINK_HICCUP_MEMORY;
+use cluster::{MonoTime, NodeId, PodId};
+use tracing::warn;
+
+use crate::evidence::Evidence;
+use crate::packet_loss::LinkIncidents;
+
+/// A saturated host carries this many times as much as its pod's median host, and this much more.
+const TRAFFIC_FACTOR: u64 = 2;
+const TRAFFIC_MARGIN_BYTES_PER_S: u64 = 256 << 10;
+/// A short pause ends its waits at one moment, and a queue goes on ending them.
+const MIN_MOMENTS: usize = 3;
+/// One slow link may be the other end's doing.
+const MIN_PARTNERS: usize = 2;
+
+#[derive(Debug, Default)]
+pub(crate) struct SaturatedHosts {
+    long_waits: LinkIncidents,
+    /// The nodes of saturated hosts, and until when each counts as that.
+    nodes: BTreeMap<NodeId, MonoTime>,
+}
+
+#[derive(Default)]
+struct HostTraffic {
+    nodes: Vec<NodeId>,
+    bytes_per_s: u64,
+}
+
+impl SaturatedHosts {
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied()
+    }
+
+    /// Records a long wait that has ended. It may be for a pause unless the ends `were_steady`, but a full link
+    /// delays heartbeats too.
+    pub fn record_wait(&mut self, pod: PodId, ends: [NodeId; 2], were_steady: bool, now: MonoTime) {
+        if were_steady || ends.into_iter().any(|end| self.contains(end)) {
+            self.long_waits.record(pod, ends, now);
+        }
+    }
+
+    pub fn update(&mut self, evidence: &Evidence) {
+        let (map, now) = (evidence.map, evidence.now);
+        self.nodes.retain(|node, until| (now < *until) && map.members.contains_key(node));
+        self.long_waits.update(map, now);
+        for pod in self.long_waits.pods() {
+            for (host, nodes) in heavy_hosts(pod, evidence) {
+                let has_queue = (self.long_waits.moment_count(nodes[0], map) >= MIN_MOMENTS)
+                    && (self.long_waits.partner_count(nodes[0], map) >= MIN_PARTNERS);
+                if !has_queue {
+                    continue;
+                }
+                if !self.nodes.contains_key(&nodes[0]) {
+                    warn!(
+                        "host {host} carries far more than its share, and its link seems full: \
+                         waiting longer for its nodes"
+                    );
+                }
+                self.nodes.extend(nodes.into_iter().map(|node| (node, now + LINK_HICCUP_MEMORY)));
+            }
+        }
+    }
+}
+
+/// The hosts that carry far more than the pod's median host, each with its nodes that are heard.
+fn heavy_hosts<'a>(pod: PodId, evidence: &Evidence<'a>) -> Vec<(&'a str, Vec<NodeId>)> {
+    let mut hosts = BTreeMap::<&str, HostTraffic>::new();
+    for (&node, record) in evidence.heard.iter().filter(|(node, _)| evidence.pod(**node) == pod) {
+        let host = hosts.entry(&evidence.map.members[&node].profile.host).or_default();
+        host.nodes.push(node);
+        host.bytes_per_s += record.latency.client_bytes_per_s + record.latency.peer_bytes_per_s;
+    }
+    let mut rates = Vec::from_iter(hosts.values().map(|host| host.bytes_per_s));
+    rates.sort_unstable();
+    let median = rates.get(rates.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    hosts
+        .retain(|_, host| host.bytes_per_s >= TRAFFIC_FACTOR * median + TRAFFIC_MARGIN_BYTES_PER_S);
+    hosts.into_iter().map(|(name, host)| (name, host.nodes)).collect()
+}
