@@ -68,7 +68,7 @@ So the quota does nothing for the one node, whose rounds were short already. The
 Every run of the new build was 100% good afterwards, where 910's were as low as 80%. Offered 80,000, the one node served 72,000 to 80,000, and 0.1.0 58,000 to 69,000. So it no longer serves less near capacity.
 **The goal at twice capacity is met in seven runs of nine, and that at the highest load in three.** Sending and receiving refusals is what remains.
 
-The project's own `measure overload` had one quick run on eight shared cores. At 2x it gave 0.66 for a crowd and 0.34 for a few clients, and Valkey 0.40 for both. Its generator was probably the limit, which was not confirmed.
+The project's own `measure overload` had one quick run on eight shared cores. At 2x it gave 0.66 for a crowd and 0.34 for a few clients, and Valkey 0.40 for both. Its generator was blamed, [wrongly](1111-goodput-at-fixed-loads.md).
 
 ## What failed
 
