@@ -38,6 +38,11 @@ Strings of over 1 MiB now go the same way. They were read in one reply, which by
 
 A lane that changes owner is sent back in full, which takes minutes at any real size. The sender now reports the keys that it has gone over, and `go-back` waits for as long as that figure moves, through at most three new beginnings.
 
+That was not all. The recorded check had one master and 1,364 lanes of 16 keys each, on starved cores (`-episodes move-in -layout 4+2/8x2 -seed 120008`). To send 194 of them again took 13 s, and two more runs of `go-back` missed their second of pause. Its logs showed two causes.
+
+- Round trips went by the number of lanes, and not of keys: 8 lanes at a time in a resend, and 64 in a round of changes, with three round trips for each group. The number now follows the keys that the last group gave, up to 512. A quiet round of that cluster takes 7 round trips in place of 66.
+- A batch went on after the last one's last key, and did not wrap around. So a log of two keys could need two rounds, and with many lanes some log always did. `status` then said "22 s behind" of a source that was one round behind.
+
 ## The guide's steps were in an unsafe order
 
 It had applications turn to the other side on `LOADING` before the import had closed Stripewell. A Redis that restarts says `LOADING` too. The import now comes first.

@@ -112,11 +112,12 @@ impl ChangeLogs {
             log.held_bytes -= freed_bytes;
             self.held_bytes -= freed_bytes;
             // Each batch goes on where the last one ended, so that hot keys cannot starve the others.
-            let last =
-                log.batch.pop().filter(|last| log.waiting.last().is_some_and(|it| it > last));
-            let start = last.map_or(Bound::Unbounded, Bound::Excluded);
-            let next = log.waiting.extract_if((start, Bound::Unbounded), |_| true);
-            log.batch = next.take(MAX_BATCH_KEYS).collect();
+            let start = log.batch.pop().map_or(Bound::Unbounded, Bound::Excluded);
+            let later = log.waiting.extract_if((start, Bound::Unbounded), |_| true);
+            log.batch = later.take(MAX_BATCH_KEYS).collect();
+            // It wraps around, so that one batch empties a short log.
+            let room = MAX_BATCH_KEYS - log.batch.len();
+            log.batch.extend(log.waiting.extract_if(.., |_| true).take(room));
             log.batch_number += 1;
         }
         (log.batch_number, &log.batch)
@@ -163,6 +164,16 @@ mod tests {
         assert_eq!(keys, [b"key"[..].into()]);
         assert!(logs.batch(PART, next).1.is_empty());
         assert_eq!(logs.held_bytes(), 0);
+    }
+
+    #[test]
+    fn one_batch_empties_a_short_log_wherever_the_last_one_ended() {
+        let mut logs = logs();
+        logs.record_write(b"m");
+        let (number, _) = logs.batch(PART, 0);
+        logs.record_write(b"a");
+        logs.record_write(b"z");
+        assert_eq!(logs.batch(PART, number).1.len(), 2);
     }
 
     #[test]

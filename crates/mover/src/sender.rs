@@ -23,7 +23,7 @@ use crate::guard::{FenceGuard, describe_breach};
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
 use crate::random_name;
 use crate::source;
-use crate::values::{KeyWalk, StoredValue, read_under_lock, read_values};
+use crate::values::{KeyWalk, PartsAtOnce, StoredValue, read_under_lock, read_values};
 use crate::worker::{Attempt, Periodic, Worker};
 
 /// The role in which a sender logs in to the master.
@@ -189,9 +189,6 @@ struct Sender {
 }
 
 impl Sender {
-    /// How many parts are asked at once, which bounds the keys that are held.
-    const PARTS_AT_ONCE: usize = 64;
-
     /// Checks that the master is still the same, and that no client can write to it, or has.
     fn patrol(&mut self, guard: &mut FenceGuard) -> anyhow::Result<Option<Hindrance>> {
         let info = source::replication_info(&mut self.master.server)?;
@@ -225,15 +222,16 @@ impl Sender {
     /// A part that cannot be reached keeps its log, and does not hold the others up.
     fn send_changes(&mut self) -> anyhow::Result<ChangeRound> {
         let mut outcome = ChangeRound::default();
-        for first in (0..self.logs.len()).step_by(Self::PARTS_AT_ONCE) {
-            let parts =
-                self.table.parts().iter().zip(&self.logs).skip(first).take(Self::PARTS_AT_ONCE);
+        let (mut keys, mut batches) = (Vec::new(), Vec::new());
+        let (mut first, mut width) = (0, PartsAtOnce::FEWEST);
+        while first < self.logs.len() {
+            let parts = self.table.parts().iter().zip(&self.logs).skip(first).take(width.get());
             let requests = parts.map(|(&part, log)| {
                 (part, part.request("CHANGES", &[&log.basis, &log.confirmed.to_string()]))
             });
             let requests = Vec::from_iter(requests);
             let round = self.lanes.send(requests.iter().map(|(part, bytes)| (*part, &bytes[..])));
-            let (mut keys, mut batches) = (Vec::new(), Vec::new());
+            let earlier_keys = keys.len();
             self.lanes.receive(round, |index, reply| {
                 match (reply, reply.as_array()) {
                     (RespReply::Error(error), _) => {
@@ -251,9 +249,14 @@ impl Sender {
                 Ok(())
             })?;
             outcome.obstacle = outcome.obstacle.or(self.lanes.failure.take());
-            self.send_keys(keys, |_| true)?;
-            for (index, number) in batches {
-                self.logs[index].confirmed = number;
+            first += width.get();
+            width = width.after(keys.len() - earlier_keys);
+            // Sending takes two more round trips, so a few keys wait for those of the next parts.
+            if (keys.len() >= KEYS_PER_SCAN) || (first >= self.logs.len()) {
+                self.send_keys(std::mem::take(&mut keys), |_| true)?;
+                for (index, number) in batches.drain(..) {
+                    self.logs[index].confirmed = number;
+                }
             }
         }
         Ok(outcome)

@@ -153,22 +153,47 @@ fn add_piece(
     }
 }
 
+/// How many parts are asked for keys at once. Each round trip should bring enough keys to be worth it, whether
+/// the parts have two keys each or thousands, and yet few keys must be held at a time.
+#[derive(Clone, Copy)]
+pub struct PartsAtOnce(usize);
+
+impl PartsAtOnce {
+    pub const FEWEST: Self = Self(16);
+    const MOST: usize = 512;
+    const WANTED_KEYS: usize = 8192;
+    /// The next parts may have far more keys than the last ones had.
+    const MOST_GROWTH: usize = 8;
+
+    pub fn get(self) -> usize {
+        self.0
+    }
+
+    /// The number for the next round trip, if this one has brought so many `keys`.
+    pub fn after(self, keys: usize) -> Self {
+        let fitting = self.0 * Self::WANTED_KEYS / keys.max(1);
+        Self(fitting.min(self.0 * Self::MOST_GROWTH).clamp(Self::FEWEST.0, Self::MOST))
+    }
+}
+
 /// A walk over the keys of some parts. It meets each key that exists throughout.
 pub struct KeyWalk {
     /// The parts that have more keys, each with its cursor.
     cursors: Vec<(Part, i64)>,
+    width: PartsAtOnce,
 }
 
 impl KeyWalk {
-    const PARTS_PER_STEP: usize = 8;
-
     pub fn new(parts: impl IntoIterator<Item = Part>) -> Self {
-        Self { cursors: parts.into_iter().map(|part| (part, 0)).collect() }
+        Self {
+            cursors: parts.into_iter().map(|part| (part, 0)).collect(),
+            width: PartsAtOnce::FEWEST,
+        }
     }
 
     /// Some more keys, unless the walk has ended.
     pub fn step(&mut self, lanes: &mut LaneClient) -> anyhow::Result<Option<Vec<Vec<u8>>>> {
-        let next = self.cursors.split_off(self.cursors.len().saturating_sub(Self::PARTS_PER_STEP));
+        let next = self.cursors.split_off(self.cursors.len().saturating_sub(self.width.get()));
         let request =
             |&(part, cursor): &(Part, i64)| (part, part.request("KEYS", &[cursor.to_string()]));
         let mut keys = Vec::new();
@@ -186,6 +211,7 @@ impl KeyWalk {
                 Ok(())
             },
         )?;
+        self.width = self.width.after(keys.len());
         Ok((!next.is_empty()).then_some(keys))
     }
 }
