@@ -167,6 +167,11 @@ impl CommandEngine {
         self.shared.sessions.get(&client).is_some_and(|session| session.scan.is_some())
     }
 
+    /// The length of a client's first request, if that is a scan. If it is incomplete, the least that it will take.
+    pub fn first_request_bytes(&self, client: ClientId) -> usize {
+        self.shared.sessions.get(&client).map_or(0, |session| session.request_bytes as usize)
+    }
+
     /// The slot of each key that any client watches, with that client's library.
     pub fn watched_slots(&self) -> impl Iterator<Item = (cluster::HashSlot, &str)> {
         self.shared.sessions.values().flat_map(|session| {

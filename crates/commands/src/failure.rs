@@ -36,8 +36,8 @@ pub const OVERFLOW: &str = "ERR increment or decrement would overflow";
 pub const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
 pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot";
 pub const BAD_PAYLOAD: &str = "ERR Bad data format";
-pub const PAYLOAD_TOO_LARGE: &str = "ERR DUMP and RESTORE take at most 16 MiB; \
-                                     copy a larger collection in parts, with HSCAN, SSCAN or ZSCAN";
+pub const PAYLOAD_TOO_LARGE: &str = "ERR DUMP and RESTORE take at most 16 MiB, or by themselves what the node's \
+                                     memory allows; copy a larger collection in parts";
 pub const NOT_FORMED: &str = "CLUSTERDOWN The cluster has not formed yet";
 
 /// Fails with an error for the client.

@@ -7,10 +7,11 @@ use resp::{ParsedRequest, RequestParser};
 
 use crate::arg::ArgExt;
 use crate::category::Category;
+use crate::dispatch::parse_limits;
 use crate::engine::CommandEngine;
 use crate::groups::COMMAND_TABLE;
-use crate::lookahead::AUTHENTICATED_LIMITS;
 use crate::request::{ClientId, ClientSession, CommandFlag, CommandHandler, CommandSpec};
+use crate::settings::RequestLimits;
 
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
@@ -88,7 +89,9 @@ fn peek<'a>(
 ) -> Option<(&'static CommandSpec, ParsedRequest<'a>)> {
     // A large request arrives in many pieces, and must not be parsed from its start for each.
     let mut progress = session.progress;
-    let request = parser.parse(input, &mut progress, AUTHENTICATED_LIMITS).ok()?;
+    // A request that passes this node's own limits is refused when it runs.
+    let limits = parse_limits(session, input, RequestLimits::MAX);
+    let request = parser.parse(input, &mut progress, limits).ok()?;
     let request = request.filter(|it| !it.args.is_empty())?;
     Some((COMMAND_TABLE.resolve(request.args).ok()?, request))
 }

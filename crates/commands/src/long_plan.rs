@@ -26,6 +26,15 @@ pub struct LongRequestState {
     pub draft_count: u64,
     /// The strings that the running request has written to drafts so far.
     pub staged_strings: Vec<StagedString>,
+    pub finding: Option<Finding>,
+}
+
+/// What the slices of the running request have found out, before it has run again.
+pub enum Finding {
+    /// The payload of its `RESTORE` matches its checksum.
+    SoundPayload,
+    /// The ranks that a [`ListSearch`] has found.
+    Ranks(Vec<usize>),
 }
 
 pub struct StagedString {
@@ -40,6 +49,32 @@ pub enum LongPlan {
     Pieces(PieceInput, StoreTarget),
     /// Writes a string to a draft, and then runs the request again.
     String(Vec<u8>),
+    /// Checks the payload of a `RESTORE`, and then runs the request again.
+    Checksum,
+    /// Searches a list, and then runs the request again.
+    Search(ListSearch),
+    /// Replies with entries of streams.
+    Entries(EntryRanges),
+    /// Replies with the payload of a stream.
+    StreamPayload(Source),
+}
+
+/// A search for up to `count` elements that equal `wanted`, among those of some ranks.
+pub struct ListSearch {
+    pub source: Source,
+    pub wanted: Vec<u8>,
+    pub ranks: Range<usize>,
+    pub direction: Direction,
+    pub count: usize,
+}
+
+pub struct EntryRanges {
+    pub sources: Vec<Source>,
+    /// For each source, the ranks of its entries, of which there is at least one.
+    pub ranks: Vec<Range<usize>>,
+    pub direction: Direction,
+    /// Whether each stream's entries follow its key, as in the reply to `XREAD`. Otherwise there is one stream.
+    pub names_keys: bool,
 }
 
 pub enum MemberInput {

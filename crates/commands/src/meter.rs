@@ -183,6 +183,10 @@ impl RequestMeter {
         self.retries.set(0);
     }
 
+    pub fn limits(&self) -> RequestLimits {
+        self.limits
+    }
+
     /// How many members one step of a request in slices handles.
     pub fn step_members(&self) -> usize {
         self.limits.step_members

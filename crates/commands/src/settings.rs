@@ -5,11 +5,15 @@ use keyspace::MAX_VALUE_BYTES;
 /// The version of Redis whose replies these are.
 pub const REDIS_VERSION: &str = "7.0.15";
 
-/// The longest request. It is far above the longest value, so that a client that sends too large
+/// The longest request, but for a `RESTORE`. It is far above the longest value, so that a client that sends too large
 /// a value gets an error and keeps its connection.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
-/// The longest payload of `DUMP`, which leaves a request room for the other words of `RESTORE`.
-pub const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
+/// What a `RESTORE` may take besides its payload.
+const RESTORE_WORDS_BYTES: usize = 4 << 10;
+/// The longest payload that every node takes, and that is handled in one turn.
+pub const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - RESTORE_WORDS_BYTES;
+/// What a request in slices holds for each member that it must sort, besides the member's bytes.
+const SORTED_MEMBER_BYTES: usize = 32;
 
 /// What the commands need to know of their process.
 #[derive(Clone)]
@@ -61,6 +65,18 @@ impl RequestLimits {
         tracking_bytes: 1200,
         ..Self::MAX
     };
+
+    /// The longest `RESTORE`. The buffer that receives a request may grow to twice its length.
+    pub(crate) fn restore_bytes(self) -> usize {
+        MAX_REQUEST_BYTES.max(self.long_bytes / 2)
+    }
+
+    /// Whether `RESTORE` has room for a payload of so many `bytes`, of which it must sort so many `members`.
+    pub(crate) fn can_restore(self, bytes: usize, members: usize) -> bool {
+        let sorted_bytes = if members > 0 { bytes + members * SORTED_MEMBER_BYTES } else { 0 };
+        let held_bytes = 2 * (bytes + RESTORE_WORDS_BYTES) + sorted_bytes;
+        (bytes <= MAX_PAYLOAD_BYTES) || (held_bytes <= self.long_bytes)
+    }
 
     /// For a node with this much memory. A write takes several times its size while it is being
     /// saved, and there must always be enough to rewrite the longest value.

@@ -4,28 +4,48 @@ use std::io::{self, Read, Write};
 
 use crc::{CRC_64_REDIS, Crc, Digest, Table};
 
-pub static CRC_64: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
+static CRC_64: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
+
+/// The checksum of the bytes so far.
+pub struct RunningChecksum(Digest<'static, u64, Table<16>>);
+
+impl Default for RunningChecksum {
+    fn default() -> Self {
+        Self(CRC_64.digest())
+    }
+}
+
+impl RunningChecksum {
+    /// Takes the next bytes in.
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub(crate) fn value(&self) -> u64 {
+        self.0.clone().finalize()
+    }
+}
 
 /// A reader or a writer that keeps the checksum of what has passed through it.
 pub struct Checksummed<T> {
     pub inner: T,
-    digest: Digest<'static, u64, Table<16>>,
+    so_far: RunningChecksum,
 }
 
 impl<T> Checksummed<T> {
     pub fn new(inner: T) -> Self {
-        Self { inner, digest: CRC_64.digest() }
+        Self { inner, so_far: RunningChecksum::default() }
     }
 
     pub fn checksum(&self) -> u64 {
-        self.digest.clone().finalize()
+        self.so_far.value()
     }
 }
 
 impl<R: Read> Read for Checksummed<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.inner.read(buffer)?;
-        self.digest.update(&buffer[..count]);
+        self.so_far.add(&buffer[..count]);
         Ok(count)
     }
 }
@@ -33,7 +53,7 @@ impl<R: Read> Read for Checksummed<R> {
 impl<W: Write> Write for Checksummed<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let count = self.inner.write(bytes)?;
-        self.digest.update(&bytes[..count]);
+        self.so_far.add(&bytes[..count]);
         Ok(count)
     }
 

@@ -8,13 +8,17 @@ use crate::format::{self, Dialect};
 use crate::output::{write_length, write_string};
 use crate::stream_encode::{revision_for, write_stream};
 
+pub fn stream_type_code(revision: u8) -> u8 {
+    format::STREAMS[usize::from(revision) - 1]
+}
+
 /// The byte that announces what [`write_value`] writes.
 pub fn type_code(value: &Value, dialect: Dialect) -> u8 {
     match value {
         Value::String(_) => format::STRING,
         Value::Set(_) => format::SET,
         Value::List(_) => format::LIST,
-        Value::Stream(stream) => format::STREAMS[usize::from(revision_for(stream, dialect)) - 1],
+        Value::Stream(stream) => stream_type_code(revision_for(stream, dialect)),
         Value::SortedSet(_) => format::SORTED_SET,
         Value::Hash(_) if !value.has_expiring_fields() => format::HASH,
         Value::Hash(_) => match dialect {

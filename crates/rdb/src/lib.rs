@@ -31,8 +31,10 @@ mod skip;
 mod stream_decode;
 mod stream_encode;
 
+pub use checksum::RunningChecksum;
 pub use error::RdbError;
 pub use file::{FileKey, FileReader, FileWriter};
 pub use format::Dialect;
 pub use keyspace::{HashField, StreamEntry, StreamValue, Value};
-pub use payload::{PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for};
+pub use payload::{PayloadCheck, PayloadReader, PayloadWriter, SuspendedReader, dump, dump_for};
+pub use stream_encode::StreamWriter;

@@ -6,9 +6,9 @@
 
 use keyspace::{Member, Value, ValueKind};
 
-use crate::checksum::CRC_64;
+use crate::checksum::RunningChecksum;
 use crate::decode::ValueDecoder;
-use crate::encode::{type_code, write_member, write_value};
+use crate::encode::{stream_type_code, type_code, write_member, write_value};
 use crate::error::{RdbError, RdbResult};
 use crate::format::{self, Dialect, Encoding};
 use crate::input::Input;
@@ -24,29 +24,36 @@ pub fn dump(value: &Value) -> Vec<u8> {
 /// The same, but fields that expire are written in `dialect`. In [`Dialect::Common`] they lose their expiries.
 pub fn dump_for(value: &Value, dialect: Dialect) -> Vec<u8> {
     let version = match value {
-        // Each revision came with the next version.
-        Value::Stream(stream) => {
-            Dialect::Common.version() + u16::from(revision_for(stream, dialect)) - 1
-        }
+        Value::Stream(stream) => version_of_stream(revision_for(stream, dialect)),
         _ if value.has_expiring_fields() => dialect.version(),
         _ => Dialect::Common.version(),
     };
     let mut payload = vec![type_code(value, dialect)];
     write_value(&mut payload, value, dialect).expect("writing to a vector cannot fail");
-    seal(&mut payload, 0, version);
+    let mut checksum = RunningChecksum::default();
+    checksum.add(&payload);
+    seal(&mut payload, checksum, version);
     payload
 }
 
-/// Ends the payload that begins at `start`.
-fn seal(out: &mut Vec<u8>, start: usize, version: u16) {
+/// Each revision came with the next version.
+fn version_of_stream(revision: u8) -> u16 {
+    Dialect::Common.version() + u16::from(revision) - 1
+}
+
+/// Ends a payload whose bytes so far have this `checksum`.
+fn seal(out: &mut Vec<u8>, mut checksum: RunningChecksum, version: u16) {
+    checksum.add(&version.to_le_bytes());
     out.extend(version.to_le_bytes());
-    out.extend(CRC_64.checksum(&out[start..]).to_le_bytes());
+    out.extend(checksum.value().to_le_bytes());
 }
 
 /// Writes what [`dump`] would, one member at a time. It is for a list, a hash, a set or a sorted set.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct PayloadWriter {
     type_code: u8,
+    version: u16,
+    kind: ValueKind,
 }
 
 impl PayloadWriter {
@@ -63,7 +70,20 @@ impl PayloadWriter {
             ValueKind::List => format::LIST,
             ValueKind::String | ValueKind::Stream => panic!("{kind:?} is no run of members"),
         };
-        Self { type_code }
+        let is_valkeys = type_code == format::VALKEY_EXPIRING_HASH;
+        let version = if is_valkeys { Dialect::Valkey } else { Dialect::Common }.version();
+        Self { type_code, version, kind }
+    }
+
+    /// Its members are the stream's nodes, which a [`StreamWriter`](crate::StreamWriter) writes.
+    pub(crate) fn of_stream(revision: u8) -> Self {
+        let type_code = stream_type_code(revision);
+        Self { type_code, version: version_of_stream(revision), kind: ValueKind::Stream }
+    }
+
+    /// The value's type.
+    pub fn kind(self) -> ValueKind {
+        self.kind
     }
 
     /// What comes before so many members.
@@ -78,10 +98,32 @@ impl PayloadWriter {
         write_member(out, member, self.type_code).expect("writing to a vector cannot fail");
     }
 
-    /// Ends the payload that begins at `start` of `out`.
-    pub fn finish(self, out: &mut Vec<u8>, start: usize) {
-        let is_valkeys = self.type_code == format::VALKEY_EXPIRING_HASH;
-        seal(out, start, if is_valkeys { Dialect::Valkey } else { Dialect::Common }.version());
+    /// Ends a payload whose header and members have this `checksum`.
+    pub fn finish(self, out: &mut Vec<u8>, checksum: RunningChecksum) {
+        seal(out, checksum, self.version);
+    }
+}
+
+/// Checks a payload's checksum, a part at a time.
+#[derive(Default)]
+pub struct PayloadCheck {
+    checksum: RunningChecksum,
+    checked_bytes: usize,
+}
+
+impl PayloadCheck {
+    /// Goes over up to `most_bytes` more of the same `payload`, and returns whether all of it is now known to be sound.
+    pub fn advance(&mut self, payload: &[u8], most_bytes: usize) -> RdbResult<bool> {
+        let (covered, expected) = payload.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
+        let rest = &covered[self.checked_bytes..];
+        let part = &rest[..rest.len().min(most_bytes)];
+        self.checksum.add(part);
+        self.checked_bytes += part.len();
+        let has_ended = part.len() == rest.len();
+        if has_ended && self.checksum.value() != u64::from_le_bytes(*expected) {
+            return Err(RdbError::WrongChecksum);
+        }
+        Ok(has_ended)
     }
 }
 
@@ -110,13 +152,20 @@ impl<'a> PayloadReader<'a> {
     /// Checks the payload's version and checksum. No string in it may take over `max_string_bytes`,
     /// and nor may all its compressed strings together, once they are expanded.
     pub fn new(payload: &'a [u8], max_string_bytes: usize) -> RdbResult<Self> {
-        let (checked, checksum) = payload.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
-        let (body, version) = checked.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
-        if CRC_64.checksum(checked) != u64::from_le_bytes(*checksum) {
-            return Err(RdbError::WrongChecksum);
-        }
+        PayloadCheck::default().advance(payload, usize::MAX)?;
+        Self::of_checked(payload, max_string_bytes, max_string_bytes)
+    }
+
+    /// The same, for a payload that has passed a [`PayloadCheck`].
+    pub fn of_checked(
+        payload: &'a [u8],
+        max_string_bytes: usize,
+        max_expanded_bytes: usize,
+    ) -> RdbResult<Self> {
+        let (covered, _) = payload.split_last_chunk::<8>().ok_or(RdbError::WrongChecksum)?;
+        let (body, version) = covered.split_last_chunk().ok_or(RdbError::WrongChecksum)?;
         let dialect = Dialect::of_version(u16::from_le_bytes(*version))?;
-        let mut input = Input::new(body, max_string_bytes).expanding_to_at_most(max_string_bytes);
+        let mut input = Input::new(body, max_string_bytes).expanding_to_at_most(max_expanded_bytes);
         let encoding = Encoding::of(input.byte()?, dialect)?;
         Ok(Self { decoder: ValueDecoder::begin(encoding, &mut input)?, input })
     }

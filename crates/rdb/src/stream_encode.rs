@@ -7,6 +7,7 @@ use keyspace::{GroupValue, StreamEntry, StreamId, StreamValue};
 
 use crate::format::{Dialect, ENTRY_WITH_SHARED_FIELDS};
 use crate::output::{write_length, write_string};
+use crate::payload::PayloadWriter;
 
 /// A listpack takes no further entry once it has as many, or as many bytes, as Redis allows by default.
 const NODE_ENTRIES: usize = 100;
@@ -15,11 +16,15 @@ const NODE_BYTES: usize = 4096;
 /// The oldest revision that holds all of the stream, so that as many servers as possible read it. Revision 2
 /// needs Redis 7.0, and revision 3, which only adds when each consumer was last active, needs 7.2.
 pub fn revision_for(stream: &StreamValue, dialect: Dialect) -> u8 {
+    revision_with(stream, stream.entries.len(), dialect)
+}
+
+fn revision_with(stream: &StreamValue, entry_count: usize, dialect: Dialect) -> u8 {
     let mut consumers = stream.groups.values().flat_map(|group| group.consumers.values());
     let has_active_times = consumers.any(|it| it.times.active_ms != Some(it.times.seen_ms));
     let has_counts = !stream.groups.is_empty()
         || stream.state.max_deleted_id != StreamId::MIN
-        || stream.state.entries_added != stream.entries.len() as u64;
+        || stream.state.entries_added != entry_count as u64;
     match dialect {
         Dialect::Redis | Dialect::Valkey if has_active_times => 3,
         _ => 1 + u8::from(has_counts),
@@ -31,8 +36,45 @@ pub fn write_stream(
     stream: &StreamValue,
     dialect: Dialect,
 ) -> io::Result<()> {
-    let revision = revision_for(stream, dialect);
-    let (mut nodes, mut rest) = (Vec::new(), &stream.entries[..]);
+    let nodes = divide_into_nodes(&stream.entries);
+    write_length(out, nodes.len() as u64)?;
+    write_nodes(out, &nodes, dialect)?;
+    let first_id = stream.entries.first().map(|entry| entry.id);
+    write_tail(out, stream, (stream.entries.len(), first_id), revision_for(stream, dialect))
+}
+
+/// Writes the payload of a stream, a piece at a time.
+#[derive(Default)]
+pub struct StreamWriter {
+    /// All of the stream but its entries.
+    rest: StreamValue,
+    entry_count: usize,
+    first_id: Option<StreamId>,
+}
+
+impl StreamWriter {
+    /// Appends the entries of the next piece, and returns how many nodes they have taken.
+    pub fn write(&mut self, out: &mut Vec<u8>, mut piece: StreamValue) -> usize {
+        let entries = std::mem::take(&mut piece.entries);
+        self.rest.append(piece);
+        self.entry_count += entries.len();
+        self.first_id = self.first_id.or(entries.first().map(|entry| entry.id));
+        let nodes = divide_into_nodes(&entries);
+        write_nodes(out, &nodes, Dialect::Valkey).expect("writing to a vector cannot fail");
+        nodes.len()
+    }
+
+    /// Appends what follows the nodes, and returns the writer of the payload's header and trailer.
+    pub fn finish(&self, out: &mut Vec<u8>) -> PayloadWriter {
+        let revision = revision_with(&self.rest, self.entry_count, Dialect::Valkey);
+        write_tail(out, &self.rest, (self.entry_count, self.first_id), revision)
+            .expect("writing to a vector cannot fail");
+        PayloadWriter::of_stream(revision)
+    }
+}
+
+fn divide_into_nodes(mut rest: &[StreamEntry]) -> Vec<&[StreamEntry]> {
+    let mut nodes = Vec::new();
     while !rest.is_empty() {
         let mut bytes = 0;
         let has_room = |entry: &&StreamEntry| {
@@ -43,15 +85,28 @@ pub fn write_stream(
         let count = rest.iter().take(NODE_ENTRIES).take_while(has_room).count();
         nodes.extend(rest.split_off(..count));
     }
-    write_length(out, nodes.len() as u64)?;
+    nodes
+}
+
+fn write_nodes(out: &mut impl Write, nodes: &[&[StreamEntry]], dialect: Dialect) -> io::Result<()> {
     for entries in nodes {
         write_string(out, &raw_id(entries[0].id))?;
         write_string(out, &node_of(entries, dialect))?;
     }
-    write_length(out, stream.entries.len() as u64)?;
+    Ok(())
+}
+
+/// Writes all that follows the entries, of which it needs only the number and the first id.
+fn write_tail(
+    out: &mut impl Write,
+    stream: &StreamValue,
+    (entry_count, first_id): (usize, Option<StreamId>),
+    revision: u8,
+) -> io::Result<()> {
+    write_length(out, entry_count as u64)?;
     write_counted_id(out, stream.state.last_id)?;
     if revision >= 2 {
-        write_counted_id(out, stream.entries.first().map_or(StreamId::MIN, |entry| entry.id))?;
+        write_counted_id(out, first_id.unwrap_or(StreamId::MIN))?;
         write_counted_id(out, stream.state.max_deleted_id)?;
         write_length(out, stream.state.entries_added)?;
     }

@@ -3,24 +3,24 @@
 use std::collections::BTreeSet;
 
 use keyspace::{Direction, Value, ValueKind};
-use rdb::{PayloadReader, PayloadWriter};
+use rdb::{PayloadCheck, PayloadReader, PayloadWriter};
 use resp::RequestArgs;
 
 use crate::arg::ArgExt;
 use crate::failure::{BAD_PAYLOAD, CommandResult, PAYLOAD_TOO_LARGE, SYNTAX, exceed, fail};
 use crate::long_plan::{
-    LongPlan, MemberInput, MemberOutput, PayloadPieces, PieceInput, ReplyShape, STORE_MEMBER_NS,
-    Source, StoreAnswer, StoreTarget, byte_work_ns,
+    Finding, LongPlan, MemberInput, MemberOutput, PayloadPieces, PieceInput, ReplyShape,
+    STORE_MEMBER_NS, Source, StoreAnswer, StoreTarget, byte_work_ns,
 };
 use crate::meter::RequestMeter;
 use crate::request::CommandFlag::{Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
-use crate::settings::MAX_PAYLOAD_BYTES;
+use crate::settings::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES};
 
 pub const COMMANDS: &[CommandSpec] = &[
     data("dump", 2, &[Read], dump, "Returns a value in Redis's format.").with_difference(
         "The bytes differ from Redis's, but every Redis since 5.0 restores them. A hash with fields \
-         that expire takes Valkey 9. At most 16 MiB, which is the longest request.",
+         that expire takes Valkey 9. It gives only what `RESTORE` takes: 16 MiB, or [more on a large node](../develop.md#large-values).",
     ),
     data("restore", -4, &[Write, Grows], restore, "Makes a key from what `DUMP` returned.")
         .dangerous()
@@ -32,14 +32,14 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 /// This bounds the time to free the members of a value that is handled in one turn.
 const MAX_UNSLICED_MEMBERS: usize = 100_000;
-const TOO_MANY_MEMBERS: &str = "ERR in a script or a transaction, DUMP and RESTORE take at most 100,000 members, \
-                                and DUMP never takes more of a stream";
+const TOO_MANY_MEMBERS: &str =
+    "ERR in a script or a transaction, DUMP and RESTORE take at most 100,000 members";
 /// About what it takes to look a member up among the others, besides comparing its bytes.
 const LOOKUP_NS: usize = 300;
 
 fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     if let Some(source) = txn.keys.source_for_slices(&args[1], LOOKUP_NS)? {
-        dump_in_slices(txn, source)?;
+        return dump_in_slices(txn, source);
     }
     let mut cursor = Some(0);
     let value = collect(txn.meter, || {
@@ -56,13 +56,12 @@ fn dump(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     Ok(())
 }
 
-/// Returns only for a stream, whose payload is no run of members.
 fn dump_in_slices(txn: &mut CommandTxn, source: Source) -> CommandResult {
     let (key, kind) = (&source.key.clone(), source.kind);
     let has_expiring_fields =
         kind == ValueKind::Hash && txn.keys.collection(key, kind)?.has_expiring_fields();
     let input = match kind {
-        ValueKind::Stream => return Ok(()),
+        ValueKind::Stream => return txn.keys.go_on_in_slices(key, LongPlan::StreamPayload(source)),
         ValueKind::List => MemberInput::Ranks {
             ranks: Vec::from_iter(Some(0..source.length)),
             source,
@@ -76,8 +75,7 @@ fn dump_in_slices(txn: &mut CommandTxn, source: Source) -> CommandResult {
 
 fn restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (key, payload, expires_at_ms) = (&args[1], &args[3], check_restore(txn, args)?);
-    txn.meter.charge(payload.len())?;
-    let mut reader = PayloadReader::new(payload, MAX_PAYLOAD_BYTES)?;
+    let mut reader = open_payload(txn, key, payload)?;
     let (mut pieces, mut size) = (Vec::new(), ValueSize::default());
     while let Some(piece) = reader.next_piece()? {
         size.add(&piece, txn.meter)?;
@@ -104,6 +102,26 @@ fn restore(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
         return txn.keys.remove(key).map(drop);
     }
     txn.keys.put_value(key, &value, expires_at_ms.map(i64::cast_unsigned))
+}
+
+fn open_payload<'a>(
+    txn: &mut CommandTxn,
+    key: &[u8],
+    payload: &'a [u8],
+) -> CommandResult<PayloadReader<'a>> {
+    if payload.len() <= MAX_REQUEST_BYTES {
+        txn.meter.charge(payload.len())?;
+        PayloadCheck::default().advance(payload, payload.len())?;
+    } else if !matches!(txn.keys.observers.long.finding, Some(Finding::SoundPayload)) {
+        // A script can make a string that is longer than any request.
+        return match txn.meter.calls_for_slices(payload.len()) {
+            true => txn.keys.go_on_in_slices(key, LongPlan::Checksum),
+            false => exceed(PAYLOAD_TOO_LARGE),
+        };
+    }
+    // Redis compresses the nodes of lists and streams. Each piece is short, however much all expand to.
+    let expanded_bytes = txn.meter.limits().restore_bytes().saturating_mul(2);
+    Ok(PayloadReader::of_checked(payload, MAX_PAYLOAD_BYTES, expanded_bytes)?)
 }
 
 /// Checks all but the payload, and returns when the key is to expire.

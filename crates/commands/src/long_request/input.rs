@@ -226,7 +226,8 @@ fn read_ranks(
     Ok(Some(chunk))
 }
 
-fn take_ranks(ranks: &mut Range<usize>, most: usize, direction: Direction) -> Range<usize> {
+/// Takes up to `most` ranks off the end at which `direction` starts.
+pub fn take_ranks(ranks: &mut Range<usize>, most: usize, direction: Direction) -> Range<usize> {
     let count = most.min(ranks.len());
     if direction == Direction::Ascending {
         ranks.start += count;

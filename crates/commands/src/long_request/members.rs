@@ -160,13 +160,7 @@ impl MemberJob {
                 slice.conclude(sources, None)?;
                 slice.context.reply.count(self.count.min(self.reader.limit()));
             }
-            Sink::Reply { reply, .. } => {
-                if reply.join_some() {
-                    return Ok(Progress::Unfinished);
-                }
-                let now_ms = slice.conclude(sources, None)?;
-                slice.context.reply.raw_owned(reply.finish(now_ms));
-            }
+            Sink::Reply { reply, .. } => return reply.release(slice, sources),
             Sink::Store(target) => _ = slice.conclude(sources, Some((target, self.count)))?,
         }
         Ok(Progress::Answered)

@@ -14,21 +14,26 @@ mod members;
 mod merge;
 mod pieces;
 mod reply;
+mod search;
 mod slice;
+mod streams;
 
 use cluster::HashSlot;
 use keyspace::DraftKey;
 use probes::{RarePath, reach};
+use rdb::PayloadCheck;
 use resp::RequestArgs;
 
 use self::members::MemberJob;
-use self::pieces::{PieceJob, StringJob};
+use self::pieces::{PieceJob, StringJob, check_payload};
+use self::search::SearchJob;
 use self::slice::{Interruption, Progress, Slice, SliceResult};
+use self::streams::{EntryJob, StreamPayloadJob};
 use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
 use crate::host::RequestNote;
 use crate::key_locks::LOCK_RETRY_INTERVAL;
-use crate::long_plan::{LongPlan, StagedString};
+use crate::long_plan::{Finding, LongPlan, StagedString};
 use crate::observers::TxnObservers;
 use crate::request::{CommandSpec, RequestContext};
 use crate::scan_progress::ScanProgress;
@@ -56,8 +61,12 @@ enum Job {
     Members(Box<MemberJob>),
     Pieces(Box<PieceJob>),
     String(StringJob),
-    /// Every string that the request is known to write has been staged.
-    RunAgain,
+    Checksum(PayloadCheck),
+    Search(Box<SearchJob>),
+    Entries(Box<EntryJob>),
+    StreamPayload(Box<StreamPayloadJob>),
+    /// Every string that the request is known to write has been staged, or it has what it needed to know.
+    RunAgain(Option<Finding>),
 }
 
 /// Decides what becomes of a request that has yielded. It may have met a lock, or have left a plan.
@@ -159,6 +168,14 @@ impl Job {
             }
             LongPlan::Pieces(input, target) => Self::Pieces(PieceJob::new(input, target).into()),
             LongPlan::String(bytes) => Self::String(StringJob::new(bytes)),
+            LongPlan::Checksum => Self::Checksum(PayloadCheck::default()),
+            LongPlan::Search(search) => Self::Search(SearchJob::new(search).into()),
+            LongPlan::Entries(ranges) => {
+                Self::Entries(EntryJob::new(ranges, context.reply.protocol).into())
+            }
+            LongPlan::StreamPayload(source) => {
+                Self::StreamPayload(StreamPayloadJob::new(source).into())
+            }
         }
     }
 }
@@ -169,7 +186,11 @@ impl LongRequest {
             Job::Members(job) => job.held_bytes(),
             Job::Pieces(job) => job.held_bytes(),
             Job::String(job) => job.held_bytes(),
-            Job::RunAgain => 0,
+            Job::Search(job) => job.held_bytes(),
+            Job::Entries(job) => job.held_bytes(),
+            Job::StreamPayload(job) => job.held_bytes(),
+            Job::RunAgain(Some(Finding::Ranks(ranks))) => size_of_val(&ranks[..]),
+            Job::Checksum(_) | Job::RunAgain(_) => 0,
         };
         job_bytes + self.staged_strings.iter().map(|it| it.bytes.len()).sum::<usize>()
     }
@@ -236,6 +257,8 @@ impl LongRequest {
                 Err(failure)
             }
             Ok(()) => {
+                // An `XREAD` may have blocked before it found so much. It has kept its ids, in case it starts again.
+                context.shared.end_wait(context.client);
                 self.record(context, command, args);
                 self.end(context, false);
                 Ok(())
@@ -253,7 +276,7 @@ impl LongRequest {
     ) -> SliceResult {
         loop {
             context.meter.check_long_size(self.held_bytes())?;
-            if !matches!(self.job, Job::RunAgain) {
+            if !matches!(self.job, Job::RunAgain(_)) {
                 context.meter.forgive_slow_step();
             }
             let slice = &mut Slice { context, command, args, slot: self.slot, draft: &self.draft };
@@ -264,16 +287,28 @@ impl LongRequest {
                     if let Some(bytes) = job.step(slice)? {
                         let draft = std::mem::replace(&mut self.draft, new_draft_key(context));
                         self.staged_strings.push(StagedString { bytes, draft });
-                        self.job = Job::RunAgain;
-                        // The request gets a turn of its own.
-                        return Err(CommandFailure::Yield.into());
+                        Progress::Prepared(None)
+                    } else {
+                        Progress::Unfinished
                     }
-                    Progress::Unfinished
                 }
-                Job::RunAgain => return Ok(self.run_again(context, command, args, run)?),
+                Job::Checksum(check) => check_payload(check, slice)?,
+                Job::Search(job) => job.step(slice)?,
+                Job::Entries(job) => job.step(slice)?,
+                Job::StreamPayload(job) => job.step(slice)?,
+                Job::RunAgain(finding) => {
+                    context.shared.observers.long.finding = finding.take();
+                    return Ok(self.run_again(context, command, args, run)?);
+                }
             };
-            if progress == Progress::Answered {
-                return Ok(());
+            match progress {
+                Progress::Unfinished => {}
+                Progress::Answered => return Ok(()),
+                Progress::Prepared(finding) => {
+                    self.job = Job::RunAgain(finding);
+                    // The request gets a turn of its own.
+                    return Err(CommandFailure::Yield.into());
+                }
             }
             context.meter.end_step();
             // A wait's deadline starts afresh only after a yield, and this request has got further.
@@ -297,6 +332,8 @@ impl LongRequest {
         let outcome = run(context, command, args);
         let long = &mut context.shared.observers.long;
         self.staged_strings = std::mem::take(&mut long.staged_strings);
+        // The request may have to wait, and then needs the finding once more.
+        self.job = Job::RunAgain(long.finding.take());
         if let Some((_, plan)) = long.plan.take().map(|plan| *plan) {
             self.job = Job::new(plan, context);
         }

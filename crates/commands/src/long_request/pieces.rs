@@ -1,13 +1,16 @@
 //! The steps of a long request that stores a string, a list or a stream, whose parts need no sorting.
 
 use keyspace::{STRING_CHUNK_BYTES, Value, ValueKind};
+use rdb::PayloadCheck;
 
 use super::slice::{Progress, Slice, SliceResult};
 use crate::failure::CommandFailure;
-use crate::long_plan::{PayloadPieces, PieceInput, StoreTarget};
+use crate::long_plan::{Finding, PayloadPieces, PieceInput, StoreTarget};
 
 /// How much of a string one step writes.
 const STRING_STEP_BYTES: usize = 64 * STRING_CHUNK_BYTES;
+/// How much of a payload one step checks.
+const CHECK_STEP_BYTES: usize = 1 << 20;
 /// The word of `RESTORE` that has the payload.
 const PAYLOAD_WORD: usize = 3;
 
@@ -93,6 +96,13 @@ fn write_piece(slice: &mut Slice, piece: &Value, is_first: bool) -> SliceResult 
         }
         drafts.write_piece(draft, piece, Some(drafts.draft_deadline_ms()), txn.meter)?;
         Ok(drafts.renew_draft(draft)?.then_some(()))
+    })
+}
+
+pub fn check_payload(check: &mut PayloadCheck, slice: &Slice) -> SliceResult<Progress> {
+    Ok(match check.advance(&slice.args[PAYLOAD_WORD], CHECK_STEP_BYTES)? {
+        true => Progress::Prepared(Some(Finding::SoundPayload)),
+        false => Progress::Unfinished,
     })
 }
 

@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 
 use keyspace::Member;
-use rdb::PayloadWriter;
+use rdb::{PayloadWriter, RunningChecksum};
 use resp::{ReplyWriter, RespVersion};
 
+use super::slice::{Progress, Slice, SliceResult};
 use crate::failure::{CommandResult, PAYLOAD_TOO_LARGE, exceed};
-use crate::long_plan::ReplyShape;
+use crate::long_plan::{ReplyShape, Source};
 use crate::meter::RequestMeter;
 use crate::score::write_score;
-use crate::settings::MAX_PAYLOAD_BYTES;
 
 /// The connection's earlier replies are put in front of this one, and take no more than this.
 const HEADROOM_BYTES: usize = 256 << 10;
@@ -25,6 +25,8 @@ pub struct LongReply {
     protocol: RespVersion,
     parts: VecDeque<Vec<u8>>,
     joined: Vec<u8>,
+    /// That of as much of a payload as has been joined.
+    checksum: RunningChecksum,
     count: usize,
     body_bytes: usize,
     /// The fields that expire, part by part. They come last, and the soonest at the very end, so those that expire
@@ -46,6 +48,7 @@ impl LongReply {
             protocol,
             parts,
             joined,
+            checksum: RunningChecksum::default(),
             count: 0,
             body_bytes: 0,
             expiring,
@@ -76,16 +79,31 @@ impl LongReply {
             expiring.extend(expiry.map(|at_ms| ExpiringField { at_ms, bytes: part.len() - start }));
             count += 1;
         }
+        self.add_part(part, count, meter)?;
+        self.expiring_count += expiring.len();
+        self.expiring.push(expiring);
+        Ok(())
+    }
+
+    /// Adds the bytes of `count` more items. It gives no payload that this node could not take back.
+    pub fn add_part(&mut self, part: Vec<u8>, count: usize, meter: &RequestMeter) -> CommandResult {
         let body_bytes = self.body_bytes + part.len();
-        if !self.hides_expired_fields() && body_bytes + PAYLOAD_FRAME_BYTES > MAX_PAYLOAD_BYTES {
-            return exceed(PAYLOAD_TOO_LARGE);
+        if let ReplyShape::Payload(writer) = self.shape {
+            let members = if writer.kind().has_members() { self.count + count } else { 0 };
+            if !meter.limits().can_restore(body_bytes + PAYLOAD_FRAME_BYTES, members) {
+                return exceed(PAYLOAD_TOO_LARGE);
+            }
         }
         self.count += count;
         self.body_bytes = body_bytes;
         self.parts.push_back(part);
-        self.expiring_count += expiring.len();
-        self.expiring.push(expiring);
         Ok(())
+    }
+
+    /// The header of a stream's payload depends on its groups, which are read last.
+    pub fn set_shape(&mut self, shape: ReplyShape) {
+        assert!(self.joined.is_empty(), "the header has yet to be written");
+        self.shape = shape;
     }
 
     #[inline]
@@ -113,21 +131,39 @@ impl LongReply {
         if has_score { write_score(&mut reply, Some(member.score), meter) } else { Ok(()) }
     }
 
-    /// Joins one more part to the others, once all have been written. Returns whether there was one.
-    pub fn join_some(&mut self) -> bool {
+    /// Does one of the steps that follow the last part. The last of them answers the request.
+    pub fn release(&mut self, slice: &mut Slice, sources: &[Source]) -> SliceResult<Progress> {
+        if self.join_some() {
+            return Ok(Progress::Unfinished);
+        }
+        let now_ms = slice.conclude(sources, None)?;
+        slice.context.reply.raw_owned(self.finish(now_ms));
+        Ok(Progress::Answered)
+    }
+
+    /// Joins one more part to the others. Returns whether there was one.
+    fn join_some(&mut self) -> bool {
         if self.joined.is_empty() {
             self.joined = Vec::with_capacity(self.body_bytes + HEADROOM_BYTES);
             self.joined.extend(self.header());
+            if let ReplyShape::Payload(writer) = self.shape {
+                self.checksum.add(&writer.header(self.count));
+            }
         }
-        self.parts.pop_front().map(|part| self.joined.extend(part)).is_some()
+        let Some(part) = self.parts.pop_front() else { return false };
+        if let ReplyShape::Payload(_) = self.shape {
+            self.checksum.add(&part);
+        }
+        self.joined.extend(part);
+        true
     }
 
     /// The whole reply, once it has been joined, without the fields that have expired by `now_ms`.
-    pub fn finish(&mut self, now_ms: u64) -> Vec<u8> {
+    fn finish(&mut self, now_ms: u64) -> Vec<u8> {
         let mut whole = std::mem::take(&mut self.joined);
         let header_bytes = whole.len() - self.body_bytes;
         if let ReplyShape::Payload(writer) = self.shape {
-            writer.finish(&mut whole, header_bytes - writer.header(self.count).len());
+            writer.finish(&mut whole, std::mem::take(&mut self.checksum));
             whole.extend(b"\r\n");
             return whole;
         }

@@ -5,7 +5,7 @@ use keyspace::{DraftKey, Keyspace, TxnAbort, ValueKind};
 use resp::RequestArgs;
 
 use crate::failure::{CommandFailure, CommandResult};
-use crate::long_plan::{Source, StoreAnswer, StoreTarget};
+use crate::long_plan::{Finding, Source, StoreAnswer, StoreTarget};
 use crate::request::{CommandSpec, CommandTxn, RequestContext};
 
 pub type SliceResult<T = ()> = Result<T, Interruption>;
@@ -23,9 +23,10 @@ impl<T: Into<CommandFailure>> From<T> for Interruption {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Progress {
     Unfinished,
+    /// The request can now run again in the ordinary way.
+    Prepared(Option<Finding>),
     Answered,
 }
 

@@ -45,6 +45,8 @@ pub struct ClientSession {
     pub shown_masters: Option<MasterAddresses>,
     /// How often the request under way has run out of time, and been given another attempt.
     pub retries: u8,
+    /// The length of the request that last had to wait, or the least that it will take if it was incomplete.
+    pub request_bytes: u32,
     /// Advanced when a request has been answered. It seeds the next one's random numbers.
     pub random_seed: u64,
     pub recent_runs: RecentRuns,

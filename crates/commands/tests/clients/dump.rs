@@ -1,10 +1,11 @@
 //! Payloads that `RESTORE` must refuse. Those of real servers are in `differential`.
 
 use keyspace::{HashField, MAX_STRING_BYTES, Value};
+use stripewell_commands::{CommandSettings, RequestLimits};
 
 use crate::clocks;
 use crate::fixture::{TestClients, assert_contains};
-use crate::host::HostFault;
+use crate::host::{HostFault, SETTINGS};
 
 /// A payload with a valid checksum, as any client can make one.
 fn sealed(body: &[u8], version: u8) -> Vec<u8> {
@@ -120,17 +121,29 @@ fn restore_takes_whatever_dump_gives() {
     assert_eq!(restore(&mut clients, &value), "OK");
 
     let members = |count| Value::SortedSet((0..count).map(member).collect());
-    let list = Value::List((0..600_000).map(|it| member(it).0).collect());
-    for value in [Value::String(vec![7; MAX_STRING_BYTES]), list, members(508_000)] {
+    let list = Value::List((0..700_000).map(|it| member(it).0).collect());
+    for value in [Value::String(vec![7; MAX_STRING_BYTES]), list, members(520_000)] {
         assert_eq!(restore(&mut clients, &value), "OK");
         let reply = clients.exchange(0, b"dump k\r\n");
         let payload = resp::RespReply::parse(&reply).unwrap().unwrap().0.as_bytes().unwrap();
         assert_eq!(payload.len(), rdb::dump(&value).len());
         assert_eq!(clients.send(&[b"restore", &b"k"[..], b"0", payload, b"replace"]), "OK");
     }
-    clients.send(&["zadd", "k", "0", &"m".repeat(20_000)]);
-    assert_contains(clients.ask("dump k"), "at most 16 MiB");
+    let mut damaged = rdb::dump(&members(520_000));
+    damaged[17_000_000] ^= 1;
+    assert_contains(clients.send(&[b"restore", &b"other"[..], b"0", &damaged]), "checksum");
     clients.check_lanes();
+}
+
+#[test]
+fn a_small_node_gives_no_payload_that_it_could_not_take_back() {
+    let limits = RequestLimits::for_memory(512 << 20);
+    let mut clients = TestClients::with(CommandSettings { limits, ..SETTINGS });
+    let element = "e".repeat(1_000_000);
+    (0..16).for_each(|_| _ = clients.send(&["rpush", "k", &element]));
+    assert!(clients.exchange(0, b"dump k\r\n").starts_with(b"$"));
+    clients.send(&["rpush", "k", &element]);
+    assert_contains(clients.ask("dump k"), "at most 16 MiB");
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl StreamEntry {
 impl StreamValue {
     /// Adds what a later piece has. If the stream was replaced between the two, ids may go back, and those
     /// entries are left out, so that the value is at least well formed.
-    pub(crate) fn append(&mut self, piece: Self) {
+    pub fn append(&mut self, piece: Self) {
         let last_id = self.entries.last().map(|entry| entry.id);
         self.state = self.state.max(piece.state);
         self.entries.extend(piece.entries.into_iter().filter(|entry| Some(entry.id) > last_id));

@@ -10,7 +10,9 @@ use resp::RequestArgs;
 use super::collections::parse_at_least;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
-use crate::long_plan::{LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, Source};
+use crate::long_plan::{
+    Finding, ListSearch, LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, Source,
+};
 use crate::request::CommandFlag::{Fast, Grows, Read, Write};
 use crate::request::{CommandSpec, CommandTxn, data};
 use crate::typed_keyspace::List;
@@ -75,27 +77,64 @@ fn lrange(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     })
 }
 
-/// The ranks of up to `count` elements that equal `wanted`, among the first `within` from one end.
+/// The ranks of up to `count` elements that equal `wanted`, among the first `within` from one end of the list in
+/// `key`. A search that proves long goes on in slices, and the request then runs again and finds its outcome here.
 fn find(
-    list: &List,
-    wanted: &[u8],
+    txn: &mut CommandTxn,
+    (key, wanted): (&[u8], &[u8]),
     (direction, count): (Direction, usize),
     within: usize,
 ) -> CommandResult<Vec<usize>> {
-    let searched = match direction {
-        Direction::Ascending => 0..within,
+    if let Some(Finding::Ranks(ranks)) = &txn.keys.observers.long.finding {
+        txn.meter.charge_memory(size_of_val(&ranks[..]))?;
+        let ranks = ranks.clone();
+        // The lock keeps writers away, but the list may have expired.
+        return Ok(if txn.keys.exists(key)? { ranks } else { Vec::new() });
+    }
+    let list = txn.keys.list(key)?;
+    let ranks = match direction {
+        Direction::Ascending => 0..within.min(list.len()),
         Direction::Descending => list.len().saturating_sub(within)..list.len(),
     };
-    let mut ranks = Vec::new();
-    list.for_each(searched, direction, |rank, element| {
+    // To go over a byte takes at most a nanosecond.
+    let most_bytes = match txn.meter.calls_for_slices(usize::MAX) {
+        true => txn.meter.limits().unsliced_work_ns,
+        false => usize::MAX,
+    };
+    let (found, searched) =
+        search_list(&list, wanted, ranks.clone(), (direction, count), most_bytes)?;
+    if (found.len() == count) || (searched == ranks.len()) {
+        return Ok(found);
+    }
+    let source = Source::new(key, keyspace::ValueKind::List, list.len());
+    let search = ListSearch { source, wanted: wanted.to_vec(), ranks, direction, count };
+    txn.keys.go_on_in_slices(key, LongPlan::Search(search))
+}
+
+/// Goes over the elements of `ranks` until it has found `count` that equal `wanted`, or has passed `most_bytes`.
+/// Returns their ranks, and how many elements it has gone over.
+pub fn search_list(
+    list: &List,
+    wanted: &[u8],
+    ranks: Range<usize>,
+    (direction, count): (Direction, usize),
+    most_bytes: usize,
+) -> CommandResult<(Vec<usize>, usize)> {
+    /// To visit an element takes as long as to go over this many bytes.
+    const VISIT_BYTES: usize = 8;
+    let (mut found, mut searched, mut bytes) = (Vec::new(), 0, 0);
+    list.for_each(ranks, direction, |rank, element| {
         // Elements often share a prefix, so this spares most calls of `memcmp`.
         if element.last() == wanted.last() && element == wanted {
             list.meter().charge_memory(2 * size_of::<usize>())?;
-            ranks.push(rank);
+            found.push(rank);
         }
-        Ok(if ranks.len() < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        searched += 1;
+        bytes += VISIT_BYTES + element.len();
+        let goes_on = (found.len() < count) && (bytes < most_bytes);
+        Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
     })?;
-    Ok(ranks)
+    Ok((found, searched))
 }
 
 /// A count that is taken from the back if it is negative.
@@ -138,8 +177,7 @@ fn lpos(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     }
     let (direction, skipped) = (start.0, start.1 - 1);
     let wanted = count.map_or(1, zero_for_all).saturating_add(skipped);
-    let list = txn.keys.list(&args[1])?;
-    let ranks = find(&list, &args[2], (direction, wanted), zero_for_all(within))?;
+    let ranks = find(txn, (&args[1], &args[2]), (direction, wanted), zero_for_all(within))?;
     let ranks = ranks.get(skipped..).unwrap_or_default();
     match count {
         Some(_) => txn.reply.array(ranks.len()),
@@ -167,8 +205,9 @@ fn lset(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn linsert(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let offset = ["before", "after"].iter().position(|it| args[2].is_keyword(it)).ok_or(SYNTAX)?;
+    let pivots = find(txn, (&args[1], &args[3]), (Direction::Ascending, 1), usize::MAX)?;
     let length = txn.keys.edit_list(&args[1], |list| {
-        let [pivot] = find(list, &args[3], (Direction::Ascending, 1), usize::MAX)?[..] else {
+        let [pivot] = pivots[..] else {
             return Ok(if list.is_empty() { 0 } else { -1 });
         };
         list.splice(pivot + offset..pivot + offset, &args[4]).map(|()| list.len() as i64)
@@ -182,13 +221,13 @@ fn linsert(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
 
 fn lrem(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let (direction, count) = parse_signed_count(&args[2])?;
-    let (removed, left) = txn.keys.edit_list(&args[1], |list| {
-        let mut ranks = find(list, &args[3], (direction, zero_for_all(count)), usize::MAX)?;
-        if direction == Direction::Descending {
-            ranks.reverse();
-        }
-        list.remove_each(&ranks).map(|()| (ranks.len(), list.len()))
-    })?;
+    let mut ranks = find(txn, (&args[1], &args[3]), (direction, zero_for_all(count)), usize::MAX)?;
+    if direction == Direction::Descending {
+        ranks.reverse();
+    }
+    let (removed, left) = txn
+        .keys
+        .edit_list(&args[1], |list| list.remove_each(&ranks).map(|()| (ranks.len(), list.len())))?;
     if removed > 0 {
         txn.name_removal("lrem", &args[1], left);
     }

@@ -93,7 +93,30 @@ fn write_id(reply: &mut ReplyWriter<'_>, id: StreamId) {
     reply.bulk(text.as_bytes());
 }
 
-fn write_entry(
+/// Begins one stream's part of the reply to `XREAD` or `XREADGROUP`.
+pub fn begin_stream(reply: &mut ReplyWriter<'_>, key: &[u8]) {
+    if reply.protocol == resp::RespVersion::Resp2 {
+        reply.array(2);
+    }
+    reply.bulk(key);
+}
+
+/// About what it takes to reply with so many of a stream's entries, if they are like the first.
+fn reply_work_ns(stream: &Stream, ranks: &Range<usize>) -> CommandResult<usize> {
+    /// Fewer entries are not worth the look.
+    const FEW_ENTRIES: usize = 16;
+    const ENTRY_NS: usize = 200;
+    let mut entry_bytes = 0;
+    if ranks.len() > FEW_ENTRIES {
+        stream.for_each(ranks.start..ranks.start + 1, Direction::Ascending, |entry| {
+            entry_bytes = entry.fields().map(|(name, value)| name.len() + value.len()).sum();
+            Ok(())
+        })?;
+    }
+    Ok(ranks.len() * (ENTRY_NS + crate::long_plan::byte_work_ns(entry_bytes)))
+}
+
+pub fn write_entry(
     reply: &mut ReplyWriter<'_>,
     stream: &Stream,
     entry: EntryView<'_>,

@@ -1,5 +1,6 @@
 //! `XREAD` and `XREADGROUP`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keyspace::{Consumer, Delivery, Direction, Group, GroupChanges, StreamId};
@@ -7,17 +8,18 @@ use resp::{ReplyWriter, RequestArgs, RespVersion};
 
 use super::lag::StreamOutline;
 use super::{
-    announce_consumer, first_of, named_group, parse_count, parse_id, prepend, seen_consumer,
-    write_entries, write_entry, write_id,
+    announce_consumer, begin_stream, first_of, named_group, parse_count, parse_id, prepend,
+    reply_work_ns, seen_consumer, write_entries, write_entry, write_id,
 };
 use crate::arg::ArgExt;
 use crate::blocked::{Awaited, WaitRequest};
 use crate::category::Category::Blocking;
 use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
 use crate::groups::blocking::{BLOCKING_NOTE, parse_milliseconds};
+use crate::long_plan::{EntryRanges, LongPlan, Source};
 use crate::request::CommandFlag::{Read, Write};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, data};
-use crate::typed_keyspace::Stream;
+use crate::typed_keyspace::{ReadOnly, Stream, TypedKeyspace};
 
 #[rustfmt::skip]
 pub const COMMANDS: &[CommandSpec] = &[
@@ -25,8 +27,12 @@ pub const COMMANDS: &[CommandSpec] = &[
         .keys(KeySpec::Streams).category(Blocking).with_difference(BLOCKING_NOTE),
     data("xreadgroup", -7, &[Write], xreadgroup, "Gives a group's next entries to one of its consumers, or waits for some.")
         .keys(KeySpec::Streams).category(Blocking)
-        .with_difference("Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
+        .with_difference("It returns at most 10,000 entries of a stream at a time. Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
 ];
+
+/// One request could not make more entries pending. Without this bound, a consumer that gives no `COUNT` and has
+/// fallen far behind would be refused at every try.
+const MAX_GROUP_READ_ENTRIES: usize = 10_000;
 
 const NO_GROUP_CONTEXT: &str = " in XREADGROUP with GROUP option";
 
@@ -110,13 +116,6 @@ impl<'a> ReadRequest<'a> {
     }
 }
 
-fn begin_stream(reply: &mut ReplyWriter<'_>, key: &[u8]) {
-    if reply.protocol == RespVersion::Resp2 {
-        reply.array(2);
-    }
-    reply.bulk(key);
-}
-
 fn xread(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let request = ReadRequest::parse(txn, args, false)?;
     let attempt = txn.keys.observers.blocked.attempt.as_ref();
@@ -132,22 +131,58 @@ fn xread(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
             _ => parse_id(word)?,
         });
     }
-    let (start, mut served) = (txn.reply.mark(), 0);
+    let (start, mut served, mut work_ns) = (txn.reply.mark(), 0, 0);
     for (key, &id) in request.keys.iter().zip(&after_ids) {
-        let stream = match txn.keys.stream(key) {
-            // The key has been given another type during the wait, which does not end it.
-            Err(CommandFailure::Reply(_)) => continue,
-            stream => stream?,
+        let Some((stream, ranks)) = entries_after(&mut txn.keys, key, id, request.count)? else {
+            continue;
         };
-        let ranks = first_of(stream.rank_after(id)?..stream.len(), request.count);
-        if !ranks.is_empty() {
-            begin_stream(&mut txn.reply, key);
-            write_entries(&mut txn.reply, &stream, ranks, Direction::Ascending)?;
-            served += 1;
+        work_ns += reply_work_ns(&stream, &ranks)?;
+        if txn.meter.calls_for_slices(work_ns) {
+            return read_in_slices(txn, &request, &after_ids);
         }
+        begin_stream(&mut txn.reply, key);
+        write_entries(&mut txn.reply, &stream, ranks, Direction::Ascending)?;
+        served += 1;
     }
     request.finish(txn, (start, served), Awaited::Entries, after_ids);
     Ok(())
+}
+
+/// The stream in `key` and the ranks of its first `count` entries after `id`, if it has any.
+fn entries_after<'a, 'm>(
+    keys: &'a mut TypedKeyspace<'_, 'm>,
+    key: &'a [u8],
+    id: StreamId,
+    count: usize,
+) -> CommandResult<Option<(ReadOnly<Stream<'a, 'm>>, Range<usize>)>> {
+    let stream = match keys.stream(key) {
+        // The key has been given another type during the wait, which does not end it.
+        Err(CommandFailure::Reply(_)) => return Ok(None),
+        stream => stream?,
+    };
+    let ranks = first_of(stream.rank_after(id)?..stream.len(), count);
+    Ok((!ranks.is_empty()).then_some((stream, ranks)))
+}
+
+#[cold]
+fn read_in_slices(
+    txn: &mut CommandTxn,
+    request: &ReadRequest,
+    after_ids: &[StreamId],
+) -> CommandResult {
+    let mut plan = EntryRanges {
+        sources: Vec::new(),
+        ranks: Vec::new(),
+        direction: Direction::Ascending,
+        names_keys: true,
+    };
+    for (key, &id) in request.keys.iter().zip(after_ids) {
+        if let Some((stream, ranks)) = entries_after(&mut txn.keys, key, id, request.count)? {
+            plan.sources.push(Source::new(key, keyspace::ValueKind::Stream, stream.len()));
+            plan.ranks.push(ranks);
+        }
+    }
+    txn.keys.go_on_in_slices(&request.keys[0], LongPlan::Entries(plan))
 }
 
 /// The id after which a consumer wants its own pending entries again, or `None` if it wants new ones.
@@ -165,7 +200,8 @@ fn parse_history_id(word: &[u8]) -> CommandResult<Option<StreamId>> {
 }
 
 fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
-    let request = ReadRequest::parse(txn, args, true)?;
+    let mut request = ReadRequest::parse(txn, args, true)?;
+    request.count = request.count.min(MAX_GROUP_READ_ENTRIES);
     let (group_name, consumer_name) =
         request.reader.ok_or("ERR Missing GROUP option for XREADGROUP")?;
     let mut history_ids = Vec::new();

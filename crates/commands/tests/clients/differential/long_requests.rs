@@ -25,6 +25,9 @@ const WRITES: &[&str] = &[
     "copy S S",
     "copy H H replace",
     "copy L L replace",
+    "lrem L 0 mN",
+    "lrem L -1 mN",
+    "linsert L before mN new",
     "pexpireat Z 4102444800000",
     "del Z S H L",
 ];
@@ -41,6 +44,8 @@ const READS: &[&str] = &[
     "zcard Z",
     "pexpiretime Z",
     "lrange L N -N",
+    "lpos L mN",
+    "lpos L mN rank -1 count 0 maxlen N00",
 ];
 const UNORDERED_READS: &[&str] =
     &["smembers S", "sunion S S", "sinter S S", "sdiff S S", "hgetall H", "hkeys H", "hvals H"];
@@ -75,12 +80,7 @@ fn growth(random: &mut fastrand::Rng) -> String {
 fn commands_that_run_in_slices_match_redis() {
     for protocol in [2, 3] {
         let (mut pair, random) =
-            (DifferentialPair::new(protocol), &mut fastrand::Rng::with_seed(protocol.into()));
-        let unix_us = pair.ours.host.unix_us;
-        pair.ours =
-            TestClients::with(CommandSettings { limits: RequestLimits::MINIATURE, ..SETTINGS });
-        pair.ours.ask(&format!("hello {protocol}"));
-        pair.ours.host.unix_us = unix_us;
+            (DifferentialPair::slicing(protocol), &mut fastrand::Rng::with_seed(protocol.into()));
         for round in 0..500 {
             pair.compare_line(&growth(random));
             for templates in [WRITES, READS, READS] {
@@ -98,6 +98,17 @@ fn commands_that_run_in_slices_match_redis() {
 }
 
 impl DifferentialPair {
+    /// A pair whose own side runs even small commands in slices.
+    fn slicing(protocol: u8) -> Self {
+        let mut pair = Self::new(protocol);
+        let unix_us = pair.ours.host.unix_us;
+        pair.ours =
+            TestClients::with(CommandSettings { limits: RequestLimits::MINIATURE, ..SETTINGS });
+        pair.ours.ask(&format!("hello {protocol}"));
+        pair.ours.host.unix_us = unix_us;
+        pair
+    }
+
     /// Both restore what one of them has dumped.
     fn restore_dump(&mut self, from: &str, to: &str, dumper: usize) {
         let dumps = self.both(0, &vec![b"dump".into(), from.into()]);
@@ -107,6 +118,32 @@ impl DifferentialPair {
                 &[b"restore", to.as_bytes(), b"0", payload, b"replace"].map(Vec::from).into(),
             );
         }
+    }
+}
+
+#[test]
+fn long_reads_of_streams_match_redis() {
+    const READS: &[&str] = &[
+        "xrange X - +",
+        "xrange X N N0 count N",
+        "xrevrange X + N",
+        "xread streams X X N 0",
+        "xread count N block 1 streams X X X N0 N 0",
+        "xpending X g",
+    ];
+    for protocol in [2, 3] {
+        let (mut pair, random) =
+            (DifferentialPair::slicing(protocol), &mut fastrand::Rng::with_seed(1));
+        for id in 1..3000 {
+            pair.compare_line(&fill(&format!("xadd X {id}-1 event N player mN"), random));
+        }
+        pair.compare_line("xgroup create {t}X0 g 0");
+        pair.compare_line("xreadgroup group g c count 700 streams {t}X0 >");
+        for round in 0..20 {
+            READS.iter().for_each(|read| pair.compare_line(&fill(read, random)));
+            pair.restore_dump(&format!("{{t}}X{}", round % 3), "{t}X2", round % 2);
+        }
+        assert_eq!(pair.ours.clients.held_bytes(), 0);
     }
 }
 
