@@ -8,11 +8,14 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use super::run_index::RunIndex;
 use crate::{Geometry, delta};
 
 const CACHE_LINE_BYTES: usize = 64;
 /// How many pages have a guess of their own in [`PageCopies::hints`].
 const HINT_COUNT: usize = 64;
+/// So many runs are searched one by one sooner than their index is built.
+const MAX_UNINDEXED_RUNS: usize = 16;
 
 /// Consecutive pages of the lane that are also consecutive among the copies.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +59,8 @@ pub struct PageCopies {
     hints: [Cell<u16>; HINT_COUNT],
     /// A bit for each page number, modulo 64, that may have a copy. Most searches that would fail end here.
     filter: Cell<u64>,
+    /// It never has the newest run, which may still grow.
+    index: RunIndex,
     /// For each page of the arena, the checksum that it matched before the transaction changed it.
     checksums: Box<[Cell<u32>]>,
     distinct_pages: Cell<usize>,
@@ -84,6 +89,7 @@ impl PageCopies {
             run_count: Cell::new(0),
             hints: [const { Cell::new(0) }; HINT_COUNT],
             filter: Cell::new(0),
+            index: RunIndex::new(),
             checksums: vec![Cell::new(0); pages].into(),
             distinct_pages: Cell::new(0),
         }
@@ -118,10 +124,14 @@ impl PageCopies {
         self.run_count.set(0);
         self.distinct_pages.set(0);
         self.filter.set(0);
+        self.index.forget();
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.arena.len() + size_of_val(&*self.runs) + size_of_val(&*self.checksums)
+        self.arena.len()
+            + size_of_val(&*self.runs)
+            + size_of_val(&*self.checksums)
+            + RunIndex::BYTES
     }
 
     /// How many different pages have been copied.
@@ -132,9 +142,7 @@ impl PageCopies {
 
     /// The pages of each run.
     pub fn pages(&self) -> impl Iterator<Item = Range<u32>> {
-        let pages =
-            |run: Run| run.offset >> self.page_shift..(run.offset + run.length) >> self.page_shift;
-        self.live_runs().iter().map(Cell::get).map(pages)
+        self.live_runs().iter().map(|run| self.pages_of(run.get()))
     }
 
     /// The copy of some bytes, if the run that was last used for their first page has them all.
@@ -231,7 +239,7 @@ impl PageCopies {
     #[inline(always)]
     fn run_to_extend(&self, pages: &Range<u32>) -> Option<(usize, Range<u32>)> {
         let run = self.live_runs().last()?.get();
-        let held = run.offset >> self.page_shift..(run.offset + run.length) >> self.page_shift;
+        let held = self.pages_of(run);
         // A copy that failed has left its room behind.
         let is_lowest = run.start as usize + self.used_bytes.get() == self.capacity_bytes;
         (is_lowest && pages.start < held.start && held.contains(&(pages.end - 1)))
@@ -248,17 +256,44 @@ impl PageCopies {
 
     #[inline(never)]
     fn write(&mut self, offset: u32, new: &[u8]) {
-        let end = offset + new.len() as u32;
-        for run in self.runs[..self.run_count.get()].iter().map(Cell::get) {
-            let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
-            if from < to {
-                let source = &new[(from - offset) as usize..(to - offset) as usize];
-                let start = self.address((run.start + (from - run.offset)) as usize);
-                // SAFETY: the bytes lie in the run, and the exclusive borrow has ended every loan.
-                let target = unsafe { std::slice::from_raw_parts_mut(start, source.len()) };
-                delta::copy_short(target, source);
-            }
+        if self.run_count.get() > MAX_UNINDEXED_RUNS {
+            return self.write_by_index(offset, new);
         }
+        (0..self.run_count.get()).for_each(|index| self.write_in_run(index, offset, new));
+    }
+
+    #[inline(never)]
+    fn write_by_index(&mut self, offset: u32, new: &[u8]) {
+        let end_page = (offset + new.len() as u32).div_ceil(1 << self.page_shift);
+        for index in self.candidates((offset >> self.page_shift)..end_page) {
+            self.write_in_run(index, offset, new);
+        }
+    }
+
+    #[inline(always)]
+    fn write_in_run(&mut self, index: usize, offset: u32, new: &[u8]) {
+        let (run, end) = (self.runs[index].get(), offset + new.len() as u32);
+        let (from, to) = (offset.max(run.offset), end.min(run.offset + run.length));
+        if from < to {
+            let source = &new[(from - offset) as usize..(to - offset) as usize];
+            let start = self.address((run.start + (from - run.offset)) as usize);
+            // SAFETY: the bytes lie in the run, and the exclusive borrow has ended every loan.
+            let target = unsafe { std::slice::from_raw_parts_mut(start, source.len()) };
+            delta::copy_short(target, source);
+        }
+    }
+
+    /// The indexes of the runs that may have some of `pages`. There must be a run.
+    #[inline(always)]
+    fn candidates(&self, pages: Range<u32>) -> impl DoubleEndedIterator<Item = usize> + use<> {
+        let newest = self.run_count.get() - 1;
+        self.index.update(newest, |index| self.pages_of(self.runs[index].get()));
+        self.index.candidates(pages).chain(newest..newest + 1)
+    }
+
+    #[inline(always)]
+    fn pages_of(&self, run: Run) -> Range<u32> {
+        (run.offset >> self.page_shift)..((run.offset + run.length) >> self.page_shift)
     }
 
     #[inline(always)]
@@ -276,9 +311,29 @@ impl PageCopies {
 
     #[inline(never)]
     fn search(&self, offset: u32, length: u32) -> Option<usize> {
-        let mut runs = self.live_runs().iter().enumerate().rev();
-        let (index, start) =
-            runs.find_map(|(index, run)| Some((index, run.get().locate(offset, length)?)))?;
+        if self.run_count.get() > MAX_UNINDEXED_RUNS {
+            return self.search_by_index(offset, length);
+        }
+        self.search_among(0..self.run_count.get(), offset, length)
+    }
+
+    #[inline(never)]
+    fn search_by_index(&self, offset: u32, length: u32) -> Option<usize> {
+        let page = offset >> self.page_shift;
+        self.search_among(self.candidates(page..page + 1), offset, length)
+    }
+
+    #[inline(always)]
+    fn search_among(
+        &self,
+        indexes: impl DoubleEndedIterator<Item = usize>,
+        offset: u32,
+        length: u32,
+    ) -> Option<usize> {
+        let runs = self.live_runs();
+        let (index, start) = indexes
+            .rev()
+            .find_map(|index| Some((index, runs[index].get().locate(offset, length)?)))?;
         self.hint(offset).set(index as u16);
         Some(start)
     }

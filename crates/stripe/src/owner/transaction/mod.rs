@@ -13,6 +13,7 @@ mod difference;
 mod in_place;
 mod kept;
 mod reader;
+mod run_index;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
