@@ -231,6 +231,11 @@ impl LinkState {
         let mut output = Vec::new();
         loop {
             self.has_unsent.notified().await;
+            // A write costs more than all the rest of a request. So while the node has others to answer, the clients
+            // whose requests have arrived meanwhile get to add theirs.
+            if self.waiting.borrow().len() > self.unsent_waiters.get() {
+                tokio::task::yield_now().await;
+            }
             std::mem::swap(&mut output, &mut *self.unsent.borrow_mut());
             self.unsent_waiters.set(0);
             write(&mut writer, &output).await?;
