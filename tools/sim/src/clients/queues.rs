@@ -13,6 +13,7 @@ use resp::{RespReply, encode_request};
 use super::resp_codec::failure;
 use super::workload::Workload;
 use crate::actor::{ActorId, NodeAddress, PortKind};
+use crate::backups::awaits_host_for_restore;
 use crate::checks::{CallOutcome, Violation};
 use crate::network::SimNetwork;
 use crate::rng::SimRng;
@@ -113,9 +114,12 @@ impl QueueClient {
         self.needs_new_keys |= !is_auditing;
     }
 
-    /// Says which queue has yet to be emptied and counted, if any has.
-    pub fn check_census(&self) -> Result<(), String> {
-        let uncounted = self.queues.iter().find(|queue| !queue.is_counted);
+    /// Says which queue has yet to be emptied and counted, if any has. No client can reach one that waits for a restore.
+    pub fn check_census(&self, map: &ClusterMap) -> Result<(), String> {
+        let is_open = |queue: &Queue| {
+            !awaits_host_for_restore(map, map.lane_of(commands::slot_of(queue.key.as_bytes())))
+        };
+        let uncounted = self.queues.iter().find(|queue| !queue.is_counted && is_open(queue));
         uncounted.map_or(Ok(()), |queue| Err(format!("no worker empties {}", queue.key)))
     }
 
