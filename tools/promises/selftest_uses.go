@@ -62,7 +62,7 @@ func testUses() (code int) {
 		{"a lost watch in a planned stop", "P55 " + lostWatch, stopped, []Use{wrote(1), paid(2, 0)}},
 		{"a lost watch in a crash", "P56 " + lostWatch, destroyed, []Use{wrote(1), paid(2, 0)}},
 		{"a watch whose connection ended in a planned stop", "P55 " + lostWatch, stopped, []Use{wrote(1), {Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}},
-		{"a watch whose connection ended in a crash", "", destroyed, []Use{wrote(1), {Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}},
+		{"a watch whose connection ended in a crash", "P56 " + lostWatch, destroyed, []Use{wrote(1), {Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}},
 		{"a conflict that ran", "P54 " + appliedConflict, stopped, []Use{wrote(1), with(refused, paid(2, 1)), saw(2)}},
 		{"a conflict that counted", "P54 " + appliedConflict, stopped, []Use{counted(1), with(refused, counted(0)), counted(3)}},
 		{"a conflict that ran in a crash", "", destroyed, []Use{wrote(1), with(refused, paid(2, 1)), saw(2)}},

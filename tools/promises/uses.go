@@ -162,11 +162,7 @@ func (r *Record) judgeUses() (breaches []Breach) {
 		}
 		during := r.troubleIn(u.Span)
 		what, proof := cells[u.Cell].follow(u, during)
-		isHostDead := slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Class == destroyed && f.overlaps(u.Span) })
-		if what == lostWatch && during >= afterCrash && isHostDead && u.Remark != "" {
-			// The watch died with its node, and ioredis sent the transaction to another, which cannot know of it.
-			r.Notes["watches that ioredis lost with their connection in a crash (X27)"]++
-		} else if what != "" {
+		if what != "" {
 			detail := u.Cell
 			for _, it := range append(proof, u) {
 				if it == (Use{}) {
