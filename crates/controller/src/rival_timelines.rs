@@ -7,7 +7,9 @@
 //! - If the store is given a copy of a version that the cluster has since done without, no node can follow it. The
 //!   controller then writes the nodes' map over it.
 
-use cluster::{ClusterId, ClusterMap, MapVersion, NodeId, NodeProfile, ToNode, Voters};
+use cluster::{
+    ClockReading, ClusterId, ClusterMap, MapVersion, NodeId, NodeProfile, ToNode, Voters,
+};
 
 use crate::formation::MEMBERS_FILE;
 use crate::voting::Turnout;
@@ -39,6 +41,13 @@ impl Controller {
     pub fn version_to_record(&self) -> Option<MapVersion> {
         let version = self.map()?.version();
         Some(self.recorded_version.map_or(version, |recorded| recorded.version))
+    }
+
+    /// The time to which versions jump. On a slow clock, an accepted loss would get a version below the recorded
+    /// one, which would then seem lost for as long as the clock was behind, and stop every change.
+    pub(crate) fn clock_for_versions(&self, now: ClockReading) -> ClockReading {
+        let recorded_us = self.recorded_version.map_or(0, |it| it.version.0.div_ceil(1000));
+        ClockReading { unix_us: now.unix_us.max(recorded_us), ..now }
     }
 
     /// Tells a node that has kept an earlier process's votes of the latest version. It does not vote until then.

@@ -181,6 +181,24 @@ fn one_controllers_record_of_an_accepted_loss_keeps_all_others_from_forking_the_
     assert!(cluster.map().descends_from(&latest));
 }
 
+#[test]
+fn a_loss_that_is_accepted_with_an_old_store_and_a_slow_clock_passes_the_recorded_version() {
+    let mut cluster = TestCluster::of(6);
+    let before = cluster.map();
+    let recorded = MapVersion((cluster.now.unix_us + 600_000_000) * 1000);
+    cluster.set(0..6, Killed);
+    cluster.recorded_version = Some((before.cluster, recorded));
+    cluster.restart_controllers();
+    (0..6).for_each(|node| cluster.start(profile(node, 1, None)));
+    cluster.run(ms(5000));
+    let list = cluster.list_loss();
+    let reply = cluster.admin_request(AdminRequest::AcceptLoss(list));
+    assert!(matches!(reply, AdminReply::LossAccepted(_)), "{reply:?}");
+    cluster.settle();
+    assert!(cluster.map().version() > recorded);
+    assert_eq!(cluster.status().suspended_reason, None);
+}
+
 /// Every process that runs has the inputs of a restart beside one dead machine, which must be served (`journal/931`).
 #[test]
 #[should_panic(expected = "the map has forked")]
