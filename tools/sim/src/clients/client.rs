@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cluster::{ClusterMap, HashSlot, LaneRoute, MemberState};
-use resp::RespReply;
+use resp::{RespReply, encode_request};
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
@@ -33,6 +33,8 @@ pub struct ClientBehaviour {
     /// How long the client waits before it disconnects. With `None`, every request must be
     /// answered.
     timeout: Option<Duration>,
+    /// The library that the client claims to be, so that the nodes' guards for it meet every fault.
+    library: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +51,13 @@ enum RoutingPolicy {
 
 impl ClientBehaviour {
     /// The auditing client, which sends only the requests that the audit gives it.
-    pub const AUDITOR: Self =
-        Self { routing: RoutingPolicy::KnowsMap, writes: 0.0, burst: 0, timeout: None };
+    pub const AUDITOR: Self = Self {
+        routing: RoutingPolicy::KnowsMap,
+        writes: 0.0,
+        burst: 0,
+        timeout: None,
+        library: None,
+    };
 
     /// The first two clients together expose stale reads. One writes to a new owner at once. The
     /// other reads from the old owner, and disconnects rather than wait behind a held read.
@@ -66,7 +73,9 @@ impl ClientBehaviour {
             1 => (RoutingPolicy::FormerOwners, 0.0, Some(rng.millis(20, 60))),
             _ => (any_routing, rng.pick(&[0.0, 0.3, 0.6, 0.9]), any_timeout),
         };
-        Self { routing, writes, burst: rng.pick(&[1, 2, 4]), timeout }
+        let library =
+            (index != 1).then_some(if timeout.is_some() { "redis-py" } else { "ioredis" });
+        Self { routing, writes, burst: rng.pick(&[1, 2, 4]), timeout, library }
     }
 }
 
@@ -201,13 +210,14 @@ impl SimClient {
     }
 
     fn conn(&mut self, node_address: NodeAddress, network: &mut SimNetwork) -> &mut NodeConn {
-        self.conns.entry(node_address).or_insert_with(|| NodeConn {
-            stream: BufferedSocket::new(network.dial(
-                self.actor,
-                ActorId::Node(node_address),
-                PortKind::Client,
-            )),
-            waiting: VecDeque::new(),
+        self.conns.entry(node_address).or_insert_with(|| {
+            let socket = network.dial(self.actor, ActorId::Node(node_address), PortKind::Client);
+            let mut stream = BufferedSocket::new(socket);
+            if let Some(library) = self.behaviour.library {
+                encode_request(&mut stream.output, &["CLIENT", "REPLY", "SKIP"]);
+                encode_request(&mut stream.output, &["CLIENT", "SETINFO", "LIB-NAME", library]);
+            }
+            NodeConn { stream, waiting: VecDeque::new() }
         })
     }
 
