@@ -50,4 +50,11 @@ In `game-deaths` (6+2/8x2, seed 434697003), ioredis raised "Connection is closed
 Valkey Cluster 9.1.0 gave the same error with the same stack, six times for one `SET`, when the target of a migration was killed. With a listener on `+node` that catches that promise, it gave none. The guide's program and the recorded check now have that listener.
 A node cannot avoid `ASK` here: `MOVED` to itself has ioredis replace the connection, and a repeat after `TRYAGAIN` proves nothing from a library that pipelines.
 
+## Two more faults that Valkey Cluster 9.1.0 shows too
+
+- **`EXECABORT` in a drain.** ioredis repeats no pipeline in which its `ASKING` has succeeded. So a transaction that gets `ASK` and then `MOVED` fails, with nothing applied. Valkey gave that when the target had stopped importing the slot.
+  A node could answer the `ASKING` with the same `MOVED`. That means rewriting a reply after the next request has run, and was not built.
+- **go-redis's `Watch` returns no error and runs nothing** if its last try is redirected. Valkey gave that at the first attempt, for a missing key in a migrating slot.
+  Here it takes several hosts that stop together. A node could refuse a `WATCH` whose lane has moved three times in a few seconds, but a quick drain and cancel would then give errors, and failed dials also spend tries.
+
 **Tests.** `scripts/lost_watches.rs` in the simulator loses a watch to a kill, a power cut, a restart, a pause and a reset, and to two of them in a row.

@@ -26,18 +26,21 @@ So 932's guess, that waits for pages add up, was a tenth of it. Clients hung up 
 go-redis, redis-py and Jedis have one pipeline at a time on a connection. After a timeout they close it, and send the same bytes on another.
 
 - For those libraries, a connection keeps a hash of each write of its pipeline that was applied. Writes that may run twice are left out, such as a plain `SET`, so that their second try still succeeds.
-- If the client hangs up before its replies, the hashes go to a table of the node for 5 s. So they do if the replies took over 0.5 s and the hangup follows within a second, since the two may have crossed.
+- If the client hangs up before its replies, the hashes go to a table of the node for 5 s. So they do if the replies took over 0.5 s and a reset follows within a second, which shows that they were not read.
 - A request with such a hash, from the same address, user and library, gets `UNCERTAIN` and does not run. That comes before any redirection. If its client hangs up again, the hash returns to the table.
 
 The request may be a new one with equal bytes, as with a shared counter. `UNCERTAIN` is true of it too, and the count comes out right: the real repeat then runs in its place.
 
-A pipeline of up to 64 KiB that has applied such a write also has one deadline of 1.5 s from its arrival, whatever it waits for. That keeps it from timing out after its lanes have moved, when the repeat would go to another node.
+A pipeline of up to 64 KiB that has applied such a write also has one deadline of 1.5 s from its last byte, whatever it waits for. That keeps it from timing out after its lanes have moved, when the repeat would go to another node.
 
 |option|why it lost, by reasoning|
 |---|---|
 |Count every wait, and cut the wait for parities from 3 s to under 2 s.|It misses the time in the socket, and a timeout of 1 s. It would also give `UNCERTAIN` to patient clients.|
 |Answer the repeat with the first reply.|A new request with equal bytes would be acknowledged and never run.|
 |Keep the hashes in the lane, as [1030](1030-a-lost-watch-leaves-a-mark.md) does for watches.|It would cover crashes too. But each increment would send a longer delta, and an heir cannot know which replies were read.|
+
+**Two faults of the first build** (4f437a59), both found by reading. It took any close after a slow reply for a timeout, so a bulk job that ran twice in a row would have been refused.
+And it timed a pipeline from its first byte, though Jedis may take seconds to send one.
 
 **What is left.** A repeat still runs twice if the node has died or is paused, if the hangup does not reach the node, or if the library sends it straight to a new owner. So it does if a quick reply was sent and the client was too starved to read it.
 

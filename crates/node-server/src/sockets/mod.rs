@@ -79,12 +79,17 @@ pub struct SocketTable {
     /// The clients that have answered a probe with a reset.
     gone: Vec<Token>,
     /// The connections whose hangups the last wait has shown. A turn may have no time to read them all.
-    hung_up: Vec<ConnId>,
+    hung_up: Vec<Hangup>,
     /// Whether the node is stopping, and dials nobody any more.
     has_left_cluster: bool,
     /// The open connections to peers, and any that have closed since they were last checked for strain.
     peers: Vec<(Token, StrainMeter)>,
     strain_check_at: MonoTime,
+}
+
+struct Hangup {
+    id: ConnId,
+    is_reset: bool,
 }
 
 impl SocketTable {
@@ -159,7 +164,7 @@ impl SocketTable {
         let (token, events) = (event.token(), SocketEvents::of(event));
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if let Some(id) = connection.open().filter(|_| events.has_hangup()) {
-            self.hung_up.push(id);
+            self.hung_up.push(Hangup { id, is_reset: event.is_write_closed() });
             if connection.is_probed && event.is_write_closed() {
                 self.gone.push(token);
             }
@@ -170,8 +175,11 @@ impl SocketTable {
 
     /// Reads the ready sockets, and passes their input and events to the node.
     pub fn deliver(&mut self, node: &mut Node) {
-        while let Some(id) = self.hung_up.pop() {
+        while let Some(Hangup { id, is_reset }) = self.hung_up.pop() {
             node.handle_hangup(id, clock::instant());
+            if is_reset {
+                node.handle_reset(id, clock::instant());
+            }
         }
         while let Some(token) = self.gone.pop() {
             if self.connections.get_mut(&token).is_some() {

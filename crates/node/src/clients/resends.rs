@@ -17,7 +17,7 @@ const MAX_REMEMBERED_WRITES: usize = 1 << 14;
 const ABANDONED_WRITE_LIFETIME_S: u8 = 5;
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
-/// The hangup of such a client follows the reply within this time.
+/// The reset of such a client follows the reply within this time.
 const CROSSED_HANGUP_TIME: Duration = Duration::from_secs(1);
 /// A longer pipeline is a bulk job, whose waits for backpressure and for pages may add up to any time.
 const MAX_TIMED_PIPELINE_BYTES: usize = 64 << 10;
@@ -33,7 +33,8 @@ pub struct AppliedWrites {
     client: Option<u64>,
     writes: Vec<WriteId>,
     pipeline_bytes: usize,
-    began_at: MonoTime,
+    /// A client times its pipeline from its last byte, and may have sent the first long before.
+    waiting_since: MonoTime,
     answered_at: MonoTime,
 }
 
@@ -53,14 +54,14 @@ impl AppliedWrites {
         if begins_pipeline {
             self.writes.clear();
             self.pipeline_bytes = 0;
-            self.began_at = now;
         }
+        self.waiting_since = now;
         self.pipeline_bytes += bytes;
     }
 
-    /// A request has waited for as long as the client or the operator wanted it to.
+    /// A request is slow by design: it blocks, is paused, or runs in slices.
     pub fn restart_clock(&mut self, now: MonoTime) {
-        self.began_at = now;
+        self.waiting_since = now;
     }
 
     #[inline]
@@ -79,7 +80,7 @@ impl AppliedWrites {
     pub fn is_overdue(&self, now: MonoTime) -> bool {
         !self.writes.is_empty()
             && self.pipeline_bytes <= MAX_TIMED_PIPELINE_BYTES
-            && now - self.began_at >= REQUEST_HOLD_TIMEOUT
+            && now - self.waiting_since >= REQUEST_HOLD_TIMEOUT
     }
 
     #[inline]
@@ -112,16 +113,12 @@ impl AbandonedWrites {
         self.0.is_empty()
     }
 
-    /// A client has hung up. It may have timed out although it `was_answered`, if the replies crossed its hangup.
-    pub fn handle_hangup(
-        &mut self,
-        applied: &mut AppliedWrites,
-        was_answered: bool,
-        now: MonoTime,
-    ) {
-        let may_have_crossed = applied.answered_at - applied.began_at >= SLOW_REPLY_TIME
-            && now - applied.answered_at < CROSSED_HANGUP_TIME;
-        if !was_answered || may_have_crossed {
+    /// A client has reset its connection, as its kernel does if a reply was left unread. Jedis and some proxies
+    /// end every connection so, and therefore this counts only just after a slow reply.
+    pub fn handle_reset(&mut self, applied: &mut AppliedWrites, now: MonoTime) {
+        let was_slow = applied.pipeline_bytes <= MAX_TIMED_PIPELINE_BYTES
+            && applied.answered_at - applied.waiting_since >= SLOW_REPLY_TIME;
+        if was_slow && now - applied.answered_at < CROSSED_HANGUP_TIME {
             self.take_over(applied);
         }
     }

@@ -63,15 +63,36 @@ fn a_write_that_a_library_sends_again_after_a_timeout_is_not_applied_twice() {
 }
 
 #[test]
-fn a_slow_reply_that_crosses_its_clients_hangup_counts_as_unread() {
+fn a_slow_write_counts_as_abandoned_only_if_its_reply_was_left_unread() {
+    for (is_read, expected) in [(false, "-UNCERTAIN"), (true, ":2")] {
+        let mut world = calm_cluster();
+        let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
+        stall_parity(&mut world, 900);
+        let key = format!("{{{}}}a", world.key_at(0));
+        first.send_and_forget(&mut world, &["INCR", &key]);
+        world.wait(1000);
+        if is_read {
+            assert_eq!(first.take_replies(&mut world), ":1\r\n");
+        }
+        first.hang_up(&mut world);
+        world.wait(100);
+        assert_eq!(exchange(&mut world, second, "INCR @a", 50), expected);
+    }
+}
+
+/// Jedis sends its buffer whenever that is full, and so in the middle of a request.
+#[test]
+fn a_pipeline_that_its_client_takes_seconds_to_send_is_not_overdue() {
     let mut world = calm_cluster();
-    let [first, second] = [(); 2].map(|()| connect(&mut world, "redis-py"));
-    exchange(&mut world, first, "GET @a", 20);
-    stall_parity(&mut world, 900);
-    assert_eq!(exchange(&mut world, first, "INCR @a", 1000), ":1");
-    first.hang_up(&mut world);
-    world.wait(100);
-    assert_eq!(exchange(&mut world, second, "INCR @a", 50), "-UNCERTAIN");
+    let (client, key) = (connect(&mut world, "jedis"), world.key_at(0));
+    client.send_bytes(&mut world, format!("INCR {key}\r\nIN").as_bytes());
+    world.wait(3000);
+    // The rest waits for the parity, through several ticks.
+    stall_parity(&mut world, 400);
+    let value = "v".repeat(2000);
+    client.send_bytes(&mut world, format!("CR {key}\r\nSET {{{key}}}s {value}\r\n").as_bytes());
+    world.wait(1000);
+    assert_eq!(client.take_replies(&mut world), ":1\r\n:2\r\n+OK\r\n");
 }
 
 #[test]
