@@ -22,6 +22,7 @@ All took it that no server can tell such a transaction from one that never had a
 - **Its place.** The marks take the last six root pointers of the index. Those would serve a lane of over 380 million keys, which cannot fit in 4 GiB. Release 0.1.0 never reads them, so the lane's format stays.
 
 A wrong suspicion costs one error that says that nothing ran. It takes a loss in the last 10 s, the same host and slot or one chance in 64, and a connection that has had no transaction since.
+In calm, a process that dies with a watch open and a reply unread causes such a loss, since its connection ends in a reset.
 
 |option|why it lost, by reasoning|
 |---|---|
@@ -34,6 +35,15 @@ A wrong suspicion costs one error that says that nothing ran. It takes a loss in
 |Keep marks for minutes.|A drain long after a crash would give errors, since ioredis then makes new connections.|
 
 **Cost.** A watched transaction of ioredis sends up to two more deltas of a few bytes, and its `WATCH` waits for one round trip to the parities. That `WATCH` is refused wherever a write would be. Other libraries pay nothing.
+
+## Figures
+
+These are from a dev build on four cores of a shared machine, with eight nodes at 4+2 and ioredis 6.2. The client that leaves no mark has `disableClientInfo`.
+
+||with no mark|with the mark|
+|---|---|---|
+|transactions that overwrote a rival's write, after a pause or a kill of the watch's node|6 of 6|0 of 14|
+|median of `WATCH`, `GET` and a transaction, in three alternating runs, ms|0.63, 0.43, 0.39|0.67, 0.60, 0.50|
 
 ## What is left
 

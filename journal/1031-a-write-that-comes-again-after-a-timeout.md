@@ -39,7 +39,9 @@ A pipeline of up to 64 KiB that has applied such a write also has one deadline o
 |Answer the repeat with the first reply.|A new request with equal bytes would be acknowledged and never run.|
 |Keep the hashes in the lane, as [1030](1030-a-lost-watch-leaves-a-mark.md) does for watches.|It would cover crashes too. But each increment would send a longer delta, and an heir cannot know which replies were read.|
 
-**Two faults of the first build** (4f437a59), both found by reading. It took any close after a slow reply for a timeout, so a bulk job that ran twice in a row would have been refused.
+**Result.** That seed of `game-update` ran three more times on one core. No increment ran twice, and 14 repeats were refused. On one core the episode still fails for errors, such as timeouts with no node stopped, and twice for outages of over 5 s.
+
+**Two faults of the first build** (4f437a59). It took any close after a slow reply for a timeout, so a slow job that ran twice in a row was refused.
 And it timed a pipeline from its first byte, though Jedis may take seconds to send one.
 
 **What is left.** A repeat still runs twice if the node has died or is paused, if the hangup does not reach the node, or if the library sends it straight to a new owner. So it does if a quick reply was sent and the client was too starved to read it.
