@@ -14,6 +14,7 @@ use tracing::warn;
 
 use crate::evidence::Evidence;
 use crate::packet_loss::LinkIncidents;
+use crate::slowness::MAX_PUNCTUAL_LATENESS;
 
 /// A saturated host carries this many times as much as its pod's median host, and this much more.
 const TRAFFIC_FACTOR: u64 = 2;
@@ -34,6 +35,7 @@ pub(crate) struct SaturatedHosts {
 struct HostTraffic {
     nodes: Vec<NodeId>,
     bytes_per_s: u64,
+    is_short_of_cpu: bool,
 }
 
 impl SaturatedHosts {
@@ -83,11 +85,14 @@ fn heavy_hosts<'a>(pod: PodId, evidence: &Evidence<'a>) -> Vec<(&'a str, Vec<Nod
         let host = hosts.entry(&evidence.map.members[&node].profile.host).or_default();
         host.nodes.push(node);
         host.bytes_per_s += record.latency.client_bytes_per_s + record.latency.peer_bytes_per_s;
+        host.is_short_of_cpu |= record.latency.tick_lateness >= MAX_PUNCTUAL_LATENESS;
     }
     let mut rates = Vec::from_iter(hosts.values().map(|host| host.bytes_per_s));
     rates.sort_unstable();
     let median = rates.get(rates.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     hosts
         .retain(|_, host| host.bytes_per_s >= TRAFFIC_FACTOR * median + TRAFFIC_MARGIN_BYTES_PER_S);
+    // On a crowded machine every node has long waits, and the one with a hot key is no special case.
+    hosts.retain(|_, host| !host.is_short_of_cpu);
     hosts.into_iter().map(|(name, host)| (name, host.nodes)).collect()
 }

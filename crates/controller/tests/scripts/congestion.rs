@@ -232,6 +232,15 @@ fn a_host_whose_links_stall_under_no_more_than_its_share_is_faulty() {
 }
 
 #[test]
+fn long_waits_at_a_host_that_is_short_of_cpu_do_not_mean_that_its_link_is_full() {
+    let mut cluster = congested_at(1, 3);
+    cluster.nodes[0].tick_lateness = ms(20);
+    (2..8).cycle().take(12).for_each(|peer| stall_briefly(&mut cluster, 1, peer));
+    cluster.set([0], Paused);
+    assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) < ms(1500));
+}
+
+#[test]
 fn a_saturated_host_that_really_fails_is_replaced_within_ten_seconds() {
     for (state, limit) in [(Killed, ms(20)), (Paused, ms(10_000))] {
         let mut cluster = congested_at(1, 3);
