@@ -10,6 +10,8 @@
 //! them. Those are refused only if the client has hung up, or if they may have been meant for an earlier
 //! process at this address, whose lanes this one cannot know.
 
+mod newcomers;
+
 use std::time::Duration;
 
 use cluster::timeouts::SHORTEST_CLIENT_TIMEOUT;
@@ -18,6 +20,8 @@ use cluster::{
     VersionHistory,
 };
 use probes::{Rule, follows_rule};
+
+use self::newcomers::Newcomers;
 
 /// A moment in the order of a node's changes of ownership. A connection has the stamp that was the latest
 /// when it was made, or an earlier one.
@@ -50,6 +54,7 @@ pub struct OwnershipLog {
     /// When the process got its first map, unless it has lost a lane since, and when it last woke from a long pause.
     started_at: Option<MonoTime>,
     woke_at: Option<MonoTime>,
+    newcomers: Newcomers,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,6 +84,10 @@ enum Tenure {
 impl OwnershipLog {
     pub fn latest(&self) -> OwnershipStamp {
         self.latest
+    }
+
+    pub fn newcomers(&self) -> &Newcomers {
+        &self.newcomers
     }
 
     pub fn handle_absence(&mut self) {
@@ -115,6 +124,7 @@ impl OwnershipLog {
 
     /// Follows a map, as the node `id` whose clients know it by `address`.
     pub fn handle_map(&mut self, map: &ClusterMap, id: NodeId, address: &str, now: MonoTime) {
+        self.newcomers.handle_map(map, id, now);
         let is_up = map.members.get(&id).is_some_and(|it| it.state == MemberState::Up);
         if std::mem::replace(&mut self.is_up, is_up) && !is_up {
             self.handle_absence();

@@ -2,8 +2,11 @@
 //!
 //! A lane takes no request while its holder catches up, and neither do the writes of a returning parity's stripe. The
 //! lanes share their node's link, so each waits for about as long as all of them take (`journal/840`).
+//!
+//! A restarted node gets its data lanes in one round if it can. Clients connect once the first is back, and each
+//! of those connections would get `ASK` for a lane that came later (`journal/1063`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{ClusterMap, LaneId, NodeId};
 
@@ -29,14 +32,20 @@ pub(super) struct ReturnWindow {
     pending: BTreeMap<NodeId, Pending>,
     /// How many places a node has on average.
     mean_lanes: usize,
+    /// The nodes that have just been started in place of a member.
+    restarted: BTreeSet<NodeId>,
 }
 
 impl ReturnWindow {
     pub fn of(map: &ClusterMap, input: &PlanInput, finder: &LayerFinder) -> Self {
         let living = map.members.keys().filter(|&&node| input.is_living(node)).count();
         let mean_lanes = map.place_count().div_ceil(living.max(1));
-        let mut window = Self { pending: BTreeMap::new(), mean_lanes };
+        let mut window = Self { pending: BTreeMap::new(), mean_lanes, restarted: BTreeSet::new() };
         for (id, stripe) in map.stripes_with_ids() {
+            for &layer in &stripe.layers {
+                let keeper = finder.locate(LaneId { stripe: id, place: layer.place }, layer).node;
+                window.restarted.extend((keeper != layer.node).then_some(keeper));
+            }
             for (place, holder) in stripe.placed().filter(|(_, holder)| holder.is_returning()) {
                 let lane = LaneId { stripe: id, place };
                 if !input.reports_whole(lane, holder) {
@@ -48,10 +57,12 @@ impl ReturnWindow {
     }
 
     /// Whether `node` may now be given a lane of which it has missed `bytes`.
-    pub fn has_room(&self, node: NodeId, bytes: u64) -> bool {
+    pub fn has_room(&self, node: NodeId, is_data: bool, bytes: u64) -> bool {
         self.pending.get(&node).is_none_or(|pending| {
             let has_few_lanes = pending.lanes < self.mean_lanes.div_ceil(ROUNDS);
-            let limit_bytes = if has_few_lanes { MAX_PENDING_BYTES } else { FREE_PENDING_BYTES };
+            let takes_all = is_data && self.restarted.contains(&node);
+            let limit_bytes =
+                if has_few_lanes || takes_all { MAX_PENDING_BYTES } else { FREE_PENDING_BYTES };
             pending.bytes + bytes <= probes::bound(limit_bytes)
         })
     }
