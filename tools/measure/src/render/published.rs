@@ -10,7 +10,7 @@ use anyhow::Context;
 use super::row::RunValues;
 use crate::experiment::Contender::{self, *};
 use crate::figure::Figure::{self, *};
-use crate::results::SuiteResults;
+use crate::results::{RunResult, SuiteResults};
 
 struct Table {
     page: &'static str,
@@ -23,7 +23,7 @@ struct Row {
     label: &'static str,
     experiment: &'static str,
     figure: Figure,
-    /// What to say of a contender that the experiment leaves out.
+    /// What to say of a contender that the experiment leaves out, or that has no such figure.
     unmeasured: &'static str,
 }
 
@@ -148,7 +148,10 @@ impl Table {
             settings.insert(record.setting.as_str());
             text += &format!("|{}|", row.label);
             for (contender, _) in self.columns {
-                let cell = match record.runs.get(contender) {
+                let lacks_figure =
+                    |run: &RunResult| run.failure.is_none() && run.value(row.figure, "").is_none();
+                let runs = record.runs.get(contender).filter(|runs| !runs.iter().all(lacks_figure));
+                let cell = match runs {
                     None => row.unmeasured.to_owned(),
                     Some(runs) => {
                         // A median of the runs that went well would flatter.

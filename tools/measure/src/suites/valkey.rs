@@ -25,6 +25,7 @@ pub fn suite() -> Suite {
         })
         .row(Figure::OutageSeconds, case, &[])
         .row(Figure::PodTimeLostMs, case, &[])
+        .row(Figure::ProtectionSeconds, case, &[])
         .row(Figure::WrongAnswers, case, &[Goal::under(0.0)])
     };
     Suite {
@@ -34,7 +35,8 @@ pub fn suite() -> Suite {
                each, hold 4 GB of incompressible values of 100 B to 4 KB. Zipf keys, 77% reads, no \
                pipelining. Valkey's cluster-node-timeout is its default of 15 s, or tuned to 0.5 s. \
                Failures strike under 55,000 requests a second, from a client that times out after \
-               2 s, refreshes its map and resends. Every key is read back.",
+               2 s, refreshes its map and resends. Every key is read back. Valkey makes no new \
+               replica, so it has no time to protection.",
         pinning: CorePinning::Pinned,
         experiments: vec![
             Experiment::new("cost", &[Stripewell, Valkey, ValkeyReplicated], cost)
