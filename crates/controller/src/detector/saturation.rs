@@ -2,11 +2,11 @@
 //!
 //! A hot key fills the link of one host, and a hot group those of its two parity nodes. That is too narrow to be
 //! the congestion that `trouble` knows, and by its stalls alone it looks like a fault of those hosts. But a
-//! faulty host carries no more than the others do. So a host is *saturated* if it carries far more, and long
-//! waits keep ending on several of its links. Its load would only follow its lanes, so it is given as long as
-//! the hosts of a congested pod.
+//! faulty host carries no more than the others do. So a host is *saturated* if it carries far more, runs
+//! promptly, and yet has a queue: its heartbeat comes late, or long waits keep ending on several of its links.
+//! Its load would only follow its lanes, so the detector waits longer for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::timeouts::LINK_HICCUP_MEMORY;
 use cluster::{MonoTime, NodeId, PodId};
@@ -27,6 +27,8 @@ const MIN_PARTNERS: usize = 2;
 #[derive(Debug, Default)]
 pub(crate) struct SaturatedHosts {
     long_waits: LinkIncidents,
+    /// The nodes whose heartbeats have come late since the last update.
+    late_nodes: BTreeMap<NodeId, PodId>,
     /// The nodes of saturated hosts, and until when each counts as that.
     nodes: BTreeMap<NodeId, MonoTime>,
 }
@@ -47,23 +49,27 @@ impl SaturatedHosts {
         self.nodes.keys().copied()
     }
 
-    /// Records a long wait that has ended. It may be for a pause unless the ends `were_steady`, but a full link
-    /// delays heartbeats too.
-    pub fn record_wait(&mut self, pod: PodId, ends: [NodeId; 2], were_steady: bool, now: MonoTime) {
-        if were_steady || ends.into_iter().any(|end| self.contains(end)) {
-            self.long_waits.record(pod, ends, now);
-        }
+    pub fn record_long_wait(&mut self, pod: PodId, ends: [NodeId; 2], now: MonoTime) {
+        self.long_waits.record(pod, ends, now);
+    }
+
+    pub fn record_late_heartbeat(&mut self, node: NodeId, pod: PodId) {
+        self.late_nodes.insert(node, pod);
     }
 
     pub fn update(&mut self, evidence: &Evidence) {
         let (map, now) = (evidence.map, evidence.now);
         self.nodes.retain(|node, until| (now < *until) && map.members.contains_key(node));
         self.long_waits.update(map, now);
-        for pod in self.long_waits.pods() {
+        let late_nodes = std::mem::take(&mut self.late_nodes);
+        for pod in BTreeSet::from_iter(self.long_waits.pods().chain(late_nodes.values().copied())) {
             for (host, nodes) in heavy_hosts(pod, evidence) {
-                let has_queue = (self.long_waits.moment_count(nodes[0], map) >= MIN_MOMENTS)
+                let keeps_peers_waiting = (self.long_waits.moment_count(nodes[0], map)
+                    >= MIN_MOMENTS)
                     && (self.long_waits.partner_count(nodes[0], map) >= MIN_PARTNERS);
-                if !has_queue {
+                // A sudden queue has the host blamed before several waits have ended.
+                let is_late = nodes.iter().any(|node| late_nodes.contains_key(node));
+                if !keeps_peers_waiting && !is_late {
                     continue;
                 }
                 if !self.nodes.contains_key(&nodes[0]) {

@@ -219,8 +219,23 @@ fn congestion_at_one_or_two_busy_hosts_is_not_taken_for_their_failure() {
         // A full link holds up heartbeats too.
         let mut cluster = congested_at(hosts, 3);
         cluster.set([0], Paused);
-        cluster.run(ms(4000));
+        cluster.run(ms(2500));
         assert_eq!(cluster.ever_away(), []);
+    }
+}
+
+#[test]
+fn a_busy_hosts_late_heartbeat_shows_a_sudden_queue_unless_the_host_was_paused() {
+    for (tick_lateness, is_blamed) in [(ms(1), false), (ms(20), true)] {
+        let mut cluster = TestCluster::of(8);
+        cluster.nodes[0].client_bytes_per_s = 9_000_000;
+        cluster.nodes[0].tick_lateness = tick_lateness;
+        cluster.set([0], Paused);
+        cluster.run(ms(350));
+        cluster.set([0], ProcessState::Running);
+        (2..4).for_each(|peer| cluster.cut(0, peer));
+        cluster.run(ms(3000));
+        assert_eq!(cluster.ever_away() == [0], is_blamed);
     }
 }
 
@@ -241,8 +256,8 @@ fn long_waits_at_a_host_that_is_short_of_cpu_do_not_mean_that_its_link_is_full()
 }
 
 #[test]
-fn a_saturated_host_that_really_fails_is_replaced_within_ten_seconds() {
-    for (state, limit) in [(Killed, ms(20)), (Paused, ms(10_000))] {
+fn a_saturated_host_that_really_fails_is_still_replaced() {
+    for (state, limit) in [(Killed, ms(20)), (Paused, ms(3100))] {
         let mut cluster = congested_at(1, 3);
         cluster.set([0], state);
         assert!(cluster.until("it is replaced", |cluster| cluster.lanes(0) == 0) <= limit);
