@@ -239,6 +239,17 @@ fn a_busy_hosts_late_heartbeat_shows_a_sudden_queue_unless_the_host_was_paused()
     }
 }
 
+/// The heartbeat that would tell of the load waits in the queue.
+#[test]
+#[should_panic(expected = "a living node was replaced")]
+fn known_bug_a_queue_that_forms_at_once_is_taken_for_silence() {
+    let mut cluster = TestCluster::of(8);
+    cluster.nodes[0].client_bytes_per_s = 9_000_000;
+    cluster.set([0], Paused);
+    cluster.run(ms(700));
+    assert_eq!(cluster.ever_away(), [], "a living node was replaced");
+}
+
 #[test]
 fn a_host_whose_links_stall_under_no_more_than_its_share_is_faulty() {
     let mut cluster = congested_at(1, 1);
