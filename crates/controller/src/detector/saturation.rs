@@ -7,6 +7,7 @@
 //! Its load would only follow its lanes, so the detector waits longer for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cluster::timeouts::LINK_HICCUP_MEMORY;
 use cluster::{MonoTime, NodeId, PodId};
@@ -23,6 +24,8 @@ const TRAFFIC_MARGIN_BYTES_PER_S: u64 = 256 << 10;
 const MIN_MOMENTS: usize = 3;
 /// One slow link may be the other end's doing.
 const MIN_PARTNERS: usize = 2;
+/// In a surge, the hosts of a large cluster take turns at being saturated.
+const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(crate) struct SaturatedHosts {
@@ -31,6 +34,8 @@ pub(crate) struct SaturatedHosts {
     late_nodes: BTreeMap<NodeId, PodId>,
     /// The nodes of saturated hosts, and until when each counts as that.
     nodes: BTreeMap<NodeId, MonoTime>,
+    /// No warning is logged before this.
+    quiet_until: MonoTime,
 }
 
 #[derive(Default)]
@@ -72,7 +77,8 @@ impl SaturatedHosts {
                 if !keeps_peers_waiting && !is_late {
                     continue;
                 }
-                if !self.nodes.contains_key(&nodes[0]) {
+                if !self.nodes.contains_key(&nodes[0]) && (now >= self.quiet_until) {
+                    self.quiet_until = now + WARNING_INTERVAL;
                     warn!(
                         "host {host} carries far more than its share, and its link seems full: \
                          waiting longer for its nodes"
