@@ -30,6 +30,11 @@ impl DraftKey {
         name.resize(DRAFT_KEY_BYTES, 0);
         Self(name.into())
     }
+
+    /// Whether `key` is the name of a draft.
+    pub fn matches(key: &[u8]) -> bool {
+        key.len() == DRAFT_KEY_BYTES
+    }
 }
 
 impl AsRef<[u8]> for DraftKey {

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::collection::MemberUpdate;
+use crate::memory::TxnAbort;
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
 use crate::value::{Value, ValuePiece};
@@ -54,6 +55,26 @@ impl KeyCopy {
 }
 
 impl Keyspace<'_> {
+    /// Like [`Self::scan`], but it lists drafts too. Also returns the next cursor, if there is more.
+    pub fn list_keys_and_drafts(
+        &mut self,
+        cursor: u32,
+        count: usize,
+    ) -> Result<(Vec<Vec<u8>>, Option<u32>), TxnAbort> {
+        let mut names = Vec::new();
+        let next = self.with_table(|table| {
+            table.scan(cursor, count, |meta| meta.kind.is_key(), &mut |name, _| {
+                names.push(name.to_vec())
+            })
+        })?;
+        Ok((names, (next != 0).then_some(next)))
+    }
+
+    /// Whether the lane has a draft of this `name`. One that has expired is removed.
+    pub fn has_draft(&mut self, name: &[u8]) -> Result<bool, TxnAbort> {
+        Ok(self.find_record(name.into())?.is_some())
+    }
+
     /// Copies the piece of `key` at `cursor`, which starts at 0. Also returns the next cursor, if there is more.
     pub fn copy_piece(
         &mut self,

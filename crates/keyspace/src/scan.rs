@@ -1,6 +1,6 @@
 //! Iterating over keys, and choosing one at random.
 
-use crate::block::HeapRecord;
+use crate::block::{HeapRecord, RecordMeta};
 use crate::entry::ValueKind;
 use crate::memory::TxnAbort;
 use crate::table::HashTable;
@@ -15,10 +15,11 @@ impl HashTable<'_> {
         &mut self,
         cursor: u32,
         count: usize,
+        is_shown: impl Fn(RecordMeta) -> bool,
         visit: &mut dyn FnMut(&[u8], ValueKind),
     ) -> Result<u32, TxnAbort> {
         let mut expired = Vec::new();
-        let next = self.visit_buckets(cursor, count, visit, &mut expired)?;
+        let next = self.visit_buckets(cursor, count, is_shown, visit, &mut expired)?;
         for key in expired {
             self.look_up_live(key[..].into())?;
         }
@@ -30,6 +31,7 @@ impl HashTable<'_> {
         &self,
         mut cursor: u32,
         count: usize,
+        is_shown: impl Fn(RecordMeta) -> bool,
         visit: &mut dyn FnMut(&[u8], ValueKind),
         expired: &mut Vec<Vec<u8>>,
     ) -> Result<u32, TxnAbort> {
@@ -41,7 +43,7 @@ impl HashTable<'_> {
             let (bucket, next) = self.heap.bucket_at(cursor);
             let records = self.records_in(bucket)?;
             looked_at += records.len().max(1);
-            for record in records.iter().filter(|record| record.meta.is_clients_key()) {
+            for record in records.iter().filter(|record| is_shown(record.meta)) {
                 if record.meta.has_expired(self.now_ms) {
                     expired.push(self.heap.bytes(record.key())?.to_vec());
                     continue;

@@ -108,3 +108,29 @@ fn a_write_to_the_source_of_a_long_request_waits_for_it_and_is_not_in_its_result
     assert_eq!(call(&mut world, &board, &format!("DEL {board} {week}")), ":2");
     world.audit().unwrap();
 }
+
+/// A draft is begun before the reshape, and another is under way at almost every moment of it.
+#[test]
+fn long_requests_set_no_reshape_back_and_start_again_in_their_new_lane() {
+    let (mut world, [board, week]) = cluster_with_a_board();
+    let request = ["ZUNIONSTORE", &week, "1", &board];
+    let mut client = DirectClient::connect(&mut world, &board);
+    assert_eq!(client.ask_briefly(&mut world, &request, millis(4)), "");
+    world.begin_reshape("4+2", 1);
+    let deadline = world.network.now + millis(20_000);
+    let mut has_stored_since = false;
+    while !has_stored_since {
+        let job = world.map().settings.reshape;
+        assert!(job.is_none_or(|it| it.setbacks == 0));
+        assert!(world.network.now < deadline, "the reshape or the request never ends");
+        world.wait(1);
+        let reply = client.take_replies(&mut world);
+        if !reply.is_empty() {
+            assert!(reply == format!(":{MEMBERS}\r\n") || reply.starts_with("-MOVED"), "{reply}");
+            has_stored_since = job.is_none() && reply.starts_with(':');
+            client = DirectClient::connect(&mut world, &board);
+            client.send_and_forget(&mut world, &request);
+        }
+    }
+    assert_eq!(call(&mut world, &board, &format!("ZCARD {week}")), format!(":{MEMBERS}"));
+}

@@ -25,7 +25,7 @@ const STEPS: [fn(&ClusterMap) -> bool; 3] = [
 ];
 
 impl World {
-    fn begin_reshape(&mut self, code: &str, stripes: u16) {
+    pub(super) fn begin_reshape(&mut self, code: &str, stripes: u16) {
         let (code, stripes) = (code.parse().ok(), Some(StripeCount::About(stripes)));
         let keeps_code = Some(self.map().code) == code;
         self.inject(Fault::AdminRequest(AdminRequest::Reshape { code, stripes }));

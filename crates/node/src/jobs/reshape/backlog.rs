@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use keyspace::{KeyChange, KeyCopy};
+use keyspace::{DraftKey, KeyChange, KeyCopy};
 use probes::{Rule, follows_rule};
 
 use crate::lanes::{LaneHandle, TxnDenial, TxnOptions};
@@ -41,6 +41,8 @@ pub struct CopyBacklog {
     bulky: BTreeSet<Name>,
     /// The bulky keys that have changed as a whole. They may do so again and again, so they wait for the lane to close.
     deferred: BTreeSet<Name>,
+    /// The lane's drafts. They are not copied, since a long request starts again in its new lane.
+    drafts: BTreeSet<Name>,
     is_closed: bool,
 }
 
@@ -86,8 +88,14 @@ impl CopyBacklog {
             last_refreshed: Name::new(),
             bulky: BTreeSet::new(),
             deferred: BTreeSet::new(),
+            drafts: BTreeSet::new(),
             is_closed: false,
         }
+    }
+
+    /// How many of the lane's keys are drafts, once all has been taken.
+    pub fn draft_count(&self) -> usize {
+        self.drafts.len()
     }
 
     /// The memory that the list of changes takes.
@@ -115,6 +123,8 @@ impl CopyBacklog {
             KeyChange::All => unreachable!("a flush ends the copy"),
             KeyChange::Whole(key) | KeyChange::Members(key, _) if self.deferred.contains(&key) => {}
             KeyChange::Whole(key) => self.mark_stale(key),
+            // All that matters of a draft is whether it exists.
+            KeyChange::Members(key, _) if DraftKey::matches(&key) => self.mark_stale(key),
             KeyChange::Members(key, names) => {
                 let staleness = self.stale.entry(key).or_insert_with_key(|key| {
                     self.stale_bytes += entry_bytes(key);
@@ -188,12 +198,9 @@ impl CopyBacklog {
                 .inspect_err(|_| self.scanned.push(key));
         }
         let Some(cursor) = self.scan_cursor else { return Ok(None) };
-        let (next, found) = lane.run_for_copy(options, |keys| {
-            let mut found = Vec::new();
-            let next = keys.scan(cursor, KEYS_PER_SCAN, &mut |key, _| found.push(key.to_vec()))?;
-            Ok((next, found))
-        })?;
-        self.scan_cursor = (next != 0).then_some(next);
+        let (found, next) = lane
+            .run_for_copy(options, |keys| Ok(keys.list_keys_and_drafts(cursor, KEYS_PER_SCAN)?))?;
+        self.scan_cursor = next;
         self.scanned = found;
         Ok(None)
     }
@@ -204,6 +211,9 @@ impl CopyBacklog {
         lane: &mut LaneHandle<'_>,
         options: TxnOptions,
     ) -> Result<Option<KeyCopy>, TxnDenial> {
+        if DraftKey::matches(key) {
+            return self.recount_draft(key, lane, options).map(|()| None);
+        }
         let (copy, next) = lane.run_for_copy(options, |keys| keys.copy_piece(key, 0))?;
         self.forget_stale(key);
         let Some(cursor) = next else { return Ok(Some(copy)) };
@@ -213,6 +223,21 @@ impl CopyBacklog {
         }
         self.unfinished.insert(key.to_vec(), cursor);
         Ok(Some(copy))
+    }
+
+    fn recount_draft(
+        &mut self,
+        name: &[u8],
+        lane: &mut LaneHandle<'_>,
+        options: TxnOptions,
+    ) -> Result<(), TxnDenial> {
+        if lane.run_for_copy(options, |keys| Ok(keys.has_draft(name)?))? {
+            self.drafts.insert(name.to_vec());
+        } else {
+            self.drafts.remove(name);
+        }
+        self.forget_stale(name);
+        Ok(())
     }
 
     fn mark_stale(&mut self, key: Name) {

@@ -194,22 +194,12 @@ impl SourceCopy {
         // This is a second guard, behind both rules. So planting either bug must disable it too.
         let is_guarded =
             follows_rule(Rule::ReshapeAwaitsTargets) && follows_rule(Rule::ReshapeFollowsWrites);
-        if keys as i64 == self.copied_keys || !is_guarded {
+        let is_exact = keys as i64 == self.copied_keys + self.backlog.draft_count() as i64;
+        if is_exact || !is_guarded {
             self.state = Some(CopyState::Sealed);
         } else {
-            // A draft counts as a key, though no scan shows it. Its command may end before the next try.
-            if cfg!(debug_assertions) {
-                let mut shown = 0;
-                let _ = lane.run_for_copy(options, |it| {
-                    Ok(it.scan(0, usize::MAX, &mut |_, _| shown += 1)?)
-                });
-                assert!(
-                    (shown..=keys as i64).contains(&self.copied_keys),
-                    "the copy of {} differs",
-                    self.id
-                );
-            }
-            self.fail(CopyState::Failed, "a long command is unfinished, or else the copy differs");
+            debug_assert!(is_exact, "the copy of {} differs", self.id);
+            self.fail(CopyState::Failed, "the copy has another number of keys");
         }
     }
 
