@@ -40,6 +40,7 @@ mod readiness;
 mod real_memory;
 mod released;
 mod reshape;
+mod reshape_at_scale;
 mod restores;
 mod returns;
 mod safe_to_stop;

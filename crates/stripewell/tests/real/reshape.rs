@@ -1,16 +1,12 @@
 //! `stripewell set code` and `set stripes`, under load from a stock client whose every answer is checked.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Result, ensure};
 use status::ClusterStatus;
-use testkit::{ClusterPlan, ProcessId, TestCluster, wait_for};
-use torture::{RunningLoad, Workload};
+use testkit::{ClusterPlan, TestCluster};
 
 use crate::fixture::await_status;
-use crate::loaded::{await_writes, under_load, under_workload, usual_workload};
-use crate::program::BINARY;
-use crate::returns::{await_rest, fresh_status, kill_at_once, plan, start, with_slow_repair};
+use crate::loaded::{await_writes, under_load};
+use crate::returns::{await_rest, kill_at_once, plan, start, with_slow_repair};
 
 /// Waits until the reshape has converted some more slots, and returns how many it has left.
 fn await_progress(cluster: &TestCluster, slots_left: u32) -> Result<u32> {
@@ -63,63 +59,4 @@ fn stripes_are_split_and_merged_under_load_while_nodes_restart() {
         }
         Ok(())
     });
-}
-
-#[test]
-#[ignore = "a measurement, with 240 nodes"]
-fn ten_hosts_grow_to_240_and_take_a_wider_code() {
-    let hosts = std::env::var("GROWN_HOSTS").map_or(240, |text| text.parse().unwrap());
-    let workload = Workload { cold_data_bytes: 1 << 30, rate: 1000, ..usual_workload() };
-    under_workload(
-        ClusterPlan { nodes: 10, ..ClusterPlan::new(BINARY) },
-        workload,
-        |cluster, load| {
-            measure("10 hosts", cluster, load, |_| Ok(()))?;
-            measure("growth", cluster, load, |it| {
-                (10..hosts).try_for_each(|_| it.add_node(&[]).map(drop))
-            })?;
-            measure("10+2, with two deaths", cluster, load, |cluster| {
-                cluster.run(&["set", "code", "10+2", "--no-wait"])?;
-                await_progress(cluster, 15000)?;
-                cluster.kill_at_once(&[ProcessId::Node(3), ProcessId::Node(4)]);
-                Ok(())
-            })?;
-            measure("a death", cluster, load, |cluster| {
-                cluster.kill(ProcessId::Node(5));
-                cluster.wait_until("protected")
-            })
-        },
-    );
-}
-
-/// Takes a step, waits for rest, and prints what that took.
-fn measure(
-    name: &str,
-    cluster: &mut TestCluster,
-    load: &RunningLoad,
-    step: impl FnOnce(&mut TestCluster) -> Result<()>,
-) -> Result<()> {
-    let lane_ratio = |status: &ClusterStatus| {
-        let it = &status.memory;
-        (it.records + it.index + it.holes + it.parity + it.dormant) as f64 / it.raw.max(1) as f64
-    };
-    let (began, mut peak) = (Instant::now(), 0.0);
-    step(cluster)?;
-    wait_for("rest", Duration::from_secs(600), || {
-        std::thread::sleep(Duration::from_secs(1));
-        let status = await_status(cluster, "a status", |_| true)?;
-        peak = lane_ratio(&status).max(peak);
-        let is_busy = status.reshape.is_some() || status.repair.lanes + status.repair.moves > 0;
-        ensure!(!is_busy, "{:?} {}", status.reshape, status.summary);
-        Ok(())
-    })?;
-    let (took, status) = (began.elapsed(), fresh_status(cluster)?);
-    let stripes = status.stripes.iter().filter(|stripe| stripe.is_in_use()).count();
-    println!(
-        "{name}: {took:.1?}, {stripes} stripes, {} MiB resident",
-        status.memory.resident >> 20
-    );
-    println!("  lanes take {:.3}x, and took up to {peak:.3}x", lane_ratio(&status));
-    println!("  so far {:?}", load.record().timeline().total());
-    Ok(())
 }

@@ -169,6 +169,19 @@ impl Timeline {
         &mut self.columns[index]
     }
 
+    /// The counts of the requests that began in about this `span`, and these quantiles of their latencies.
+    pub fn during<const N: usize>(
+        &self,
+        span: Range<Duration>,
+        shares: [f64; N],
+    ) -> (RequestCounts, [Duration; N]) {
+        let [first, last] = [span.start, span.end]
+            .map(|it| (it.div_duration_f64(self.column_span) as usize).min(self.columns.len()));
+        let sum = TimelineColumn::merge(&self.columns[first..last]);
+        let latency = |share| Duration::from_micros(sum.quantile_us(share).unwrap_or(0.0) as u64);
+        (sum.counts, shares.map(latency))
+    }
+
     /// The counts of all requests so far.
     pub fn total(&self) -> RequestCounts {
         self.columns.iter().fold(RequestCounts::default(), |mut sum, column| {
