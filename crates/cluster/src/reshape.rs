@@ -11,6 +11,7 @@
 //! Any other change to a stripe of the batch cancels it: the sources serve on, and the targets are retired.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,11 @@ use crate::{
 
 /// A stripe is left alone if its lanes are within this factor of the size that is wanted.
 const SIZE_TOLERANCE: f64 = 1.5;
+/// A batch stays closed for at most this long, which is less than a node holds a request.
+const CLOSED_TIMEOUT: Duration = Duration::from_secs(1);
+/// From this many setbacks in a row, each doubles that time. A huge key that keeps being replaced needs longer.
+const SETBACKS_BEFORE_PATIENCE: u32 = 3;
+const MAX_DOUBLINGS: u32 = 6;
 
 /// The reshape that is under way. Its code is [`ClusterMap::code`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +91,14 @@ pub enum CopyState {
     OutOfRoom,
 }
 
+impl ReshapeJob {
+    /// How long a batch may stay closed before it is cancelled.
+    pub fn closed_timeout(&self) -> Duration {
+        let doublings = self.setbacks.saturating_sub(SETBACKS_BEFORE_PATIENCE).min(MAX_DOUBLINGS);
+        CLOSED_TIMEOUT * (1 << doublings)
+    }
+}
+
 impl StripeStage {
     /// The stripe's batch, if it is in one.
     pub fn batch(&self) -> Option<ReshapeBatchId> {
@@ -144,6 +158,28 @@ impl ClusterMap {
     pub fn serving_owner(&self, lane: LaneId) -> Option<Holder> {
         let stripe = self.stripes.get(usize::from(lane.stripe.0))?;
         self.holder(lane).filter(|_| stripe.has_slots() && lane.place < stripe.code.k)
+    }
+
+    /// Cancels these `batches` in this `version`: their sources serve on, and their targets end.
+    pub fn cancel_batches(&mut self, batches: &BTreeSet<ReshapeBatchId>, version: MapVersion) {
+        for index in 0..self.stripes.len() {
+            let stripe = &mut self.stripes[index];
+            if stripe.stage.batch().is_none_or(|batch| !batches.contains(&batch)) {
+                continue;
+            }
+            if stripe.has_slots() {
+                stripe.stage = StripeStage::Serving;
+                stripe.epoch = version;
+            } else {
+                self.retire_stripe(StripeId(index as u16), version);
+            }
+        }
+    }
+
+    /// Ends a stripe in this `version`. No slot may lead to it.
+    pub fn retire_stripe(&mut self, id: StripeId, version: MapVersion) {
+        self.stripes[usize::from(id.0)] = Stripe::retired(version);
+        self.settings.unverified_stripes.remove(&id);
     }
 
     /// How many stripes have slots.

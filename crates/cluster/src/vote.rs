@@ -2,6 +2,7 @@
 //!
 //! This is single-decree Paxos, once for each version. Controllers propose, and the acceptors are the
 //! [`Voters`](crate::Voters) of that version. Only a change that has won is stored or sent to nodes.
+//! A node proposes only to reopen the slots of a reshape that no controller goes on with.
 
 use std::sync::Arc;
 

@@ -161,7 +161,7 @@ impl Controller {
         let Some(poll) = self.proposer.poll_mut() else { return };
         for node in asked {
             if let Some(session) = self.nodes.route_to(node)
-                && let Some(proposal) = poll.ask(node, session, self.now)
+                && let Some(proposal) = poll.ask(node, session.0, self.now)
             {
                 self.outputs
                     .push_back(ControllerOutput::Send(session, ToNode::Propose(node, proposal)));

@@ -60,7 +60,7 @@ impl Node {
 
     /// The vote is saved before it is answered. If there is no room for it, the answer is still true of this
     /// process, and the next one finds no vote at all. [save-vote]
-    fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
+    pub(crate) fn vote(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
         self.take_up_later_saved_map(proposal.base);
         let answer = self.membership.answer(proposal)?;
         if follows_rule(Rule::SaveVote) {

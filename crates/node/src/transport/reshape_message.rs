@@ -1,6 +1,6 @@
 //! What the owners of a reshape's lanes say to each other. `jobs/reshape` has the protocol.
 
-use cluster::{LaneId, ReshapeBatchId};
+use cluster::{LaneId, MapVersion, Proposal, ReshapeBatchId, VoteAnswer};
 use keyspace::KeyCopy;
 use serde::{Deserialize, Serialize};
 
@@ -20,4 +20,23 @@ pub enum ReshapeMessage {
     Saved { bytes: u64, added_keys: i64 },
     /// The target will save no more.
     Failed { lacks_room: bool },
+}
+
+/// A vote that a node holds in place of a controller. `reopening` has the protocol.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ReopeningMessage {
+    Propose(Box<Proposal>),
+    Voted(Box<VoteAnswer>),
+    /// The sender has this version. A receiver that lacks it asks for the map, as after any message.
+    Version(MapVersion),
+}
+
+impl ReopeningMessage {
+    pub fn min_map_version(&self) -> Option<MapVersion> {
+        match self {
+            Self::Propose(proposal) => Some(proposal.base.1),
+            Self::Voted(_) => None,
+            Self::Version(version) => Some(*version),
+        }
+    }
 }

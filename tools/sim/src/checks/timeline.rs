@@ -23,6 +23,15 @@ impl Timeline {
         self.witnesses.insert((version, voter));
     }
 
+    /// The version before `map`, if that has closed stripes and `map` itself has never been stored.
+    pub fn closed_base_of_unstored(&self, map: &ClusterMap) -> Option<Arc<ClusterMap>> {
+        let earlier = self.stored.range(..=(map.cluster, map.version())).rev().map(|(_, it)| it);
+        let base = { earlier }.find(|it| map.descends_from(it))?;
+        let is_successor =
+            base.version() != map.version() && map.history.between(base.version()).is_empty();
+        (is_successor && base.stripes.iter().any(|it| it.is_closed())).then(|| base.clone())
+    }
+
     /// Checks a map that a node has just received.
     pub fn check_received(&mut self, node: NodeId, map: &ClusterMap) -> Result<(), Violation> {
         self.witnesses.insert((map.version(), node));

@@ -1,5 +1,6 @@
 //! Changes of the code and of the number of stripes: in the random storms, and with a fault at each step.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cluster::{ClusterMap, StripeStage};
@@ -134,15 +135,69 @@ fn a_scan_whose_lane_has_been_replaced_gets_an_error() {
     }
 }
 
-/// A sealed owner cannot tell whether the switch has been stored, and so whether another has taken writes.
+/// A sealed owner cannot tell whether the switch has won its vote, and so whether another has taken writes.
 #[test]
-#[should_panic(expected = "the key is not served")]
-fn known_bug_slots_that_are_switching_wait_for_a_controller() {
-    let mut world = cluster("4+2", 8, |_| ());
-    let key = world.key_at(0);
-    world.begin_reshape("6+2", 1);
-    world.wait_until(|it| it.processes.living().all(|(_, node)| node.map().is_some_and(STEPS[1])));
-    world.end_all(&CONTROLLERS, MachineState::Stopped);
-    world.wait(10_000);
-    assert_eq!(world.ask_owner(&key, &["GET", &key]), "$-1\r\n", "the key is not served");
+fn slots_that_are_switching_need_no_controller() {
+    let mut has_switched = BTreeSet::new();
+    for awaits_vote in [false, true] {
+        let mut world = cluster("4+2", 8, |it| it.store_latency = millis(20));
+        let key = world.key_at(0);
+        world.begin_reshape("6+2", 1);
+        world.wait_until(|it| {
+            it.processes.living().all(|(_, node)| node.map().is_some_and(STEPS[1]))
+        });
+        if awaits_vote {
+            world.wait_until(|it| {
+                let mut votes = it.processes.controllers.values().flat_map(|it| &it.votes);
+                votes.any(|&(_, version)| version > it.map().version())
+            });
+        }
+        world.end_all(&CONTROLLERS, MachineState::Stopped);
+        world.wait(1500);
+        assert_eq!(world.ask_owner(&key, &["SET", &key, "1"]), "+OK\r\n");
+        assert!(world.processes.living().all(|(_, node)| node.map() == Some(&world.map())));
+        has_switched.insert(STEPS[2](&world.map()));
+        world.start_all(&CONTROLLERS);
+        world.assert_reaches("6+2");
+        assert_eq!(world.ask_owner(&key, &["GETDEL", &key]), "$1\r\n1\r\n");
+    }
+    assert_eq!(has_switched.len(), 2, "the nodes must finish a switch that voters have accepted");
+}
+
+/// The nodes' own vote meets deaths, splits, pauses, and controllers that come back in the middle of it.
+#[test]
+fn closed_slots_are_reopened_on_one_timeline_whatever_fails_meanwhile() {
+    play_seeds(0..24, |seed| {
+        let mut rng = SimRng::new(seed);
+        let latency = rng.micros(100, 20_000);
+        let mut world = cluster("4+2", 10, |it| {
+            it.keeps_lanes = true;
+            it.layout.stripes = 3;
+            it.network.latency = latency;
+        });
+        world.set_load_level(LoadLevel::Trickle);
+        world.begin_reshape("6+2", 2);
+        world.wait_until(|it| STEPS[1](&it.map()));
+        let closed_at = world.network.now;
+        world
+            .run_until(closed_at + latency * rng.between(1, 9) as u32 + rng.millis(0, 25))
+            .unwrap();
+        let nodes = world.nodes_except(&[]);
+        let others = if rng.chance(0.5) { &nodes[..] } else { &[ActorId::Store] };
+        world.cut(&CONTROLLERS, others, rng.between(1200, 2400) as u64);
+
+        world.run_until(closed_at + rng.millis(1200, 1400)).unwrap();
+        let map = world.map();
+        let closed = map.stripes.iter().find(|it| it.is_closed());
+        let first = closed.and_then(|it| it.nodes().next());
+        let first = first.map_or(nodes[0], |it| ActorId::Node(NodeAddress::of(it, &map)));
+        match seed % 4 {
+            0 => world.end_all(&[first], MachineState::PoweredOff),
+            1 => world.cut(&[first], &world.nodes_except(&[first]), rng.between(100, 600) as u64),
+            2 => world.cut(&nodes[..4], &nodes[4..], rng.between(100, 2000) as u64),
+            _ => world.restart_all(&nodes),
+        }
+        world.wait(3000);
+        world.assert_reaches("6+2");
+    });
 }

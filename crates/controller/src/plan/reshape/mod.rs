@@ -28,10 +28,6 @@ use super::{MapBuilder, Placement, PlanInput, ReplacementTimers, moves};
 
 /// The batches together have at most this many slots, unless there is only one. Their keys take memory twice.
 const MAX_SLOTS_IN_BATCHES: u32 = HashSlot::COUNT as u32 / 32;
-/// A batch stays closed for at most this long, which is less than a node holds a request.
-const CLOSED_TIMEOUT: Duration = Duration::from_secs(1);
-/// From this many setbacks in a row, each doubles that time. A huge key that keeps being replaced needs longer.
-const SETBACKS_BEFORE_PATIENCE: u32 = 3;
 /// No batch begins for this long after a setback, and twice as long after each further one.
 const SETBACK_REST: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 6;
@@ -93,14 +89,9 @@ fn batches_of(map: &ClusterMap) -> BTreeMap<ReshapeBatchId, Batch> {
     batches
 }
 
-fn cancel(builder: &mut MapBuilder, batch: &Batch) {
-    batch.sources.iter().for_each(|&id| builder.stripe_mut(id).stage = StripeStage::Serving);
-    batch.targets.iter().for_each(|&id| retire(builder, id));
-}
-
-fn retire(builder: &mut MapBuilder, id: StripeId) {
-    *builder.stripe_mut(id) = Stripe::retired(builder.version());
-    builder.map.settings.unverified_stripes.remove(&id);
+fn cancel(builder: &mut MapBuilder, batches: impl IntoIterator<Item = ReshapeBatchId>) {
+    let version = builder.version();
+    builder.map.cancel_batches(&batches.into_iter().collect(), version);
 }
 
 struct ReshapePlanner<'a> {
@@ -123,7 +114,7 @@ impl ReshapePlanner<'_> {
         let may_switch = is_closed && is_sound && are_all(CopyState::Sealed);
 
         if has_failed || (is_closed && !may_switch && self.is_overdue(id)) {
-            cancel(self.builder, batch);
+            cancel(self.builder, [id]);
             // One failure cancels many batches, and counts once.
             let before = self.builder.map.settings.reshape.map_or(0, |job| job.setbacks);
             self.job.setbacks = before.saturating_add(1);
@@ -169,9 +160,7 @@ impl ReshapePlanner<'_> {
 
     fn is_overdue(&mut self, id: ReshapeBatchId) -> bool {
         let since = *self.timers.reshape.closed_since.entry(id).or_insert(self.input.now);
-        let doublings =
-            self.job.setbacks.saturating_sub(SETBACKS_BEFORE_PATIENCE).min(MAX_DOUBLINGS);
-        self.timers.is_due(since + CLOSED_TIMEOUT * (1 << doublings), self.input.now)
+        self.timers.is_due(since + self.job.closed_timeout(), self.input.now)
     }
 
     fn has_rested(&mut self) -> bool {
@@ -201,7 +190,8 @@ impl ReshapePlanner<'_> {
             self.builder.stripe_mut(id).stage = StripeStage::Serving;
         }
         self.builder.map.slots.sort_by_key(|range| range.first);
-        batch.sources.iter().for_each(|&id| retire(self.builder, id));
+        let version = self.builder.version();
+        batch.sources.iter().for_each(|&id| self.builder.map.retire_stripe(id, version));
     }
 
     /// Begins as many batches as memory allows, among the `outdated` stripes, each with its number of slots.

@@ -38,7 +38,8 @@ pub(crate) fn begin_reshape(
     if map.code == code && map.settings.reshape.is_some_and(|job| job.stripes == stripes) {
         return Ok(());
     }
-    batches_of(map).values().for_each(|batch| cancel(builder, batch));
+    let batches = batches_of(map).into_keys();
+    cancel(builder, batches);
     builder.map.code = code;
     builder.map.settings.reshape = Some(ReshapeJob {
         began: builder.version(),

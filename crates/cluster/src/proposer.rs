@@ -1,19 +1,19 @@
 //! The proposer's side of [the vote](cluster::Vote): ballots, promises, and the change that has won.
 //!
-//! It knows nothing of sessions, or of which nodes are a quorum. `voting` brings it both.
+//! It knows nothing of connections, or of which nodes are a quorum. Its user brings it both. That is a controller,
+//! or else a node that stands in for one to reopen a reshape's slots.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::timeouts::HEARTBEAT_INTERVAL;
-use cluster::{
-    Ballot, ClusterMap, MapChange, MapVersion, MonoTime, NodeId, Proposal, VoteAnswer, VoteOutcome,
-};
 use probes::{RarePath, Rule, follows_rule, reach};
 
-use crate::SessionId;
-use crate::plan::stable_hash;
+use crate::timeouts::HEARTBEAT_INTERVAL;
+use crate::{
+    Ballot, ClusterMap, MapChange, MapVersion, MonoTime, NodeId, Proposal, VoteAnswer, VoteOutcome,
+    stable_hash,
+};
 
 /// A controller that has been outbid waits one to two times this long, and twice as long after each further
 /// defeat. So one of two rivals soon has the time for both of its round trips, however long those are.
@@ -30,7 +30,7 @@ const MAX_DOUBLINGS: u32 = 7;
 ///   A controller that merely finishes or stores the change does not. [ask-for-promises]
 /// - If any promise names an accepted change, the one with the highest ballot is proposed. [finish-accepted]
 /// - A change that has won stays in [`Stage::Won`] until the store has it, since no other can win.
-pub(crate) struct Proposer {
+pub struct Proposer {
     /// See [`Ballot::proposer`].
     id: u64,
     stage: Stage,
@@ -58,7 +58,7 @@ enum Stage {
 }
 
 /// One proposal, and its answers so far.
-pub(crate) struct Poll {
+pub struct Poll {
     proposal: Proposal,
     /// The members that an operator has said are stopped, in the request for which this poll began.
     stopped: BTreeSet<NodeId>,
@@ -72,12 +72,13 @@ pub(crate) struct Poll {
 
 /// How a node was last asked.
 struct Question {
-    session: SessionId,
+    route: u64,
     asked_at: MonoTime,
     repeats: u32,
 }
 
 impl Proposer {
+    /// A proposer with no ballot. Its `id` must be random.
     pub fn new(id: u64) -> Self {
         Self {
             id,
@@ -95,10 +96,12 @@ impl Proposer {
         matches!(self.stage, Stage::Polling(_) | Stage::Won(_))
     }
 
+    /// Whether this proposer has made the present version.
     pub fn is_author(&self) -> bool {
         self.is_author
     }
 
+    /// When it may start its next ballot.
     pub fn resumes_at(&self) -> MonoTime {
         self.resumes_at
     }
@@ -108,14 +111,17 @@ impl Proposer {
         if let Stage::Ready(ballot) = self.stage { Some(ballot) } else { None }
     }
 
+    /// The poll that is under way, if any.
     pub fn poll(&self) -> Option<&Poll> {
         if let Stage::Polling(poll) = &self.stage { Some(poll) } else { None }
     }
 
+    /// See [`Self::poll`].
     pub fn poll_mut(&mut self) -> Option<&mut Poll> {
         if let Stage::Polling(poll) = &mut self.stage { Some(poll) } else { None }
     }
 
+    /// The change that has won, until the map has it.
     pub fn winning_change(&self) -> Option<&MapChange> {
         if let Stage::Won(change) = &self.stage { Some(change) } else { None }
     }
@@ -147,6 +153,7 @@ impl Proposer {
         self.proposed_version = Some(version);
     }
 
+    /// Turns to the successor of `map`.
     pub fn handle_new_map(&mut self, map: &ClusterMap) {
         self.is_author = self.proposed_version.take() == Some(map.version());
         self.stage = if self.is_author { Stage::Ready(Ballot::OF_AUTHOR) } else { Stage::Idle };
@@ -238,10 +245,12 @@ impl Proposer {
 }
 
 impl Poll {
+    /// The members that an operator has said are stopped.
     pub fn stopped(&self) -> &BTreeSet<NodeId> {
         &self.stopped
     }
 
+    /// The nodes that have promised, or accepted.
     pub fn granted(&self) -> &BTreeSet<NodeId> {
         &self.granted
     }
@@ -252,28 +261,30 @@ impl Poll {
         self.is_asking_due = true;
     }
 
+    /// Whether the answers should be counted again.
     pub fn take_count_due(&mut self) -> bool {
         std::mem::take(&mut self.is_count_due)
     }
 
+    /// Whether the silent nodes should be asked again.
     pub fn take_asking_due(&mut self) -> bool {
         std::mem::take(&mut self.is_asking_due)
     }
 
-    /// The proposal, if `node` is to be asked through `session` now.
+    /// The proposal, if `node` is to be asked now, by the `route` with this number.
     ///
     /// A node that lacks the base gives no answer, and a full connection or a relay may lose one. So a
     /// silent node is asked again, at growing intervals since a change can be large.
-    pub fn ask(&mut self, node: NodeId, session: SessionId, now: MonoTime) -> Option<Proposal> {
+    pub fn ask(&mut self, node: NodeId, route: u64, now: MonoTime) -> Option<Proposal> {
         let repeats = match self.questions.get(&node) {
             _ if self.granted.contains(&node) => return None,
-            Some(last) if last.session == session => {
+            Some(last) if last.route == route => {
                 let wait = HEARTBEAT_INTERVAL * (1 << last.repeats.min(MAX_DOUBLINGS));
                 (now - last.asked_at >= wait).then_some(last.repeats + 1)?
             }
             _ => 0,
         };
-        self.questions.insert(node, Question { session, asked_at: now, repeats });
+        self.questions.insert(node, Question { route, asked_at: now, repeats });
         Some(self.proposal.clone())
     }
 

@@ -1,0 +1,190 @@
+//! Reopens the slots that a reshape has closed, if no controller switches them in time (`journal/1082`).
+//!
+//! An owner that has sealed its copy cannot just serve again, since the switch may have won its vote. Only the voters
+//! know. So a holder of a closed stripe holds [the vote](cluster::Vote) on the next version itself. It finishes the
+//! change that voters have accepted, or else proposes to cancel the closed batches, and tells every member of the
+//! result. A controller takes that version from the nodes, as it does after its store has been set back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::{
+    Ballot, ClusterMap, MapChange, MapUpdate, MapVersion, MonoTime, NodeId, Proposal, Proposer,
+    VoteAnswer, Voters, stable_hash,
+};
+use itertools::Itertools;
+
+use crate::Node;
+use crate::continuity::Withheld;
+use crate::transport::{PeerMessage, ReopeningMessage};
+
+/// The first holder waits this much longer than a controller would, and each of the others as much again.
+const STAGGER: Duration = Duration::from_millis(200);
+/// A holder's wait doubles each time that it meets a rival, so that a controller which is far away gets its turn.
+const MAX_DOUBLINGS: u32 = 6;
+
+/// One holder's part in finding the successor of a version that has closed stripes.
+///
+/// # Invariant
+///
+/// No other node is asked before this one has granted the proposal, though it may have no votes. No store decides
+/// between this vote and a controller's last resort. But that needs an answer from this node, and so learns of the change.
+pub struct Reopening {
+    base: MapVersion,
+    proposer: Proposer,
+    /// They are counted only once a vote begins, since a controller nearly always comes first.
+    voters: Voters,
+    wait: Duration,
+    waiting_since: MonoTime,
+    rivals_met: u32,
+}
+
+impl Reopening {
+    /// It is `None` unless `node` holds a lane of a closed stripe.
+    fn of(map: &ClusterMap, node: NodeId, now: MonoTime) -> Option<Box<Self>> {
+        let job = map.settings.reshape?;
+        let closed = map.stripes.iter().filter(|stripe| stripe.is_closed());
+        let rank = closed.flat_map(|stripe| stripe.nodes()).unique().position(|it| it == node)?;
+        Some(Box::new(Self {
+            base: map.version(),
+            proposer: Proposer::new(node.0),
+            voters: Voters::default(),
+            wait: job.closed_timeout() + STAGGER * (rank as u32 + 1),
+            waiting_since: now,
+            rivals_met: 0,
+        }))
+    }
+
+    fn is_due(&self, now: MonoTime) -> bool {
+        let wait = self.wait * (1 << self.rivals_met.min(MAX_DOUBLINGS));
+        !self.proposer.is_busy() && now - self.waiting_since >= wait
+    }
+
+    fn handle_answer(
+        &mut self,
+        voter: NodeId,
+        answer: VoteAnswer,
+        map: &ClusterMap,
+        now: MonoTime,
+    ) {
+        if self.proposer.handle_answer(voter, answer, map, now) {
+            self.rivals_met += 1;
+            self.waiting_since = now;
+        }
+        let Some(poll) = self.proposer.poll() else { return };
+        let granted = poll.granted().iter().filter_map(|node| map.members.get(node));
+        if !self.voters.is_majority(granted.map(|member| &member.profile)) {
+            return;
+        }
+        self.proposer.handle_quorum();
+        if let Some(ballot) = self.proposer.ballot() {
+            self.proposer.propose(cancellation(map, ballot), BTreeSet::new());
+        }
+    }
+}
+
+/// The change that cancels every closed batch, as a controller would after the same wait.
+fn cancellation(map: &ClusterMap, ballot: Ballot) -> MapChange {
+    let version = map.version().jump(stable_hash((ballot.proposer, ballot.round)));
+    let closed = map.stripes.iter().filter(|stripe| stripe.is_closed());
+    let mut next = map.clone();
+    next.cancel_batches(&closed.filter_map(|stripe| stripe.stage.batch()).collect(), version);
+    next.settings.reshape.iter_mut().for_each(|job| job.setbacks = job.setbacks.saturating_add(1));
+    next.history = map.history.continued(&[], version).expect("versions only rise");
+    MapChange::diff(map, &next)
+}
+
+impl Node {
+    /// Begins a vote if one is due, and asks the silent voters again.
+    pub(crate) fn tick_reopening(&mut self) {
+        let now = self.now.instant;
+        let Some((mut reopening, map)) = self.take_reopening().or_else(|| {
+            let reopening = Reopening::of(self.membership.map()?, self.id, now)?;
+            Some((reopening, Arc::clone(self.membership.shared_map()?)))
+        }) else {
+            return;
+        };
+        if reopening.is_due(now) {
+            reopening.voters = Voters::of(&map);
+            reopening.proposer.prepare(&map, BTreeSet::new());
+        }
+        self.advance_reopening(reopening, &map);
+    }
+
+    pub(crate) fn handle_reopening_message(&mut self, peer: NodeId, message: ReopeningMessage) {
+        let Some(version) = self.membership.map().map(ClusterMap::version) else { return };
+        match message {
+            ReopeningMessage::Propose(proposal) if proposal.base.1 != version => {
+                self.send_for_reopening(peer, ReopeningMessage::Version(version));
+            }
+            ReopeningMessage::Propose(proposal) => {
+                if let Some(answer) = self.vote_without_controller(*proposal) {
+                    self.send_for_reopening(peer, ReopeningMessage::Voted(answer.into()));
+                }
+            }
+            ReopeningMessage::Voted(answer) => {
+                if let Some((mut reopening, map)) = self.take_reopening() {
+                    reopening.handle_answer(peer, *answer, &map, self.now.instant);
+                    self.advance_reopening(reopening, &map);
+                }
+            }
+            ReopeningMessage::Version(_) => {}
+        }
+    }
+
+    /// Takes the reopening out, with its base. One whose base has a successor is over.
+    fn take_reopening(&mut self) -> Option<(Box<Reopening>, Arc<ClusterMap>)> {
+        let reopening = self.membership.reopening.take()?;
+        self.membership.map().filter(|map| map.version() == reopening.base)?;
+        Some((reopening, Arc::clone(self.membership.shared_map()?)))
+    }
+
+    fn advance_reopening(&mut self, mut reopening: Box<Reopening>, map: &ClusterMap) {
+        let (id, now) = (self.id, self.now.instant);
+        while let Some(poll) = reopening.proposer.poll_mut()
+            && self.may_vote_without_controller()
+            && let Some(answer) = poll.ask(id, id.0, now).and_then(|it| self.vote(it))
+        {
+            reopening.handle_answer(id, answer, map, now);
+        }
+        if let Some(change) = reopening.proposer.winning_change() {
+            return self.announce_reopening(change.clone(), map);
+        }
+        if let Some(poll) = reopening.proposer.poll_mut().filter(|it| it.granted().contains(&id)) {
+            for &voter in map.members.keys().filter(|&&it| reopening.voters.votes_of(it) > 0) {
+                if let Some(proposal) = poll.ask(voter, voter.0, now) {
+                    self.send_for_reopening(voter, ReopeningMessage::Propose(proposal.into()));
+                }
+            }
+        }
+        self.membership.reopening = Some(reopening);
+    }
+
+    fn announce_reopening(&mut self, change: MapChange, base: &ClusterMap) {
+        let version = change.to;
+        tracing::warn!(%version, "no controller has switched a reshape's slots in time, so the nodes have changed the map");
+        self.handle_update(MapUpdate::Changes(vec![change.into()]));
+        for &member in base.members.keys() {
+            self.send_for_reopening(member, ReopeningMessage::Version(version));
+        }
+    }
+
+    /// A node that has been set back to a snapshot may have forgotten a vote. It is given the time to find that out.
+    fn may_vote_without_controller(&mut self) -> bool {
+        self.continuity.withheld(self.now.instant) == Withheld::Nothing
+    }
+
+    fn vote_without_controller(&mut self, proposal: Proposal) -> Option<VoteAnswer> {
+        self.may_vote_without_controller().then(|| self.vote(proposal))?
+    }
+
+    fn send_for_reopening(&mut self, peer: NodeId, message: ReopeningMessage) {
+        let outbox = self.lanes.outbox_mut();
+        if let Some(map) = self.membership.map()
+            && self.transport.ensure_link_to_member(peer, map, outbox)
+        {
+            outbox.send(peer, &PeerMessage::Reopening(message));
+        }
+    }
+}
