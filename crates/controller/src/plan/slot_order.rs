@@ -9,6 +9,9 @@ use rustc_hash::FxHashMap;
 use super::placement::{Fit, MemberLoad};
 use super::{MapBuilder, Placement};
 
+/// To extend a run, a node may get ahead of the lightest by this part of its share (`journal/1083`).
+const RUN_SLACK: f64 = 0.05;
+
 /// The stripes in the order of their slots, which is the same for every place of a group's stripes.
 pub(super) fn stripes_in_order(map: &ClusterMap) -> impl Iterator<Item = StripeId> {
     map.slots.iter().filter(|range| range.lane.place == 0).map(|range| range.lane.stripe)
@@ -62,10 +65,16 @@ impl SlotOrder {
         let neighbours = self.neighbours(map, lane).into_iter().flatten();
         let neighbours = neighbours.map(|node| placement.member_load(node));
         let willing = neighbours.filter(|it| it.pod == stripe.pod && !it.sheds_lanes);
-        let is_short = |it: &&MemberLoad| {
-            let load = it.load(None) + it.load_of(placement.weight(lane.stripe));
-            f64::from(load) <= placement.even_load(stripe.pod, None)
+        let load_with_lane =
+            |it: &MemberLoad| f64::from(it.load(None) + it.load_of(placement.weight(lane.stripe)));
+        let share = placement.even_load(stripe.pod, None);
+        // Once every node that could take the lane has its share, they would otherwise take turns lane by lane.
+        let most = if load_with_lane(best) > share {
+            load_with_lane(best) + RUN_SLACK * share
+        } else {
+            share
         };
+        let is_short = |it: &&MemberLoad| load_with_lane(it) <= most;
         placement.fitting(willing, lane, stripe).find(is_short).unwrap_or(best)
     }
 

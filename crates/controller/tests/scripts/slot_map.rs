@@ -12,9 +12,8 @@ use crate::rig::*;
 
 const NODES_PER_HOST: usize = 4;
 const MOST_RANGES_PER_MASTER: f64 = 4.0;
-/// A pod of fewer nodes has more ranges while a group has vacancies, whose lanes lie all over the pod.
-const SMALL_POD_NODES: usize = 88;
-const MOST_RANGES_WITH_VACANCIES: f64 = 7.0;
+/// The heirs of a dead host are chosen for a quick rebuild, and keep its lanes until it is replaced.
+const MOST_RANGES_WITH_DEAD_HOSTS: f64 = 7.0;
 
 /// Servers of four nodes at 6+2. Each step waits for the moves to end, and checks the slot map.
 struct Fleet(TestCluster);
@@ -32,22 +31,22 @@ impl Fleet {
         let first = self.0.nodes.len();
         (first..first + NODES_PER_HOST * hosts)
             .for_each(|it| self.0.start(profile(it, NODES_PER_HOST, None)));
-        self.check(&format!("{hosts} hosts have joined"));
+        self.check(&format!("{hosts} hosts have joined"), MOST_RANGES_PER_MASTER);
     }
 
     fn drain(&mut self, host: usize) {
         for node in nodes_of(host) {
             self.0.admin_request(AdminRequest::Drain { address: format!("n{node}:7000") });
         }
-        self.check("a host is drained");
+        self.check("a host is drained", MOST_RANGES_PER_MASTER);
     }
 
     fn kill(&mut self, host: usize) {
         self.0.set(nodes_of(host), ProcessState::Killed);
-        self.check("a host is dead");
+        self.check("a host is dead", MOST_RANGES_WITH_DEAD_HOSTS);
     }
 
-    fn check(&mut self, when: &str) {
+    fn check(&mut self, when: &str, most: f64) {
         let mut moved = BTreeSet::new();
         let mut calm_steps = 0;
         while calm_steps < 15 {
@@ -68,15 +67,6 @@ impl Fleet {
             "{when}: {ranges} ranges, {each:.1} a master, {moves} moves, {unevenness:.2} from even"
         );
         println!("{outcome}");
-        let roles = Vec::from_iter(map.members.values().filter_map(|member| member.role));
-        let groups = BTreeSet::from_iter(map.stripes.iter().map(|it| (it.pod, it.group)));
-        let is_small_with_vacancies =
-            roles.len() < SMALL_POD_NODES.min(groups.len() * map.code.width());
-        let most = if is_small_with_vacancies {
-            MOST_RANGES_WITH_VACANCIES
-        } else {
-            MOST_RANGES_PER_MASTER
-        };
         assert!(each <= most, "{outcome}");
         assert_even_in_memory(&map);
     }
