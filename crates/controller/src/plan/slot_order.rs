@@ -10,7 +10,7 @@ use super::placement::{Fit, MemberLoad};
 use super::{MapBuilder, Placement};
 
 /// To extend a run, a node may get ahead of the lightest by this part of its share (`journal/1083`).
-const RUN_SLACK: f64 = 0.05;
+const RUN_SLACK: f64 = 0.04;
 
 /// The stripes in the order of their slots, which is the same for every place of a group's stripes.
 pub(super) fn stripes_in_order(map: &ClusterMap) -> impl Iterator<Item = StripeId> {
