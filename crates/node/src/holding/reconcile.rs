@@ -37,6 +37,7 @@ pub fn apply_map(
     // A reshape has retired these lanes' stripes, and may have given their ids to others.
     let ended = table.iter().filter(|(id, lane)| lane.origin() < map.stripe(id.stripe).born);
     for id in Vec::from_iter(ended.map(|(id, _)| id)) {
+        table.note_end_of_source(id);
         let lane = table.take(id).expect("it has just been listed");
         holding.keep_dormant(table, id, *lane);
     }

@@ -1,12 +1,13 @@
 //! What a data lane does for a reshape, as a source or as a target.
 
-use cluster::Stripe;
+use cluster::{LaneId, Stripe};
 use keyspace::{KeyChange, Keyspace, TxnAbort, ValueError};
 use probes::{Rule, follows_rule};
 
 use super::data::DataLane;
 use super::handle::LaneHandle;
-use super::txn::{ReplyGate, TxnDenial, TxnOptions};
+use super::table::LaneTable;
+use super::txn::{GateState, ReplyGate, TxnDenial, TxnOptions};
 
 /// Whether clients can use a lane, as far as a reshape decides that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,30 @@ impl DataLane {
     /// The time of day for background work. Nothing expires in a target, whose source may yet prolong any key.
     pub(super) fn background_unix_ms(&self, options: TxnOptions) -> u64 {
         if self.has_clients() { self.unix_ms(options) } else { TxnOptions::HELD_UNIX_MS }
+    }
+}
+
+impl LaneTable {
+    /// Notes how much a lane has saved, because a reshape has retired its stripe.
+    pub fn note_end_of_source(&mut self, lane: LaneId) {
+        if let Some(data) = self.data(lane).filter(|data| data.has_clients())
+            && let Some(position) = data.acknowledged()
+        {
+            let saved = ReplyGate { lane, generation: data.generation, position, wrote: true };
+            self.ended_sources.insert(lane, saved);
+        }
+    }
+
+    /// The state of a gate whose generation is over.
+    #[cold]
+    pub(super) fn check_gate_of_ended(&self, gate: &ReplyGate) -> GateState {
+        let covers =
+            |it: &ReplyGate| it.generation == gate.generation && gate.position <= it.position;
+        if self.ended_sources.get(&gate.lane).is_some_and(covers) {
+            GateState::Open
+        } else {
+            GateState::Failed
+        }
     }
 }
 
