@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use probes::{Rule, follows_rule};
+use rustc_hash::FxHashMap;
 
 use crate::{ClusterMap, MemberState, NodeId, NodeProfile};
 
@@ -116,7 +117,7 @@ impl Voters {
 /// An heir has no vote, since its stripe can lose it at no cost. An absent holder keeps its vote until the heir
 /// is whole: it may only be restarting, whereas an heir that still seems up may have lost its power.
 fn count_places(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
-    let mut counts = BTreeMap::new();
+    let mut counts = FxHashMap::default();
     // A target of a reshape has nothing that could be lost.
     for stripe in map.stripes.iter().filter(|stripe| stripe.has_slots()) {
         for (place, holder) in (0..).zip(&stripe.places) {
@@ -127,7 +128,7 @@ fn count_places(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
             }
         }
     }
-    counts
+    counts.into_iter().collect()
 }
 
 impl ClusterMap {
