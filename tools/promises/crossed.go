@@ -38,8 +38,10 @@ func amidReshapes(episode func(*run)) func(*run) {
 	}
 }
 
-// controlOutage leaves no controller for a moment, so that handovers are broken off at every step.
-func (r *run) controlOutage(rng *rand.Rand) {
-	sleep(1 + 4*rng.Float64())
-	r.hitControl(r.controllers, oneOf(rng, "kill", "pause"), oneOf(rng, 0.1, 0.5))
+// controlOutages leave no controller for one of these numbers of seconds, so that planned work is broken off at every step.
+func controlOutages(lengths ...float64) func(*run, *rand.Rand) {
+	return func(r *run, rng *rand.Rand) {
+		sleep(1 + 4*rng.Float64())
+		r.hitControl(r.controllers, oneOf(rng, "kill", "pause"), oneOf(rng, lengths...))
+	}
 }
