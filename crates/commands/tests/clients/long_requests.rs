@@ -128,3 +128,30 @@ fn a_transaction_or_a_script_can_trim_a_large_set_and_write_the_longest_strings(
     assert_eq!(clients.ask("dbsize"), "5");
     clients.check_lanes();
 }
+
+#[test]
+fn a_consumer_that_is_far_behind_catches_up_with_no_count() {
+    let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
+    (1..=12_000).for_each(|id| _ = clients.ask(&format!("xadd s {id}-1 job j")));
+    clients.ask("xgroup create s g 0");
+    let counts =
+        [(); 4].map(|()| clients.ask("xreadgroup group g c streams s >").matches("job").count());
+    assert_eq!(counts, [5000, 5000, 2000, 0]);
+}
+
+#[test]
+fn a_long_search_holds_writers_off_and_removes_nothing_from_a_list_that_has_expired() {
+    const REMOVAL: &[u8] = b"lrem jobs 0 last\r\n";
+    for (expires, reply) in [(false, ":1\r\n"), (true, ":0\r\n")] {
+        let mut clients = TestClients::with_clocks(clocks::stepping(0, 0));
+        let job = "j".repeat(100_000);
+        (0..300).for_each(|_| _ = clients.send(&["rpush", "jobs", &job]));
+        clients.ask("rpush jobs last; pexpire jobs 1000");
+        clocks::set_steps(100, 1);
+        clients.begin(REMOVAL);
+        assert_eq!(clients.offer(1, b"lpop jobs\r\n"), StepResult::Waiting);
+        clients.host.unix_us += if expires { 2_000_000 } else { 0 };
+        assert_eq!(clients.finish(REMOVAL), reply);
+        assert_eq!(clients.ask("llen jobs"), if expires { "0" } else { "300" });
+    }
+}

@@ -297,7 +297,7 @@ fn remove(txn: &mut CommandTxn, args: RequestArgs, kind: RangeKind) -> CommandRe
 
 /// Whether to remove so many `members` from a large set of this `length` by a trim, after which maintenance goes
 /// over the whole set. To remove one by itself takes as long as to sweep about a hundred.
-fn is_worth_a_sweep(members: usize, length: usize) -> bool {
+pub fn is_worth_a_sweep(members: usize, length: usize) -> bool {
     members > MAX_SINGLE_REMOVALS || members > (length / 100).max(MIN_TRIMMED_MEMBERS)
 }
 

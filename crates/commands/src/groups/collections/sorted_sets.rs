@@ -4,6 +4,7 @@ use keyspace::ValueKind::SortedSet;
 use keyspace::{Direction, MemberUpdate};
 use resp::RequestArgs;
 
+use super::ranges::is_worth_a_sweep;
 use super::{
     MemberFormat, MultiPop, OwnedMember, SCAN_NOTE, count, parse_pop_count, random_members, remove,
     remove_read, reply_for_each, scan,
@@ -178,8 +179,12 @@ fn take_from_end(
         Direction::Ascending => 0..count,
         Direction::Descending => length.saturating_sub(count)..length,
     };
-    set.for_each_in(ranks, direction, OwnedMember::collector(&mut taken, txn.meter))?;
-    remove_read(txn, (key, SortedSet), &taken, length)?;
+    set.for_each_in(ranks.clone(), direction, OwnedMember::collector(&mut taken, txn.meter))?;
+    if !set.is_packed() && (count < length) && is_worth_a_sweep(count, length) {
+        txn.keys.trim(key, ranks)?;
+    } else {
+        remove_read(txn, (key, SortedSet), &taken, length)?;
+    }
     if !taken.is_empty() {
         let event = if direction == Direction::Ascending { "zpopmin" } else { "zpopmax" };
         txn.name_removal(event, key, length - taken.len());

@@ -27,12 +27,14 @@ pub const COMMANDS: &[CommandSpec] = &[
         .keys(KeySpec::Streams).category(Blocking).with_difference(BLOCKING_NOTE),
     data("xreadgroup", -7, &[Write], xreadgroup, "Gives a group's next entries to one of its consumers, or waits for some.")
         .keys(KeySpec::Streams).category(Blocking)
-        .with_difference("It returns at most 10,000 entries of a stream at a time. Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
+        .with_difference("With no `COUNT`, or one of over 10,000, it returns at most 5,000 entries of a stream. Like every change to a group, it breaks a `WATCH` of the stream and invalidates cached reads of it."),
 ];
 
-/// One request could not make more entries pending. Without this bound, a consumer that gives no `COUNT` and has
-/// fallen far behind would be refused at every try.
+/// One request has no time to make more entries pending.
 const MAX_GROUP_READ_ENTRIES: usize = 10_000;
+/// A consumer that asks for more, or for all, gets a number that leaves time to spare. Once it had fallen far
+/// behind, it would otherwise be refused at every try.
+const UNCOUNTED_GROUP_READ_ENTRIES: usize = 5_000;
 
 const NO_GROUP_CONTEXT: &str = " in XREADGROUP with GROUP option";
 
@@ -201,7 +203,9 @@ fn parse_history_id(word: &[u8]) -> CommandResult<Option<StreamId>> {
 
 fn xreadgroup(txn: &mut CommandTxn, args: RequestArgs) -> CommandResult {
     let mut request = ReadRequest::parse(txn, args, true)?;
-    request.count = request.count.min(MAX_GROUP_READ_ENTRIES);
+    if request.count > MAX_GROUP_READ_ENTRIES {
+        request.count = UNCOUNTED_GROUP_READ_ENTRIES;
+    }
     let (group_name, consumer_name) =
         request.reader.ok_or("ERR Missing GROUP option for XREADGROUP")?;
     let mut history_ids = Vec::new();
