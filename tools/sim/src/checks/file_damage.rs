@@ -73,6 +73,15 @@ impl FileDamage {
     }
 }
 
+impl DirSnapshot {
+    /// The lanes that have a log here, each with the origin of its pages.
+    pub fn lanes(&self) -> Vec<(LaneId, MapVersion)> {
+        let logs = self.paths().filter(|path| path.extension() == Some("log".as_ref()));
+        let layouts = logs.filter_map(|path| LogLayout::of(self.file(path)?));
+        layouts.map(|log| (log.lane, log.origin)).collect()
+    }
+}
+
 impl LogLayout {
     fn of(file: &[u8]) -> Option<Self> {
         let number = |offset: usize, bytes: usize| {

@@ -242,6 +242,22 @@ fn a_move_and_a_replacement_that_the_store_forgets_give_no_stale_read() {
     world.judge_split(key);
 }
 
+/// The same as the next, where the vote is left with the former holder of a lane that has just been moved.
+#[test]
+#[should_panic(expected = "BeyondRepair")]
+fn known_bug_a_store_that_forgets_the_end_of_a_move_leaves_no_quorum_after_m_more_deaths() {
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let former = world.holder(0);
+    let before = world.end_a_move(0);
+    world.end_all(&CONTROLLERS[..1], MachineState::PoweredOff);
+    world.inject(Fault::SetStoreBack(Some(before)));
+    world.end_all(&[former], MachineState::Stopped);
+    world.kill(&[1, 2]);
+    world.start_all(&CONTROLLERS[..1]);
+    world.wait(10_000);
+    world.assert_heals();
+}
+
 /// The status has said `protected`, so m more nodes may fail. But the only version that is left gives a vote to the first
 /// dead node, and the two voters that are left cannot show that its successor has won (`journal/922`).
 #[test]

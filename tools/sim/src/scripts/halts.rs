@@ -137,6 +137,33 @@ fn a_controller_trusts_its_store_again_once_another_has_written_the_map_back() {
     assert!(world.processes.controllers[&0].controller.is_store_writable());
 }
 
+#[test]
+fn only_k_holders_that_have_lost_their_memory_let_a_stripe_stay_unverified() {
+    let mut world = cluster("2+1", 3, |it| it.keeps_lanes = true);
+    let (map, holders) = (world.map(), world.holders(0..3));
+    world.end_all(&holders[..1], MachineState::PoweredOff);
+    world.end_all(&holders[1..2], MachineState::Stopped);
+    assert!(!world.processes.failures.have_k_holders_failed(&map.stripes[0]));
+    world.end_all(&holders[2..], MachineState::PoweredOff);
+    assert!(world.processes.failures.have_k_holders_failed(&map.stripes[0]));
+}
+
+/// The map has halted the stripe and called the owner dead, and no quorum is left to take that back.
+#[test]
+fn an_owner_that_is_back_in_a_standstill_is_read_and_is_not_called_refused() {
+    let mut world = cluster("6+2", 8, |it| it.controllers = 1);
+    world.stop_clients().unwrap();
+    let (key, away) = (world.key_at(0), world.holders(0..3));
+    world.reject(&away, &[&world.nodes_except(&away)[..], &super::CONTROLLERS].concat(), 2000);
+    world.wait(1000);
+    assert!(world.map().stripes[0].halted && world.holder(0) == away[0]);
+    world.kill(&[1, 2, 3, 4]);
+    world.wait(8000);
+    let client = DirectClient::connect(&mut world, &key);
+    assert_eq!(client.ask_briefly(&mut world, &["GET", &key], millis(5000)), "$-1\r\n");
+    world.audit_standstill().unwrap();
+}
+
 /// The owner reaches m holders. But the map has called one of them dead, and no quorum is left to take that back.
 #[test]
 fn a_holder_that_was_taken_for_dead_grants_leases_while_the_map_stands() {

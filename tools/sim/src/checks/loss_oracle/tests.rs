@@ -1,4 +1,4 @@
-//! Two copies of one lane on one machine are told apart.
+//! Two copies of one lane on one machine are told apart, and so are a dropped lane and one that is yet to be begun.
 
 use std::time::Duration;
 
@@ -10,7 +10,9 @@ use crate::checks::FileDamage;
 use crate::direct_client::DirectClient;
 use crate::faults::Fault;
 use crate::network::MachineState;
+use crate::returns::{filled_cluster, whole_holders};
 use crate::scripts::cluster;
+use crate::state_dirs::Filler;
 use crate::time::millis;
 use crate::world::World;
 
@@ -67,7 +69,6 @@ fn restart_without(
 /// The next process has yet to be shown the later map, and so has only the copy.
 fn world_with_an_heir_that_has_not_begun() -> (World, NodeAddress, [MapVersion; 2]) {
     let (mut world, address, origins @ [copy, heir]) = make_a_target_the_heir();
-    world.inject(Fault::FreezeStore(millis(1000)));
     world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
     world.inject(Fault::Start(ActorId::Node(address)));
     world.cut(&[ActorId::Controller(0)], &[ActorId::Node(address)], 301);
@@ -102,5 +103,45 @@ fn another_copy_of_a_lane_does_not_hide_that_the_needed_one_was_dropped() {
     });
     let verdict = restart_without(&mut world, address, heir, false);
     assert_eq!(world.processes.nodes[&address].node.kept_lanes(), [(LANE, copy)]);
+    assert_eq!(verdict, Err(Violation::NeedlessRebuild(address, LANE)));
+}
+
+/// An heir with a full tmpfs stops before it knows of its lane. Its next process begins the empty layer, with no
+/// room for its files, and leaves no map either.
+fn world_with_a_layer_that_had_no_room() -> (World, NodeAddress, MapVersion) {
+    let mut world = filled_cluster(0, 7, true);
+    let (holders, owner) = (whole_holders(&world), world.holder(0));
+    let address = (0..7).map(NodeAddress).find(|&it| !holders.contains(&Some(it))).unwrap();
+    world.inject(Fault::FillTmpfs(address, Some(Filler::Greedy)));
+    world.kill(&[0]);
+    run_while(&mut world, |world| world.holder(0) == owner);
+    assert_eq!(world.holder(0), ActorId::Node(address));
+    let origin = world.map().owner(LANE).origin;
+    world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+    world.wait(1000);
+    world.inject(Fault::Start(ActorId::Node(address)));
+    run_while(&mut world, |world| world.processes.nodes[&address].node.kept_lanes().is_empty());
+    world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
+    world.processes.state_dirs.remove_map(address);
+    assert!(world.processes.left_no_files_of(address, (LANE, origin)));
+    (world, address, origin)
+}
+
+#[test]
+fn an_empty_layer_that_had_no_room_is_begun_again_once_its_node_has_a_map() {
+    let (mut world, address, origin) = world_with_a_layer_that_had_no_room();
+    world.inject(Fault::Start(ActorId::Node(address)));
+    let node = &world.processes.nodes[&address].node;
+    assert!(node.map().is_none() && node.kept_lanes().is_empty());
+    run_while(&mut world, |world| world.processes.nodes[&address].node.map().is_none());
+    assert_eq!(world.processes.nodes[&address].node.kept_lanes(), [(LANE, origin)]);
+}
+
+#[test]
+fn a_node_that_never_begins_such_a_layer_again_is_caught() {
+    let (mut world, address, _) = world_with_a_layer_that_had_no_room();
+    world.processes.state_dirs.remove_tenancy(address);
+    world.inject(Fault::Start(ActorId::Node(address)));
+    let verdict = world.run_until(world.network.now + millis(2000));
     assert_eq!(verdict, Err(Violation::NeedlessRebuild(address, LANE)));
 }
