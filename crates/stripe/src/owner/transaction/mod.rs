@@ -28,7 +28,7 @@ use super::Owner;
 use crate::delta::{self, DeltaBuilder, Plane};
 use crate::pages::checksum_range;
 use crate::region::Need;
-use crate::{LaneIo, PageHints, Position};
+use crate::{LaneIo, PacedPrefetches, PageHints, Position};
 
 /// A lane keeps pages once it has had this many transactions since its last tick, so the quiet lanes of a node
 /// take no memory for them.
@@ -57,6 +57,8 @@ struct Changes {
     written: Vec<u32>,
     touched: RefCell<TouchedPages>,
     missing: RefCell<MissingPages>,
+    /// The pages of later requests. A transaction prefetches one at each of its longer steps.
+    upcoming: PacedPrefetches,
 }
 
 /// The pages that a transaction could not use. They are decoded once it has ended.
@@ -68,9 +70,15 @@ struct MissingPages {
 }
 
 impl DeltaBuffers {
+    /// Where to queue the pages of the requests that come next.
+    #[inline]
+    pub fn upcoming_pages(&mut self) -> &mut PacedPrefetches {
+        &mut self.changes.upcoming
+    }
+
     /// Frees the spare capacity that a large transaction left.
     pub fn shrink_buffers(&mut self) {
-        let Changes { delta, written, touched, missing } = &mut self.changes;
+        let Changes { delta, written, touched, missing, .. } = &mut self.changes;
         delta.bytes.shrink_to(64 << 10);
         written.shrink_to(1 << 10);
         touched.get_mut().shrink_buffers();
@@ -129,6 +137,7 @@ impl Owner {
         assert!(self.is_serving(), "only a serving owner takes transactions");
         let (DeltaBuffers { copies, changes }, length) = (buffers, self.length);
         copies.reset(self.pages.geometry());
+        changes.upcoming.issue_one();
         self.recent_transactions = self.recent_transactions.saturating_add(1);
         let kept = self.kept.take();
         let head_bytes =
@@ -152,6 +161,13 @@ impl Owner {
             untouched,
             in_place,
         }
+    }
+
+    /// Drops the kept pages, at a tick. A lane that is still busy keeps new ones from its next transaction on.
+    pub(super) fn drop_kept_pages(&mut self) {
+        self.kept = None;
+        let is_still_busy = self.recent_transactions > BUSY_TRANSACTIONS + BUSY_TRANSACTIONS / 4;
+        self.recent_transactions = if is_still_busy { BUSY_TRANSACTIONS } else { 0 };
     }
 
     /// Makes room for a [`LaneTxn::look_back`], which must not be tried if there is none, or if the log is old.
@@ -480,6 +496,7 @@ impl TxnLane<'_> {
             |first, target, checksums| self.copy_verified(first, target, checksums),
         );
         let run = run.map_err(|page| self.report_corrupt(page))?;
+        self.changes.upcoming.issue_one();
         Ok(Some(&run[skipped..][..length as usize]))
     }
 
@@ -570,6 +587,7 @@ impl TxnLane<'_> {
         kept: Option<&mut KeptPages>,
         length: u32,
     ) -> Result<Position, TxnError> {
+        self.changes.upcoming.issue_one();
         let (Changes { delta, written, .. }, owner) = (&mut *self.changes, &mut *self.owner);
         written.sort_unstable();
         for &page in &*written {

@@ -9,7 +9,7 @@ use probes::{Rule, follows_rule};
 
 use super::{BUSY_TRANSACTIONS, DeltaBuffers, KeptPages};
 use crate::pages::PageSource;
-use crate::{Geometry, Owner};
+use crate::{Geometry, Owner, PacedPrefetches};
 
 /// The most bytes of pages that a reader has at once.
 const MAX_WINDOW_BYTES: usize = 16 << 10;
@@ -24,6 +24,7 @@ pub struct LaneReader<'r> {
     kept: Option<&'r KeptPages>,
     window: &'r mut [u8],
     held: Range<u32>,
+    upcoming: &'r PacedPrefetches,
 }
 
 impl Owner {
@@ -57,7 +58,9 @@ impl Owner {
         };
         let unused_bytes = rest.len().saturating_sub(MAX_WINDOW_BYTES);
         let window = &mut rest[unused_bytes..];
-        Some((head, LaneReader { source, geometry, length: self.length, kept, window, held: 0..0 }))
+        let (length, upcoming) = (self.length, &buffers.changes.upcoming);
+        upcoming.issue_one();
+        Some((head, LaneReader { source, geometry, length, kept, window, held: 0..0, upcoming }))
     }
 }
 
@@ -106,6 +109,7 @@ impl LaneReader<'_> {
         let missing_bytes = self.geometry.bytes_of(self.held.start - pages.start) as usize;
         copy_verified(&self.source, pages.start, &mut self.window[start..start + missing_bytes])?;
         self.held.start = pages.start;
+        self.upcoming.issue_one();
         Some(())
     }
 }
