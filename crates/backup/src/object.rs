@@ -14,6 +14,7 @@
 //!
 //! The name includes the cluster's id, so an object that has been copied from elsewhere is found out.
 
+use std::hash::Hasher;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -68,13 +69,23 @@ pub struct Manifest {
 pub struct NewObject {
     name: String,
     description: Bytes,
-    sections: Vec<Bytes>,
+    /// The pieces of each section.
+    sections: Vec<Vec<Bytes>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Section {
     size_bytes: u32,
     hash: u64,
+}
+
+impl Section {
+    fn of(pieces: &[Bytes]) -> Self {
+        let mut hasher = XxHash3_64::new();
+        pieces.iter().for_each(|piece| hasher.write(piece));
+        let size_bytes = pieces.iter().map(Bytes::len).sum::<usize>() as u32;
+        Self { size_bytes, hash: hasher.finish() }
+    }
 }
 
 /// All that it takes to read and check one section.
@@ -92,14 +103,14 @@ pub(crate) struct ObjectHeader<T> {
 }
 
 impl NewObject {
-    /// A segment, with each lane's part of the backup log.
+    /// A segment, with each lane's part of the backup log in any number of pieces.
     pub fn segment(
         cluster: ClusterId,
         name: SegmentName,
-        lanes: impl IntoIterator<Item = (ChainEntry, Bytes)>,
+        lanes: impl IntoIterator<Item = (ChainEntry, Vec<Bytes>)>,
     ) -> Self {
         let (entries, logs): (Vec<_>, Vec<_>) = lanes.into_iter().unzip();
-        Self::new(name.object(cluster), &entries, logs)
+        Self::in_pieces(name.object(cluster), &entries, logs)
     }
 
     /// One part of a checkpoint's pages.
@@ -117,8 +128,12 @@ impl NewObject {
         description: &impl Serialize,
         sections: Vec<impl Into<Bytes>>,
     ) -> Self {
+        Self::in_pieces(name, description, sections.into_iter().map(|it| vec![it.into()]).collect())
+    }
+
+    fn in_pieces(name: String, description: &impl Serialize, sections: Vec<Vec<Bytes>>) -> Self {
         let description = postcard::to_stdvec(description).expect("it is plain data").into();
-        Self { name, description, sections: sections.into_iter().map(Into::into).collect() }
+        Self { name, description, sections }
     }
 
     /// The object's whole name.
@@ -128,13 +143,14 @@ impl NewObject {
 
     /// The object's size, apart from a few bytes for each section.
     pub fn size_bytes(&self) -> usize {
-        PREFIX_BYTES + self.description.len() + self.sections.iter().map(Bytes::len).sum::<usize>()
+        PREFIX_BYTES
+            + self.description.len()
+            + self.sections.iter().flatten().map(Bytes::len).sum::<usize>()
     }
 
     /// The object's bytes, in pieces.
     pub fn encode(&self) -> Vec<Bytes> {
-        let describe = |it: &Bytes| Section { size_bytes: it.len() as u32, hash: hash(it) };
-        let sections: Vec<_> = self.sections.iter().map(describe).collect();
+        let sections: Vec<_> = self.sections.iter().map(|it| Section::of(it)).collect();
         let header = postcard::to_extend(&sections, self.description.to_vec());
         let header = header.expect("it is plain data");
         let start = [
@@ -145,7 +161,7 @@ impl NewObject {
             &hash(&header).to_le_bytes(),
             &header,
         ];
-        let sections = self.sections.iter().filter(|it| !it.is_empty()).cloned();
+        let sections = self.sections.iter().flatten().filter(|it| !it.is_empty()).cloned();
         [start.concat().into()].into_iter().chain(sections).collect()
     }
 }
@@ -256,7 +272,7 @@ mod tests {
         let segment = SegmentName { log, number: 4, closed_at_us: 81 };
         let manifest = Manifest { chain: 1, place: 2, parts: 3, last_segment: 4 };
         let objects = [
-            NewObject::segment(cluster, segment, [(entry, "deltas".into())]),
+            NewObject::segment(cluster, segment, [(entry, vec!["del".into(), "tas".into()])]),
             NewObject::part(cluster, name, 2, "spans".into()),
             NewObject::manifest(name.manifest(cluster, 77), manifest),
         ];

@@ -404,7 +404,8 @@ mod tests {
             stored: None,
             pending: None,
         };
-        let lanes = (0..).map(entry).zip(["first", "second", "third"].map(Bytes::from));
+        let lanes =
+            (0..).map(entry).zip(["first", "second", "third"].map(|it| vec![Bytes::from(it)]));
         let mut bytes = NewObject::segment(cluster, name, lanes).encode().concat();
         let (size, cache) = (bytes.len(), SegmentIndexCache::default());
         let read = |bytes: &[u8], chain| {

@@ -19,6 +19,7 @@ use probes::{Rule, follows_rule};
 use crate::delta::{self, Extent, Plane};
 use crate::geometry::PageSpan;
 use crate::pages::{self, LanePages, PageSlice};
+use crate::pieces::PieceBuffer;
 use crate::{Geometry, Position};
 
 const BATCH_HEADER_BYTES: usize = 20;
@@ -33,7 +34,7 @@ pub struct MalformedImage;
 /// Encodes saved deltas in batches, each with a label that the node chooses.
 #[derive(Default)]
 pub(crate) struct DeltaLog {
-    bytes: Vec<u8>,
+    bytes: PieceBuffer,
     /// Where the batch that has no label yet begins, or the length of `bytes` if there is none.
     open_batch: usize,
 }
@@ -42,34 +43,34 @@ impl DeltaLog {
     #[inline]
     pub fn push(&mut self, position: Position, delta: &[u8], length_after: u32) {
         if self.open_batch == self.bytes.len() {
-            self.bytes.extend_from_slice(&[0; BATCH_HEADER_BYTES]);
-            self.bytes[self.open_batch + 8..][..8].copy_from_slice(&position.0.to_le_bytes());
+            let mut header = [0; BATCH_HEADER_BYTES];
+            header[8..16].copy_from_slice(&position.0.to_le_bytes());
+            self.bytes.append(&header);
         }
-        self.bytes.extend_from_slice(&length_after.to_le_bytes());
-        self.bytes.extend_from_slice(&(delta.len() as u32).to_le_bytes());
-        self.bytes.extend_from_slice(delta);
+        self.bytes.append([length_after, delta.len() as u32].map(u32::to_le_bytes).as_flattened());
+        self.bytes.append(delta);
     }
 
     /// Labels the open batch, and returns its size.
     #[inline]
     pub fn end_batch(&mut self, label: u64) -> usize {
         let start = std::mem::replace(&mut self.open_batch, self.bytes.len());
-        let batch = &mut self.bytes[start..];
-        if let Some((header, deltas)) = batch.split_at_mut_checked(BATCH_HEADER_BYTES) {
-            header[..8].copy_from_slice(&label.to_le_bytes());
-            header[16..].copy_from_slice(&(deltas.len() as u32).to_le_bytes());
+        let batch_bytes = self.bytes.len() - start;
+        if let Some(delta_bytes) = batch_bytes.checked_sub(BATCH_HEADER_BYTES) {
+            self.bytes.overwrite(start, &label.to_le_bytes());
+            self.bytes.overwrite(start + 16, &(delta_bytes as u32).to_le_bytes());
         }
-        batch.len()
+        batch_bytes
     }
 
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()
     }
 
-    pub fn take(&mut self, label: u64, buffer: Vec<u8>) -> Vec<u8> {
-        assert!(buffer.is_empty(), "a log begins in an empty buffer");
+    pub fn take(&mut self, label: u64, buffer: Vec<u8>) -> Vec<Vec<u8>> {
         self.end_batch(label);
-        std::mem::replace(self, Self { bytes: buffer, open_batch: 0 }).bytes
+        let next = Self { bytes: PieceBuffer::starting_in(buffer), open_batch: 0 };
+        std::mem::replace(self, next).bytes.into_pieces()
     }
 }
 

@@ -76,14 +76,23 @@ pub struct SentEntry {
 }
 
 impl Chain {
-    /// Takes the deltas that `owner` has logged, for a segment that is closed at `unix_us`.
-    pub fn take_log(&mut self, owner: &mut Owner, unix_us: u64, reuses_buffer: bool) -> Bytes {
-        let log = self.spare.lend(owner.take_backup_log(unix_us, self.spare.take()));
+    /// Takes the deltas that `owner` has logged, in pieces, for a segment that is closed at `unix_us`.
+    pub fn take_log(&mut self, owner: &mut Owner, unix_us: u64, reuses_buffer: bool) -> Vec<Bytes> {
+        let log_bytes = owner.backup_log_bytes();
+        self.log_bytes += log_bytes as u64;
+        let mut next = self.spare.take();
         if !reuses_buffer {
-            self.spare = SpareBuffer::default();
+            return owner
+                .take_backup_log(unix_us, Vec::new())
+                .into_iter()
+                .map(Bytes::from)
+                .collect();
         }
-        self.log_bytes += log.len() as u64;
-        log
+        // Only a log's first piece is kept, so that one must have room for most of the next log.
+        next.reserve(log_bytes);
+        let mut pieces = owner.take_backup_log(unix_us, next).into_iter();
+        let first = pieces.next().map(|it| self.spare.lend(it));
+        first.into_iter().chain(pieces.map(Bytes::from)).collect()
     }
 }
 

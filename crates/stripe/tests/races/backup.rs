@@ -28,7 +28,10 @@ fn a_copy_and_its_log_give_the_lane_though_every_span_is_of_another_position() {
         stripe.deliver();
     });
     assert_eq!(image.verified_bytes(0), Err(MalformedImage), "the log is needed");
-    assert_eq!(image.replay(&stripe.owner(0).take_backup_log(7, Vec::new()), 0), Ok(false));
+    assert_eq!(
+        image.replay(&stripe.owner(0).take_backup_log(7, Vec::new()).concat(), 0),
+        Ok(false)
+    );
     assert_eq!(image.verified_bytes(0), Ok(stripe.owner(0).bytes()));
 }
 
@@ -44,7 +47,7 @@ fn a_copy_leaves_out_unsaved_writes_even_if_they_emptied_the_lane() {
 
     stripe.heal();
     stripe.deliver();
-    image.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
+    image.replay(&stripe.owner(0).take_backup_log(0, Vec::new()).concat(), 0).unwrap();
     assert_eq!(image.verified_bytes(0), Ok(&[][..]));
 }
 
@@ -55,7 +58,7 @@ fn a_replay_stops_at_a_label_and_refuses_a_gap() {
     let logs = [5, 6, 7].map(|label| {
         stripe.write(0, 0, &[label]).unwrap();
         stripe.deliver();
-        stripe.owner(0).take_backup_log(label.into(), Vec::new())
+        stripe.owner(0).take_backup_log(label.into(), Vec::new()).concat()
     });
     assert_eq!(early.replay(&logs.concat(), 6), Ok(true));
     assert_eq!(early.verified_bytes(0).unwrap()[0], 6);
@@ -76,13 +79,13 @@ fn a_write_that_is_retracted_is_never_in_a_backup_though_every_parity_holds_it_f
         stripe.deliver();
     }
     assert!(stripe.owner(0).stable() < position);
-    early.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
+    early.replay(&stripe.owner(0).take_backup_log(0, Vec::new()).concat(), 0).unwrap();
     let mut late = copy(&mut stripe, |_| {});
     assert_eq!([&mut early, &mut late].map(|it| it.verified_bytes(0).unwrap()[10]), [1, 1]);
 
     stripe.heal();
     stripe.deliver();
-    late.replay(&stripe.owner(0).take_backup_log(0, Vec::new()), 0).unwrap();
+    late.replay(&stripe.owner(0).take_backup_log(0, Vec::new()).concat(), 0).unwrap();
     assert_eq!(late.verified_bytes(0), Ok(stripe.owner(0).bytes()));
 }
 
@@ -98,7 +101,7 @@ fn no_number_in_a_copy_or_its_log_is_trusted() {
         let CopyProgress::Next(first) = progress else { break };
         progress = stripe.copy_saved_pages(0, first, &mut spans);
     }
-    let sound = [spans, stripe.owner(0).take_backup_log(0, Vec::new())];
+    let sound = [spans, stripe.owner(0).take_backup_log(0, Vec::new()).concat()];
     let read = |[spans, log]: &[Vec<u8>; 2]| {
         let mut image = LaneImage::new(Geometry::MINIATURE, u32::MAX);
         image.add_spans(spans)?;
@@ -141,7 +144,7 @@ fn a_log_is_refused_before_it_touches_a_page_beyond_what_can_be_spared() {
     stripe.owner(0).start_backup_log();
     stripe.write(0, LENGTH - 1, &[7]).unwrap();
     stripe.deliver();
-    let mut log = stripe.owner(0).take_backup_log(0, Vec::new());
+    let mut log = stripe.owner(0).take_backup_log(0, Vec::new()).concat();
     log[8..16].copy_from_slice(&1u64.to_le_bytes());
     let replay = |spare_bytes| {
         let mut image = LaneImage::new(Geometry::MINIATURE, spare_bytes);

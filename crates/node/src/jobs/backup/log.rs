@@ -149,7 +149,7 @@ impl LogWriter {
         });
         let (sent, lanes): (Vec<_>, Vec<_>) = entries.unzip();
         // A segment with deltas is always followed by another, so that its loss would leave a gap.
-        self.has_news = lanes.iter().any(|(_, log)| !log.is_empty());
+        self.has_news = lanes.iter().any(|(_, log)| log.iter().any(|piece| !piece.is_empty()));
         let name = SegmentName { log: context.target.log, number: self.open_segment, closed_at_us };
         let segment = NewObject::segment(context.target.cluster, name, lanes);
         context.send(RequestPurpose::Segment, StoreTask::Put(segment));
@@ -203,7 +203,7 @@ fn take_segment_entry(
     pending: Option<CheckpointName>,
     unix_us: u64,
     reuses_buffer: bool,
-) -> Option<(SentEntry, (ChainEntry, Bytes))> {
+) -> Option<(SentEntry, (ChainEntry, Vec<Bytes>))> {
     let (backup, owner) = data.backup_mut();
     let (chain, moment) = (backup.chain.as_mut()?, backup.leased?);
     let chain_id = chain.id;
