@@ -27,6 +27,8 @@ const SLICE_PER_UNSAVED_STEP: Duration = Duration::from_micros(25);
 const CATCH_UP_UNSAVED_STEPS: usize = 128;
 /// That holds only for steps of up to this size. One that moves a long value is as long.
 const MAX_CATCH_UP_STEP_BYTES: usize = 16 << 10;
+/// A frugal node compacts all the time, so its steps may take only this part of what it can afford unsaved.
+const FRUGAL_UNSAVED_DIVISOR: usize = 3;
 /// A step that only searches counts as this much compaction, so that every debt is paid in bounded time.
 const MIN_PAYMENT_BYTES: usize = 4 << 10;
 
@@ -38,6 +40,8 @@ pub struct MaintenanceScheduler {
     has_dead_data: bool,
     /// The longest delta of a step since the last tick.
     longest_step_bytes: usize,
+    /// What the unsaved steps may take together.
+    most_unsaved_bytes: usize,
     stopwatch_us: fn() -> u64,
 }
 
@@ -51,6 +55,10 @@ impl Job for MaintenanceScheduler {
         let data_lanes = table.data_lanes().count().max(1);
         let tolerated_bytes = (table.limits().tolerated_bytes / data_lanes) as u32;
         let frugality = if table.budget().is_frugal { FRUGALITY } else { 1 };
+        self.most_unsaved_bytes = match table.budget() {
+            budget if budget.is_frugal => budget.unsaved_bytes / FRUGAL_UNSAVED_DIVISOR,
+            _ => usize::MAX,
+        };
         let affordable_bytes = table.budget().hole_bytes / data_lanes as u64;
         for (id, data) in table.data_lanes_mut() {
             data.set_most_free_bytes(u32::MAX);
@@ -100,6 +108,7 @@ impl MaintenanceScheduler {
             pacer: MaintenancePacer::default(),
             has_dead_data: false,
             longest_step_bytes: 0,
+            most_unsaved_bytes: usize::MAX,
             stopwatch_us,
         }
     }
@@ -120,7 +129,8 @@ impl MaintenanceScheduler {
     }
 
     fn has_room(&self, unsaved_steps: usize) -> bool {
-        !self.due.is_empty() && self.unsaved.len() < unsaved_steps
+        let is_affordable = self.unsaved.len() * self.longest_step_bytes <= self.most_unsaved_bytes;
+        !self.due.is_empty() && self.unsaved.len() < unsaved_steps && is_affordable
     }
 
     /// Runs the steps that writes have paid for, which the pacer cannot refuse. So writes cannot make

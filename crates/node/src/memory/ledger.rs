@@ -25,8 +25,8 @@ const LANE_BYTES_PER_OVERHEAD_BYTE: u64 = 100;
 const LINK_BYTES_PER_UNSAVED_BYTE: usize = 12;
 /// A byte that a peer has yet to acknowledge lies in one link, and in a log at each end.
 const LINK_BYTES_PER_BACKLOG_BYTE: usize = 3;
-/// A byte of the backup's log lies in a buffer that has grown by doubling. The parts of checkpoints that
-/// are on their way take as much as the log itself.
+/// A byte of the backup's log may have a spare buffer behind it. The parts of checkpoints that are on their
+/// way take as much as the log itself.
 const BACKUP_BYTES_PER_LOGGED_BYTE: usize = 3;
 /// A lane may have one byte in this many free, and its share of what the ledger can afford, before its writes
 /// pay for compaction. Steady rewrites leave less than that, and so never pay (journal/110).
@@ -35,6 +35,8 @@ pub const MAX_FREE_RATIO: u32 = 26;
 pub const FRUGALITY: u32 = 2;
 /// Enough for a hundred logs to keep all their spare room.
 const MAX_LENDABLE_BYTES: u64 = 16 << 20;
+/// A node with little `--memory` has a low ceiling on its backup's log, and lends its logs as little.
+const BACKUP_CEILING_BYTES_PER_LENT_BYTE: usize = 8;
 
 /// What a node holds now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +57,8 @@ pub struct MemoryAccount {
     pub link_bytes: usize,
     /// The deltas and pages that wait for the backup's store.
     pub backup_bytes: usize,
+    /// Whether the map has no backup, and no other job that takes the backup's share.
+    pub is_backup_share_idle: bool,
 }
 
 /// The limits that follow from an account. They are worked out again once a second.
@@ -126,9 +130,19 @@ impl MemoryBudget {
             lendable_bytes += lent_bytes;
             backup -= lent_bytes as usize;
         }
+        // A small node has no surplus, and its hundred logs would shrink and grow all the time (journal/1052).
+        if account.is_backup_share_idle && !is_frugal {
+            let most_bytes = limits.backup_log_bytes / BACKUP_CEILING_BYTES_PER_LENT_BYTE;
+            let lent_bytes = (backup * 3 / 4).min(most_bytes) as u64;
+            lendable_bytes = (lendable_bytes + lent_bytes).min(MAX_LENDABLE_BYTES);
+        }
         let unused_bytes =
             allowance.saturating_sub(account.link_bytes + account.backup_bytes + caches);
-        let unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
+        let mut unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
+        // A frugal node cannot afford full links and a full backup at once (journal/1051).
+        if is_frugal && !account.is_backup_share_idle {
+            unsaved_bytes /= FRUGALITY as usize;
+        }
         let client_bytes = (clients + connection_bytes as usize) / 2;
         Self {
             bound_bytes,
@@ -199,6 +213,21 @@ mod tests {
     }
 
     #[test]
+    fn an_idle_backups_share_goes_to_the_logs_and_a_frugal_node_pays_for_a_busy_one() {
+        let busy_and_idle = |coded_ratio| {
+            let busy = account(240 * MIB, coded_ratio, 64);
+            [busy, MemoryAccount { is_backup_share_idle: true, ..busy }].map(|it| budget(&it))
+        };
+        let [busy, idle] = busy_and_idle(1.75);
+        assert!(idle.spare_log_bytes > busy.spare_log_bytes + (3 << 20));
+        assert_eq!(idle.unsaved_bytes, busy.unsaved_bytes);
+
+        let [busy, idle] = busy_and_idle(1.56);
+        assert!(idle.is_frugal && idle.spare_log_bytes == idle.unsaved_bytes);
+        assert_eq!(busy.unsaved_bytes, idle.unsaved_bytes / 2);
+    }
+
+    #[test]
     fn the_overhead_of_many_lanes_comes_out_of_the_queues_and_leaves_the_bound() {
         let few = account(2000 * MIB, 1.41, 0);
         let (few, many) = (budget(&few), budget(&MemoryAccount { lanes: 1280, ..few }));
@@ -213,8 +242,9 @@ mod tests {
             coded_ratio in 0.3..3.0,
             clients in 0..10_000_usize,
             is_parity_node: bool,
+            is_backup_share_idle: bool,
         ) {
-            let mut account = account(raw_bytes, coded_ratio, clients);
+            let mut account = MemoryAccount { is_backup_share_idle, ..account(raw_bytes, coded_ratio, clients) };
             if is_parity_node {
                 (account.raw_bytes, account.charged_bytes) = (0, 0);
             }
@@ -224,7 +254,7 @@ mod tests {
             prop_assert!(budget.bound_bytes <= least_bytes.max(account.raw_bytes * 17 / 10));
 
             let link_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1) + budget.spare_log_bytes;
-            let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
+            let backup_bytes = if is_backup_share_idle { 0 } else { budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE };
             let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
             let client_bytes = self::budget(&busy).most_client_bytes;
             let queue_bytes = (link_bytes + backup_bytes + client_bytes + budget.tracking_bytes) as u64;

@@ -36,6 +36,7 @@ use crate::jobs::{Job, JobTable};
 use crate::lanes::data::DataLane;
 use crate::lanes::{LaneEvent, LaneTable};
 use crate::load::NodeLoad;
+use crate::memory::ledger::FRUGALITY;
 
 /// An object is about this part of the node's data, within [`MAX_OBJECT_BYTES`] and the node's least
 /// size. So the few that are in memory at once cost a large node and a small one the same share.
@@ -203,11 +204,12 @@ impl BackupWriter {
         let log_retention = self.target.retention().log;
         let is_time_sure = self.clock(now).has_held_for(log_retention, now.instant);
         let now = self.clock(now).correct(now);
+        let frugality = if table.budget().is_frugal { FRUGALITY as usize } else { 1 };
         let target = &mut self.target;
         target.data_bytes = table.data_lanes().map(|(_, it)| u64::from(it.owner().length())).sum();
         target.object_bytes = ((target.data_bytes / DATA_BYTES_PER_OBJECT_BYTE) as usize)
             .clamp(table.limits().backup_object_bytes, MAX_OBJECT_BYTES)
-            .min(table.budget().backup_log_bytes / OBJECTS_PER_LOG);
+            .min(table.budget().backup_log_bytes / OBJECTS_PER_LOG / frugality);
         self.requests.retry_due(table.store_queue(), now.instant);
         self.wake_at = now.instant;
 
