@@ -138,14 +138,15 @@ fn a_controller_trusts_its_store_again_once_another_has_written_the_map_back() {
 }
 
 #[test]
-fn only_k_holders_that_have_lost_their_memory_let_a_stripe_stay_unverified() {
-    let mut world = cluster("2+1", 3, |it| it.keeps_lanes = true);
-    let (map, holders) = (world.map(), world.holders(0..3));
-    world.end_all(&holders[..1], MachineState::PoweredOff);
-    world.end_all(&holders[1..2], MachineState::Stopped);
-    assert!(!world.processes.failures.have_k_holders_failed(&map.stripes[0]));
-    world.end_all(&holders[2..], MachineState::PoweredOff);
-    assert!(world.processes.failures.have_k_holders_failed(&map.stripes[0]));
+fn a_stripe_may_stay_unverified_only_if_most_nodes_and_k_of_its_own_have_lost_their_memory() {
+    for (holders, spares, expected) in [(2, 0, false), (1, 2, false), (2, 1, true)] {
+        let mut world = cluster("2+1", 5, |it| it.keeps_lanes = true);
+        let (map, stopped) = (world.map(), world.holders([2]));
+        let failed = [&world.holders(0..holders)[..], &world.spares()[..spares]].concat();
+        world.end_all(&failed, MachineState::PoweredOff);
+        world.end_all(&stopped, MachineState::Stopped);
+        assert_eq!(world.processes.failures.may_leave_unverified(&map.stripes[0], &map), expected);
+    }
 }
 
 /// The map has halted the stripe and called the owner dead, and no quorum is left to take that back.

@@ -69,6 +69,7 @@ fn restart_without(
 /// The next process has yet to be shown the later map, and so has only the copy.
 fn world_with_an_heir_that_has_not_begun() -> (World, NodeAddress, [MapVersion; 2]) {
     let (mut world, address, origins @ [copy, heir]) = make_a_target_the_heir();
+    world.inject(Fault::FreezeStore(millis(1000)));
     world.inject(Fault::End(ActorId::Node(address), MachineState::Stopped));
     world.inject(Fault::Start(ActorId::Node(address)));
     world.cut(&[ActorId::Controller(0)], &[ActorId::Node(address)], 301);
