@@ -12,7 +12,8 @@
 //! 2. `groups`: the commands themselves, and the table of them all.
 //! 3. `script_runner` compiles and runs a script within a transaction, and `long_request` runs a command in slices.
 //! 4. `request`: what a command is, and what it is given to work on.
-//! 5. `acl`, `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
+//! 5. `acl`, `entry_reply`, `list_search`,
+//!    `typed_keyspace`, `observers`, `long_plan`, `key_locks`, `tracking`, `change_log`, `pubsub`, `statistics`,
 //!    `script_cache`, `script_source`,
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
@@ -32,6 +33,7 @@ mod cost;
 mod dispatch;
 mod dry_run;
 mod engine;
+mod entry_reply;
 mod failure;
 mod glob;
 mod groups;
@@ -39,6 +41,7 @@ mod host;
 mod hot_keys;
 mod key_locks;
 mod late_write;
+mod list_search;
 mod lone_read;
 mod long_double;
 mod long_plan;

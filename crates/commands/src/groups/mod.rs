@@ -41,10 +41,8 @@ use std::sync::LazyLock;
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
-pub use lists::search_list;
 pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
-pub use streams::{begin_stream, write_entry};
 pub use tracking::end_caching_override;
 pub use transactions::{enqueue, mark_dirty};
 

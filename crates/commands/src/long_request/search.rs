@@ -2,7 +2,7 @@
 
 use super::input::take_ranks;
 use super::slice::{Progress, Slice, SliceResult};
-use crate::groups::search_list;
+use crate::list_search::search_list;
 use crate::long_plan::{Finding, ListSearch};
 
 /// For each member that a step may handle, it goes over this many bytes of elements.

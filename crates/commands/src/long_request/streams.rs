@@ -8,8 +8,8 @@ use super::chunk::CHUNK_BYTES;
 use super::input::take_ranks;
 use super::reply::LongReply;
 use super::slice::{Interruption, Progress, Slice, SliceResult};
+use crate::entry_reply::{begin_stream, write_entry};
 use crate::failure::CommandFailure;
-use crate::groups::{begin_stream, write_entry};
 use crate::long_plan::{EntryRanges, ReplyShape, Source};
 use crate::settings::MAX_PAYLOAD_BYTES;
 

@@ -10,6 +10,7 @@ use resp::RequestArgs;
 use super::collections::parse_at_least;
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, fail};
+use crate::list_search::search_list;
 use crate::long_plan::{
     Finding, ListSearch, LongPlan, MemberInput, MemberOutput, READ_MEMBER_NS, ReplyShape, Source,
 };
@@ -109,32 +110,6 @@ fn find(
     let source = Source::new(key, keyspace::ValueKind::List, list.len());
     let search = ListSearch { source, wanted: wanted.to_vec(), ranks, direction, count };
     txn.keys.go_on_in_slices(key, LongPlan::Search(search))
-}
-
-/// Goes over the elements of `ranks` until it has found `count` that equal `wanted`, or has passed `most_bytes`.
-/// Returns their ranks, and how many elements it has gone over.
-pub fn search_list(
-    list: &List,
-    wanted: &[u8],
-    ranks: Range<usize>,
-    (direction, count): (Direction, usize),
-    most_bytes: usize,
-) -> CommandResult<(Vec<usize>, usize)> {
-    /// To visit an element takes as long as to go over this many bytes.
-    const VISIT_BYTES: usize = 8;
-    let (mut found, mut searched, mut bytes) = (Vec::new(), 0, 0);
-    list.for_each(ranks, direction, |rank, element| {
-        // Elements often share a prefix, so this spares most calls of `memcmp`.
-        if element.last() == wanted.last() && element == wanted {
-            list.meter().charge_memory(2 * size_of::<usize>())?;
-            found.push(rank);
-        }
-        searched += 1;
-        bytes += VISIT_BYTES + element.len();
-        let goes_on = (found.len() < count) && (bytes < most_bytes);
-        Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-    })?;
-    Ok((found, searched))
 }
 
 /// A count that is taken from the back if it is negative.

@@ -10,12 +10,13 @@ mod reads;
 
 use std::ops::{Range, RangeInclusive};
 
-use arrayvec::ArrayString;
-use keyspace::{Consumer, ConsumerTimes, Direction, EntryView, Group, StreamId};
+use keyspace::{Consumer, ConsumerTimes, Direction, Group, StreamId};
 use resp::{ReplyWriter, RequestArgs};
 
 use crate::arg::ArgExt;
+use crate::entry_reply::{begin_stream, write_entry, write_id};
 use crate::failure::{CommandResult, fail};
+use crate::long_plan::byte_work_ns;
 use crate::request::{CommandSpec, CommandTxn};
 use crate::typed_keyspace::Stream;
 
@@ -85,22 +86,6 @@ fn first_of(ranks: Range<usize>, count: usize) -> Range<usize> {
     ranks.start..ranks.start + count.min(ranks.len())
 }
 
-fn write_id(reply: &mut ReplyWriter<'_>, id: StreamId) {
-    let mut text = ArrayString::<41>::new();
-    text.push_str(itoa::Buffer::new().format(id.ms));
-    text.push('-');
-    text.push_str(itoa::Buffer::new().format(id.seq));
-    reply.bulk(text.as_bytes());
-}
-
-/// Begins one stream's part of the reply to `XREAD` or `XREADGROUP`.
-pub fn begin_stream(reply: &mut ReplyWriter<'_>, key: &[u8]) {
-    if reply.protocol == resp::RespVersion::Resp2 {
-        reply.array(2);
-    }
-    reply.bulk(key);
-}
-
 /// About what it takes to reply with so many of a stream's entries, if they are like the first.
 fn reply_work_ns(stream: &Stream, ranks: &Range<usize>) -> CommandResult<usize> {
     /// Fewer entries are not worth the look.
@@ -113,24 +98,7 @@ fn reply_work_ns(stream: &Stream, ranks: &Range<usize>) -> CommandResult<usize> 
             Ok(())
         })?;
     }
-    Ok(ranks.len() * (ENTRY_NS + crate::long_plan::byte_work_ns(entry_bytes)))
-}
-
-pub fn write_entry(
-    reply: &mut ReplyWriter<'_>,
-    stream: &Stream,
-    entry: EntryView<'_>,
-) -> CommandResult {
-    let start = reply.mark();
-    reply.array(2);
-    write_id(reply, entry.id);
-    reply.array(2 * entry.fields().count());
-    for (name, value) in entry.fields() {
-        reply.bulk(name);
-        reply.bulk(value);
-    }
-    stream.meter().check_reply(reply)?;
-    stream.meter().charge(reply.mark() - start)
+    Ok(ranks.len() * (ENTRY_NS + byte_work_ns(entry_bytes)))
 }
 
 fn write_entries(
