@@ -3,9 +3,6 @@
 //! The feed works in *rounds*: [`ShardFeed::poll_requests`] gives requests for all that is queued, and each
 //! reply that arrives is passed to [`ShardFeed::handle_reply`] in order. A lost request or reply needs no
 //! report, since the next round sends again whatever no mark has been seen to cover.
-//!
-//! So that an owner need not idle between rounds, [`ShardFeed::poll_further_requests`] gives one that goes on where
-//! the last will end if it succeeds. If it does not, the marks refuse the further one.
 
 use std::collections::VecDeque;
 
@@ -62,8 +59,6 @@ struct PartFeed {
     saved: Option<u64>,
     /// In order of position, and all beyond `saved`.
     queue: VecDeque<Entry>,
-    /// The position of the last entry that has been sent.
-    sent: Option<u64>,
     /// Up to this position each entry is sent alone, to find the one that has made a batch fail.
     isolates_until: Option<u64>,
     /// How often the first entry has failed alone.
@@ -246,19 +241,7 @@ impl ShardFeed {
                     weight: 0,
                 });
             }
-            feed.sent = None;
             feed.batches(part, &self.header, send);
-        }
-        requests
-    }
-
-    /// The requests for what has been queued since the last round, whose replies may still be on their way.
-    pub fn poll_further_requests(&mut self) -> Vec<FeedRequest> {
-        let mut requests = Vec::new();
-        for (index, (feed, &part)) in self.parts.iter_mut().zip(self.table.parts()).enumerate() {
-            feed.batches(part, &self.header, |bytes| {
-                requests.push(FeedRequest { index, part, bytes })
-            });
         }
         requests
     }
@@ -300,17 +283,10 @@ impl ShardFeed {
 }
 
 impl PartFeed {
-    /// Sends the rest of the queue, in batches that each expect the mark which the one before will leave.
-    fn batches(&mut self, part: Part, header: &[u8], mut send: impl FnMut(Vec<u8>)) {
-        let sent_count = self.queue.partition_point(|entry| Some(entry.position) <= self.sent);
-        if sent_count == self.queue.len() {
-            return;
-        }
-        self.sent = self.queue.back().map(|entry| entry.position);
-        let mark_after = |entry: &Entry| [header, &entry.position.to_le_bytes()].concat();
-        let last_sent = self.queue.range(..sent_count).next_back();
-        let mut expected = last_sent.map_or_else(|| self.mark.clone(), mark_after);
-        let mut entries = self.queue.range(sent_count..).peekable();
+    /// Sends the whole queue, in batches that each expect the mark which the one before will leave.
+    fn batches(&self, part: Part, header: &[u8], mut send: impl FnMut(Vec<u8>)) {
+        let mut entries = self.queue.iter().peekable();
+        let mut expected = self.mark.clone();
         while let Some(first) = entries.next() {
             let (mut batch, mut bytes, mut weight) =
                 (vec![first], first.commands.len(), first.weight);
@@ -333,7 +309,7 @@ impl PartFeed {
                 "APPLY",
                 &Vec::from_iter([&expected[..], header].into_iter().chain(pairs)),
             ));
-            expected = mark_after(batch[batch.len() - 1]);
+            expected = [header, &batch[batch.len() - 1].position.to_le_bytes()].concat();
         }
     }
 

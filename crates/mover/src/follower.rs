@@ -39,12 +39,6 @@ const END_MARK_BYTES: usize = 40;
 /// How far behind a new worker takes the lanes to be, until they have caught up once.
 const UNKNOWN_LAG: Duration = Duration::from_secs(1);
 const MAX_LAG_SAMPLES: usize = 1024;
-/// How many rounds of a snapshot are on their way at once. A cluster's snapshot comes slot by slot, and so keeps
-/// only one owner busy, which must therefore never wait for the next round (journal/1094).
-const COPY_ROUNDS: usize = 4;
-
-/// The part of each request, and the round.
-type FeedRound = (Vec<usize>, Round);
 
 /// What outlasts an attempt.
 struct Attempts {
@@ -160,21 +154,15 @@ impl Follower<'_> {
         let start = Instant::now();
         let mut snapshot = SnapshotReader::new(&mut *master).map_err(explain)?;
         let mut has_more = true;
-        // Each round that is on its way, with the position up to which it brings the parts.
-        let mut rounds = VecDeque::new();
-        while has_more || self.feed.queued_bytes() > 0 || !rounds.is_empty() {
+        while has_more || self.feed.queued_bytes() > 0 {
+            // The next round is read while the owners work on this one.
             let budget_bytes = self.worker.budget_bytes();
-            let most_bytes =
-                budget_bytes.min(self.feed.queued_bytes() + budget_bytes / COPY_ROUNDS);
+            let most_bytes = budget_bytes.min(self.feed.queued_bytes() + budget_bytes / 2);
+            let round = self.send(false);
             while has_more && self.feed.queued_bytes() < most_bytes {
                 has_more = snapshot.push_next(&mut self.feed).map_err(explain)?;
             }
-            let requests = match rounds.is_empty() {
-                true => self.feed.poll_requests(false),
-                false => self.feed.poll_further_requests(),
-            };
-            rounds.push_back((self.send_requests(&requests), self.feed.position()));
-            self.receive_rounds(&mut rounds, if has_more { COPY_ROUNDS - 1 } else { 0 })?;
+            self.receive(round, 0)?;
             let keys = snapshot.keys();
             let seconds_left = total_keys.saturating_sub(keys) as f64
                 * start.elapsed().as_secs_f64()
@@ -274,34 +262,18 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Receives the oldest `rounds` until only so many are `left`. After one that has fallen short, the later ones
-    /// have expected marks that did not come. They are then all received, so that the next begins anew.
-    fn receive_rounds(
-        &mut self,
-        rounds: &mut VecDeque<(FeedRound, u64)>,
-        mut left: usize,
-    ) -> anyhow::Result<()> {
-        while rounds.len() > left {
-            let (round, position) = rounds.pop_front().expect("there are more than some");
-            self.receive(round, 0)?;
-            if self.feed.saved_position() < position {
-                left = 0;
-            }
-        }
-        Ok(())
-    }
-
-    fn send(&mut self, moves_idle_marks: bool) -> FeedRound {
+    /// Returns the part of each request, and the round.
+    fn send(&mut self, moves_idle_marks: bool) -> (Vec<usize>, Round) {
         let requests = self.feed.poll_requests(moves_idle_marks);
-        self.send_requests(&requests)
-    }
-
-    fn send_requests(&mut self, requests: &[FeedRequest]) -> FeedRound {
         let round = self.lanes.send(requests.iter().map(|it| (it.part, &it.bytes[..])));
         (requests.iter().map(|FeedRequest { index, .. }| *index).collect(), round)
     }
 
-    fn receive(&mut self, (parts, round): FeedRound, other_bytes: usize) -> anyhow::Result<()> {
+    fn receive(
+        &mut self,
+        (parts, round): (Vec<usize>, Round),
+        other_bytes: usize,
+    ) -> anyhow::Result<()> {
         self.worker
             .set_held_bytes(2 * self.feed.queued_bytes() + self.lanes.held_bytes() + other_bytes);
         self.lanes

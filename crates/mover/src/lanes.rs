@@ -43,22 +43,13 @@ impl SharedView {
     }
 }
 
-/// The requests that have been sent to each node.
-pub struct Round(BTreeMap<String, SentRequests>);
-
-struct SentRequests {
-    /// The number of the connection that has carried them.
-    connection: u64,
-    /// Their indexes in the round, and their lanes.
-    requests: Vec<(usize, LaneId)>,
-}
+/// The requests that have been sent to each node: their indexes, and their lanes.
+pub struct Round(BTreeMap<String, Vec<(usize, LaneId)>>);
 
 pub struct LaneClient {
     view: SharedView,
     stop: StopFlag,
-    /// The open connections, each with a number that no other has had.
-    nodes: BTreeMap<String, (u64, Connection)>,
-    opened_connections: u64,
+    nodes: BTreeMap<String, Connection>,
     /// Where to ask for some lanes, in place of their owners in this version of the map.
     detours: (MapVersion, BTreeMap<LaneId, String>),
     /// Why the latest round has lost some replies.
@@ -71,13 +62,12 @@ impl LaneClient {
             view: view.clone(),
             stop: stop.clone(),
             nodes: BTreeMap::new(),
-            opened_connections: 0,
             detours: Default::default(),
             failure: None,
         }
     }
 
-    /// Sends each request to its part's owner. Rounds must be received in the order in which they were sent.
+    /// Sends each request to its part's owner. The round must be received before the next is sent.
     pub fn send<'r>(&mut self, requests: impl Iterator<Item = (Part, &'r [u8])>) -> Round {
         let view = self.view.get();
         if self.detours.0 != view.map.version() {
@@ -97,11 +87,9 @@ impl LaneClient {
         for (address, (sent, requests)) in by_node {
             match self
                 .connection(address, &view.credentials)
-                .and_then(|(number, node)| node.send_all(&requests).map(|()| *number))
+                .and_then(|node| node.send_all(&requests))
             {
-                Ok(connection) => {
-                    round.insert(address.to_owned(), SentRequests { connection, requests: sent });
-                }
+                Ok(()) => drop(round.insert(address.to_owned(), sent)),
                 Err(error) => self.handle_failure(address, &sent, &error),
             }
         }
@@ -115,12 +103,8 @@ impl LaneClient {
         mut handle: impl FnMut(usize, &RespReply<'_>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let mut outcome = Ok(());
-        for (address, SentRequests { connection, requests: sent }) in round.0 {
-            // Another round may have lost the connection. The replies on a new one are to other requests.
-            if self.nodes.get(&address).is_none_or(|(number, _)| *number != connection) {
-                continue;
-            }
-            let (_, mut node) = self.nodes.remove(&address).expect("it has just been found");
+        for (address, sent) in round.0 {
+            let mut node = self.nodes.remove(&address).expect("the round was sent on it");
             let mut is_too_old = false;
             let received = sent.iter().try_for_each(|&(index, lane)| {
                 node.receive(|reply| {
@@ -136,7 +120,7 @@ impl LaneClient {
             match received {
                 // A node takes no write on a connection that is older than its lane's return.
                 Ok(()) if is_too_old => {}
-                Ok(()) => drop(self.nodes.insert(address, (connection, node))),
+                Ok(()) => drop(self.nodes.insert(address, node)),
                 Err(error) => self.handle_failure(&address, &sent, &error),
             }
         }
@@ -192,20 +176,19 @@ impl LaneClient {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.nodes.values().map(|(_, node)| node.held_bytes()).sum()
+        self.nodes.values().map(Connection::held_bytes).sum()
     }
 
     fn connection(
         &mut self,
         address: &str,
         credentials: &Credentials,
-    ) -> anyhow::Result<&mut (u64, Connection)> {
+    ) -> anyhow::Result<&mut Connection> {
         if !self.nodes.contains_key(address) {
             let tls = credentials.tls().map(|tls| tls.client(address)).transpose()?;
             let mut node = Connection::open(address, tls, &self.stop)?;
             node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]])?;
-            self.opened_connections += 1;
-            self.nodes.insert(address.to_owned(), (self.opened_connections, node));
+            self.nodes.insert(address.to_owned(), node);
         }
         Ok(self.nodes.get_mut(address).expect("it is open"))
     }

@@ -133,14 +133,7 @@ impl ModelWorker {
         if link.read(source, &mut self.rng).is_err() {
             return false;
         }
-        let mut requests = link.feed.poll_requests(self.rng.chance(0.5));
-        // A further round of a copy goes out before the replies to the first have come.
-        if !requests.is_empty() && matches!(link.stage, Stage::Copying(..)) {
-            if link.read(source, &mut self.rng).is_err() {
-                return false;
-            }
-            requests.extend(link.feed.poll_further_requests());
-        }
+        let requests = link.feed.poll_requests(self.rng.chance(0.5));
         let sent = Vec::from_iter(requests.iter().map(|it| (it.part, &it.bytes[..])));
         let wait_ms = if loses_replies { self.rng.between(1, 5) } else { ROUND_MS };
         let mut outcome = Ok(());
