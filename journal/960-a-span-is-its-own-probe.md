@@ -1,6 +1,6 @@
 # 960 A span is its own probe
 
-Subject: rebuilding. State: open. Replaces: 881, 913.
+Subject: rebuilding. State: current. Replaces: 881, 913.
 
 A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
 

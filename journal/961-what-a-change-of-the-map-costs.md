@@ -1,6 +1,6 @@
 # 961 What a change of the map costs
 
-Subject: failures. State: open.
+Subject: failures. State: current.
 
 Applying a map takes a node under 1 ms; the stalls came from handshakes with P-384, from a wait to join, and from twenty nodes' messages on four cores.
 

@@ -1,6 +1,6 @@
 # 962 Owners stay while stops are brief
 
-Subject: failures. State: open.
+Subject: failures. State: current.
 
 After two brief stops in 20 s, a pod replaces only parities early, which nearly halves what noisy hosts cost and ends their errors.
 
