@@ -19,6 +19,7 @@ All took it that no server can tell such a transaction from one that never had a
   A client's orderly close counts only in the 3 s after the lane's arrival, when an outdated map can cause it. Otherwise a program that gives a watch up by closing its client would be refused in calm.
 - **The refusal.** A connection's first transaction since the loss is refused if its mark is lost. A later one cannot belong to the watch, since a right program sends no other `EXEC` between its `WATCH` and its own.
   With no watch on the connection the reply is `EXECABORT`, because a program that never watched might take a null for success. With one it is null, since an earlier `WATCH` of the same transaction may be the lost one.
+- **A reshape.** A closed source sends its marks to every target before it seals. The first build did not, and a separate check then lost ten watches in changes of the code.
 - **Its place.** The marks take the last six root pointers of the index. Those would serve a lane of over 380 million keys, which cannot fit in 4 GiB. Release 0.1.0 never reads them, so the lane's format stays.
 
 A wrong suspicion costs one error that says that nothing ran. It takes a loss in the last 10 s, the same host and slot or one chance in 64, and a connection that has had no transaction since.
@@ -52,7 +53,6 @@ The watch is still lost in silence, as it is with Redis, in these cases:
 - The transaction arrives over 10 s after its `WATCH`, by the nodes' times of day.
 - The library does not name itself, as with `disableClientInfo`, or the nodes see the client at different addresses.
 - The connection breaks on the client's side alone, or a proxy closes it in good order, while the lane stays.
-- A change of the code or the stripes moves the slot, and the watch outlasts its wait. A new lane has no marks.
 
 ## ioredis's unhandled `ASKING`
 

@@ -1,6 +1,6 @@
 # 1031 A write that comes again after a timeout
 
-Subject: clients. State: current.
+Subject: clients. State: open.
 
 A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU.
 
@@ -26,7 +26,7 @@ So 932's guess, that waits for pages add up, was a tenth of it. Clients hung up 
 go-redis, redis-py and Jedis have one pipeline at a time on a connection. After a timeout they close it, and send the same bytes on another.
 
 - For those libraries, a connection keeps a hash of each write of its pipeline that was applied. Writes that may run twice are left out, such as a plain `SET`, so that their second try still succeeds.
-- If the client hangs up before its replies, the hashes go to a table of the node for 5 s. So they do if the replies took over 0.5 s and a reset follows within a second, which shows that they were not read.
+- If the client hangs up before its replies, the hashes go to a table of the node for 5 s, or 60 s for redis-py. So they do if the replies took over 0.5 s and a reset follows within a second, which shows that they were not read.
 - A request with such a hash, from the same address, user and library, gets `UNCERTAIN` and does not run. That comes before any redirection. If its client hangs up again, the hash returns to the table.
 
 The request may be a new one with equal bytes, as with a shared counter. `UNCERTAIN` is true of it too, and the count comes out right: the real repeat then runs in its place.
@@ -45,6 +45,9 @@ A pipeline of up to 64 KiB that has applied such a write also has one deadline o
 And it timed a pipeline from its first byte, though Jedis may take seconds to send one.
 
 **What is left.** A repeat still runs twice if the node has died or is paused, if the hangup does not reach the node, or if the library sends it straight to a new owner. So it does if a quick reply was sent and the client was too starved to read it.
+
+A separate check of the first build, at a load average of 300, still doubled ten increments of redis-py in three episodes, and none of go-redis. The one that I read was in a pipeline that took 38 s, across three restarts.
+By its source, redis-py first waits for every node, and then repeats a failed node's commands one at a time. So its hashes now last 60 s. That was not run at such a load, and a restart still empties the table. It stays a known issue.
 
 ## Smaller findings
 

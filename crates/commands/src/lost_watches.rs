@@ -148,6 +148,12 @@ impl LostWatches {
         self.lanes.insert(lane, watches);
     }
 
+    /// A reshape has given slots to new lanes. Those served before they had the slots, and so keep their generations.
+    pub fn handle_switch_of_slots(&mut self) {
+        self.latest.0 += 1;
+        self.lanes.values_mut().for_each(|it| it.last_loss = self.latest);
+    }
+
     /// This generation of a lane has ended.
     pub fn forget_lane(&mut self, lane: LaneId, generation: u64) {
         if self.lanes.get(&lane).is_some_and(|it| it.generation == generation) {

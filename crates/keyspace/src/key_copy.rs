@@ -10,6 +10,7 @@ use crate::memory::TxnAbort;
 use crate::meter::{Unmetered, ValueError};
 use crate::operations::Keyspace;
 use crate::value::{Value, ValuePiece};
+use crate::watch_marks::{MarkSet, WatchMarks};
 
 /// What makes another lane's copy of one key more like the original.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,11 @@ enum CopyStep {
         expires_at_ms: Option<u64>,
         now_ms: u64,
     },
+    /// The marks of the source's watches, which are all lost to the target. This step has no key.
+    LostWatches {
+        bits: u64,
+        expires_at_s: u32,
+    },
 }
 
 impl KeyCopy {
@@ -44,7 +50,7 @@ impl KeyCopy {
         const ITEM_BYTES: usize = 8;
         let value_bytes = |value: &Value| value.raw_bytes() + ITEM_BYTES * value.member_count();
         let step_bytes = match &self.step {
-            CopyStep::Remove => 0,
+            CopyStep::Remove | CopyStep::LostWatches { .. } => 0,
             CopyStep::Piece { value, .. } => value_bytes(value),
             CopyStep::Members { present, absent, .. } => {
                 value_bytes(present) + absent.iter().map(|it| ITEM_BYTES + it.len()).sum::<usize>()
@@ -119,6 +125,13 @@ impl Keyspace<'_> {
         Ok(Some((KeyCopy { key: key.to_vec(), step }, count)))
     }
 
+    /// Copies the marks of watches, unless all have expired.
+    pub fn copy_watch_marks(&mut self) -> Result<Option<KeyCopy>, ValueError> {
+        let (bits, expires_at_s) = self.watch_marks()?.all_at(self.now_ms).into_parts();
+        let step = CopyStep::LostWatches { bits, expires_at_s };
+        Ok((bits != 0).then_some(KeyCopy { key: Vec::new(), step }))
+    }
+
     /// Applies a copy, and returns how many more keys the lane has for it. The keyspace's time must be zero,
     /// since only the source decides what has expired.
     pub fn apply_copy(&mut self, copy: &KeyCopy) -> Result<i64, ValueError> {
@@ -126,6 +139,11 @@ impl Keyspace<'_> {
         let (key, keys_before) = (&copy.key[..], self.open()?.heap.header.keys);
         match &copy.step {
             CopyStep::Remove => _ = self.remove(key)?,
+            CopyStep::LostWatches { bits, expires_at_s } => {
+                let stored = self.watch_marks()?;
+                let lost = stored.lost.union(MarkSet::new(*bits, *expires_at_s), 0);
+                self.set_watch_marks(WatchMarks { lost, ..stored })?;
+            }
             CopyStep::Piece { is_first, value, expires_at_ms } => {
                 if *is_first {
                     self.remove(key)?;

@@ -42,6 +42,10 @@ impl MarkSet {
         Self::new(bits, self.expires_at_s.max(other.expires_at_s))
     }
 
+    pub(crate) fn into_parts(self) -> (u64, u32) {
+        (self.bits, self.expires_at_s)
+    }
+
     /// The same marks, until this Unix time at the latest.
     pub fn expiring_by(self, latest_s: u32) -> Self {
         Self::new(self.bits, self.expires_at_s.min(latest_s))
@@ -86,6 +90,10 @@ impl WatchMarks {
     }
 
     pub(crate) fn is_empty_at(self, now_ms: u64) -> bool {
-        self.open.union(self.lost, (now_ms / 1000) as u32) == MarkSet::default()
+        self.all_at(now_ms) == MarkSet::default()
+    }
+
+    pub(crate) fn all_at(self, now_ms: u64) -> MarkSet {
+        self.open.union(self.lost, (now_ms / 1000) as u32)
     }
 }

@@ -122,6 +122,10 @@ impl OwnershipLog {
         back_at.is_some_and(|at| arrived < at + SHORTEST_CLIENT_TIMEOUT)
     }
 
+    pub fn has_other_slots_than(&self, map: &ClusterMap) -> bool {
+        self.slots != map.slots
+    }
+
     /// Follows a map, as the node `id` whose clients know it by `address`.
     pub fn handle_map(&mut self, map: &ClusterMap, id: NodeId, address: &str, now: MonoTime) {
         self.newcomers.handle_map(map, id, now);
@@ -144,7 +148,7 @@ impl OwnershipLog {
         if std::mem::replace(&mut self.has_predecessor, has_predecessor) || has_predecessor {
             (self.succession, self.latest) = (stamp, stamp);
         }
-        let is_reshaped = self.slots != map.slots;
+        let is_reshaped = self.has_other_slots_than(map);
         let mut has_moved = is_reshaped && known.is_some();
         let mut has_lost = is_reshaped && self.follow_slots(map, id);
 

@@ -96,7 +96,8 @@ fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     };
     *label = parse_label(&args[3], &attribute)?;
     if RESENDING_LIBRARIES.iter().any(|it| session.library.starts_with(it)) {
-        let note = RequestNote::ResendingClient(session.fingerprint());
+        let is_slow = session.library.contains("-py");
+        let note = RequestNote::ResendingClient { client: session.fingerprint(), is_slow };
         context.host.note(note);
     }
     context.reply.ok();

@@ -15,6 +15,8 @@ use rustc_hash::FxHashMap;
 const MAX_REMEMBERED_WRITES: usize = 1 << 14;
 /// A library sends a pipeline again within a tenth of a second, unless it is short of CPU too.
 const ABANDONED_WRITE_LIFETIME_S: u8 = 5;
+/// redis-py sends the requests again one at a time, and each may time out in its turn.
+const SLOWLY_RESENT_WRITE_LIFETIME_S: u8 = 60;
 /// A client may have timed out on a reply that took this long, even though the reply was sent.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(500);
 /// The reset of such a client follows the reply within this time.
@@ -31,6 +33,7 @@ struct WriteId(u64);
 pub struct AppliedWrites {
     /// A hash of the client's identity, if its library sends requests again.
     client: Option<u64>,
+    lifetime_s: u8,
     writes: Vec<WriteId>,
     pipeline_bytes: usize,
     /// A client times its pipeline from its last byte, and may have sent the first long before.
@@ -39,7 +42,9 @@ pub struct AppliedWrites {
 }
 
 impl AppliedWrites {
-    pub fn handle_resending_client(&mut self, client: u64) {
+    pub fn handle_resending_client(&mut self, client: u64, is_slow: bool) {
+        self.lifetime_s =
+            if is_slow { SLOWLY_RESENT_WRITE_LIFETIME_S } else { ABANDONED_WRITE_LIFETIME_S };
         self.client = Some(client);
     }
 
@@ -129,7 +134,7 @@ impl AbandonedWrites {
         for write in applied.writes.drain(..).take(room) {
             let resends = self.0.entry(write).or_default();
             resends.count += 1;
-            resends.seconds_left = ABANDONED_WRITE_LIFETIME_S;
+            resends.seconds_left = applied.lifetime_s;
         }
     }
 

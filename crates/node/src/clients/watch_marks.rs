@@ -5,6 +5,10 @@ use cluster::timeouts::WATCH_UNMARK_DELAY;
 use super::{ClientConns, NodeContext};
 
 impl ClientConns {
+    pub fn handle_switch_of_slots(&mut self) {
+        self.runner.engine.lost_watches().handle_switch_of_slots();
+    }
+
     /// Call this once in each turn, after the requests have run.
     #[inline]
     pub fn unmark_watches(&mut self, node: &mut NodeContext<'_>) {

@@ -21,7 +21,11 @@ struct Ioredis(DirectClient);
 
 impl Ioredis {
     fn connect(world: &mut World) -> Self {
-        let client = Self(DirectClient::connect_to(world, world.holder(0)));
+        Self::connect_to(world, world.holder(0))
+    }
+
+    fn connect_to(world: &mut World, node: ActorId) -> Self {
+        let client = Self(DirectClient::connect_to(world, node));
         assert_eq!(client.ask(world, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]), "+OK\r\n");
         client
     }
@@ -164,4 +168,26 @@ fn a_watch_whose_connection_is_closed_just_after_its_lane_has_arrived_counts_as_
     world.wait(100);
     Ioredis::watching(&mut world, &key).0.hang_up(&mut world);
     assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), REFUSED);
+}
+
+#[test]
+fn a_lost_watch_follows_its_slot_into_the_lane_of_a_new_code() {
+    let (mut world, key) = cluster_and_key();
+    let slot = commands::slot_of(key.as_bytes());
+    let first_lane = world.map().lane_of(slot);
+    Ioredis::watching(&mut world, &key);
+    world.begin_reshape("4+2", 1);
+    world.wait(2000);
+    // These have had a transaction since the new lane began to serve, though not since it got the slot.
+    let clients = Vec::from_iter(world.nodes_except(&[]).into_iter().map(|node| {
+        let client = Ioredis::connect_to(&mut world, node);
+        assert_eq!(client.ask(&mut world, &["MULTI"]), "+OK\r\n");
+        assert_eq!(client.ask(&mut world, &["EXEC"]), "*0\r\n");
+        client
+    }));
+    world.wait_until(|it| it.map().lane_of(slot) != first_lane);
+    world.wait(100);
+    let owner = DirectClient::connect(&mut world, &key).owner;
+    let client = clients.iter().find(|it| it.0.owner == owner).unwrap();
+    assert_eq!(client.transact(&mut world, &key), REFUSED);
 }

@@ -75,7 +75,8 @@ fn a_slow_write_counts_as_abandoned_only_if_its_reply_was_left_unread() {
             assert_eq!(first.take_replies(&mut world), ":1\r\n");
         }
         first.hang_up(&mut world);
-        world.wait(100);
+        // redis-py may first time out at several other nodes.
+        world.wait(10_000);
         assert_eq!(exchange(&mut world, second, "INCR @a", 50), expected);
     }
 }
@@ -98,8 +99,8 @@ fn a_pipeline_that_its_client_takes_seconds_to_send_is_not_overdue() {
 #[test]
 fn an_equal_write_runs_if_the_first_was_answered_in_time_or_is_anothers_or_is_long_past() {
     let mut world = calm_cluster();
-    let [brief, abandoning, later] = [(); 3].map(|()| connect(&mut world, "redis-py"));
-    let other = connect(&mut world, "go-redis");
+    let [brief, abandoning, later] = [(); 3].map(|()| connect(&mut world, "go-redis"));
+    let other = connect(&mut world, "redis-py");
     assert_eq!(exchange(&mut world, brief, "INCR @a", 50), ":1");
     brief.hang_up(&mut world);
     world.wait(10);
@@ -127,4 +128,20 @@ fn a_pipeline_that_has_counted_is_answered_before_its_client_times_out_whatever_
         exchange(&mut world, client, &pipeline, SHORTEST_CLIENT_TIMEOUT.as_millis() as u64);
     assert!(replies.starts_with(":1 +OK") && replies.contains("-TRYAGAIN"), "{replies}");
     assert_eq!(replies.split(' ').count(), 91);
+}
+
+/// Only the node that applied the write knows that its client has hung up.
+#[test]
+#[should_panic(expected = "the increment has run twice")]
+fn known_bug_a_write_that_is_sent_again_to_a_new_owner_runs_twice() {
+    let mut world = cluster("3+2", 7, |it| it.controllers = 1);
+    let first = connect(&mut world, "redis-py");
+    assert_eq!(exchange(&mut world, first, "INCR @a", 50), ":1");
+    stall_parity(&mut world, 400);
+    assert_eq!(exchange(&mut world, first, "INCR @a", 300), "");
+    first.hang_up(&mut world);
+    world.wait(1000);
+    world.end_a_move(0);
+    let second = connect(&mut world, "redis-py");
+    assert_ne!(exchange(&mut world, second, "INCR @a", 500), ":3", "the increment has run twice");
 }

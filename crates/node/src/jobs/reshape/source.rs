@@ -29,6 +29,7 @@ pub struct SourceCopy {
     /// The present epoch of the lane's stripe.
     epoch: MapVersion,
     is_closed: bool,
+    has_sent_watch_marks: bool,
     /// The lanes that get this one's slots, in order, with their owners.
     targets: Vec<(SlotRange, NodeId)>,
     /// What the lane had at the start. A retraction or a higher floor changes keys with no entry in the log.
@@ -58,6 +59,7 @@ impl SourceCopy {
             batch,
             epoch: batch.began,
             is_closed: false,
+            has_sent_watch_marks: false,
             targets,
             generation: data.generation(),
             floor_ms: data.owner().highest_floor_ms(),
@@ -149,6 +151,27 @@ impl SourceCopy {
         has_advanced
     }
 
+    /// Sends every target the marks of the closed lane's watches, so that it refuses a transaction which has lost one.
+    fn send_watch_marks(&mut self, table: &mut JobTable<'_>) {
+        let options = table.options;
+        let Some(mut lane) = table.lane(self.id).filter(|_| !self.has_sent_watch_marks) else {
+            return;
+        };
+        let Ok(copy) = lane.run_for_copy(options, |keys| keys.copy_watch_marks()) else { return };
+        self.has_sent_watch_marks = true;
+        let Some(copy) = copy else { return };
+        for target in 0..self.targets.len() {
+            self.unsaved_bytes += copy.size_bytes();
+            self.send_to(target, vec![copy.clone()], table);
+        }
+    }
+
+    fn send_to(&self, target: usize, copies: Vec<KeyCopy>, table: &mut JobTable<'_>) {
+        let (range, owner) = self.targets[target];
+        let flow = CopyFlow { batch: self.batch, source: self.id, target: range.lane };
+        table.outbox_mut().send(owner, &PeerMessage::Reshape(flow, ReshapeMessage::Keys(copies)));
+    }
+
     /// Whether only the rate keeps the copy from going on.
     pub fn awaits_rate(&self, limits: CopyLimits) -> bool {
         self.may_send(limits) && self.backlog.has_bulk()
@@ -168,7 +191,11 @@ impl SourceCopy {
             return;
         }
         if self.is_closed {
-            return self.try_seal(table);
+            self.send_watch_marks(table);
+            if self.has_sent_watch_marks {
+                self.try_seal(table);
+            }
+            return;
         }
         // A large piece is given time to be saved while the lane still serves. But every source must be caught up at
         // once, so one that has been does not take that back for each new key.
@@ -250,11 +277,7 @@ impl SourceCopy {
         }
         self.unsaved_bytes += bytes;
         for (target, copies) in parts {
-            let (range, owner) = self.targets[target];
-            let flow = CopyFlow { batch: self.batch, source: self.id, target: range.lane };
-            table
-                .outbox_mut()
-                .send(owner, &PeerMessage::Reshape(flow, ReshapeMessage::Keys(copies)));
+            self.send_to(target, copies, table);
         }
         (steps > 0).then_some(bytes)
     }
