@@ -37,4 +37,4 @@ These were taken before [leaves of rows](1003-rows-of-the-bits-that-differ.md).
 A `GET` or a `SET` of another key in the same slot took 5 to 8 ms at the median during those commands on two million members, and 21 ms at worst, in one run on reserved cores. On shared cores with a load of about 190, the worst was 47 ms.
 A `SET` of 8 MiB took 294 ms there and a `GET` 46 ms, against Valkey's 42 and 17.
 
-Not done: collections inside a transaction or a script do not run in slices, and `DUMP` stops at the 16 MiB that a request may take on the wire.
+Not done: collections inside a transaction or a script do not run in slices. [1093](1093-two-million-members.md) adds more commands.

@@ -1,6 +1,6 @@
 # 1003 Rows of the bits that differ
 
-Subject: memory. State: current.
+Subject: memory. State: open.
 
 A leaf of a large set or sorted set stores only the bits in which its entries differ, which brings numbered ids under the promise.
 

@@ -1,6 +1,6 @@
 # 894 The rate of a live import
 
-Subject: speed. State: open.
+Subject: speed. State: current.
 
 An import copies at 0.46 of the rate of a Valkey replica's full sync, or 0.27 for small values, where our goal was 0.5.
 
