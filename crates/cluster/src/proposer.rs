@@ -203,6 +203,12 @@ impl Proposer {
         }
     }
 
+    /// Records a change that is known to have won an earlier vote.
+    pub fn note_winner(&mut self, change: Arc<MapChange>) {
+        assert!(!self.is_busy(), "a poll under way finds the change by itself");
+        self.stage = Stage::Won(change);
+    }
+
     /// Gives up a poll that cannot be won for now. A change that some nodes have accepted may still win later.
     pub fn abandon_poll(&mut self) {
         assert!(self.poll().is_some(), "a change that has won cannot be given up");

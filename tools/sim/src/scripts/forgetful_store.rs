@@ -242,41 +242,89 @@ fn a_move_and_a_replacement_that_the_store_forgets_give_no_stale_read() {
     world.judge_split(key);
 }
 
-/// The same as the next, where the vote is left with the former holder of a lane that has just been moved.
-#[test]
-#[should_panic(expected = "BeyondRepair")]
-fn known_bug_a_store_that_forgets_the_end_of_a_move_leaves_no_quorum_after_m_more_deaths() {
-    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
-    let former = world.holder(0);
-    let before = world.end_a_move(0);
-    world.end_all(&CONTROLLERS[..1], MachineState::PoweredOff);
+/// Lets the only controller see the change that has just been stored, and tell no node of it.
+fn tell_only_the_controller(world: &mut World) {
+    world.cut(&[CONTROLLER], &world.nodes_except(&[]), 50);
+    world.wait(5);
+    world.nodes_except(&[]).into_iter().for_each(|it| world.inject(Fault::Reset(it, CONTROLLER)));
+}
+
+/// The controller dies, the store is set back to the version `before`, and m holders die with the `former` ones.
+fn forget_and_lose_m_more(world: &mut World, before: MapVersion, former: &[ActorId]) {
+    world.end_all(&[CONTROLLER], MachineState::PoweredOff);
     world.inject(Fault::SetStoreBack(Some(before)));
-    world.end_all(&[former], MachineState::Stopped);
+    world.end_all(former, MachineState::Stopped);
     world.kill(&[1, 2]);
-    world.start_all(&CONTROLLERS[..1]);
+    world.wait(300);
+    for (address, node) in world.processes.living() {
+        assert_eq!(node.map().unwrap().version(), before, "{address:?}");
+    }
+}
+
+fn assert_next_controller_heals(mut world: World) {
+    world.start_all(&[CONTROLLER]);
     world.wait(10_000);
     world.assert_heals();
 }
 
+/// The only version that is left gives a vote to the former holder of a lane that has just been moved.
+fn forget_the_end_of_a_move(is_recorded: bool) -> World {
+    let mut world = cluster("3+2", 8, |it| it.controllers = 1);
+    let former = world.holder(0);
+    let before = world.end_a_move(0);
+    if is_recorded {
+        tell_only_the_controller(&mut world);
+    }
+    forget_and_lose_m_more(&mut world, before, &[former]);
+    world
+}
+
 /// The status has said `protected`, so m more nodes may fail. But the only version that is left gives a vote to the first
 /// dead node, and the two voters that are left cannot show that its successor has won (`journal/922`).
-#[test]
-#[should_panic(expected = "BeyondRepair")]
-fn known_bug_a_store_that_forgets_the_end_of_a_rebuild_leaves_no_quorum_after_m_more_deaths() {
+fn forget_the_end_of_a_rebuild(is_by_author: bool) -> World {
     let mut world = cluster("3+2", 8, |it| it.controllers = 1);
     let first = world.holder(0);
     world.kill(&[0]);
     world.wait_until(|it| it.holder(0) != first);
     let before = world.map().version();
+    if !is_by_author {
+        world.restart_all(&[CONTROLLER]);
+    }
     world.wait_until(|it| it.map().stripes[0].layers.is_empty());
-    world.cut(&CONTROLLERS[..1], &world.nodes_except(&[]), 50);
-    world.wait(5);
+    tell_only_the_controller(&mut world);
     let status = world.processes.controllers[&0].controller.status();
     assert_eq!(status.health, status::Health::Protected);
-    world.end_all(&CONTROLLERS[..1], MachineState::PoweredOff);
-    world.inject(Fault::SetStoreBack(Some(before)));
-    world.kill(&[1, 2]);
-    world.start_all(&CONTROLLERS[..1]);
-    world.wait(10_000);
-    world.assert_heals();
+    forget_and_lose_m_more(&mut world, before, &[]);
+    world
+}
+
+#[test]
+fn m_more_nodes_may_die_after_the_store_forgets_the_end_of_a_move() {
+    assert_next_controller_heals(forget_the_end_of_a_move(true));
+}
+
+#[test]
+fn m_more_nodes_may_die_after_the_store_forgets_the_end_of_a_rebuild() {
+    assert_next_controller_heals(forget_the_end_of_a_rebuild(true));
+}
+
+#[test]
+fn a_forgotten_change_is_found_though_it_won_in_a_later_ballot() {
+    assert_next_controller_heals(forget_the_end_of_a_rebuild(false));
+}
+
+/// The controller dies before the store has answered, so it has no record of the version.
+#[test]
+#[should_panic(expected = "BeyondRepair")]
+fn known_bug_a_store_that_forgets_the_end_of_a_move_leaves_no_quorum_after_m_more_deaths() {
+    assert_next_controller_heals(forget_the_end_of_a_move(false));
+}
+
+/// The controller has lost its record of the version too.
+#[test]
+#[should_panic(expected = "BeyondRepair")]
+fn known_bug_a_store_that_forgets_the_end_of_a_rebuild_leaves_no_quorum_after_m_more_deaths() {
+    let mut world = forget_the_end_of_a_rebuild(true);
+    world.processes.forget_cluster(&mut world.network);
+    assert_next_controller_heals(world);
 }
