@@ -10,7 +10,7 @@
 //!
 //! Any other change to a stripe of the batch cancels it: the sources serve on, and the targets are retired.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -217,9 +217,22 @@ impl ClusterMap {
         } else if BTreeSet::from_iter(willing.map(|it| &it.profile.host)).len() < self.code.width()
         {
             Some("too few hosts can take lanes: add hosts, or set a narrower code")
+        } else if self.places_in_racks() < self.code.width() {
+            Some("the racks cannot hold a stripe: add hosts to the smallest racks, or add a rack")
         } else {
             None
         }
+    }
+
+    /// How many places of one stripe the hosts that accept lanes could take, with at most m in a rack.
+    fn places_in_racks(&self) -> usize {
+        let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
+        for member in self.members.values().filter(|member| member.accepts_lanes()) {
+            racks.entry(&member.profile.rack).or_default().insert(&member.profile.host);
+        }
+        // A host that names no rack is a rack of its own.
+        let lone_hosts = racks.remove(&None).map_or(0, |hosts| hosts.len());
+        lone_hosts + racks.values().map(|hosts| hosts.len().min(self.code.m.into())).sum::<usize>()
     }
 
     /// The stripes that the reshape has yet to retire, each with its number of slots.

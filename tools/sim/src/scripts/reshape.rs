@@ -58,6 +58,24 @@ fn reshapes_keep_every_promise_in_random_storms() {
     assert_eq!(failure, None);
 }
 
+/// Six hosts are left for 4+2, but three of them are in one rack.
+#[test]
+fn a_reshape_that_a_death_leaves_short_of_racks_says_so_and_goes_on_later() {
+    let mut world = cluster("3+2", 7, |it| it.layout.racks = Some(3));
+    let map = world.map();
+    let rack_size = |rack| map.members.values().filter(|it| it.profile.rack == rack).count();
+    let in_small_rack = map.members.iter().find(|(_, it)| rack_size(it.profile.rack.clone()) == 2);
+    let victim = [ActorId::Node(NodeAddress::of(*in_small_rack.unwrap().0, &map))];
+    world.begin_reshape("4+2", 1);
+    world.end_all(&victim, MachineState::Stopped);
+    world.wait(5000);
+    let obstacle = world.ask_status().reshape.unwrap().obstacle.unwrap_or_default();
+    assert!(obstacle.contains("the racks cannot hold a stripe"), "{obstacle}");
+    world.start_all(&victim);
+    world.wait(1000);
+    world.assert_reaches("4+2");
+}
+
 #[test]
 fn each_rule_of_a_reshape_is_needed() {
     for rule in [Rule::ReshapeFollowsWrites, Rule::ReshapeClosesSources, Rule::ReshapeAwaitsTargets]
