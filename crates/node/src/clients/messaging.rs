@@ -2,7 +2,7 @@
 //! wait for it.
 
 use cluster::{FromNode, KeyEventFlags, KeyEventFlagsChange, MonoTime, NodeId};
-use commands::{Message, PubSubAction};
+use commands::{Message, PubSubAction, TopicKind};
 use keyspace::ExpiredItem;
 
 use super::replies::ReplyQueue;
@@ -60,6 +60,11 @@ impl RequestRunner {
             }
         }
         self.engine.pubsub_actions().shrink_to(16);
+        // `SSUBSCRIBE` is in no transaction, and has read nothing of its lane. It has taken effect, so no failure
+        // of that lane may turn its reply into a refusal.
+        if let Some((TopicKind::ShardChannel, _)) = topics.first() {
+            replies.forget_current_request();
+        }
         // The broker no longer runs, and the connection is about to be closed.
         if self.stop_phase >= StopPhase::Leaving {
             return;

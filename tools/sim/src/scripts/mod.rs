@@ -34,6 +34,7 @@ mod rival_controllers;
 mod rolling_updates;
 mod slowness;
 mod splits;
+mod subscriptions;
 mod sweeps;
 
 use std::ops::Range;
