@@ -239,6 +239,19 @@ fn no_request_overtakes_a_refused_one_for_the_same_key() {
 }
 
 #[test]
+fn a_connection_that_nearly_always_has_input_is_not_refused_for_ever() {
+    let (world, [socket]) = &mut after_a_return();
+    assert_eq!(exchange(world, *socket, "SET @ a; SET @ b"), "-ASK -ASK");
+    // Half a request is waiting whenever the node looks for refusals to forget.
+    send(world, *socket, format!("ASKING\r\nSET {KEY} a\r\nPI").as_bytes());
+    assert_eq!(receive(world, *socket).0, "+OK\r\n+OK\r\n");
+    wait(world, 4000);
+    send(world, *socket, b"NG\r\n");
+    wait(world, 5);
+    assert_eq!(exchange(world, *socket, "SET @ c"), "+PONG +OK");
+}
+
+#[test]
 fn a_lane_that_arrives_in_the_middle_of_a_pipeline_lets_no_write_overtake_a_redirected_one() {
     let mut world = idle_cluster(6);
     let (owner, heir) = (owner_in(&world.map()), spare(&world));

@@ -86,6 +86,8 @@ struct Doubt {
     /// When a write was last refused for being late, rather than for its order.
     refused_at: MonoTime,
     blocked_slots: FxHashMap<HashSlot, BlockedSlot>,
+    /// Those have had their time, and end once the input has run out beyond this point.
+    blocks_end_after: Option<u64>,
     watch: Option<(HashSlot, SentReply)>,
     refused_flush: Option<SentReply>,
     ignored: Option<IgnoredRefusals>,
@@ -137,7 +139,7 @@ impl Recency {
 
     /// A read is refused only as a prompt. Its slot keeps its order for as long as after a late write.
     pub fn handle_prompt(&mut self, now: MonoTime) {
-        self.doubt.get_or_insert_default().refused_at = now;
+        self.doubt.get_or_insert_default().keep_order_from(now);
     }
 
     pub fn handle_library(&mut self, library: &str) {
@@ -205,6 +207,9 @@ impl Recency {
         }
         let may_be_late = is_late(self.stamp);
         let is_answer = doubt.answer_start == Some(position.start);
+        if doubt.blocks_end_after.take_if(|it| position.drained > *it).is_some() {
+            doubt.blocked_slots = FxHashMap::default();
+        }
         match doubt.blocked_slots.get(&slot) {
             Some(blocked) if may_be_late || !is_answer || position.start < blocked.received => {
                 Verdict::Overtakes
@@ -232,7 +237,7 @@ impl Recency {
     ) {
         let doubt = self.doubt.get_or_insert_default();
         if was_late {
-            doubt.refused_at = now;
+            doubt.keep_order_from(now);
             doubt.count_ignored(request, challenges, now);
         }
         doubt.remember_refusal(request, latest);
@@ -256,11 +261,17 @@ impl Recency {
         ignored.is_some_and(|it| it.count >= MAX_IGNORED_REFUSALS)
     }
 
-    /// Stops keeping order for refused requests that have gone to other connections, or been given up. Call it
-    /// only while no request of the connection is waiting to run.
-    pub fn expire(&mut self, now: MonoTime) {
+    /// Stops keeping order for refused requests that have gone to other connections, or been given up.
+    ///
+    /// Input that is `waiting_from` some point keeps its order. A busy connection may have some at every call, and each
+    /// refusal for order would cause the next, so the order then ends when that input has run.
+    pub fn expire(&mut self, waiting_from: Option<u64>, now: MonoTime) {
         let Some(doubt) = &mut self.doubt else { return };
         if now - doubt.refused_at < SHORTEST_CLIENT_TIMEOUT {
+            return;
+        }
+        if let Some(start) = waiting_from {
+            doubt.blocks_end_after.get_or_insert(start);
             return;
         }
         doubt.blocked_slots = FxHashMap::default();
@@ -284,6 +295,11 @@ impl Recency {
 }
 
 impl Doubt {
+    fn keep_order_from(&mut self, now: MonoTime) {
+        self.refused_at = now;
+        self.blocks_end_after = None;
+    }
+
     /// A stamp that `request` is younger than, if it answers a refusal.
     fn take_proof(
         &mut self,
