@@ -1,6 +1,6 @@
 # 861 Prefetching for the requests ahead
 
-Subject: speed. State: open.
+Subject: speed. State: replaced by 951.
 
 Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured.
 

@@ -1,6 +1,6 @@
 # 952 What a frugal node can spare
 
-Subject: memory. State: open.
+Subject: memory. State: replaced by 1051.
 
 Measured from outside, a small 4+2 cluster stays under 1.70x as its values drift and in an overload, but reaches 1.72x when it is also backed up; nothing that was tried wins back its speed within the promise.
 

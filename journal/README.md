@@ -116,8 +116,11 @@ What was decided.
 - [871 A failover dials nobody](871-a-failover-dials-nobody.md). The driver keeps an authenticated, unused connection to each node of the pod, and gives it to the next dial.
 - [880 Roll calls](880-roll-calls.md). A peer's overdue lease answer prompts the controller to call the accused host's roll, so a silent host loses its parities in about 45 ms and its data lanes 80 ms later.
 - [882 Starved and lossy hosts](882-starved-and-lossy-hosts.md). A host that keeps stopping, or that loses packets, goes on probation as a whole within about a second, and its data lanes are taken over and not moved.
-- [961 What a change of the map costs](961-what-a-change-of-the-map-costs.md). Applying a map takes a node under 1 ms; the stalls came from handshakes with P-384, from a wait to join, and from twenty nodes' messages on four cores. *Open.*
-- [962 Owners stay while stops are brief](962-owners-stay-while-stops-are-brief.md). After two brief stops in 20 s, a pod replaces only parities early, which nearly halves what noisy hosts cost and ends their errors. *Open.*
+- [961 What a change of the map costs](961-what-a-change-of-the-map-costs.md). Applying a map takes a node under 1 ms; the stalls came from handshakes with P-384, from a wait to join, and from twenty nodes' messages on four cores.
+- [962 Owners stay while stops are brief](962-owners-stay-while-stops-are-brief.md). After two brief stops in 20 s, a pod replaces only parities early, which nearly halves what noisy hosts cost and ends their errors.
+- [1061 A saturated host](1061-a-saturated-host.md). A host that carries far more than its share and has a queue is waited for longer, which ends the repeated replacements of a hot host, but not the first if the queue forms at once. *Open.*
+- [1062 Two findings of the ten hosts](1062-two-findings-of-the-ten-hosts.md). An heir took its new clients for a surge, and a pause tipped a noisy node into probation; both causes are read from the logs and the code, and shown only in models.
+- [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
 
 ## State directories
 
@@ -169,7 +172,8 @@ What was decided.
 - [780 A read that a stand-in never finished](780-a-read-that-a-stand-in-never-finished.md). A large read may use private memory when the tmpfs is full, and is refused with its cause when the node's memory is.
 - [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection. *Replaced by [960](960-a-span-is-its-own-probe.md).*
 - [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](960-a-span-is-its-own-probe.md).*
-- [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later. *Open.*
+- [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
+- [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0.
 
 ## The map and placement
 
@@ -225,6 +229,8 @@ What was decided.
 - [980 Another code or number of stripes, by copying keys](980-reshape.md). One mechanism splits, merges and recodes: the keys of a few old stripes are copied into new ones, and one version of the map switches their slots.
 - [981 Which stripes a reshape converts together](981-blocks-of-a-reshape.md). A reshaped cluster is within a tenth of a new one in memory and evenness, but its `CLUSTER SLOTS` is longer, and not all stripes can merge. *Open.*
 - [1022 A node at a new address counts once](1022-a-node-at-a-new-address-counts-once.md). A node that returned at a new address before its old process was missed counted twice, which moved lanes for nothing.
+- [1032 The last fork, and a slow clock](1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
+- [1120 A forgotten change is taken from a voter](1120-a-forgotten-change-is-taken-from-a-voter.md). A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record. *Open.*
 
 ## Memory
 
@@ -260,9 +266,10 @@ What was decided.
 - [590 A lane costs more than its pages](590-a-lane-costs-more-than-its-pages.md). Lanes cost less and are charged to `--memory`. Open: over 700 can take a node past its bound. *Open.*
 - [862 A frugal node](862-a-frugal-node.md). A node that would pass 1.7 times its raw data under heavy rewrites, and need not, keeps half the holes and gives its links half the room, at the price of a third of its fastest writes.
 - [901 A time for each bucket](901-a-time-for-each-bucket.md). Each one or two buckets of the index have the time of their soonest expiry, so a key that nobody reads is reclaimed within a tick or two, for under a third of a byte a key.
-- [952 What a frugal node can spare](952-what-a-frugal-node-can-spare.md). Measured from outside, a small 4+2 cluster stays under 1.70x as its values drift and in an overload, but reaches 1.72x when it is also backed up; nothing that was tried wins back its speed within the promise. *Open.*
+- [952 What a frugal node can spare](952-what-a-frugal-node-can-spare.md). Measured from outside, a small 4+2 cluster stays under 1.70x as its values drift and in an overload, but reaches 1.72x when it is also backed up; nothing that was tried wins back its speed within the promise. *Replaced by [1051](1051-a-small-node-with-a-backup.md) and [1051](1051-a-small-node-with-a-backup.md).*
 - [990 Lists and streams in a lane](990-lists-and-streams-in-a-lane.md). A list and a stream's entries are one structure, a counted tree whose leaves have labels and whose elements have no keys.
-- [1003 Rows of the bits that differ](1003-rows-of-the-bits-that-differ.md). A leaf of a large set or sorted set stores only the bits in which its entries differ, which brings numbered ids under the promise.
+- [1003 Rows of the bits that differ](1003-rows-of-the-bits-that-differ.md). A leaf of a large set or sorted set stores only the bits in which its entries differ, which brings numbered ids under the promise. *Open.*
+- [1051 A small node with a backup](1051-a-small-node-with-a-backup.md). A small 4+2 cluster that is backed up under flat-out writes now peaks at 1.69x, where it took 1.72x; it pays with 30% of those writes.
 
 ## Speed
 
@@ -286,12 +293,12 @@ What was decided.
 - [854 A short way for deltas](854-a-short-way-for-deltas.md). Deltas and acknowledgements have a fixed layout and a short way through the node, and parities add a small delta from the bytes that they received; logs stay with their lanes.
 - [855 Pages that a lane keeps](855-pages-that-a-lane-keeps.md). A busy lane keeps verified copies of its first page and its directory for one tick, and only reads from them.
 - [857 The write path, step by step](857-the-write-path-step-by-step.md). Each step of the stripe's side of a write was timed alone and left out; together they gain 1.2 on the mix over the same build without them, and a `SET` is still far from its budget. *Open.*
-- [861 Prefetching for the requests ahead](861-prefetching-for-the-requests-ahead.md). Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured. *Replaced by [951](951-the-owners-path-step-by-step.md).*
+- [861 Prefetching for the requests ahead](861-prefetching-for-the-requests-ahead.md). Prefetching whole pages for the next dozen keys gains a tenth on one processor and nothing on another, and rolling and foreseeing a write's hole add nothing that could be measured. *Replaced by [951](951-the-owners-path-step-by-step.md) and [951](951-the-owners-path-step-by-step.md).*
 - [863 One member of a packed collection](863-one-member-of-a-packed-collection.md). A change to one member replaces a few bytes of its collection, and decodes no other member but to find a place.
 - [872 What a connection keeps](872-what-a-connection-keeps.md). Between requests a client has no buffer, and its TLS 1.3 session is only its keys.
 - [873 I/O threads](873-io-threads.md). A saturated node lends single reads and writes to other threads, and keeps the poller and every decision itself.
 - [874 Polling instead of sleeping](874-polling.md). `--busy-poll` takes a read from 90 µs to 34 and a write from 278 to 94, and is off because it burns a core.
-- [894 The rate of a live import](894-the-rate-of-a-live-import.md). An import copies at 0.46 of the rate of a Valkey replica's full sync, or 0.27 for small values, where our goal was 0.5. *Open.*
+- [894 The rate of a live import](894-the-rate-of-a-live-import.md). An import copies at 0.46 of the rate of a Valkey replica's full sync, or 0.27 for small values, where our goal was 0.5.
 - [940 A write beside the model](940-a-write-beside-the-model.md). Run side by side, the product and the model differ by 0.5 µs of kernel time for a `SET` and by 7.2 of user time; the stripe's side has won back 1.4 µs, and the goal is still missed. *Open.*
 - [941 Prefetching a batch of deltas](941-prefetching-a-batch-of-deltas.md). A node lists one line of every place that 16 deltas or acknowledgements will touch, prefetches the list in one go, and fetches long runs only two messages ahead.
 - [942 Records that follow each other](942-records-that-follow-each-other.md). A lane's log places each record by next fit, and goes back to its start once a sixteenth of it has been freed.
@@ -300,6 +307,9 @@ What was decided.
 - [950 A read with no transaction](950-a-read-with-no-transaction.md). `GET`, `HGET`, `HEXISTS`, `SISMEMBER` and `ZSCORE` take a short way that verifies the same pages, and that does nothing at all if anything is unusual.
 - [951 The owner's path, step by step](951-the-owners-path-step-by-step.md). The product takes three times the model's user time because it runs three to four times its instructions; a dozen steps took the pipelined mix from 0.47 of Valkey to 0.56, where 0.8 was wanted. *Open.*
 - [992 Queues beside Valkey](992-queues-beside-valkey.md). Writes to lists and streams take two to four times unreplicated Valkey's CPU at their owner, where `SET` takes two, and reads take less than Valkey's.
+- [1052 Why the suite is slower](1052-why-the-suite-is-slower.md). The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time; they now borrow the share of a backup that does not exist.
+- [1053 Prefetches that are dropped](1053-prefetches-that-are-dropped.md). A core drops the prefetches that it has no room for, so pages are now fetched one at a time; a pipelined `GET` takes a tenth less CPU, a `SET` the same, and the goal is still far. *Open.*
+- [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
 
 ## Overload
 
@@ -317,6 +327,7 @@ What was decided.
 - [945 The controls that stay](945-the-controls-that-stay.md). A second look found no more of the nine flow controls that a follower's window could replace without giving up a bound.
 - [1020 A quota for each visit](1020-a-quota-for-each-visit.md). An overloaded node runs only a quota of each connection's input and refuses the rest, because a limit on a request's age does not bound how long its refusal takes. *Open.*
 - [1021 RSA signatures](1021-rsa-signatures.md). AWS-LC makes the RSA signature of a handshake, and ring does everything else.
+- [1111 Goodput at fixed loads](1111-goodput-at-fixed-loads.md). `measure overload` now offers fixed loads on connections that began in calm, because its first form measured neither twice capacity nor a surge.
 
 ## Commands and clients
 
@@ -363,6 +374,11 @@ What was decided.
 - [1002 Large values in slices](1002-large-values-in-slices.md). A command on millions of members locks its keys against writes, runs in slices of 2 ms, and builds its result in a hidden key that one last transaction links.
 - [1004 HyperLogLogs](1004-hyperloglogs.md). A HyperLogLog is a string with Redis's very bytes, and `PFCOUNT` is only a read.
 - [1005 A gateway](1005-a-gateway.md). Clients with no cluster mode go through a separate process that is itself a client of the cluster.
+- [1030 A lost watch leaves a mark](1030-a-lost-watch-leaves-a-mark.md). A `WATCH` of ioredis saves one bit in its lane, so that whoever owns the lane next refuses the transaction that has lost that watch.
+- [1031 A write that comes again after a timeout](1031-a-write-that-comes-again-after-a-timeout.md). A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU. *Open.*
+- [1091 `XREAD $` after a move, and drafts in `DBSIZE`](1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
+- [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys.
+- [1093 Two million members](1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
 
 ## Credentials and hostile input
 
@@ -434,6 +450,7 @@ What was decided.
 - [893 A bucket that throttles, and charges for listings](893-a-bucket-that-throttles-and-charges.md). Let a restore's reads share a window that shrinks when the bucket refuses them, and have each node list only its own checkpoints, and seldom.
 - [1000 A fence that outlasts a restart](1000-a-fence-that-outlasts-a-restart.md). Each server of the source saves its fence, `cut-over` refuses a server that cannot, and a write that gets through all the same is reported and kept.
 - [1001 A beacon in the bucket](1001-a-beacon-in-the-bucket.md). One owner rewrites an object that all read, so a swapped bucket is noticed in half a minute, and each survey lists only one lane.
+- [1090 The source is usable at any moment](1090-the-source-is-usable-at-any-moment.md). The fence also takes away the commands that name no key, and a long list, stream or string is locked while it is read for the way back.
 
 ## Stored formats and upgrades
 
@@ -476,6 +493,7 @@ What was decided.
 - [761 A flush of the whole cluster](761-a-flush-of-the-whole-cluster.md). `stripewell flush` is a job in the map that closes every lane, empties each by one write, and opens any that it cannot write.
 - [764 No live move by replaying the stream](764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Replaced by [891](891-a-live-import-as-a-client-of-the-lanes.md).*
 - [912 A build with no protoc, and a Helm chart](912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
+- [1100 A manual by task](1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
 
 ## Testing and measuring
 
@@ -520,6 +538,10 @@ What was decided.
 - [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A separate check found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
 - [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
 - [1010 A separate check of queues, moves and reshapes](1010-a-separate-check-of-queues-moves-and-reshapes.md). The recorded check now judges blocked pops, messages, large values, overloads, live imports and changes of the code, and its runs found no lost or stale key, but increments that clients doubled in planned restarts on busy cores, and a reshape that does not end while large values are rewritten. *Open.*
+- [1050 Four failing seeds](1050-four-failing-seeds.md). Of four seeds that failed in a sweep of about 10,000, three were wrong verdicts of the simulator, and one is a known bug by a second way.
+- [1095 A user's round of moves, libraries and Kubernetes](1095-a-users-round-of-moves-and-libraries.md). The newest Redis and Valkey move in and back, the 17 uses of libraries that we set out to gain all work, and the container image has still not been built.
+- [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
+- [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). Three more failing seeds were faults of the product, in pub/sub, in the order of refused writes, and in the status of a reshape.
 
 ## Runs on separate machines
 
