@@ -46,14 +46,18 @@ impl Reopening {
         let job = map.settings.reshape?;
         let closed = map.stripes.iter().filter(|stripe| stripe.is_closed());
         let rank = closed.flat_map(|stripe| stripe.nodes()).unique().position(|it| it == node)?;
-        Some(Box::new(Self {
+        Some(Self::after(job.closed_timeout() + STAGGER * (rank as u32 + 1), map, node, now))
+    }
+
+    fn after(wait: Duration, map: &ClusterMap, node: NodeId, now: MonoTime) -> Box<Self> {
+        Box::new(Self {
             base: map.version(),
             proposer: Proposer::new(node.0),
             voters: Voters::default(),
-            wait: job.closed_timeout() + STAGGER * (rank as u32 + 1),
+            wait,
             waiting_since: now,
             rivals_met: 0,
-        }))
+        })
     }
 
     fn is_due(&self, now: MonoTime) -> bool {
@@ -168,6 +172,11 @@ impl Node {
         for &member in base.members.keys() {
             self.send_for_reopening(member, ReopeningMessage::Version(version));
         }
+        // A controller's last change may have left other batches closed, whose clients have waited long enough.
+        let unfinished =
+            self.membership.map().filter(|it| it.stripes.iter().any(|it| it.is_closed()));
+        self.membership.reopening =
+            unfinished.map(|map| Reopening::after(Duration::ZERO, map, self.id, self.now.instant));
     }
 
     /// A node that has been set back to a snapshot may have forgotten a vote. It is given the time to find that out.
