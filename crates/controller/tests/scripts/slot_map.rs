@@ -12,7 +12,9 @@ use crate::rig::*;
 
 const NODES_PER_HOST: usize = 4;
 const MOST_RANGES_PER_MASTER: f64 = 4.0;
-/// The heirs of a dead host are chosen for a quick rebuild, and keep its lanes until it is replaced.
+/// The heirs of a dead host are chosen for a quick rebuild, and keep its lanes until it is replaced. That shows in
+/// a pod of fewer nodes than this.
+const SMALL_POD_NODES: usize = 88;
 const MOST_RANGES_WITH_DEAD_HOSTS: f64 = 7.0;
 
 /// Servers of four nodes at 6+2. Each step waits for the moves to end, and checks the slot map.
@@ -43,7 +45,11 @@ impl Fleet {
 
     fn kill(&mut self, host: usize) {
         self.0.set(nodes_of(host), ProcessState::Killed);
-        self.check("a host is dead", MOST_RANGES_WITH_DEAD_HOSTS);
+        let is_small = self.0.map().members.len() < SMALL_POD_NODES;
+        self.check(
+            "a host is dead",
+            if is_small { MOST_RANGES_WITH_DEAD_HOSTS } else { MOST_RANGES_PER_MASTER },
+        );
     }
 
     fn check(&mut self, when: &str, most: f64) {
