@@ -164,6 +164,15 @@ fn a_shape_that_the_cluster_cannot_carry_is_refused_before_anything_moves() {
     }
 }
 
+#[test]
+fn a_reshape_yields_to_congestion_and_still_advances() {
+    let (mut cluster, mut jam, _) = crate::congestion::congested();
+    cluster.admin_request(AdminRequest::Reshape { code: Some(SIX_TWO), stripes: None });
+    let has_begun = |it: &TestCluster| it.map().stripes.iter().any(|it| it.code == SIX_TWO);
+    let took = jam.last(&mut cluster, ms(20_000), has_begun);
+    assert!((ms(4000)..ms(6000)).contains(&took), "{took:?}");
+}
+
 /// A cluster with no groups forms with each node's lanes side by side, and so no stripe's beside another's.
 #[test]
 #[should_panic(expected = "too many stripes are left")]

@@ -28,6 +28,10 @@ use super::{MapBuilder, Placement, PlanInput, ReplacementTimers, moves};
 
 /// The batches together have at most this many slots, unless there is only one. Their keys take memory twice.
 const MAX_SLOTS_IN_BATCHES: u32 = HashSlot::COUNT as u32 / 32;
+/// A reshape stands still for this long for pods that rest, which is enough to judge a suspect. A pod can rest for as
+/// long as its clients overload it, so the reshape then goes on with fewer slots at a time.
+const MAX_YIELD: Duration = Duration::from_secs(5);
+const MAX_SLOTS_WHILE_RESTING: u32 = MAX_SLOTS_IN_BATCHES / 2;
 /// No batch begins for this long after a setback, and twice as long after each further one.
 const SETBACK_REST: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 6;
@@ -40,6 +44,8 @@ pub(crate) struct ReshapeTimers {
     closed_since: BTreeMap<ReshapeBatchId, MonoTime>,
     /// The job as it was after its last setback, and when that was first seen.
     resting_since: Option<(ReshapeJob, MonoTime)>,
+    /// When the reshape first had no batch under way, since some pod began to rest.
+    yielding_since: Option<MonoTime>,
 }
 
 #[derive(Default)]
@@ -56,7 +62,10 @@ pub(crate) fn advance_reshape(
     input: &PlanInput,
     timers: &mut ReplacementTimers,
 ) {
-    let Some(job) = builder.map.settings.reshape else { return };
+    let Some(job) = builder.map.settings.reshape else {
+        timers.reshape = ReshapeTimers::default();
+        return;
+    };
     let mut planner = ReshapePlanner { builder, input, timers, job };
     let batches = batches_of(&planner.builder.map);
     planner.timers.reshape.closed_since.retain(|id, _| batches.contains_key(id));
@@ -172,6 +181,17 @@ impl ReshapePlanner<'_> {
             .is_due(since + SETBACK_REST * (1 << doublings.min(MAX_DOUBLINGS)), self.input.now)
     }
 
+    /// Whether the reshape has stood still for long enough, for the sake of the pods that rest.
+    fn has_yielded(&mut self) -> bool {
+        let (since, now) = (&mut self.timers.reshape.yielding_since, self.input.now);
+        if self.input.resting.is_empty() {
+            *since = None;
+        } else if self.builder.map.stripes.iter().all(|it| it.stage.batch().is_none()) {
+            since.get_or_insert(now);
+        }
+        since.map(|it| it + MAX_YIELD).is_some_and(|due| self.timers.is_due(due, now))
+    }
+
     /// Gives notice for every lane that needs it, so that their waits overlap.
     fn have_watches_ended(&mut self, batch: &Batch) -> bool {
         let is_watched =
@@ -196,6 +216,8 @@ impl ReshapePlanner<'_> {
 
     /// Begins as many batches as memory allows, among the `outdated` stripes, each with its number of slots.
     fn begin_batches(&mut self, outdated: &BTreeMap<StripeId, u32>) {
+        let has_yielded = self.has_yielded();
+        let most_slots = if has_yielded { MAX_SLOTS_WHILE_RESTING } else { MAX_SLOTS_IN_BATCHES };
         let map = &self.builder.map;
         let (waiting, busy): (BTreeMap<_, _>, BTreeMap<_, u32>) =
             outdated.iter().partition(|&(&id, _)| map.stripe(id).stage == StripeStage::Serving);
@@ -204,6 +226,8 @@ impl ReshapePlanner<'_> {
         let lane_slots = f64::from(HashSlot::COUNT) / lanes;
         let mut blocks = blocks::find_blocks(map, &waiting, lane_slots);
         blocks.retain(|block| block.iter().all(|&id| self.may_be_source(map.stripe(id))));
+        let rests = |&id: &StripeId| self.input.resting.contains(&map.stripe(id).pod);
+        blocks.retain(|block| has_yielded || !block.iter().any(rests));
 
         let mut next = self.builder.clone();
         let mut loads = FutureLoads::of(map);
@@ -212,7 +236,7 @@ impl ReshapePlanner<'_> {
         while let Some(index) = loads.most_urgent(map, &blocks) {
             let block = blocks.swap_remove(index);
             let slots: u32 = block.iter().map(|id| waiting[id]).sum();
-            if busy_slots > 0 && busy_slots + slots > MAX_SLOTS_IN_BATCHES {
+            if busy_slots > 0 && busy_slots + slots > most_slots {
                 break;
             }
             let Some(made) = begin_batch(&mut next, &block, lane_slots, &mut homes) else { return };
@@ -235,7 +259,6 @@ impl ReshapePlanner<'_> {
         moves::can_start_moves(stripe, self.input)
             && stripe.epoch < self.builder.version()
             && stripe.places.iter().all(|place| place.is_some_and(|holder| !holder.stand_in))
-            && !self.input.resting.contains(&stripe.pod)
     }
 }
 
