@@ -1,6 +1,6 @@
 # 783 A small slot map
 
-Subject: map. State: open.
+Subject: map. State: current.
 
 Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies.
 
@@ -55,7 +55,7 @@ So a single join at 24 hosts now moves up to 2.3 times the new host's lanes, and
 - *Rebalancing to within one lane while there are vacancies.* It cut runs: 4.7 ranges after a drain instead of 3.1.
 - *Runs in the order of the stripes' ids.* The first stripes have a slot more, so one group got all the light ones. They are now spread by the golden ratio. That also ended the known issue of uneven counts of lanes after a drain ([285](285-layouts-that-depended-on-the-cluster-id.md)), in all eight ids that its test tries.
 
-**Still missed.**
+**Still missed then.** [1083](1083-vacant-roles-in-runs.md) takes these up.
 
 - A pod of under 22 servers has 4.2 to 6.8 ranges a master while a group has vacancies, as with an odd number of servers. That is under 350 ranges, or 35 KB. The vacant roles' lanes must lie all over the pod, and each of their hosts bars the others of its stripe.
   We guessed that leaving the odd nodes with no role would halve the ranges. With the count of groups rounded down, nine hosts formed with 190 ranges and not 225, but on fewer masters, so still 6.8 each. Growth was not run with it.
