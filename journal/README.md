@@ -61,6 +61,7 @@ What was decided.
 - [623 A probe hid a damaged page](623-a-probe-hid-a-damaged-page.md). It tells every lane what is yet to be filled.
 - [830 An heir that never ran](830-an-heir-that-never-ran.md). No epoch is confirmed until its heirs have been heard from, so m holders can prove that a dead heir saved nothing, and the former holder comes back without it.
 - [850 A transaction on copies](850-a-transaction-on-copies.md). A transaction works on private, verified copies of its pages, and goes on in the lane itself only beyond 256 KiB of them.
+- [1082 Nodes reopen a reshape's slots by themselves](1082-nodes-reopen-closed-slots.md). If no controller switches a closed batch in time, one of its holders holds the vote on the next version of the map.
 
 ## Nodes that fail, pause and come back
 
@@ -219,7 +220,7 @@ What was decided.
 - [714 Empty nodes refused an earlier version](714-empty-nodes-refused-an-earlier-version.md). A process that has never had a map keeps its votes on every version, so that the last resort still works after a set-back. *Replaced by [831](831-nodes-that-wait-are-shown-the-map.md) and [831](831-nodes-that-wait-are-shown-the-map.md).*
 - [721 An empty store takes only a named cluster](721-an-empty-store-takes-only-a-named-cluster.md). A controller with no map takes only the cluster that `--cluster`, its store or its members file names, and forms a new one only on an operator's word and with no trace of another.
 - [782 Nodes are weighed by their memory](782-nodes-are-weighed-by-their-memory.md). A node's load is its slots over its room for lanes, so a server with smaller nodes adds to a cluster's capacity.
-- [783 A small slot map](783-a-small-slot-map.md). Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies. *Open.*
+- [783 A small slot map](783-a-small-slot-map.md). Groups take stripes in runs, and each place stays on one node of its group. That leaves two or three ranges a master, but up to seven in a small pod with vacancies.
 - [800 A separate check of the vote and of readiness](800-a-separate-check-of-the-vote-and-readiness.md). No change is proposed while the store cannot be written, the last resort waits for an operator if most state directories may come back, and two kinds of bystander no longer hold `/readyz` up.
 - [831 Nodes that wait are shown the map](831-nodes-that-wait-are-shown-the-map.md). While no majority can admit them, nodes are sent the map before they join, which ends two known issues and the memory of earlier votes.
 - [832 Timelines that the vote cannot settle](832-timelines-that-the-vote-cannot-settle.md). The members file records the latest version, so old state directories cannot fork the map after their loss was accepted, and a store that is set to an abandoned version gets the nodes' map.
@@ -230,6 +231,9 @@ What was decided.
 - [981 Which stripes a reshape converts together](981-blocks-of-a-reshape.md). A reshaped cluster is within a tenth of a new one in memory and evenness, but its `CLUSTER SLOTS` is longer, and not all stripes can merge. *Open.*
 - [1022 A node at a new address counts once](1022-a-node-at-a-new-address-counts-once.md). A node that returned at a new address before its old process was missed counted twice, which moved lanes for nothing.
 - [1032 The last fork, and a slow clock](1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
+- [1080 A reshape beside large values](1080-a-reshape-beside-large-values.md). Four faults kept a reshape from ending, or gave a needless `UNCERTAIN`, while large values were being rewritten. *Open.*
+- [1083 The lanes of vacant roles lie in runs](1083-vacant-roles-in-runs.md). Servers of four nodes now keep to four ranges a master through growth, drains and replacements, but a cluster that formed with no groups does not. *Open.*
+- [1084 Planning only what has changed](1084-planning-only-what-has-changed.md). The controller's longest turn is three to six times shorter from 240 nodes on, but still grows with the cluster. *Open.*
 - [1120 A forgotten change is taken from a voter](1120-a-forgotten-change-is-taken-from-a-voter.md). A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record. *Open.*
 
 ## Memory
@@ -552,6 +556,7 @@ What was decided.
 - [057 Slow nodes and restarts on separate machines](057-slow-nodes-on-separate-machines.md). Restarts and slow nodes at 10 GiB a node, and a needless probation.
 - [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Open.*
 - [972 Ten real hosts again](972-ten-real-hosts-again.md). On separate machines a pause or a death keeps keys waiting for under a second, but a rebuild is no gentler than in 0.1.0, and living nodes are still put on probation. *Open.*
+- [1074 A surge on ten real servers](1074-ten-servers-at-kestrels-rate.md). This run is to show whether the cures for overload hold at Kestrel's real rate a host. *Open.*
 
 ## The code and its documents
 
