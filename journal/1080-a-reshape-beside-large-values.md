@@ -25,7 +25,7 @@ The first fix listed only whole changes of drafts, and missed the renewals, whic
 
 ## What is left
 
-Alone on four cores, the episode's reshape now ends. With three at once, one (seed 124001, before the last fix) stood at 69% with many setbacks, and no node had given up a copy.
+Alone on four cores, the episode's reshape now ends (seeds 109000 and 111002). Three at once have not been played since the last fix. Before it, one of those (seed 124001) stood at 69% with many setbacks, and no node had given up a copy.
 By reading, its batches outlasted their second of being closed, since a large key that keeps being replaced is copied only then. That time doubles only after setbacks in a row, and any other batch's switch resets their count. A count for each block would end that.
 
 Those episodes still take more memory than the check allows: 566 to 655 MiB for 75 MiB of data, with debug assertions. Their data is in a few slots, so a batch can have much of it, and holds that twice. That this is the whole cause has not been shown. Promise 5 does not cover such data.

@@ -36,8 +36,8 @@ The store is then behind the nodes, which controllers already mend.
 ## Results
 
 With 32 real nodes on a shared machine, every write of those 14 kills was saved, and none got an error. Three outages took 1.2 to 1.3 s. Three took 2.5 s, because the controller's last change had left other batches closed, and the wait began again.
-The winner now goes on at once.
+The winner now goes on at once. In 14 more kills, 9 found slots closed and 6 took two votes. All 600 writes of each were saved within 1.4 to 1.6 s.
 
 Before, the simulator's oracle took any version that a node had and the store lacked for a fork. It now takes the direct successor of a version with closed stripes as stored, so any rival of it is still a fork.
 
-**Tests.** `slots_that_are_switching_need_no_controller`, and `closed_slots_are_reopened_on_one_timeline_whatever_fails_meanwhile`, which also passed 160 further seeds.
+**Tests.** `slots_that_are_switching_need_no_controller`, and `closed_slots_are_reopened_on_one_timeline_whatever_fails_meanwhile`, which also passed 240 further seeds.

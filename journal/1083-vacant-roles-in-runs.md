@@ -28,6 +28,7 @@ These are ranges a master, from the real controller with scripted nodes, with 5%
 |all five|3.5|3.6|4.1|3.5|3.8|4.4|
 
 A join moves as many lanes as before, within 6%, in 0.8 to 1.2 times as many rounds.
+With 4%, growth from 9 hosts to 40, one at a time, never passes 3.9. Growth from 12 to 96 with 2,730 stripes gives 3.1, and a drain 2.8 to 3.0.
 
 ## What failed
 

@@ -28,6 +28,8 @@ The gain of each was not measured alone.
 |960|71 to 80|9 to 12|67 to 77|10 to 14|
 |4,000|93 to 124|38 to 47|107 to 133|35 to 39|
 
+In `timings::a_failover_beside_a_dead_rack`, a host dies while a rack of ten hosts has yet to be rebuilt. It has heirs after 15 ms of the script's time, just as with no dead rack, at 960 nodes and at 4,000.
+
 ## What is left
 
 No single cost stands out any more. At 4,000 nodes, a review of the members takes 7 ms, the nodes' loads 6, the roles of groups up to 6, copying and comparing the map 3, and taking the new version in 10.

@@ -48,7 +48,6 @@ Of the next 1,600 seeds, two failed, and neither gave a wrong answer:
 
 Five copies of the tests of real processes, run at once on a shared machine with a load of 300, timed out. Their controllers took the pod for congested, and no batch begins in a pod that rests.
 
-## What is left
+## Since then
 
-- `ten_hosts_grow_to_240_and_take_a_wider_code` is written, and has not been run. So the speed of a reshape, its cost to requests, its resident memory and the time of a rebuild after it are unmeasured, and so is what more lanes a node would cost.
-- A draft counts among a lane's keys, and is not copied. A batch that closes on one is cancelled, and tried again. No test has a long command or a long string in a reshape.
+[1080](1080-a-reshape-beside-large-values.md) deals with drafts and congested pods, [1081](1081-from-ten-hosts-to-240.md) measures a reshape of 240 nodes, and [1082](1082-nodes-reopen-closed-slots.md) frees closed slots from the controllers.
