@@ -1,6 +1,6 @@
 # 970 Drills, and 960 nodes on one machine
 
-Subject: machines. State: open.
+Subject: machines. State: current.
 
 Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart.
 
