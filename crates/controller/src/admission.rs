@@ -78,8 +78,13 @@ impl Controller {
     pub(crate) fn review_non_members(&mut self) {
         self.nodes.forget_departed(self.store.map().map(Arc::as_ref), self.now);
         let candidates = self.join_candidates();
-        // Clients may be waiting for the lanes that a restarted node has kept.
-        if candidates.keys().any(|node| !self.nodes.records[node].kept.is_empty()) {
+        // Clients may be waiting for the lanes that a restarted node has kept. One that has kept only its
+        // votes may be the spare that its stripes need.
+        let is_restarted = |(node, profile): (&NodeId, &NodeProfile)| {
+            !self.nodes.records[node].kept.is_empty()
+                || (profile.keeps_lanes && profile.vote_id != node.0)
+        };
+        if candidates.iter().any(is_restarted) {
             self.plan_timer.plan_soon(self.batch_delay() / RESTART_BATCH_DIVISOR);
         } else if !candidates.is_empty() {
             self.plan_timer.plan_soon(self.batch_delay());
