@@ -122,6 +122,7 @@ What was decided.
 - [1061 A saturated host](1061-a-saturated-host.md). A host that carries far more than its share and has a queue is waited for longer, which ends the repeated replacements of a hot host, but not the first if the queue forms at once. *Open.*
 - [1062 Two findings of the ten hosts](1062-two-findings-of-the-ten-hosts.md). An heir took its new clients for a surge, and a pause tipped a noisy node into probation; both causes are read from the logs and the code, and shown only in models.
 - [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
+- [1076 A node that was set back filled new parities](1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 
 ## State directories
 
@@ -231,7 +232,9 @@ What was decided.
 - [981 Which stripes a reshape converts together](981-blocks-of-a-reshape.md). A reshaped cluster is within a tenth of a new one in memory and evenness, but its `CLUSTER SLOTS` is longer, and not all stripes can merge. *Open.*
 - [1022 A node at a new address counts once](1022-a-node-at-a-new-address-counts-once.md). A node that returned at a new address before its old process was missed counted twice, which moved lanes for nothing.
 - [1032 The last fork, and a slow clock](1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
+- [1071 Maps on a full link](1071-maps-on-a-full-link.md). Long control messages are compressed, and a node that is late with a change is no longer sent ever more copies of it.
 - [1080 A reshape beside large values](1080-a-reshape-beside-large-values.md). Four faults kept a reshape from ending, or gave a needless `UNCERTAIN`, while large values were being rewritten. *Open.*
+- [1081 From ten hosts to 240, on real processes](1081-from-ten-hosts-to-240.md). Ten real nodes grew to 240 and went from 4+2 to 10+2 through six deaths with every answer right, and ended within a tenth of a new cluster in memory and evenness.
 - [1083 The lanes of vacant roles lie in runs](1083-vacant-roles-in-runs.md). Servers of four nodes now keep to four ranges a master through growth, drains and replacements, but a cluster that formed with no groups does not. *Open.*
 - [1084 Planning only what has changed](1084-planning-only-what-has-changed.md). The controller's longest turn is three to six times shorter from 240 nodes on, but still grows with the cluster. *Open.*
 - [1120 A forgotten change is taken from a voter](1120-a-forgotten-change-is-taken-from-a-voter.md). A controller with no quorum stores the change that led to its recorded version, if any voter still has it, which leaves the known issue only to a controller with no such record. *Open.*
@@ -313,6 +316,7 @@ What was decided.
 - [992 Queues beside Valkey](992-queues-beside-valkey.md). Writes to lists and streams take two to four times unreplicated Valkey's CPU at their owner, where `SET` takes two, and reads take less than Valkey's.
 - [1052 Why the suite is slower](1052-why-the-suite-is-slower.md). The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time; they now borrow the share of a backup that does not exist.
 - [1053 Prefetches that are dropped](1053-prefetches-that-are-dropped.md). A core drops the prefetches that it has no room for, so pages are now fetched one at a time; a pipelined `GET` takes a tenth less CPU, a `SET` the same, and the goal is still far. *Open.*
+- [1070 What a quiet node costs](1070-what-a-quiet-node-costs.md). An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle spell involves two peers where it involved seven.
 - [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
 
 ## Overload
@@ -380,6 +384,7 @@ What was decided.
 - [1005 A gateway](1005-a-gateway.md). Clients with no cluster mode go through a separate process that is itself a client of the cluster.
 - [1030 A lost watch leaves a mark](1030-a-lost-watch-leaves-a-mark.md). A `WATCH` of ioredis saves one bit in its lane, so that whoever owns the lane next refuses the transaction that has lost that watch.
 - [1031 A write that comes again after a timeout](1031-a-write-that-comes-again-after-a-timeout.md). A node remembers the writes that it has applied for a client which then hung up, and answers their repeats with `UNCERTAIN`, because no deadline holds on a node that is short of CPU. *Open.*
+- [1072 Opening the mesh slowly](1072-opening-the-mesh-slowly.md). A census still links a home to every member, but those links open eight at a time, and cost less while idle. *Open.*
 - [1091 `XREAD $` after a move, and drafts in `DBSIZE`](1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
 - [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys.
 - [1093 Two million members](1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
@@ -554,9 +559,11 @@ What was decided.
 - [052 240 machines, and nodes of a real size](052-240-machines-and-large-nodes.md). Kestrel's whole load on 240 machines, with living nodes replaced, and slow rebuilds at 20 GiB.
 - [056 Large nodes on separate machines: coming back, and a death](056-large-nodes-on-separate-machines.md). At 20 GiB a node, a pause or a restart heals in seconds.
 - [057 Slow nodes and restarts on separate machines](057-slow-nodes-on-separate-machines.md). Restarts and slow nodes at 10 GiB a node, and a needless probation.
-- [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Open.*
+- [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Replaced by [1073](1073-960-nodes-get-through.md).*
 - [972 Ten real hosts again](972-ten-real-hosts-again.md). On separate machines a pause or a death keeps keys waiting for under a second, but a rebuild is no gentler than in 0.1.0, and living nodes are still put on probation. *Open.*
+- [1073 960 nodes get through a surge, a death and restarts](1073-960-nodes-get-through.md). Kestrel's layout now gets through all three on one machine, and what had stopped the restarts was a storm of handshakes with each restarted node's successor.
 - [1074 A surge on ten real servers](1074-ten-servers-at-kestrels-rate.md). This run is to show whether the cures for overload hold at Kestrel's real rate a host. *Open.*
+- [1075 Kestrel's layout on 240 machines, again](1075-240-machines-again.md). This run is to show whether 960 nodes on 240 machines hold Kestrel's load, a surge and faults. *Open.*
 
 ## The code and its documents
 
