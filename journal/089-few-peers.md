@@ -23,7 +23,7 @@ Each layout is one pattern, turned round a ring of 24 nodes at 6+2. `423e1a9` co
 | twins: the two parities have the same six peers | 6 | 15 | 100% | 27% | 86.1k (83.9–87.3) | 1.34 (1.33–1.34) |
 | eight neighbours: `DDDPQDDD` | 8 | 14 | 88% | 25% | not run | not run |
 | **two runs: `DDD...PQ...DDD`** | 8 | 22 | 63% | 46% | 80.7k (77.1–85.3) | 1.26 (1.25–1.27) |
-| split runs: `D.DD...PQ...DD.D` | 10 | 23 | 50% | 57% | as two runs, in a noisier session | not run |
+| split runs: `D.DD...PQ...DD.D` | 10 | 23 | 50% | 57% | as two runs, at a noisier time | not run |
 
 A fatal triple is a set of three hosts that share a stripe. The timings are three runs of `measure speed/pipelined-24 speed/protection-24`, in plain builds,
 with 24 nodes on 16 cores and 0.5 GB raw each for the rebuild. Without pipelining, two runs gave 19.8k (19.5–21.0) against 18.3k (18.2–19.9).
