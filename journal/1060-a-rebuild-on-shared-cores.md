@@ -1,6 +1,6 @@
 # 1060 A rebuild on shared cores
 
-Subject: rebuilding. State: current.
+Subject: rebuilding. State: open.
 
 A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0.
 
@@ -48,6 +48,8 @@ On eight quiet cores, two silent hosts cost 48 to 117 ms of pod time with that r
 ## What it costs, and what is left
 
 - **Crowded cores and a full link together are slower for clients.** On four noisy cores with links of 80 Mbit/s, a host that was down for 5 s cost 711 to 2,365 ms, against 382 to 1,310 before, in five runs each. Most of that fell in the rebuild. Protection was put first.
+- **With free cores and no limit on the links, a rebuild under load is still far slower than before pacing.** In `measure valkey`, 9332a764 was protected after 9.4 to 11.3 s when two servers died, and 2.0 to 4.8 s when one froze. On another day, ffe3a8f took 2.3 to 2.9 s and 1.2 to 1.7 s.
+  In return, read p99 after two deaths was 2 to 11 times calm, against 13 to 103. The cause was not traced. The target of twice the calm round trip and 0.7 ms may be shorter than a source's turn of pages. The next step is to trace that run, and to widen the target while no link is full.
 - The floor is no guarantee, since no node knows its link's speed. One run of two deaths took 2.59 times the links' floor.
 - [The ten real hosts](972-ten-real-hosts-again.md) were not run again. Their stolen time should make ticks late, but that is reasoned.
 - A parity still fills only from the data lanes, and two lost lanes are still read twice. Both need new messages in the stripe's protocol ([881](881-a-window-below-one-span.md)), and neither was begun.

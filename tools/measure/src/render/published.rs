@@ -51,10 +51,14 @@ const TABLES: &[Table] = &[
                 ..row("two servers die: writes seen lost", "kill", WrongAnswers)
             },
             Row { unmeasured: "no failover", ..row("longest wait", "kill", OutageSeconds) },
+            row("pod time lost", "kill", PodTimeLostMs),
+            row("protected again after", "kill", ProtectionSeconds),
             Row {
                 unmeasured: "no failover",
                 ..row("one freezes: longest wait", "freeze", OutageSeconds)
             },
+            row("pod time lost", "freeze", PodTimeLostMs),
+            row("protected again after", "freeze", ProtectionSeconds),
         ],
     },
     Table {
