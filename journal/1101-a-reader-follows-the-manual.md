@@ -39,7 +39,7 @@ Each step ran once. The client was the guide's first program, which wrote about 
 
 ## What was wrong in the product
 
-- **`status` called a node of an empty cluster 100% full.** Every node with no parity lane reported that, and the others 2% or 3%. Such a node's limit on parity is zero, and none of none counted as all.
+- **`status` called a node of an empty cluster 100% full.** Every node with no parity lane reported that, and the others 2% or 3%. Such a node's limit on parity is zero, and a limit of zero counted as reached. It no longer does while the node holds no parity.
 - **`--advertise-host` does not name the peers' port if that listens on one address.** The guide's certificate has only names. So the cluster formed, and every stripe halted. `status` advised restarts and `accept-loss`, and only the nodes' logs named the certificate.
   The packaged unit listens on all addresses, and is not affected. The guide now says so.
 
