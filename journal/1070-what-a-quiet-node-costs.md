@@ -6,8 +6,8 @@ An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle s
 
 ## The problem
 
-[960 nodes kept 32 cores 83% busy](970-drills-and-960-nodes-on-one-machine.md) at 18 requests a second for each data node. The wrong guess was that ticks were to blame.
-In a profile of 144 nodes, that tiny load doubled the idle cost, and tripled the kernel's part of it. Nearly every request found its lease lapsed, so it asked all seven other holders. Each then pinged the owner when no renewal followed.
+[960 nodes kept 32 cores 83% busy](970-drills-and-960-nodes-on-one-machine.md) at 18 requests a second for each data node. The wrong guess was that ticks alone were to blame.
+In a profile of 144 nodes, that tiny load added about half to the idle cost. Nearly every request found its lease lapsed, so it asked all seven other holders. Each then pinged the owner when no renewal followed.
 
 ## Changes
 
@@ -26,7 +26,7 @@ They were not measured one by one. Each row is of 960 nodes in calm on 32 cores,
 
 |build|machine busy|read p99|
 |---|---|---|
-|before|83% to 94%, stolen time included|92 and 336 ms|
+|before|91% and 94%, of which 30 were stolen|92 and 336 ms|
 |leases, scrub and TCP|63% after a surge, and 85% while [the census](1072-opening-the-mesh-slowly.md) ran|121 and 591 ms|
 |all, with the census paced|56% to 76%|7 to 196 ms|
 

@@ -25,7 +25,7 @@ Behind links of 8 Mbit/s, one of three formations of 960 nodes called about 210 
 |**Let the log hold three entries for each member.**|Up to about 1 MB more in a node of Kestrel's cluster, and nothing below 340 nodes.|
 |**Name the voter only in a proposal that is relayed.**|One encoding serves all the others.|
 
-They were measured only together. None of the next eight formations on such links called a node silent. At 4 Mbit/s, the one that was tried still did.
+They were measured only together. None of the next eight formations of 960 nodes on such links called a node silent. At 4 Mbit/s, the one that was tried still did.
 Maps that peers send each other are not compressed.
 
 Two tools added to the load. `safe-to-stop` asked for the status ten times a second, and `bench` fetched the slots up to a hundred times a second while any node was late. Both now wait longer in a larger cluster.

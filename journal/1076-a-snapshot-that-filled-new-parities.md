@@ -5,7 +5,7 @@ Subject: failures. State: current.
 While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
 
 **How it showed.** Once [idle links were really idle](1070-what-a-quiet-node-costs.md), `an_owner_that_is_set_back_asks_for_no_lease_on_links_that_were_idle` read an old value.
-Until then a peer had found the owner out within 0.1 s, on a link that the test meant to be idle. So the test had never reached its own case.
+Until then a peer had found the owner out within 0.1 s, on a link that the test meant to be idle. So the test was not reaching its own case.
 
 **Cause.** [After a break](220-a-node-that-went-back-to-a-snapshot.md) the owner asked for no lease and answered no fence. But both its parities were paused, and were replaced before a controller could answer it.
 It took the new map from a peer, and filled the heirs from its old pages. The stripe was then whole, and the parities that had the later write were dropped.
