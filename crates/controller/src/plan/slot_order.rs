@@ -45,7 +45,12 @@ impl SlotOrder {
         let (is_parity, index) = self.key(lane);
         [-1, 1].map(|step| {
             let other = map.slots.get(index.checked_add_signed(step)?)?.lane;
-            next_holder(map.stripe(other.stripe), if is_parity { lane.place } else { other.place })
+            let stripe = map.stripe(other.stripe);
+            // In a change of the code, the neighbour may have data in the parity's place, or no such place at all.
+            if is_parity && stripe.code != map.stripe(lane.stripe).code {
+                return None;
+            }
+            next_holder(stripe, if is_parity { lane.place } else { other.place })
         })
     }
 

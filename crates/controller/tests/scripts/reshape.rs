@@ -181,3 +181,22 @@ fn known_bug_the_stripes_that_a_small_cluster_formed_with_cannot_merge() {
     reshape(&mut cluster, FOUR_TWO, StripeCount::About(8));
     assert!(cluster.map().stripe_count() <= 10, "too many stripes are left");
 }
+
+/// A parity's new holder is chosen with an eye to the same place of the stripes beside it, which may have no such place.
+#[test]
+fn a_parity_can_be_moved_beside_a_stripe_of_a_narrower_code() {
+    let mut cluster = form(ErasureCode { k: 4, m: 2 }, 40);
+    cluster.admin_request(AdminRequest::Reshape { code: Some(TEN_TWO), stripes: None });
+    let parity = (0..1000).find_map(|_| {
+        cluster.run(ms(10));
+        let map = cluster.map();
+        let wide = map.stripes.iter().find(|it| it.code == TEN_TWO && it.has_slots())?;
+        Some(map.members[&wide.places[11]?.node].profile.client_address.clone())
+    });
+    cluster.admin_request(AdminRequest::Drain { address: parity.unwrap() });
+    assert!(cluster.map().settings.reshape.is_some(), "no narrow stripe was left");
+    come_to_rest(&mut cluster);
+    let map = cluster.map();
+    assert_eq!(map.settings.reshape, None);
+    assert!(map.stripes.iter().flat_map(Stripe::nodes).all(|it| !map.members[&it].draining));
+}
