@@ -102,7 +102,9 @@ impl MemoryReservations {
             (self.parity_bytes, self.limits.parity_bytes),
             (longest_lane_bytes, self.limits.lane_bytes),
         ];
-        let bounded = uses.into_iter().filter(|&(_, limit)| limit != u64::MAX);
+        // A node with no parities has no room for any, which does not make it full.
+        let bounded =
+            uses.into_iter().filter(|&(used, limit)| limit != u64::MAX && (used, limit) != (0, 0));
         bounded
             .map(|(used, limit)| (100 * used).checked_div(limit).unwrap_or(100).min(100) as u8)
             .max()
@@ -160,6 +162,19 @@ mod tests {
     use cluster::StripeId;
 
     use super::*;
+
+    #[test]
+    fn a_node_with_no_parities_is_only_as_full_as_its_data_makes_it() {
+        let mut reservations = MemoryReservations::new();
+        reservations.set_limits(GrowthLimits {
+            total_bytes: 1000,
+            lane_bytes: 500,
+            parity_bytes: 0,
+        });
+        reservations.find_parities(&testkit::samples::map(8, 1));
+        reservations.recount((0..3).map(|place| (LaneId { stripe: StripeId(0), place }, 100)));
+        assert_eq!(reservations.fill_percent(100), Some(30));
+    }
 
     /// A restarted node counts its lanes before it has a map to tell it which are parities.
     #[test]
