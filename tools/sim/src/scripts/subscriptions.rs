@@ -13,7 +13,8 @@ fn a_shard_subscription_that_has_taken_effect_is_not_refused_when_its_lane_fails
     // An idle owner has no lease.
     assert_eq!(client.ask_briefly(&mut world, &["GET", &channel], millis(10)), "$-1\r\n");
     world.cut(&[client.owner], &world.nodes_except(&[client.owner]), 1500);
-    let requests = [vec!["SET", &channel, "never saved"], vec!["SSUBSCRIBE", &channel]];
+    // Even a transaction that reads no key waits for an unsaved flush, or a retraction.
+    let requests = [vec!["FLUSHALL"], vec!["SSUBSCRIBE", &channel]];
     client.send_pipeline(&mut world, requests.into_iter());
     world.wait(5000);
     let reply = client.take_replies(&mut world);
