@@ -43,6 +43,13 @@ impl World {
         assert!(map.stripes_with_ids().all(|(_, it)| it.code.to_string() == code));
     }
 
+    fn leave_watch_open(&mut self, place: u8) {
+        let key = self.key_at(place);
+        let client = DirectClient::connect(self, &key);
+        client.ask(self, &["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]);
+        assert_eq!(client.ask_briefly(self, &["WATCH", &key], millis(1500)), "+OK\r\n");
+    }
+
     fn ask_owner(&mut self, key: &str, words: &[&str]) -> String {
         DirectClient::connect(self, key).ask_briefly(self, words, millis(10))
     }
@@ -74,6 +81,45 @@ fn a_reshape_that_a_death_leaves_short_of_racks_says_so_and_goes_on_later() {
     world.start_all(&victim);
     world.wait(1000);
     world.assert_reaches("4+2");
+}
+
+/// Each owner waits 5 s for its watch, and then calls its lane unwatched for under half a second.
+#[test]
+fn watches_that_stay_open_on_two_lanes_do_not_take_turns_to_hold_a_reshape_up() {
+    let mut world = cluster("3+2", 7, |it| it.controllers = 1);
+    world.stop_clients().unwrap();
+    world.leave_watch_open(0);
+    world.begin_reshape("4+2", 1);
+    let began = world.network.now;
+    // The second watch gets in between two of its owner's notices.
+    world.wait(500);
+    world.leave_watch_open(1);
+    world.run_until(began + millis(5000)).unwrap();
+    assert!(world.map().settings.reshape.is_some(), "the watches were not waited for");
+    world.wait(2000);
+    assert_eq!(world.map().settings.reshape, None);
+    world.assert_reaches("4+2");
+}
+
+#[test]
+fn one_write_of_many_members_does_not_set_a_reshape_back() {
+    let mut world = cluster("3+2", 7, |_| {});
+    world.stop_clients().unwrap();
+    let (key, fields) = (world.key_at(0), Vec::from_iter((0..200).map(|it| format!("field{it}"))));
+    let set_fields = |world: &mut World, value: &str| {
+        let pairs = fields.iter().flat_map(|field| [field.as_str(), value]);
+        let words = Vec::from_iter(["HSET", &key].into_iter().chain(pairs));
+        assert!(DirectClient::connect(world, &key).ask(world, &words).starts_with(':'));
+    };
+    set_fields(&mut world, &"before".repeat(20));
+    // The watch keeps the batch open.
+    world.leave_watch_open(1);
+    world.begin_reshape("4+2", 1);
+    world.wait(1000);
+    set_fields(&mut world, "after");
+    assert_eq!(world.map().settings.reshape.unwrap().setbacks, 0);
+    world.assert_reaches("4+2");
+    assert_eq!(world.ask_owner(&key, &["HGET", &key, "field199"]), "$5\r\nafter\r\n");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod request;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cluster::timeouts::{LEAVING_LANE_REPORT_PERIOD, UNPINNED_WATCH_TIMEOUT};
 use cluster::{
     ClusterMap, CopyState, HashSlot, Holder, LaneId, MonoTime, NodeId, ReshapeBatchId, ReshapeJob,
     SlotRange, Stripe, StripeId, StripeStage,
@@ -35,6 +36,9 @@ const MAX_SLOTS_WHILE_RESTING: u32 = MAX_SLOTS_IN_BATCHES / 2;
 /// No batch begins for this long after a setback, and twice as long after each further one.
 const SETBACK_REST: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 6;
+/// A batch waits for its watches for at most this long, which is the longest wait of one lane. An owner calls its lane
+/// unwatched only briefly, so owners whose waits began at different times might never all do so at once.
+const MAX_WATCH_WAIT: Duration = UNPINNED_WATCH_TIMEOUT.saturating_add(LEAVING_LANE_REPORT_PERIOD);
 /// Lanes that have no home are dealt in runs of neighbours, of which about this many make a node's share.
 const RUNS_PER_SHARE: u32 = 8;
 
@@ -42,6 +46,8 @@ const RUNS_PER_SHARE: u32 = 8;
 #[derive(Debug, Default)]
 pub(crate) struct ReshapeTimers {
     closed_since: BTreeMap<ReshapeBatchId, MonoTime>,
+    /// Since when each batch has waited for nothing but its clients' watches.
+    watched_since: BTreeMap<ReshapeBatchId, MonoTime>,
     /// The job as it was after its last setback, and when that was first seen.
     resting_since: Option<(ReshapeJob, MonoTime)>,
     /// When the reshape first had no batch under way, since some pod began to rest.
@@ -69,6 +75,7 @@ pub(crate) fn advance_reshape(
     let mut planner = ReshapePlanner { builder, input, timers, job };
     let batches = batches_of(&planner.builder.map);
     planner.timers.reshape.closed_since.retain(|id, _| batches.contains_key(id));
+    planner.timers.reshape.watched_since.retain(|id, _| batches.contains_key(id));
     batches.iter().for_each(|(&id, batch)| planner.advance(id, batch));
 
     let outdated = BTreeMap::from_iter(planner.builder.map.outdated_stripes());
@@ -121,6 +128,11 @@ impl ReshapePlanner<'_> {
         let mut stripes = batch.sources.iter().chain(&batch.targets);
         let is_sound = stripes.all(|&it| moves::is_sound(self.builder.map.stripe(it), self.input));
         let may_switch = is_closed && is_sound && are_all(CopyState::Sealed);
+        let may_close = !is_closed && is_sound && are_all(CopyState::CaughtUp);
+        // The owners get no notice meanwhile, so new watches begin, which are owed a whole wait.
+        if !may_close {
+            self.timers.reshape.watched_since.remove(&id);
+        }
 
         if has_failed || (is_closed && !may_switch && self.is_overdue(id)) {
             cancel(self.builder, [id]);
@@ -132,11 +144,7 @@ impl ReshapePlanner<'_> {
             self.switch(batch);
             self.job.setbacks = 0;
             self.job.lacks_room = false;
-        } else if !is_closed
-            && is_sound
-            && are_all(CopyState::CaughtUp)
-            && self.have_watches_ended(batch)
-        {
+        } else if may_close && self.have_watches_ended(id, batch) {
             let stage =
                 StripeStage::Source { batch: id, since: self.builder.version(), is_closed: true };
             batch.sources.iter().for_each(|&it| self.builder.stripe_mut(it).stage = stage.clone());
@@ -193,10 +201,14 @@ impl ReshapePlanner<'_> {
     }
 
     /// Gives notice for every lane that needs it, so that their waits overlap.
-    fn have_watches_ended(&mut self, batch: &Batch) -> bool {
+    fn have_watches_ended(&mut self, id: ReshapeBatchId, batch: &Batch) -> bool {
         let is_watched =
             |&&lane: &&LaneId| !self.timers.have_watches_ended(lane, &self.builder.map, self.input);
-        batch.lanes.iter().filter(is_watched).count() == 0
+        if batch.lanes.iter().filter(is_watched).count() == 0 {
+            return true;
+        }
+        let since = *self.timers.reshape.watched_since.entry(id).or_insert(self.input.now);
+        self.timers.is_due(since + MAX_WATCH_WAIT, self.input.now)
     }
 
     fn switch(&mut self, batch: &Batch) {

@@ -35,7 +35,7 @@ struct CopyLimits {
     window_bytes: usize,
     /// With no more than this left to do, the lane may close.
     caught_up_bytes: usize,
-    /// The most that the list of changed keys may take.
+    /// The most that the list of changed keys may take, besides its largest change.
     stale_bytes: usize,
 }
 

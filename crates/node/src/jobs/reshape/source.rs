@@ -36,6 +36,8 @@ pub struct SourceCopy {
     generation: u64,
     floor_ms: u64,
     backlog: CopyBacklog,
+    /// The most that one change has added to the backlog.
+    largest_change_bytes: usize,
     /// What has been sent, and is not yet known to be saved.
     unsaved_bytes: usize,
     /// How many of the lane's keys the targets have saved.
@@ -64,6 +66,7 @@ impl SourceCopy {
             generation: data.generation(),
             floor_ms: data.owner().highest_floor_ms(),
             backlog: CopyBacklog::of_whole_lane(),
+            largest_change_bytes: 0,
             unsaved_bytes: 0,
             copied_keys: 0,
             stalled_since: None,
@@ -118,10 +121,16 @@ impl SourceCopy {
             match change {
                 KeyChange::All => self.fail(CopyState::Failed, "it was flushed"),
                 _ if self.has_failed() => {}
-                change => self.backlog.note(change),
+                change => {
+                    let before = self.backlog.stale_bytes();
+                    self.backlog.note(change);
+                    let added_bytes = self.backlog.stale_bytes().saturating_sub(before);
+                    self.largest_change_bytes = self.largest_change_bytes.max(added_bytes);
+                }
             }
         }
-        if self.backlog.stale_bytes() > limits.stale_bytes {
+        // One write may name more members than the bound holds, which does not show that the copy falls behind.
+        if self.backlog.stale_bytes() > limits.stale_bytes + self.largest_change_bytes {
             self.fail(CopyState::Failed, "its keys change faster than they can be copied");
         } else if data.generation() != self.generation
             || data.owner().highest_floor_ms() > self.floor_ms
