@@ -21,6 +21,8 @@ const PATIENCE_MS = 3000;
 const IOREDIS_OPTIONS = {
   slotsRefreshInterval: 1000,
   slotsRefreshTimeout: 500,
+  // By default ioredis sends a PUBLISH again if its connection breaks, though the message may have gone out.
+  retryDelayOnFailover: 0,
   redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
 };
 
@@ -94,7 +96,8 @@ async function main() {
 
   /** @param {number} round */
   const play = async (round) => {
-    await Promise.all(ROOMS.map((room) => rooms.send(room, round)));
+    // A send that fails does not end the round, or the next round's events could pass this one's on other connections.
+    await Promise.allSettled(ROOMS.map((room) => rooms.send(room, round)));
     const lacking = () => ROOMS.filter((room) => latest.get(room) !== round);
     for (const deadline = Date.now() + PATIENCE_MS; lacking().length > 0; await sleep(2)) {
       if (Date.now() > deadline) throw new Error(`no event has come in ${lacking()}`);
