@@ -23,18 +23,26 @@ pub(super) struct EvenBand {
     least: f64,
     mean: f64,
     most: f64,
+    /// What one slot adds to the load of the pod's largest node.
+    least_load_per_slot: u32,
 }
 
 impl EvenBand {
     pub fn of(placement: &Placement, pod: PodId) -> Self {
         let mean = mean_load(placement.pod_nodes(pod), None);
-        let lanes = placement.pod_nodes(pod).map(|it| it.load_of(placement.heaviest_lane()));
-        let one_lane = lanes.min().unwrap_or(0);
+        let least_load_per_slot =
+            placement.pod_nodes(pod).map(|it| it.load_of(1)).min().unwrap_or(0);
+        let one_lane = least_load_per_slot * placement.heaviest_lane();
         let reach = (BAND_LANES * f64::from(one_lane)).max(BAND_SHARE * mean);
         // Light nodes may each hold a lane that bars another's from its home, so one must give before it
         // gets. That evens out only if every lane has a home to go to.
         let loan = if placement.has_vacancies(pod) { 0 } else { one_lane };
-        Self { least: mean - reach - f64::from(loan), mean, most: mean + reach }
+        Self {
+            least: mean - reach - f64::from(loan),
+            mean,
+            most: mean + reach,
+            least_load_per_slot,
+        }
     }
 
     fn allows(self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {
@@ -59,8 +67,12 @@ impl EvenBand {
     }
 
     /// Whether a move from one node to the other would relieve a node that is outside the band.
-    pub fn calls_for(self, from: &MemberLoad, to: &MemberLoad) -> bool {
-        f64::from(from.load(None)) > self.most || f64::from(to.load(None)) < self.least
+    ///
+    /// A lane weighs more on a small node. That node could pass it on to a large one inside the band, from which
+    /// it would go home again, for ever. So the extra weight counts as the small node's own (`journal/1121`).
+    pub fn calls_for(self, from: &MemberLoad, to: &MemberLoad, weight: u32) -> bool {
+        let extra = to.load_of(weight).saturating_sub(self.least_load_per_slot * weight);
+        f64::from(from.load(None)) > self.most || f64::from(to.load(None) + extra) < self.least
     }
 }
 

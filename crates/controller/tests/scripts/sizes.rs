@@ -1,6 +1,7 @@
 //! Nodes hold shares of the data in proportion to their memory.
 
-use cluster::{ClusterMap, NodeProfile, lane_share};
+use cluster::{ClusterMap, ErasureCode, NodeProfile, lane_share};
+use stripewell_controller::{AdminRequest, BootstrapConfig, StripeCount};
 
 use crate::rig::*;
 
@@ -68,5 +69,24 @@ fn a_cluster_of_unequal_servers_forms_with_all_about_equally_full() {
         let used = capacity_bytes(&cluster.map()) / ideal_capacity_bytes(&cluster.map());
         println!("{hosts}x{per_host}: {used:.3}");
         assert!(used >= 0.95, "{hosts} hosts of {per_host} can use {used:.2} of their memory");
+    }
+}
+
+/// An empty small node took a lane from its home and passed it on to a large node, from which it went home again.
+#[test]
+fn the_moves_end_where_lanes_are_few_and_nodes_are_of_different_sizes() {
+    let code = ErasureCode { k: 3, m: 2 };
+    for (sizes_gib, old_stripes, new_stripes) in
+        [([3, 1, 2, 2, 3, 1, 1, 2], 5, 3), ([2, 1, 2, 1, 2, 1, 3, 2], 7, 4)]
+    {
+        let config = BootstrapConfig { stripes: Some(old_stripes), ..bootstrap_config(code, 16) };
+        let mut cluster = TestCluster::new(config);
+        sizes_gib.into_iter().for_each(|gib| start_host(&mut cluster, 2, gib * GIB));
+        cluster.settle();
+        let stripes = Some(StripeCount::About(new_stripes));
+        cluster.admin_request(AdminRequest::Reshape { code: None, stripes });
+        cluster.settle();
+        cluster.set([1], ProcessState::Killed);
+        cluster.settle();
     }
 }
