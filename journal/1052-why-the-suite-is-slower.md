@@ -2,7 +2,7 @@
 
 Subject: speed. State: current.
 
-The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time; they now borrow the share of a backup that does not exist.
+The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time. Lending them an idle backup's share helped a little, and was removed.
 
 **Problem.** In [951](951-the-owners-path-step-by-step.md), the pipelined mix reached 0.56 of Valkey on 16 nodes at 6+2, but 0.36 in `cargo xtask measure plain-cache`.
 
@@ -20,11 +20,11 @@ Both ran under one script, on eight cores of a shared Zen 5 machine.
 
 This also answers [952](952-what-a-frugal-node-can-spare.md)'s question: the files that are truncated are the lanes' logs. A log keeps its room after a burst only if it can borrow it, and a small node had little to lend.
 
-## The change
+## The change that was removed
 
-A node whose map has no backup, restore, import or reshaping lends three quarters of the backup's share to its logs. Its bound is the same. A frugal node does not lend.
+In c0288334, a node whose map had no backup, restore, import or reshaping lent three quarters of the backup's share to its logs. A frugal node did not lend.
 
-|in the suite's shape|before|now|
+|in the suite's shape|before|with the loan|
 |---|---|---|
 |page faults for a request of the mix|0.041 to 0.046|0.023 to 0.024|
 |µs for a `SET` on all nodes, in one run|16.1|13.0|
@@ -32,6 +32,9 @@ A node whose map has no backup, restore, import or reshaping lends three quarter
 |µs for a request of the mix, in three clusters each|5.2, 5.7, 5.8|5.1, 5.2, 5.7|
 
 The later build also has the changes of [1053](1053-prefetches-that-are-dropped.md). The gain on the mix is less than two clusters of one program differ.
+
+With the loan, three long tortures of three found a small node over its bound within nine minutes, by 0.3% to 3%. An unspent share is also the slack for what the ledger does not count, so the loan was removed.
+That it caused those failures is not shown: a build from before it already reached 99% of the bound.
 
 ## What was not taken
 

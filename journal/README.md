@@ -175,7 +175,7 @@ What was decided.
 - [881 A window below one span](881-a-window-below-one-span.md). A node whose window is under one span rests between spans, which cuts read p99 in a rebuild on full links to about a third, with no later protection. *Replaced by [960](960-a-span-is-its-own-probe.md).*
 - [913 A shorter rest for a busy host](913-a-shorter-rest-for-a-busy-host.md). A paced rebuild rests for 6 ms at most, and not 40, since waits for a core held it at its floor; it is still slower on shared cores than before pacing. *Replaced by [960](960-a-span-is-its-own-probe.md).*
 - [960 A span is its own probe](960-a-span-is-its-own-probe.md). A node that needs only one span in flight sets its rate by the time that its own spans take, which cuts what a silent host costs to about a third, and brings protection back 10% to 30% later.
-- [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0.
+- [1060 A rebuild on shared cores](1060-a-rebuild-on-shared-cores.md). A node that waits for cores takes no rests, and one whose cuts bring no relief starts again at full speed, so a crowded machine is protected about as soon as under 0.1.0. *Open.*
 
 ## The map and placement
 
@@ -233,6 +233,7 @@ What was decided.
 - [1022 A node at a new address counts once](1022-a-node-at-a-new-address-counts-once.md). A node that returned at a new address before its old process was missed counted twice, which moved lanes for nothing.
 - [1032 The last fork, and a slow clock](1032-the-last-fork-and-a-slow-clock.md). No default can remove the fork of [931](931-controllers-pool-their-records.md) without taking back promised availability, and a version now always passes the recorded one. *Open.*
 - [1071 Maps on a full link](1071-maps-on-a-full-link.md). Long control messages are compressed, and a node that is late with a change is no longer sent ever more copies of it.
+- [1077 The control plane at 4,000 nodes](1077-the-control-plane-at-4000-nodes.md). A failover's change is now 2 KB at any size, but one controller could not hear 4,000 nodes, and its plans still grow with the cluster. *Open.*
 - [1080 A reshape beside large values](1080-a-reshape-beside-large-values.md). Four faults kept a reshape from ending, or gave a needless `UNCERTAIN`, while large values were being rewritten. *Open.*
 - [1081 From ten hosts to 240, on real processes](1081-from-ten-hosts-to-240.md). Ten real nodes grew to 240 and went from 4+2 to 10+2 through six deaths with every answer right, and ended within a tenth of a new cluster in memory and evenness.
 - [1083 The lanes of vacant roles lie in runs](1083-vacant-roles-in-runs.md). Servers of four nodes now keep to four ranges a master through growth, drains and replacements, but a cluster that formed with no groups does not. *Open.*
@@ -314,7 +315,7 @@ What was decided.
 - [950 A read with no transaction](950-a-read-with-no-transaction.md). `GET`, `HGET`, `HEXISTS`, `SISMEMBER` and `ZSCORE` take a short way that verifies the same pages, and that does nothing at all if anything is unusual.
 - [951 The owner's path, step by step](951-the-owners-path-step-by-step.md). The product takes three times the model's user time because it runs three to four times its instructions; a dozen steps took the pipelined mix from 0.47 of Valkey to 0.56, where 0.8 was wanted. *Open.*
 - [992 Queues beside Valkey](992-queues-beside-valkey.md). Writes to lists and streams take two to four times unreplicated Valkey's CPU at their owner, where `SET` takes two, and reads take less than Valkey's.
-- [1052 Why the suite is slower](1052-why-the-suite-is-slower.md). The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time; they now borrow the share of a backup that does not exist.
+- [1052 Why the suite is slower](1052-why-the-suite-is-slower.md). The suite's nodes have five times the lanes and twice the peers of the other measurements, and no memory to spare, so their logs shrank and grew all the time. Lending them an idle backup's share helped a little, and was removed.
 - [1053 Prefetches that are dropped](1053-prefetches-that-are-dropped.md). A core drops the prefetches that it has no room for, so pages are now fetched one at a time; a pipelined `GET` takes a tenth less CPU, a `SET` the same, and the goal is still far. *Open.*
 - [1070 What a quiet node costs](1070-what-a-quiet-node-costs.md). An idle host now sends 0.8 Mbit/s where it sent 4, and a request after an idle spell involves two peers where it involved seven.
 - [1094 The speed of imports and gateways](1094-the-speed-of-imports-and-gateways.md). An index of a transaction's copies makes an import of small values 11 to 16% faster, which still leaves it at 0.17 to 0.45 of a Valkey replica's rate, and a gateway's time is mostly the kernel's. *Open.*
@@ -503,6 +504,7 @@ What was decided.
 - [764 No live move by replaying the stream](764-no-live-move-by-replaying-the-stream.md). The documents no longer advise a live move with a tool that replays the source's stream, and the only safe way in stops the writes. *Replaced by [891](891-a-live-import-as-a-client-of-the-lanes.md).*
 - [912 A build with no protoc, and a Helm chart](912-a-newcomer-and-kubernetes.md). The controller speaks etcd's few messages itself, leaves compaction to etcd, and has a chart that was run on a real control plane.
 - [1100 A manual by task](1100-a-manual-by-task.md). The guides were rewritten with one job for each page, plain sentences, and no budget of words.
+- [1101 A reader follows the manual](1101-a-reader-follows-the-manual.md). A cluster was deployed, broken, upgraded and given another code from the guides alone; no write was lost, one step of the upgrade was harmful, and several steps were missing.
 
 ## Testing and measuring
 
@@ -550,7 +552,7 @@ What was decided.
 - [1050 Four failing seeds](1050-four-failing-seeds.md). Of four seeds that failed in a sweep of about 10,000, three were wrong verdicts of the simulator, and one is a known bug by a second way.
 - [1095 A user's round of moves, libraries and Kubernetes](1095-a-users-round-of-moves-and-libraries.md). The newest Redis and Valkey move in and back, the 17 uses of libraries that we set out to gain all work, and the container image has still not been built.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
-- [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). Three more failing seeds were faults of the product, in pub/sub, in the order of refused writes, and in the status of a reshape.
+- [1121 Seeds of the last sweeps](1121-seeds-of-the-last-sweeps.md). The seeds that failed in the last sweeps were faults of the product, and most were in reshapes, whose seeds had been swept least.
 
 ## Runs on separate machines
 
@@ -562,8 +564,8 @@ What was decided.
 - [970 Drills, and 960 nodes on one machine](970-drills-and-960-nodes-on-one-machine.md). Kestrel's layout forms on one machine, and gave no wrong answer in the two runs that finished, but no single run has got through a surge, a death and a rolling restart. *Replaced by [1073](1073-960-nodes-get-through.md).*
 - [972 Ten real hosts again](972-ten-real-hosts-again.md). On separate machines a pause or a death keeps keys waiting for under a second, but a rebuild is no gentler than in 0.1.0, and living nodes are still put on probation. *Open.*
 - [1073 960 nodes get through a surge, a death and restarts](1073-960-nodes-get-through.md). Kestrel's layout now gets through all three on one machine, and what had stopped the restarts was a storm of handshakes with each restarted node's successor.
-- [1074 A surge on ten real servers](1074-ten-servers-at-kestrels-rate.md). This run is to show whether the cures for overload hold at Kestrel's real rate a host. *Open.*
-- [1075 Kestrel's layout on 240 machines, again](1075-240-machines-again.md). This run is to show whether 960 nodes on 240 machines hold Kestrel's load, a surge and faults. *Open.*
+- [1074 A surge on ten real servers](1074-ten-servers-at-kestrels-rate.md). Ten servers hold Kestrel's rate through a pause and a death, and serve three times that rate in a surge, but little of the excess is refused, and once it took 17 s to drain. *Open.*
+- [1075 Kestrel's layout on 240 machines, again](1075-240-machines-again.md). 960 nodes answered 97% to 99% of Kestrel's load in time, served 8 million a second in a surge, and gave no wrong answer of 1.76 billion, but the highest rate with 99% good was three quarters of Kestrel's. *Open.*
 
 ## The code and its documents
 

@@ -35,8 +35,6 @@ pub const MAX_FREE_RATIO: u32 = 26;
 pub const FRUGALITY: u32 = 2;
 /// Enough for a hundred logs to keep all their spare room.
 const MAX_LENDABLE_BYTES: u64 = 16 << 20;
-/// A node with little `--memory` has a low ceiling on its backup's log, and lends its logs as little.
-const BACKUP_CEILING_BYTES_PER_LENT_BYTE: usize = 8;
 
 /// What a node holds now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,12 +128,6 @@ impl MemoryBudget {
             lendable_bytes += lent_bytes;
             backup -= lent_bytes as usize;
         }
-        // A small node has no surplus, and its hundred logs would shrink and grow all the time (journal/1052).
-        if account.is_backup_share_idle && !is_frugal {
-            let most_bytes = limits.backup_log_bytes / BACKUP_CEILING_BYTES_PER_LENT_BYTE;
-            let lent_bytes = (backup * 3 / 4).min(most_bytes) as u64;
-            lendable_bytes = (lendable_bytes + lent_bytes).min(MAX_LENDABLE_BYTES);
-        }
         let unused_bytes =
             allowance.saturating_sub(account.link_bytes + account.backup_bytes + caches);
         let mut unsaved_bytes = links / LINK_BYTES_PER_UNSAVED_BYTE;
@@ -213,13 +205,13 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_backups_share_goes_to_the_logs_and_a_frugal_node_pays_for_a_busy_one() {
+    fn only_a_frugal_node_pays_for_a_busy_backup() {
         let busy_and_idle = |coded_ratio| {
             let busy = account(240 * MIB, coded_ratio, 64);
             [busy, MemoryAccount { is_backup_share_idle: true, ..busy }].map(|it| budget(&it))
         };
         let [busy, idle] = busy_and_idle(1.75);
-        assert!(idle.spare_log_bytes > busy.spare_log_bytes + (3 << 20));
+        assert_eq!(idle.spare_log_bytes, busy.spare_log_bytes);
         assert_eq!(idle.unsaved_bytes, busy.unsaved_bytes);
 
         let [busy, idle] = busy_and_idle(1.56);
@@ -254,7 +246,7 @@ mod tests {
             prop_assert!(budget.bound_bytes <= least_bytes.max(account.raw_bytes * 17 / 10));
 
             let link_bytes = budget.unsaved_bytes * (LINK_BYTES_PER_UNSAVED_BYTE - 1) + budget.spare_log_bytes;
-            let backup_bytes = if is_backup_share_idle { 0 } else { budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE };
+            let backup_bytes = budget.backup_log_bytes * BACKUP_BYTES_PER_LOGGED_BYTE;
             let busy = MemoryAccount { link_bytes, backup_bytes, ..account };
             let client_bytes = self::budget(&busy).most_client_bytes;
             let queue_bytes = (link_bytes + backup_bytes + client_bytes + budget.tracking_bytes) as u64;
