@@ -41,10 +41,10 @@ pub fn suite() -> Suite {
         name: "scale",
         title: "Kestrel's 960 nodes on one machine",
         note: "240 servers of four nodes at 6+2, in 12 racks, with three controllers on etcd. Each \
-               server has a network namespace, a link of 20 Mbit/s, 2,000 keys, and a 400th of \
+               server has a network namespace, a link of 8 Mbit/s, 2,000 keys, and a 400th of \
                Kestrel's requests. Capacity is taken to be the rate at 8 times that load. Clients \
                wait 2 s for an answer, and try four times. The restarts take one server of each pod \
-               at a time. It needs over 32 cores; `--quick` runs one pod.",
+               at a time. It needs 32 idle cores; `--quick` runs one pod.",
         pinning: CorePinning::WholeMachine,
         experiments: vec![experiment],
     }
@@ -54,11 +54,11 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
     let mut drill_flags = Vec::from_iter(DRILL.split_whitespace().map(str::to_owned));
     drill_flags.push(format!("--binary={}", trial.stripewell.display()));
     drill_flags.push(format!("--bench={}", trial.bench.display()));
-    let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 2) };
+    let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 4) };
     let records = binaries::target().join(format!("drills/{}", bench::unix_ms()));
     eprintln!("  The records and logs are in {}", records.display());
     let outcome =
-        NamespaceDrill { hosts, loaders, controller_cores: 2, link_mbit: 20, records, drill_flags }
+        NamespaceDrill { hosts, loaders, controller_cores: 3, link_mbit: 8, records, drill_flags }
             .run()?;
 
     let spans = Vec::from_iter(outcome.spans());
