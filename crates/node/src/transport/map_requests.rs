@@ -18,6 +18,7 @@ pub struct MapRequests {
     asked_from: Option<MapVersion>,
     wait_ticks: u32,
     ticks_left: u32,
+    is_held: bool,
 }
 
 impl MapRequests {
@@ -27,6 +28,10 @@ impl MapRequests {
         }
     }
 
+    pub fn hold(&mut self, is_held: bool) {
+        self.is_held = is_held;
+    }
+
     pub fn tick(&mut self) {
         self.ticks_left = self.ticks_left.saturating_sub(1);
     }
@@ -34,7 +39,7 @@ impl MapRequests {
     /// The peer to ask now, if any. Our map has the version `known`.
     #[inline]
     pub fn poll(&mut self, known: MapVersion, is_ahead: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        if self.unasked.is_empty() {
+        if self.unasked.is_empty() || self.is_held {
             return None;
         }
         let is_repeat = self.asked_from == Some(known);
