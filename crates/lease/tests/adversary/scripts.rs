@@ -116,6 +116,7 @@ fn after_an_idle_spell_an_owner_asks_its_parities_and_the_others_only_if_one_is_
     assert!(!leases.covers(LANE, arrived, arrived));
     assert_eq!(asked_at(arrived, &mut leases), [4, 5]);
     grant(4, arrived, &mut leases);
+    assert!(asked_at(arrived, &mut leases).is_empty());
     while leases.poll_ready().is_some() {}
 
     let late = leases.deadline(arrived).expect("the request still waits");
