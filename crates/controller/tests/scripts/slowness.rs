@@ -347,3 +347,17 @@ fn probation_outlasts_a_controller_and_does_not_pass_in_silence() {
     cluster.run(ms(10_000));
     assert_eq!(cluster.slow_nodes(), [3]);
 }
+
+#[test]
+fn dropouts_make_a_host_lossy_only_if_its_pod_queues_for_far_less() {
+    let is_marked = [20, 70].map(|usual_wait_ms| {
+        let mut cluster = TestCluster::of(12);
+        cluster.make_noisy(usual_wait_ms);
+        cluster.run(ms(5000));
+        let lossy = cluster.nodes[0].id;
+        cluster.nodes[1..5].iter_mut().for_each(|node| node.dropouts.push(lossy));
+        cluster.run(ms(2000));
+        cluster.map().members[&lossy].slowness.is_some()
+    });
+    assert_eq!(is_marked, [true, false]);
+}

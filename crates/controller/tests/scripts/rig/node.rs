@@ -41,6 +41,7 @@ pub struct FakeNode {
     /// The lanes whose pages the node has, each with its origin, for as long as the map names them.
     pub pages: BTreeSet<(LaneId, MapVersion)>,
     pub slow_peers: Vec<(NodeId, Duration)>,
+    pub dropouts: Vec<NodeId>,
     /// What the node reports as its longest wait, unless a real one has been longer.
     pub usual_wait: Option<(NodeId, Duration)>,
     /// The peers that a controller has had the node probe.
@@ -79,6 +80,7 @@ impl FakeNode {
             rebuilds: true,
             pages: BTreeSet::new(),
             slow_peers: Vec::new(),
+            dropouts: Vec::new(),
             usual_wait: None,
             probed: BTreeSet::new(),
             relays_for: BTreeMap::new(),
@@ -181,7 +183,7 @@ impl FakeNode {
             latency: LatencyReport {
                 slow_peers: self.slow_peers.clone(),
                 longest_wait,
-                dropouts: Vec::new(),
+                dropouts: self.dropouts.clone(),
                 cpu_percent: self.cpu_percent,
                 client_bytes_per_s: self.client_bytes_per_s,
                 peer_bytes_per_s: self.peer_bytes_per_s,
