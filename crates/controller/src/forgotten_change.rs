@@ -64,6 +64,6 @@ impl Controller {
     fn read_vote(&mut self, voter: NodeId, ballot: Ballot, map: &ClusterMap) {
         let Some(session) = self.nodes.route_to(voter) else { return };
         let proposal = Proposal { base: (map.cluster, map.version()), ballot, change: None };
-        self.outputs.push_back(ControllerOutput::Send(session, ToNode::Propose(voter, proposal)));
+        self.outputs.push_back(ControllerOutput::Send(session, ToNode::Propose(Some(voter), proposal)));
     }
 }
