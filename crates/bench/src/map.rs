@@ -3,7 +3,8 @@
 
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,13 +12,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use rand::seq::IteratorRandom;
 use resp::RespReply;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::dial::{BenchStream, Dialer, NodeAddress};
 
 const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
+/// A large cluster's map is long, and some node of it is always late. At 720 masters this gives the five
+/// refreshes a second to which go-redis limits itself.
+const REFRESH_INTERVAL_PER_MASTER: Duration = Duration::from_micros(275);
 /// A node that failed to answer is not asked again for this long.
 const FAILED_NODE_BACKOFF: Duration = Duration::from_secs(5);
 
@@ -43,7 +47,9 @@ pub(crate) type SlotMap = FxHashMap<NodeAddress, Vec<RangeInclusive<u16>>>;
 /// The latest map. Its thread ends when this is dropped.
 pub(crate) struct SlotMapWatcher {
     latest: Arc<Mutex<Arc<SlotMap>>>,
-    refresh_requests: SyncSender<Vec<NodeAddress>>,
+    refresh_requests: SyncSender<FxHashSet<NodeAddress>>,
+    /// Whether a request waits for the thread, so that there is no need for another.
+    is_requested: Arc<AtomicBool>,
 }
 
 impl SlotMapWatcher {
@@ -57,8 +63,12 @@ impl SlotMapWatcher {
         }
         let latest = Arc::new(Mutex::new(Arc::new(first?)));
         let (refresh_requests, requests) = sync_channel(1);
-        let watch = Self { latest: latest.clone(), refresh_requests };
-        thread::spawn(move || refresh(&latest, &requests, &dialer));
+        let is_requested = Arc::new(AtomicBool::new(false));
+        let watch =
+            Self { latest: latest.clone(), refresh_requests, is_requested: is_requested.clone() };
+        let requests =
+            requests.into_iter().inspect(move |_| is_requested.store(false, Ordering::Relaxed));
+        thread::spawn(move || refresh(&latest, requests, &dialer));
         Ok(watch)
     }
 
@@ -68,15 +78,21 @@ impl SlotMapWatcher {
 
     /// Asks for a fresh map, without waiting for it. A `stalled` node is asked only if no other is
     /// left, since the wait for it would count as part of the cluster's outage.
-    pub fn request_refresh(&self, stalled: Vec<NodeAddress>) {
-        _ = self.refresh_requests.try_send(stalled);
+    pub fn request_refresh(&self, stalled: impl FnOnce() -> FxHashSet<NodeAddress>) {
+        if !self.is_requested.swap(true, Ordering::Relaxed) {
+            _ = self.refresh_requests.send(stalled());
+        }
     }
 }
 
-fn refresh(latest: &Mutex<Arc<SlotMap>>, requests: &Receiver<Vec<NodeAddress>>, dialer: &Dialer) {
+fn refresh(
+    latest: &Mutex<Arc<SlotMap>>,
+    requests: impl Iterator<Item = FxHashSet<NodeAddress>>,
+    dialer: &Dialer,
+) {
     let lock = || latest.lock().expect("no thread panics with the lock");
     let mut failed_at = FxHashMap::<NodeAddress, Instant>::default();
-    while let Ok(stalled) = requests.recv() {
+    for stalled in requests {
         failed_at.retain(|_, at| at.elapsed() < FAILED_NODE_BACKOFF);
         let known = lock().clone();
         let trusted = known.keys().filter(|node| !failed_at.contains_key(node));
@@ -88,7 +104,7 @@ fn refresh(latest: &Mutex<Arc<SlotMap>>, requests: &Receiver<Vec<NodeAddress>>, 
                 Err(_) => _ = failed_at.insert(node.clone(), Instant::now()),
             },
         }
-        thread::sleep(MIN_REFRESH_INTERVAL);
+        thread::sleep(MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_MASTER * known.len() as u32));
     }
 }
 

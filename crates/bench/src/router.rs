@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mio::{Registry, Token};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::dial::NodeAddress;
 use crate::map::{Slot, SlotMap};
@@ -45,7 +45,7 @@ impl<'a> RequestRouter<'a> {
     }
 
     /// The nodes that answer nothing. One whose writes wait for a frozen parity still answers reads.
-    pub fn stalled_nodes(&self) -> Vec<NodeAddress> {
+    pub fn stalled_nodes(&self) -> FxHashSet<NodeAddress> {
         let nodes = self.pools.chunks(self.plan.pools_per_node());
         let stalled = nodes.filter(|pools| pools.iter().all(|pool| pool.stalled));
         stalled.map(|pools| pools[0].address().clone()).collect()

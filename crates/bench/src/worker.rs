@@ -142,7 +142,7 @@ impl<'a> Worker<'a> {
 
     fn retry(&mut self, now: Instant) {
         if !self.verifier.retries.is_empty() {
-            self.watch.request_refresh(self.router.stalled_nodes());
+            self.watch.request_refresh(|| self.router.stalled_nodes());
         }
         for RetryRequest { request, moved_to } in std::mem::take(&mut self.verifier.retries) {
             if let Some(owner) = moved_to {
@@ -170,7 +170,7 @@ impl<'a> Worker<'a> {
         let pools = || self.router.pools.iter().filter(|pool| pool.in_map);
         let stalled = || pools().filter(|pool| pool.stalled);
         if stalled().next().is_some() {
-            self.watch.request_refresh(self.router.stalled_nodes());
+            self.watch.request_refresh(|| self.router.stalled_nodes());
         }
         self.window = match self.plan.mode {
             // Requests that are stuck on a stalled node do not count against the window.

@@ -13,7 +13,6 @@ use crate::machine::CoreSet;
 use crate::thin_network::{Namespace, ThinNetwork};
 
 const CONTROLLERS: usize = 3;
-const CONTROLLER_CORES: usize = 2;
 /// Once a machine has failed, the others get this long to notice, and to remove their files.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -22,9 +21,12 @@ pub struct NamespaceDrill {
     /// How many servers there are
     #[arg(long, value_parser = clap::value_parser!(u8).range(8..=250))]
     pub hosts: u8,
-    /// How many loaders there are. Each has a core to itself, and three controllers share two
+    /// How many loaders there are. Each has a core to itself
     #[arg(long, default_value_t = 2)]
     pub loaders: usize,
+    /// How many cores the three controllers share with etcd
+    #[arg(long, default_value_t = 2)]
+    pub controller_cores: usize,
     /// The speed of each server's link, each way
     #[arg(long)]
     pub link_mbit: usize,
@@ -40,7 +42,8 @@ impl NamespaceDrill {
     pub fn run(&self) -> anyhow::Result<DrillOutcome> {
         let hosts = usize::from(self.hosts);
         let cores = CoreSet::allowed()?.split(self.loaders);
-        let cores = cores.and_then(|(first, rest)| Some((first, rest.split(CONTROLLER_CORES)?)));
+        let cores =
+            cores.and_then(|(first, rest)| Some((first, rest.split(self.controller_cores)?)));
         let (loader_cores, (controller_cores, server_cores)) =
             cores.context("the loaders and the controllers leave no core for the servers")?;
 

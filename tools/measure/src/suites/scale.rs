@@ -57,7 +57,9 @@ fn drill(trial: &Trial) -> anyhow::Result<RunResult> {
     let (hosts, loaders) = if trial.quick { (24, 1) } else { (240, 2) };
     let records = binaries::target().join(format!("drills/{}", bench::unix_ms()));
     eprintln!("  The records and logs are in {}", records.display());
-    let outcome = NamespaceDrill { hosts, loaders, link_mbit: 20, records, drill_flags }.run()?;
+    let outcome =
+        NamespaceDrill { hosts, loaders, controller_cores: 2, link_mbit: 20, records, drill_flags }
+            .run()?;
 
     let spans = Vec::from_iter(outcome.spans());
     let mut run = RunResult::default()
