@@ -11,6 +11,9 @@ use crate::{ClusterMap, MapChange, MapVersion, UpdateError};
 const MAX_CHANGES: usize = 128;
 /// The changes in the log, apart from the latest, list no more stripes and members than this.
 const MAX_ENTRIES: usize = 1024;
+/// A large cluster's may list this many for each member. Its pods change side by side, and a node that is
+/// only a moment behind must not need the whole map.
+const MAX_ENTRIES_PER_MEMBER: usize = 3;
 
 /// What a process is sent to bring its map up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,7 +109,9 @@ impl MapLog {
     fn record(&mut self, change: Arc<MapChange>) {
         let size = |change: &Arc<MapChange>| change.stripes.len() + change.members.len();
         let mut entries: usize = self.changes.iter().map(size).sum();
-        while entries > MAX_ENTRIES || self.changes.len() >= MAX_CHANGES {
+        let members = self.map.as_ref().map_or(0, |map| map.members.len());
+        let most_entries = MAX_ENTRIES.max(MAX_ENTRIES_PER_MEMBER * members);
+        while entries > most_entries || self.changes.len() >= MAX_CHANGES {
             entries -= self.changes.pop_front().as_ref().map_or(0, size);
         }
         self.changes.push_back(change);

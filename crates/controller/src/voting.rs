@@ -163,8 +163,9 @@ impl Controller {
             if let Some(session) = self.nodes.route_to(node)
                 && let Some(proposal) = poll.ask(node, session, self.now)
             {
+                let peer = (self.nodes.session(node) != Some(session)).then_some(node);
                 self.outputs
-                    .push_back(ControllerOutput::Send(session, ToNode::Propose(node, proposal)));
+                    .push_back(ControllerOutput::Send(session, ToNode::Propose(peer, proposal)));
             }
         }
     }

@@ -77,7 +77,7 @@ fn a_node_that_the_writer_of_a_change_cannot_reach_soon_gets_it_from_another_con
 }
 
 #[test]
-fn a_failover_takes_under_a_hundred_bytes_for_each_stripe() {
+fn a_failover_takes_under_a_hundred_bytes_for_each_stripe_and_is_sent_in_twenty() {
     let mut cluster = TestCluster::formed(SIX_TWO, (0..40).map(|node| profile(node, 4, None)));
     let before = cluster.map();
     cluster.set(0..4, Killed);
@@ -86,6 +86,9 @@ fn a_failover_takes_under_a_hundred_bytes_for_each_stripe() {
     let mut bytes = Vec::new();
     cluster::wire::encode(&change, cluster::ProtocolVersion::NEWEST, &mut bytes).unwrap();
     assert!(bytes.len() < 100 * change.stripes.len(), "{} bytes", bytes.len());
+    let mut frame = Vec::new();
+    cluster::wire::encode_frame(&change, cluster::ProtocolVersion::NEWEST, &mut frame).unwrap();
+    assert!(frame.len() < 20 * change.stripes.len(), "{} bytes", frame.len());
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct ControllerProcess {
     pub clock: MachineClock,
     actor: ActorId,
     streams: BTreeMap<SessionId, BufferedSocket>,
+    /// The node that has said hello on each session.
+    greeters: BTreeMap<SessionId, NodeId>,
     asked: Option<StoreRequestId>,
     admin_requests: Vec<(controller::AdminRequestId, AdminRequest)>,
     /// The controller's replies to admin requests.
@@ -59,6 +61,7 @@ impl ControllerProcess {
             replies: BTreeMap::new(),
             request_ids: 0,
             proposed: BTreeMap::new(),
+            greeters: BTreeMap::new(),
             asked_voters: Vec::new(),
             votes: Vec::new(),
             standstill: None,
@@ -120,6 +123,9 @@ impl ControllerProcess {
             {
                 self.votes.push((*voter, version));
             }
+            if let FromNode::Hello { node, .. } = message {
+                self.greeters.insert(session, node);
+            }
             self.controller.handle_message(session, message, now);
         }
         if !open {
@@ -135,7 +141,7 @@ impl ControllerProcess {
                     self.standstill = Some(standstill.clone());
                 }
                 if let ToNode::Propose(voter, proposal) = &message {
-                    self.asked_voters.push(*voter);
+                    self.asked_voters.push(voter.unwrap_or(self.greeters[&session]));
                     let poll = (proposal.base.1, proposal.ballot);
                     self.proposed.extend(proposal.change.as_ref().map(|change| (poll, change.to)));
                 }
