@@ -81,6 +81,16 @@ impl PeerLease {
         MonoTime((self.held_until + RENEWAL_INTERVAL).0.saturating_sub(duration_us))
     }
 
+    /// When the request was sent that the peer has yet to answer, if there is one.
+    pub fn asked_at(&self) -> Option<MonoTime> {
+        self.outstanding.map(|request| request.sent_at)
+    }
+
+    /// How long the last grant took to come.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     pub fn needs_request(&self) -> bool {
         self.wanted_beyond.is_some() && self.outstanding.is_none()
     }

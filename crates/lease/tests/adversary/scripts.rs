@@ -95,3 +95,32 @@ fn vacancies_lower_the_quorum_only_once_their_layers_are_given_up() {
     map.stripes[0].layers.clear();
     assert!(is_covered_with(NodeId(1), &mut owner_in(&map), &map));
 }
+
+#[test]
+fn after_an_idle_spell_an_owner_asks_its_parities_and_the_others_only_if_one_is_late() {
+    let map = first_map(ErasureCode { k: 4, m: 2 }, 6);
+    let mut leases = owner_in(&map);
+    let asked_at = |now, leases: &mut LeaseTable| {
+        leases.handle_turn(now);
+        let messages = std::iter::from_fn(|| leases.poll_message());
+        let requests = messages.filter(|(_, it)| matches!(it, LeaseMessage::Request { .. }));
+        Vec::from_iter(requests.map(|(node, _)| node.0))
+    };
+    let grant = |node, now, leases: &mut LeaseTable| {
+        leases.handle_message(NodeId(node), LeaseMessage::Grant, &map, now);
+    };
+    leases.covers(LANE, NOW, NOW);
+    asked_at(NOW, &mut leases).into_iter().for_each(|node| grant(node, NOW, &mut leases));
+
+    let arrived = MonoTime(1_000_000);
+    assert!(!leases.covers(LANE, arrived, arrived));
+    assert_eq!(asked_at(arrived, &mut leases), [4, 5]);
+    grant(4, arrived, &mut leases);
+    while leases.poll_ready().is_some() {}
+
+    let late = leases.deadline(arrived).expect("the request still waits");
+    assert_eq!((late - arrived).as_millis(), 4);
+    assert_eq!(asked_at(late, &mut leases), [1, 2, 3]);
+    grant(2, late, &mut leases);
+    assert!(leases.covers(LANE, arrived, late));
+}
