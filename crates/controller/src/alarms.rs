@@ -12,7 +12,7 @@ impl Controller {
         if up(witness).is_none() {
             return;
         }
-        for &(accused, _) in &report.peers {
+        for &(accused, silence) in &report.peers {
             let Some(member) = up(accused) else { continue };
             let (trouble, stops) = (self.detector.trouble(member.pod), self.detector.stops());
             if !trouble.is_congestion()
@@ -20,7 +20,8 @@ impl Controller {
                 && stops.is_worth_a_call(&member.profile.host, member.pod, self.now)
             {
                 let (usual_wait, longest_hiccup) = (report.usual_wait, trouble.longest_hiccup);
-                let accusation = Accusation { witness, accused, usual_wait, longest_hiccup };
+                let accusation =
+                    Accusation { witness, accused, silence, usual_wait, longest_hiccup };
                 self.roll_calls.handle_accusation(accusation, map, &self.nodes, self.now);
             }
         }

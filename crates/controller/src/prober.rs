@@ -19,6 +19,10 @@ const PROBERS_PER_NODE: usize = 3;
 /// The most links that are probed for a node that is returning.
 const MAX_REJOIN_PROBES: usize = 48;
 
+/// In a congested pod nearly every node has a stalled link, and none is blamed for ten seconds. So such nodes are
+/// probed only this often, or the probes of a large cluster would take all of a controller's time.
+const CONGESTED_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// How many peers relay a node's reports, and among how many they are looked for.
 const RELAYS_PER_NODE: usize = 2;
 const MAX_RELAYS_TRIED: usize = 12;
@@ -39,6 +43,8 @@ pub(crate) struct IndirectProbe {
 #[derive(Debug, Default)]
 pub(crate) struct ProbeScheduler {
     probed_at: BTreeMap<NodeId, MonoTime>,
+    /// The same, for longer.
+    lately_probed_at: BTreeMap<NodeId, MonoTime>,
     renew_relays_at: MonoTime,
 }
 
@@ -63,7 +69,13 @@ impl ProbeScheduler {
     ) -> BTreeSet<IndirectProbe> {
         self.probed_at.retain(|_, &mut at| evidence.now - at < ACK_TIMEOUT);
         let mut reasons = probe_reasons(evidence, detector);
-        reasons.retain(|(node, _)| !self.probed_at.contains_key(node));
+        self.lately_probed_at.retain(|_, &mut at| evidence.now - at < CONGESTED_PROBE_INTERVAL);
+        reasons.retain(|&(node, reason)| {
+            let is_usual = reason == ProbeReason::Stalled
+                && detector.trouble(evidence.pod(node)).is_congestion();
+            let probed_at = if is_usual { &self.lately_probed_at } else { &self.probed_at };
+            !probed_at.contains_key(&node)
+        });
         let mut probes = BTreeSet::new();
         if reasons.is_empty() {
             return probes;
@@ -72,6 +84,7 @@ impl ProbeScheduler {
         let candidates = ProberCandidates::of(evidence);
         for (node, reason) in reasons {
             self.probed_at.insert(node, evidence.now);
+            self.lately_probed_at.insert(node, evidence.now);
             for other in candidates.choose(node, reason) {
                 probes.insert(IndirectProbe { prober: other, peer: node });
                 probes.extend(

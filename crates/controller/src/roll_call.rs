@@ -36,6 +36,11 @@ const CONTROL_HOSTS: usize = 8;
 const JITTER_FACTOR: u32 = 4;
 /// A node that uses this much of a core may be silent because of its own work.
 const BUSY_CPU_PERCENT: u8 = 50;
+/// On average, a pod's calls are this far apart for each member of the cluster. On crowded hosts answers are
+/// overdue all the time, and a call for each would crowd them further, and swamp the controller (`journal/1070`).
+const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
+/// A pod that has been calm may have this many calls at once.
+const CALL_BURST: u32 = 16;
 
 /// The nodes of one host that have answered neither the controller nor a peer.
 #[derive(Debug)]
@@ -123,6 +128,8 @@ impl RollCall {
 pub(crate) struct RollCalls {
     calls: BTreeMap<String, RollCall>,
     numbers_used: u64,
+    /// When each pod will have earned back all the calls that it has had.
+    paid_off_at: BTreeMap<PodId, MonoTime>,
     /// The nodes to call, each with the call's number.
     outbox: VecDeque<(NodeId, u64)>,
 }
@@ -131,6 +138,8 @@ pub(crate) struct RollCalls {
 pub(crate) struct Accusation {
     pub witness: NodeId,
     pub accused: NodeId,
+    /// How long the accused node has been silent towards the witness.
+    pub silence: Duration,
     pub usual_wait: Duration,
     /// The longest recent hiccup of any host in the accused node's pod.
     pub longest_hiccup: Duration,
@@ -140,7 +149,7 @@ impl RollCalls {
     /// Adds a witness to the call of the accused node's host, or begins that call. Both must be members.
     pub fn handle_accusation(
         &mut self,
-        Accusation { witness, accused, usual_wait, longest_hiccup }: Accusation,
+        Accusation { witness, accused, silence, usual_wait, longest_hiccup }: Accusation,
         map: &ClusterMap,
         nodes: &NodeSessions,
         now: MonoTime,
@@ -157,6 +166,14 @@ impl RollCalls {
         let record = |node: &NodeId| nodes.records.get(node).filter(|it| it.is_heard_directly(now));
         // A node that has just joined or woken has shown too little of its jitter.
         if !record(&accused).is_some_and(|it| it.was_steady_for(SLOWNESS_WINDOW, now)) {
+            return;
+        }
+        let interval = CALL_INTERVAL_PER_MEMBER * map.members.len() as u32;
+        let paid_off_at = self.paid_off_at.entry(pod).or_default();
+        if *paid_off_at - now < CALL_BURST * interval {
+            *paid_off_at = now.max(*paid_off_at) + interval;
+        } else if silence < HOST_ROLL_CALL_WAIT + 2 * JITTER_FACTOR * usual_wait {
+            // A host that has really stopped soon stands out, in the reports that its noisy pod keeps sending.
             return;
         }
         let mut unheard = BTreeSet::new();

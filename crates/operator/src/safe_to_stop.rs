@@ -19,6 +19,9 @@ use crate::{TargetArgs, print_line};
 /// How long to wait for new stats, which nodes send every second.
 const STATS_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A controller makes the status in the thread that hears the nodes, and that of a large cluster takes tens of
+/// milliseconds. So the interval is also at least this long for each node.
+const POLL_INTERVAL_PER_NODE: Duration = Duration::from_micros(400);
 /// An obstacle is reported once it has lasted this long, and as often again.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -42,7 +45,8 @@ pub async fn run(
     target.at.get_or_insert_with(|| nodes[0].clone());
     let (start, mut next_notice) = (Instant::now(), NOTICE_INTERVAL);
     let mut client = None;
-    while let Err(obstacle) = confirm(&mut client, &target, &nodes).await {
+    let mut interval = POLL_INTERVAL;
+    while let Err(obstacle) = confirm(&mut client, &target, &nodes, &mut interval).await {
         if start.elapsed() >= Duration::from_secs(wait) {
             bail!("it is not safe to stop {}: {obstacle:#}", nodes.join(", "));
         }
@@ -50,26 +54,30 @@ pub async fn run(
             print_line(format!("Waiting: {obstacle:#}"));
             next_notice = start.elapsed() + NOTICE_INTERVAL;
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(interval).await;
     }
     print_line(format!("It is safe to stop {}.", nodes.join(", ")));
     Ok(ExitCode::SUCCESS)
 }
 
-/// Watches for one confirmation period, and fails at the first obstacle.
+/// Watches for one confirmation period, and fails at the first obstacle. Fits the `interval` of its polls to the
+/// cluster's size.
 async fn confirm(
     client: &mut Option<ControllerClient>,
     target: &TargetArgs,
     nodes: &[String],
+    interval: &mut Duration,
 ) -> anyhow::Result<()> {
     let client = match client {
         Some(client) => client,
         None => client.insert(target.controller_client().await?),
     };
-    let first_stamps = stats_stamps(&client.status().await?, nodes)?;
+    let first = client.status().await?;
+    *interval = POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * first.nodes.len() as u32);
+    let first_stamps = stats_stamps(&first, nodes)?;
     let (start, controller) = (Instant::now(), client.controller().map(str::to_owned));
     loop {
-        sleep(POLL_INTERVAL).await;
+        sleep(*interval).await;
         let asked_after = start.elapsed();
         let stamps = stats_stamps(&client.status().await?, nodes)?;
         if client.controller() != controller.as_deref() {

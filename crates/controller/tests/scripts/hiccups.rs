@@ -87,3 +87,23 @@ fn the_queues_of_a_fill_do_not_put_off_the_next_replacement() {
     assert!(time_to_replace(false) > ms(1000));
     assert!(time_to_replace(true) < ms(600));
 }
+
+#[test]
+fn false_alarms_bring_few_roll_calls_and_hide_no_long_silence() {
+    use cluster::{FromNode, NodeId, OverdueReport, ToNode};
+    use stripewell_controller::{ControllerOutput, SessionId};
+
+    let mut cluster = TestCluster::of(24);
+    cluster.run(ms(3000));
+    let (now, controller) = (cluster.now, &mut cluster.controllers[0].controller);
+    let mut is_called_after = |silence| {
+        let report = OverdueReport { peers: vec![(NodeId(1), silence)], usual_wait: ms(1) };
+        controller.handle_message(SessionId(0), FromNode::Overdue(report), now);
+        controller.handle_turn(now);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| controller.poll_output()));
+        controller.handle_message(SessionId(1), FromNode::Present(0, Default::default()), now);
+        outputs.iter().any(|it| matches!(it, ControllerOutput::Send(_, ToNode::RollCall(_))))
+    };
+    assert_eq!((0..100).filter(|_| is_called_after(ms(6))).count(), 16);
+    assert!(is_called_after(ms(30)));
+}
