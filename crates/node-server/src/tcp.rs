@@ -77,12 +77,15 @@ pub struct StrainMeter {
     sent_bytes: u64,
     unsent_bytes: u64,
     receiver_limited_us: u64,
+    unacknowledged_packets: u32,
 }
 
 impl StrainMeter {
     /// Whether, since the last call, the connection has lost many packets or has been kept from sending.
-    pub fn is_strained(&mut self, socket: &impl AsRawFd) -> bool {
-        tcp_info(socket).is_ok_and(|info| self.judge(&info))
+    /// The kernel is not asked about a connection that has had nothing to send.
+    pub fn is_strained(&mut self, socket: &impl AsRawFd, has_written: bool) -> bool {
+        let was_busy = has_written || self.unsent_bytes > 0 || self.unacknowledged_packets > 0;
+        was_busy && tcp_info(socket).is_ok_and(|info| self.judge(&info))
     }
 
     fn judge(&mut self, info: &libc::tcp_info) -> bool {
@@ -93,6 +96,7 @@ impl StrainMeter {
             sent_bytes: info.tcpi_bytes_sent,
             unsent_bytes: info.tcpi_notsent_bytes.into(),
             receiver_limited_us: info.tcpi_rwnd_limited,
+            unacknowledged_packets: info.tcpi_unacked,
         };
         let earlier = std::mem::replace(self, latest);
         let is_losing = self.lost_packets.saturating_sub(earlier.lost_packets)

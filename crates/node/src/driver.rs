@@ -16,7 +16,9 @@ impl Node {
         let members = map.into_iter().flat_map(|map| &map.members);
         members.filter_map(move |(&peer, member)| {
             let own = own?;
+            // A node that is taking its lanes back needs its link for those.
             let may_be_dialled = self.id < peer
+                && !(own.is_due_back || member.is_due_back)
                 && member.pod == own.pod
                 && member.state == MemberState::Up
                 && member.profile.host != own.profile.host;

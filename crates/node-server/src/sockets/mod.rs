@@ -264,7 +264,8 @@ impl SocketTable {
         self.strain_check_at = now + HEARTBEAT_INTERVAL;
         self.peers.retain_mut(|(token, meter)| {
             let Some(peer) = self.connections.get_mut(token) else { return false };
-            if meter.is_strained(&peer.channel.socket()) {
+            let has_written = std::mem::take(&mut peer.has_written);
+            if meter.is_strained(&peer.channel.socket(), has_written) {
                 node.handle_tcp_strain();
             }
             true
@@ -414,6 +415,7 @@ impl SocketTable {
         let may_lend = self.crews.may_lend(self.connections.len());
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let Some(id) = connection.open() else { return };
+        connection.has_written = true;
         let is_client = connection.kind == ConnKind::Client;
         let Some(channel) = connection.channel.home() else {
             return connection.channel.note_more_output();

@@ -51,6 +51,8 @@ pub struct Holding {
     free_bytes: fn(&StateDir) -> u64,
     tmpfs_share: TmpfsShare,
     rack_reserve: RackReserve,
+    /// When to work out the limits on memory again, if they are those of an earlier map.
+    limits_due_at: Option<MonoTime>,
     /// Set if a lane that the map counts on has turned out to be missing or old.
     failure: Option<LaneFailure>,
     tenancy: Tenancy,
@@ -97,6 +99,7 @@ impl Holding {
             free_bytes: StateDir::free_bytes,
             tmpfs_share: TmpfsShare::ALL,
             rack_reserve: RackReserve::default(),
+            limits_due_at: None,
             failure: None,
             tenancy: Tenancy::new(node),
             followed: None,
@@ -217,6 +220,9 @@ impl Holding {
         if let Some(map) = map {
             if self.is_map_unsaved {
                 self.save_map(map);
+            }
+            if self.limits_due_at.is_some_and(|at| at <= now) {
+                reconcile::set_memory_limits(self, lanes, map);
             }
             self.dormant.expire(map, now, lanes.deferred_free_mut());
         }

@@ -1,5 +1,7 @@
 //! Reconciles the lanes that a node holds with those that the map gives it.
 
+use std::time::Duration;
+
 use cluster::{ClusterMap, Holder, LaneId, Layer, MapVersion, MonoTime, NodeId, Stripe, StripeId};
 use keyspace::Superblock;
 use probes::{RarePath, reach};
@@ -16,6 +18,9 @@ use crate::lanes::{LaneAccess, LaneTable};
 use crate::memory::tmpfs::TmpfsShare;
 use crate::transport::{Envelope, LaneAddress, PeerMessage};
 
+/// The longest that the limits on memory lag behind the map.
+const LIMITS_DELAY: Duration = Duration::from_secs(2);
+
 /// Follows the stripes that have changed since version `known`, and marks every lane dirty.
 pub fn apply_map(
     holding: &mut Holding,
@@ -25,15 +30,13 @@ pub fn apply_map(
     now: MonoTime,
 ) {
     let node = holding.tenancy.node();
-    let growth = table.limits().growth(map, node, &mut holding.rack_reserve);
-    table.reservations_mut().set_limits(growth);
     table.reservations_mut().find_parities(map);
-    if holding.state_dir.is_some() {
-        holding.tmpfs_share = TmpfsShare::of(map, node, *table.limits(), &mut holding.rack_reserve);
+    if can_limits_wait(table, map, node, known) {
+        holding.limits_due_at.get_or_insert(now + LIMITS_DELAY);
+    } else {
+        set_memory_limits(holding, table, map);
     }
     table.handle_map(map, node);
-    let lane_bytes = table.limits().lane_bytes;
-    table.reservations_mut().allow_for_restore(map, lane_bytes);
     // A reshape has retired these lanes' stripes, and may have given their ids to others.
     let ended = table.iter().filter(|(id, lane)| lane.origin() < map.stripe(id.stripe).born);
     for id in Vec::from_iter(ended.map(|(id, _)| id)) {
@@ -41,8 +44,12 @@ pub fn apply_map(
         holding.keep_dormant(table, id, *lane);
     }
     for (id, stripe) in map.stripes_with_ids().filter(|(_, stripe)| Some(stripe.epoch) > known) {
+        // In a large cluster, nearly all the stripes that change are those of other nodes.
+        let may_have_layers = stripe.nodes().any(|it| holding.tenancy.includes(it));
         for place in 0..stripe.places.len() as u8 {
-            begin_missed_layers(holding, table, StripeView::of(map, id, node), place);
+            if may_have_layers {
+                begin_missed_layers(holding, table, StripeView::of(map, id, node), place);
+            }
             reconcile_lane(holding, table, map, LaneId { stripe: id, place }, now);
         }
     }
@@ -54,6 +61,36 @@ pub fn apply_map(
     // Lanes that have left took their share of the limits with them.
     holding.recount_reservations(table);
     table.ids().into_iter().for_each(|id| table.mark_dirty(id));
+}
+
+/// Works out how far the node's lanes may grow. That takes a dozen passes over the whole map.
+pub fn set_memory_limits(holding: &mut Holding, table: &mut LaneTable, map: &ClusterMap) {
+    let node = holding.tenancy.node();
+    holding.limits_due_at = None;
+    let growth = table.limits().growth(map, node, &mut holding.rack_reserve);
+    table.reservations_mut().set_limits(growth);
+    if holding.state_dir.is_some() {
+        holding.tmpfs_share = TmpfsShare::of(map, node, *table.limits(), &mut holding.rack_reserve);
+    }
+    let lane_bytes = table.limits().lane_bytes;
+    table.reservations_mut().allow_for_restore(map, lane_bytes);
+}
+
+/// Whether the changes since `known` are those of other nodes' stripes, in a cluster of several pods. Those may
+/// come many times a second, and hardly move this node's limits (`journal/1073`).
+fn can_limits_wait(
+    table: &LaneTable,
+    map: &ClusterMap,
+    node: NodeId,
+    known: Option<MapVersion>,
+) -> bool {
+    let is_changed = |stripe: &Stripe| Some(stripe.epoch) > known;
+    let pod = map.members[&node].pod;
+    known.is_some()
+        && map.settings.restore.is_none()
+        && map.members.values().any(|member| member.pod != pod)
+        && !table.iter().any(|(id, _)| is_changed(map.stripe(id.stripe)))
+        && !map.stripes.iter().any(|it| is_changed(it) && it.nodes().any(|other| other == node))
 }
 
 /// Calls [`begin_missed_layers`] for every place, in a node that is not yet a member.

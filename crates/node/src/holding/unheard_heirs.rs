@@ -23,6 +23,7 @@ use crate::transport::PeerMessage;
 pub struct UnheardHeirs {
     /// The latest version that has been looked at. `None` until the first map.
     version: Option<MapVersion>,
+    /// Sorted by stripe.
     heirs: Vec<UnheardHeir>,
     withheld: Vec<(NodeId, LeaseMessage)>,
 }
@@ -44,8 +45,12 @@ impl Holding {
     /// Notes that `peer` has entered an `epoch` of some stripe, and sends the revocations that have waited for that.
     pub fn handle_epoch_notice(&mut self, lanes: &mut LaneTable, peer: NodeId, epoch: MapVersion) {
         let UnheardHeirs { heirs, withheld, .. } = &mut self.unheard_heirs;
+        let count_before = heirs.len();
         // The heir of a halted stripe sends another notice when the halt ends.
         heirs.retain(|it| it.holder != Some(peer) || epoch < it.origin || it.is_halted);
+        if heirs.len() == count_before {
+            return;
+        }
         for (to, revocation) in withheld.extract_if(.., |(_, message)| !must_wait(heirs, message)) {
             lanes.outbox_mut().send(to, &PeerMessage::Lease(revocation));
         }
@@ -65,7 +70,8 @@ impl UnheardHeirs {
         let known = self.version.replace(map.version()).unwrap_or(map.version()).max(followed);
         let former = std::mem::take(&mut self.heirs);
         for (id, stripe) in map.stripes_with_ids().filter(|(_, it)| !it.layers.is_empty()) {
-            for (place, holder) in (0..).zip(&stripe.places) {
+            let has_layers = |place| stripe.layers_of(place).next().is_some();
+            for (place, holder) in (0..).zip(&stripe.places).filter(|it| has_layers(it.0)) {
                 let lane = LaneId { stripe: id, place };
                 let is_unheard = |origin: MapVersion| {
                     origin > known || former.iter().any(|it| (it.lane, it.origin) == (lane, origin))
@@ -104,5 +110,6 @@ impl UnheardHeirs {
 #[inline]
 fn must_wait(heirs: &[UnheardHeir], message: &LeaseMessage) -> bool {
     let LeaseMessage::Revoked { lane, .. } = *message else { return false };
-    heirs.iter().any(|it| it.holder.is_some() && it.lane.stripe == lane.stripe)
+    let later = &heirs[heirs.partition_point(|it| it.lane.stripe < lane.stripe)..];
+    later.iter().take_while(|it| it.lane.stripe == lane.stripe).any(|it| it.holder.is_some())
 }

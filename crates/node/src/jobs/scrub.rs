@@ -4,14 +4,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cluster::{ClusterMap, LaneId, NodeId};
+use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
 use stripe::SpanAllowance;
 
 use crate::holding::Holding;
 use crate::jobs::JobTable;
 use crate::lanes::held::{HeldLane, LaneRole};
 
-/// The slow scrub checks one span in this many ticks.
+/// The slow scrub checks one span in this many ticks, at most.
 const TICKS_PER_SPAN: u32 = 2;
 /// The slow scrub pauses for this long after a link has stalled, in case the network is congested.
 const SCRUB_BACKOFF: Duration = Duration::from_secs(5);
@@ -32,6 +32,9 @@ pub struct ScrubScheduler {
     is_marked_due: bool,
     is_pod_rebuilding: bool,
     ticks: u32,
+    /// How many spans the slow scrub has begun, and when it began the last.
+    slow_spans: usize,
+    slow_span_at: MonoTime,
 }
 
 impl ScrubScheduler {
@@ -148,10 +151,24 @@ impl ScrubScheduler {
         }
         let divisor = if self.is_pod_rebuilding { SPAN_DIVISOR_IN_A_REBUILD } else { 1 };
         let span_pages = table.limits().geometry.background_span_pages.div_ceil(divisor);
-        let has_pages = |lane: &HeldLane| matches!(lane.role(), LaneRole::Parity(parity) if parity.length() > 0);
-        let count = table.values().filter(|lane| has_pages(lane)).count();
-        let turn = (self.ticks / TICKS_PER_SPAN) as usize % count.max(1);
-        let lane = table.iter().filter(|(_, lane)| has_pages(lane)).nth(turn).map(|(id, _)| id);
+        let length = |lane: &HeldLane| match lane.role() {
+            LaneRole::Parity(parity) => u64::from(parity.length()),
+            LaneRole::Data(_) => 0,
+        };
+        let with_pages = || table.iter().filter(|(_, lane)| length(lane) > 0);
+        let Some(longest) = with_pages().map(|(_, lane)| length(lane)).max() else { return };
+        // A node with little data would otherwise check all of it every few seconds. Its parities
+        // need no more checks than the data pages get (`journal/1070`).
+        let count = with_pages().count();
+        let span_bytes = u64::from(span_pages) << table.limits().geometry.page_shift;
+        let spans = count as u64 * longest.div_ceil(span_bytes);
+        let now = table.clocks.instant;
+        if now - self.slow_span_at < table.limits().page_check_pass.div_f64(spans as f64) {
+            return;
+        }
+        self.slow_span_at = now;
+        self.slow_spans += 1;
+        let lane = with_pages().nth(self.slow_spans % count).map(|(id, _)| id);
         if let Some((parity, mut io)) = lane.and_then(|id| table.parity_mut(id)) {
             if parity.unscrubbed_bytes() == 0 {
                 parity.restart_scrub();

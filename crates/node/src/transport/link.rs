@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use cluster::timeouts::DIAL_TIMEOUT;
+use cluster::timeouts::{DIAL_TIMEOUT, HEARTBEAT_INTERVAL};
 use cluster::{MapVersion, MonoTime};
 use probes::{RarePath, reach};
 
@@ -26,6 +26,10 @@ const MAX_RECONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_RECONNECT_BACKOFF: Duration = Duration::from_secs(16);
 const MIN_REDIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_REDIAL_BACKOFF: Duration = Duration::from_millis(200);
+/// After another node has answered at the peer's address, the next dial waits this long, and each later one twice as
+/// long, up to [`MAX_RECONNECT_BACKOFF`]. That is nearly always the peer's successor. A closed port costs a packet,
+/// but this costs a handshake, and those of a whole pod would keep a restarted host from joining (`journal/1073`).
+const MIN_SUCCESSOR_BACKOFF: Duration = Duration::from_secs(2);
 /// Either end may dial. The one with the higher id waits this long, so that the other usually goes
 /// first.
 const DIAL_TIEBREAK_DELAY: Duration = Duration::from_millis(30);
@@ -56,6 +60,7 @@ pub struct PeerLink {
     /// When the connection that carried the link last ended.
     lost_at: Option<MonoTime>,
     redial_backoff: Duration,
+    successor_backoff: Duration,
     /// The least timeout for a stall that begins soon after `adopted_at`.
     reconnect_backoff: Duration,
     /// When `conn` was opened.
@@ -83,6 +88,7 @@ impl PeerLink {
             tiebreak_delay,
             lost_at: None,
             redial_backoff: Duration::ZERO,
+            successor_backoff: MIN_SUCCESSOR_BACKOFF,
             reconnect_backoff: MIN_RECONNECT_TIMEOUT,
             adopted_at: now,
             dialled_at: now,
@@ -92,6 +98,11 @@ impl PeerLink {
 
     pub fn is_in_use(&self) -> bool {
         self.is_stripe_peer || self.conn.is_some() || self.dial.is_some()
+    }
+
+    /// Whether a dial is under way that began within a tick. An older one may be to a host that is silent.
+    pub fn is_opening(&self, now: MonoTime) -> bool {
+        self.dial.is_some() && now - self.dialled_at < HEARTBEAT_INTERVAL
     }
 
     /// Takes every connection out of the link, to be closed.
@@ -121,7 +132,9 @@ impl PeerLink {
         let factor = if is_ours && self.conn.is_some() && waiting_since.is_some() { 2 } else { 1 };
         self.reconnect_backoff =
             (self.backoff_at(waiting_since.unwrap_or(now)) * factor).min(MAX_RECONNECT_BACKOFF);
-        (self.adopted_at, self.redial_backoff) = (now, Duration::ZERO);
+        self.adopted_at = now;
+        self.redial_backoff = Duration::ZERO;
+        self.successor_backoff = MIN_SUCCESSOR_BACKOFF;
         std::mem::replace(&mut self.previous_conn, self.conn.replace(conn))
     }
 
@@ -147,6 +160,12 @@ impl PeerLink {
         self.lost_at = Some(now);
         self.crossed_since = None;
         self.previous_conn.take()
+    }
+
+    /// A dial has just been closed, because another node has answered it.
+    pub fn handle_successor(&mut self, now: MonoTime) {
+        self.redial_at = now + self.successor_backoff;
+        self.successor_backoff = (2 * self.successor_backoff).min(MAX_RECONNECT_BACKOFF);
     }
 
     /// Whether the connection has ended too lately for a dial to have shown if the peer is gone.
@@ -215,6 +234,20 @@ mod tests {
             .for_each(|end| _ = end.adopt(ConnId(3), None, START + MIN_RECONNECT_TIMEOUT));
         exchange_frames(&mut ends);
         assert_eq!(ends.each_ref().map(|end| end.dial_at(None, 1)), [None, None]);
+    }
+
+    #[test]
+    fn an_address_at_which_another_node_answers_is_dialled_ever_more_seldom() {
+        let ([mut link, _], mut now) = (ends(), START);
+        let waits = [1, 2, 3, 4, 5].map(ConnId).map(|conn| {
+            link.handle_dial(conn, now);
+            link.handle_close(conn, now);
+            link.handle_successor(now);
+            let wait = link.dial_at(Some(START), 1).unwrap() - now;
+            now = now + wait;
+            wait
+        });
+        assert_eq!(waits, [2, 4, 8, 16, 16].map(Duration::from_secs));
     }
 
     #[test]

@@ -18,19 +18,32 @@ use super::{Outbox, PeerMessage};
 
 /// An answer is overdue after [`MIN_OVERDUE_WAIT`] and this many usual waits.
 const USUAL_WAITS: u32 = 2;
+/// An owner that has let this many renewals in a row lapse has few clients. To ping it after each would
+/// double what those cost (`journal/1070`).
+const MAX_LAPSES: u8 = 3;
 
 #[derive(Default)]
 pub struct SilenceWatch {
     /// The peers that owe an answer. Most give it within a turn or two, so this is nearly always empty.
     questions: Vec<OpenQuestion>,
-    /// When to ping each peer that was renewing its lease, unless it renews again.
-    renewals_due: FxHashMap<NodeId, MonoTime>,
-    /// The earliest of those times.
+    /// The peers that have asked for a lease.
+    renewals: FxHashMap<NodeId, Renewal>,
+    /// When the first of them is to be pinged.
     first_renewal_due: Option<MonoTime>,
     /// When the first open question becomes overdue.
     first_answer_due: Option<MonoTime>,
     /// Whether a peer has become overdue since the last report.
     has_news: bool,
+}
+
+#[derive(Default)]
+struct Renewal {
+    /// When the next is overdue.
+    due: MonoTime,
+    /// Whether the peer is to be pinged then.
+    is_watched: bool,
+    /// How many in a row have come only after they were overdue.
+    lapses: u8,
 }
 
 struct OpenQuestion {
@@ -42,8 +55,16 @@ struct OpenQuestion {
 
 impl SilenceWatch {
     pub fn handle_renewal(&mut self, peer: NodeId, outbox: &Outbox, now: MonoTime) {
-        self.renewals_due.insert(peer, now + RENEWAL_INTERVAL + patience(outbox, peer));
-        self.first_renewal_due = self.renewals_due.values().copied().min();
+        let renewal = self.renewals.entry(peer).or_default();
+        renewal.lapses = if now < renewal.due { 0 } else { renewal.lapses.saturating_add(1) };
+        renewal.due = now + RENEWAL_INTERVAL + patience(outbox, peer);
+        renewal.is_watched = renewal.lapses < MAX_LAPSES;
+        self.find_first_renewal();
+    }
+
+    /// Forgets a peer that the map has dropped.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.renewals.remove(&peer);
     }
 
     /// Sends the pings that are due, and looks for answers. A peer that is not `is_connected` may only be
@@ -82,10 +103,18 @@ impl SilenceWatch {
     }
 
     fn ping_lapsed_owners(&mut self, outbox: &mut Outbox, now: MonoTime) {
-        for (peer, _) in self.renewals_due.extract_if(|_, due| *due <= now) {
-            outbox.send(peer, &PeerMessage::Ping);
+        for (&peer, renewal) in &mut self.renewals {
+            if renewal.is_watched && renewal.due <= now {
+                renewal.is_watched = false;
+                outbox.send(peer, &PeerMessage::Ping);
+            }
         }
-        self.first_renewal_due = self.renewals_due.values().copied().min();
+        self.find_first_renewal();
+    }
+
+    fn find_first_renewal(&mut self) {
+        let watched = self.renewals.values().filter(|it| it.is_watched);
+        self.first_renewal_due = watched.map(|it| it.due).min();
     }
 
     fn review_questions(
@@ -124,4 +153,24 @@ impl SilenceWatch {
 
 fn patience(outbox: &Outbox, peer: NodeId) -> Duration {
     MIN_OVERDUE_WAIT + USUAL_WAITS * outbox.usual_wait(peer)
+}
+
+#[cfg(test)]
+mod tests {
+    use testkit::samples::node_id;
+
+    use super::*;
+    use crate::memory::limits::NodeLimits;
+
+    #[test]
+    fn an_owner_is_watched_unless_its_renewals_keep_lapsing() {
+        let (mut watch, mut now) = (SilenceWatch::default(), MonoTime(0));
+        let outbox = Outbox::new(node_id(0), NodeLimits::real(None), now);
+        let is_watched = [100, 100, 100, 100, 21, 100].map(|gap_ms| {
+            now = now + Duration::from_millis(gap_ms);
+            watch.handle_renewal(node_id(1), &outbox, now);
+            watch.deadline().is_some()
+        });
+        assert_eq!(is_watched, [true, true, false, false, true, true]);
+    }
 }
