@@ -4,11 +4,17 @@
 //! takes, so it spends no protection, and the node's next process takes the places back as after any absence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cluster::{ClusterMap, LaneId, NodeId, StopStage, Stripe};
 use probes::{RarePath, reach};
 
 use super::{Liveness, MapBuilder, Placement, PlanInput, ReplacementTimers};
+use crate::decide::has_several_pods;
+
+/// A planned restart is given this much longer in a congested pod, and in a cluster of several pods. To join takes
+/// seconds there, and rebuilds that began meanwhile would only hold the join up (`journal/1073`).
+const SLOW_JOIN_ALLOWANCE: Duration = Duration::from_secs(5);
 
 /// Hands over the places of the stopping nodes that are quiet. Returns those that must stop without a handover.
 ///
@@ -55,6 +61,7 @@ fn mark_nodes_due_back(
     input: &PlanInput,
     timers: &mut ReplacementTimers,
 ) {
+    let has_several_pods = has_several_pods(&builder.map);
     let ClusterMap { members, stripes, .. } = &mut builder.map;
     let holders = stripes.iter().filter(|it| !it.halted).flat_map(Stripe::placed);
     let returning =
@@ -62,6 +69,8 @@ fn mark_nodes_due_back(
     for (&node, member) in members {
         member.is_due_back = match input.liveness(node) {
             Liveness::Dead { since } => {
+                let joins_slowly = has_several_pods || input.resting.contains(&member.pod);
+                let since = if joins_slowly { since + SLOW_JOIN_ALLOWANCE } else { since };
                 member.is_due_back && !timers.has_missed_restart(since, input.now)
             }
             Liveness::Absent { .. } => false,
