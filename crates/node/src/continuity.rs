@@ -21,7 +21,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum Withheld {
     #[default]
     Nothing,
-    /// It tells no new owner or returning holder what it has. Clients do not notice the loss of a controller.
+    /// It tells no new or returning holder what it has. Clients do not notice the loss of a controller.
     History,
     /// Nor does it ask for a lease.
     HistoryAndLeases,

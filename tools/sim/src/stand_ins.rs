@@ -127,7 +127,7 @@ fn the_slow_scrub_keeps_none_of_the_room_that_a_read_has_borrowed() {
 }
 
 /// A long read would otherwise meet a stall, and be rolled back for its time.
-fn stop_stalling(world: &mut World) {
+pub(crate) fn stop_stalling(world: &mut World) {
     let stopwatches = world.processes.nodes.values_mut().flat_map(|it| &mut it.stopwatch);
     stopwatches.for_each(|it| it.stop_stalling());
 }

@@ -59,9 +59,13 @@ impl Holding {
     pub fn flush_leases(&mut self, lanes: &mut LaneTable, now: MonoTime) {
         self.leases.handle_turn(now);
         while let Some((to, message)) = self.leases.poll_message() {
-            if self.withheld == Withheld::HistoryAndLeases
-                && matches!(message, LeaseMessage::Request { .. })
-            {
+            let must_wait = match message {
+                LeaseMessage::Request { .. } => self.withheld == Withheld::HistoryAndLeases,
+                // A new holder of an empty stripe asks for no page, and would be whole at this word alone.
+                LeaseMessage::Recognized { .. } => self.withheld != Withheld::Nothing,
+                _ => false,
+            };
+            if must_wait {
                 self.unsent_requests.push((to, message));
             } else if !self.unheard_heirs.withhold(to, message) {
                 lanes.outbox_mut().send(to, &PeerMessage::Lease(message));

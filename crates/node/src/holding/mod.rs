@@ -65,7 +65,7 @@ pub struct Holding {
     /// When a return last waited for room, and how much of the tmpfs was free.
     stalled_return: Option<(MonoTime, u64)>,
     withheld: Withheld,
-    /// The requests for leases that wait while those are withheld.
+    /// The requests for leases and the recognitions that wait while those are withheld.
     unsent_requests: Vec<(NodeId, LeaseMessage)>,
     /// How many lanes a restart would not find, as of the last look at the state directory.
     unkept_lanes: u64,

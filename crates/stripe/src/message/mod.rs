@@ -41,7 +41,12 @@ impl LaneMessage<'_> {
 
     /// Whether the sender will take the answer for all that the receiver has ever acknowledged.
     pub fn asks_for_history(&self) -> bool {
-        matches!(self, Self::ToFollower(ToFollower::Fence { .. }) | Self::ToLayer(_))
+        matches!(
+            self,
+            Self::ToFollower(ToFollower::Fence { .. })
+                | Self::ToLayer(_)
+                | Self::ToOwner(ToOwner::PageRequest { fill_end: 1.., .. })
+        )
     }
 
     /// The stable mark that a message in a stream of deltas carries, as a message of its own.
