@@ -34,7 +34,7 @@ In c0288334, a node whose map had no backup, restore, import or reshaping lent t
 The later build also has the changes of [1053](1053-prefetches-that-are-dropped.md). The gain on the mix is less than two clusters of one program differ.
 
 With the loan, three long tortures of three found a small node over its bound within nine minutes, by 0.3% to 3%. An unspent share is also the slack for what the ledger does not count, so the loan was removed.
-That it caused those failures is not shown: a build from before it already reached 99% of the bound.
+It was not the whole cause, since a build without it also failed, by 1.4%. [The bug is open](../docs/known-issues.md).
 
 ## What was not taken
 

@@ -549,6 +549,7 @@ What was decided.
 - [920 A separate check of handovers and quick failovers](920-a-separate-check-of-handovers-and-quick-failovers.md). A separate check found no lost or wrong key in the stripes, two ways for a client to undo an acknowledged write, and one for an update to outrun a stop; all three are fixed, but a rebuild has become slow on shared cores. *Open.*
 - [922 Two seeds judged](922-two-seeds-judged.md). Of the two seeds that 833 blamed on the oracle, one is a narrow fault of the product and is now a known issue, and in the other the oracle asked the impossible.
 - [1010 A separate check of queues, moves and reshapes](1010-a-separate-check-of-queues-moves-and-reshapes.md). The recorded check now judges blocked pops, messages, large values, overloads, live imports and changes of the code, and its runs found no lost or stale key, but increments that clients doubled in planned restarts on busy cores, and a reshape that does not end while large values are rewritten. *Open.*
+- [1040 A separate check of the second release](1040-a-separate-check-of-the-second-release.md). No run found a lost or stale key, but neither long check passed: torture keeps finding a small node up to 3% over its bound on memory, and clients that time out on starved cores still repeat writes. *Open.*
 - [1050 Four failing seeds](1050-four-failing-seeds.md). Of four seeds that failed in a sweep of about 10,000, three were wrong verdicts of the simulator, and one is a known bug by a second way.
 - [1095 A user's round of moves, libraries and Kubernetes](1095-a-users-round-of-moves-and-libraries.md). The newest Redis and Valkey move in and back, the 17 uses of libraries that we set out to gain all work, and the container image has still not been built.
 - [1110 Tests that starve each other](1110-tests-that-starve-each-other.md). The suite now runs one test for every four cores, because with one a core the tests' clusters gave each other failures that no test had planned.
