@@ -11,7 +11,7 @@ Each is now a script, since the next change will alter the seed's run.
 |50007958|a needless rebuild|An heir began an empty layer, and its tmpfs had no room for the files. Its next process begins the layer again, but only once it has a map. The oracle judged it before that.|The lane is owed until the process has a map, and is judged then. A second script shows that a node which never begins it again is caught.|
 |50000671|the status does not say that a lane is refused|The map had called the owner dead, and no quorum was left. The controllers had told the nodes that it was back, so it served and the status was right. The audit went by the map alone.|The audit reads such a lane's keys, which it never did before.|
 |50000983|a stripe is halted though k lanes are sound|Most votes and k of the stripe's holders had lost their memory, so promise 4 lets it be unverified. One of the k was a stand-in, which the oracle did not count.|**This is a new excuse.** A halt passes if the map calls the stripe unverified, *and* by the simulator's own record most machines have lost their memory, k of the stripe's among them.|
-|50003312|a false `BeyondRepair`|The store forgot the end of a *move*, and the vote stayed with a former holder that then died. [922](922-two-seeds-judged.md) has the same for a rebuild.|**Not fixed.** No key is lost, but it takes `accept-loss`. It is in the known issues.|
+|50003312|a false `BeyondRepair`|The store forgot the end of a *move*, and the vote stayed with a former holder that then died. [922](922-two-seeds-judged.md) has the same for a rebuild.|No key was lost, but it took `accept-loss`. [1120](1120-a-forgotten-change-is-taken-from-a-voter.md) has since taken the step under *Next*.|
 
 ## Four older seeds
 

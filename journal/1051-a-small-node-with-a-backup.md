@@ -26,6 +26,8 @@ Eight nodes at 4+2 held 1,888 MiB in 978 lanes, on eight cores of a shared Zen 5
 The pieces and the powers of two apply to every node. The other steps apply only to a frugal one, and the last only while it has a backup, a restore, an import or a reshaping.
 With no backup the peak fell from 1.690 to 1.679, at 132,000 to 140,000 writes a second, against 147,000 in one run before. At rest it is 1.62.
 
+On a quiet machine, one run of `cargo xtask measure peaks/4+2` then gave 1.694 for this event, which was [its highest](results/peaks.md).
+
 ## What was not taken
 
 |tried|peak|thousands of writes a second|why not|
@@ -37,4 +39,4 @@ With no backup the peak fell from 1.690 to 1.679, at 132,000 to 140,000 writes a
 
 ## What is left
 
-The margin is 0.006 to 0.013, and only this one size was measured. No test measures it from outside. The ledger's rule is tested by `an_idle_backups_share_goes_to_the_logs_and_a_frugal_node_pays_for_a_busy_one`.
+The margin is 0.006 to 0.013, and only this one size was measured. No test measures it from outside. The ledger's rule is tested by `only_a_frugal_node_pays_for_a_busy_backup`.

@@ -23,12 +23,18 @@ struct Row {
     label: &'static str,
     experiment: &'static str,
     figure: Figure,
+    /// Which of a run's cases, if it has several.
+    case: &'static str,
     /// What to say of a contender that the experiment leaves out, or that has no such figure.
     unmeasured: &'static str,
 }
 
 const fn row(label: &'static str, experiment: &'static str, figure: Figure) -> Row {
-    Row { label, experiment, figure, unmeasured: "" }
+    Row { label, experiment, figure, case: "", unmeasured: "" }
+}
+
+const fn goodput(label: &'static str, case: &'static str) -> Row {
+    Row { case, ..row(label, "crowd", GoodAnswersPerSecond) }
 }
 
 const BENCHMARKS: &str = "docs/benchmarks.md";
@@ -96,6 +102,44 @@ const TABLES: &[Table] = &[
     },
     Table {
         page: BENCHMARKS,
+        suite: "plain-cache",
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Baseline, "0.1.0"),
+            (Valkey, "Valkey, no replicas"),
+        ],
+        rows: &[
+            row(
+                "requests per CPU second, 3,900 connections a node",
+                "crowd",
+                OperationsPerCpuSecond,
+            ),
+            row("the same with TLS", "crowd-tls", OperationsPerCpuSecond),
+            row("requests per CPU second, pipelined 16 deep", "pipelined", OperationsPerCpuSecond),
+            row("the same with TLS", "pipelined-tls", OperationsPerCpuSecond),
+            row("requests a second at the peak", "peak", OperationsPerSecond),
+            row("the same with TLS", "peak-tls", OperationsPerSecond),
+            row("reads of one key a second", "hot-key", OperationsPerSecond),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
+        suite: "overload",
+        columns: &[
+            (Stripewell, "Stripewell"),
+            (Baseline, "0.1.0"),
+            (ValkeyReplicated, "Valkey, two replicas"),
+        ],
+        rows: &[
+            goodput("offered 100k a second", "crowd, offered 100k"),
+            goodput("150k", "crowd, offered 150k"),
+            goodput("200k", "crowd, offered 200k"),
+            goodput("300k", "crowd, offered 300k"),
+            goodput("400k", "crowd, offered 400k"),
+        ],
+    },
+    Table {
+        page: BENCHMARKS,
         suite: "kestrel",
         columns: &[
             (Stripewell, "Stripewell"),
@@ -152,14 +196,15 @@ impl Table {
             settings.insert(record.setting.as_str());
             text += &format!("|{}|", row.label);
             for (contender, _) in self.columns {
-                let lacks_figure =
-                    |run: &RunResult| run.failure.is_none() && run.value(row.figure, "").is_none();
+                let lacks_figure = |run: &RunResult| {
+                    run.failure.is_none() && run.value(row.figure, row.case).is_none()
+                };
                 let runs = record.runs.get(contender).filter(|runs| !runs.iter().all(lacks_figure));
                 let cell = match runs {
                     None => row.unmeasured.to_owned(),
                     Some(runs) => {
                         // A median of the runs that went well would flatter.
-                        let values = RunValues::of(runs, row.figure, "");
+                        let values = RunValues::of(runs, row.figure, row.case);
                         let values = values.filter(|it| it.0.len() == runs.len());
                         values.context(format!("a run of {name} failed"))?.show(row.figure)
                     }
