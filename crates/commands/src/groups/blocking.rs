@@ -29,10 +29,6 @@ pub fn run_blocking(
     let outcome = attempt(context, command, args);
     let TxnObservers { blocked, .. } = &mut context.shared.observers;
     blocked.attempt = None;
-    // A failure ends the wait too, where its error is written.
-    if outcome.is_ok() {
-        context.shared.end_wait(context.client);
-    }
     outcome
 }
 

@@ -44,7 +44,7 @@ pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
 pub use tracking::end_caching_override;
-pub use transactions::{enqueue, mark_dirty};
+pub use transactions::{conclude_exec, end_transaction, enqueue, mark_dirty};
 
 use crate::request::{CommandGroup, CommandTable};
 

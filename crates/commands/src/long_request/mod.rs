@@ -44,8 +44,6 @@ const STOPPING: &str = "TRYAGAIN this node is stopping; nothing was changed";
 pub type OrdinaryRun = fn(&mut RequestContext<'_>, &CommandSpec, RequestArgs<'_>) -> CommandResult;
 
 struct LongRequest {
-    /// The session's random seed, which advances with each answer, and so tells its requests apart.
-    number: u64,
     job: Job,
     slot: HashSlot,
     /// The generation of the lane when the plan was made.
@@ -92,15 +90,12 @@ pub fn handle_yield(
         return await_lock(context);
     }
     let Some((slot, plan)) = plan.map(|plan| *plan) else { return Err(CommandFailure::Yield) };
-    // An earlier request may have ended with an error that did not pass through here.
-    long.locks.release(client, watches);
     if !long.locks.acquire(client, command.keys_in(args), watches, now) {
         return await_lock(context);
     }
     reach(RarePath::RequestSliced);
     let generation = slice::generation_of(context, slot);
     let request = LongRequest {
-        number: context.random_seed,
         job: Job::new(plan, context),
         slot,
         generation,
@@ -131,13 +126,7 @@ pub fn resume(
 fn take_request(context: &mut RequestContext) -> Option<Box<LongRequest>> {
     let scan = context.session().scan.take_if(|scan| scan.long_request.is_some())?;
     context.shared.session_bytes -= scan.held_bytes();
-    let request = scan.long_request?.downcast::<LongRequest>().expect("only this module keeps one");
-    // A fast command may have found nothing to write after all, and have been answered without coming here.
-    if request.number != context.random_seed {
-        request.end(context, false);
-        return None;
-    }
-    Some(request)
+    Some(scan.long_request?.downcast().expect("only this module keeps one"))
 }
 
 /// A lock is held for as long as its request takes, as a whole Redis would be. So this wait has no deadline.
@@ -257,8 +246,6 @@ impl LongRequest {
                 Err(failure)
             }
             Ok(()) => {
-                // An `XREAD` may have blocked before it found so much. It has kept its ids, in case it starts again.
-                context.shared.end_wait(context.client);
                 self.record(context, command, args);
                 self.end(context, false);
                 Ok(())

@@ -18,6 +18,7 @@ mod long_requests;
 mod lookahead;
 mod meter;
 mod replication;
+mod request_ends;
 mod requests;
 mod scripts;
 mod sessions;
