@@ -9,7 +9,7 @@ use crate::acl::UserTable;
 use crate::groups::COMMAND_TABLE;
 use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
-use crate::lost_watches::LostWatches;
+use crate::lost_watches::{LostWatches, WatchKind};
 use crate::meter::RequestMeter;
 use crate::pubsub::{PubSubAction, Subscriptions, TopicKind};
 use crate::random::SplitMix64;
@@ -105,6 +105,7 @@ impl CommandEngine {
     pub fn close(&mut self, client: ClientId) {
         let Some(mut session) = self.shared.sessions.remove(&client) else { return };
         session.watches.marks().handle_close(session.latest_us);
+        self.shared.lost_watches.handle_close(client, session.latest_us);
         let observers = &mut self.shared.observers;
         observers.long.locks.release(client, &mut observers.watches);
         self.shared.observers.tracker.disable(client);
@@ -172,11 +173,27 @@ impl CommandEngine {
         self.shared.sessions.get(&client).map_or(0, |session| session.request_bytes as usize)
     }
 
-    /// The slot of each key that any client watches, with that client's library.
-    pub fn watched_slots(&self) -> impl Iterator<Item = (cluster::HashSlot, &str)> {
-        self.shared.sessions.values().flat_map(|session| {
-            session.watches.iter().map(|(key, _)| (crate::slot::slot_of(key), &*session.library))
-        })
+    /// The slot of each key that any client watches, and of each mark that outlasts its watch.
+    pub fn watched_slots(&self) -> impl Iterator<Item = (cluster::HashSlot, WatchKind)> {
+        let open = self.shared.sessions.values().flat_map(|session| {
+            let kind = session.watches.kind();
+            session.watches.iter().map(move |(key, _)| (crate::slot::slot_of(key), kind))
+        });
+        open.chain(self.shared.lost_watches.answered_slots().map(|slot| (slot, WatchKind::Marked)))
+    }
+
+    /// A client's connection has broken. Returns whether its last requests may still run. They may not if it has a
+    /// marked watch, which must count as lost before its library sends the transaction again.
+    pub fn handle_break(&mut self, client: ClientId) -> bool {
+        let Some(session) = self.shared.sessions.get_mut(&client) else { return false };
+        session.is_broken = true;
+        session.watches.kind() != WatchKind::Marked
+            && !self.shared.lost_watches.awaits_receipt(client)
+    }
+
+    /// Whether a client is between `MULTI` and `EXEC`.
+    pub fn is_queueing(&self, client: ClientId) -> bool {
+        self.shared.sessions.get(&client).is_some_and(|session| session.queue.is_some())
     }
 
     /// The name that a client has given for its library, or an empty one.

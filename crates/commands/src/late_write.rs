@@ -15,38 +15,38 @@ use crate::settings::RequestLimits;
 
 /// A transaction with more commands is taken to write, so that judging it takes little time.
 const MAX_JUDGED_COMMANDS: usize = 256;
-/// To run one of these twice in a row leaves what one run does.
-const IDEMPOTENT_WRITES: [&str; 16] = [
-    "hset",
-    "setex",
-    "expire",
-    "del",
-    "psetex",
-    "mset",
-    "hmset",
-    "unlink",
-    "hdel",
-    "sadd",
-    "srem",
-    "zrem",
-    "pexpire",
-    "expireat",
-    "pexpireat",
-    "getex",
-];
+/// Neither what these write nor their replies depend on what was there.
+const BLIND_WRITES: [&str; 4] = ["setex", "psetex", "mset", "hmset"];
+/// The options with which the reply to `SET` tells of the old value.
+const CONDITIONS_OF_SET: [&str; 4] = ["nx", "xx", "get", "ifeq"];
+
+/// What a request would do if it ran a second time, just after the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SecondRun {
+    /// It changes nothing.
+    Reads,
+    /// It leaves what the first run left, and gives the same reply.
+    Overwrites,
+    /// It may change its keys further, or give another reply.
+    Differs,
+}
 
 impl CommandEngine {
-    /// Whether the write that `input` begins with may simply run again, if its reply is lost.
-    pub fn is_idempotent(&mut self, client: ClientId, input: &[u8]) -> bool {
+    /// Judges the request that `input` begins with.
+    pub fn second_run_of(&mut self, client: ClientId, input: &[u8]) -> SecondRun {
         let session = &self.shared.sessions[&client];
-        let Some((command, request)) = peek(&mut self.parser, session, input) else { return false };
-        if command.name != "set" {
-            return IDEMPOTENT_WRITES.contains(&command.name);
+        let Some((command, request)) = peek(&mut self.parser, session, input) else {
+            return SecondRun::Differs;
+        };
+        let is_condition = |option: &[u8]| CONDITIONS_OF_SET.iter().any(|it| option.is_keyword(it));
+        match command.name {
+            "exec" => SecondRun::Differs,
+            // The command has only been queued.
+            _ if session.queue.is_some() || !command.may_write() => SecondRun::Reads,
+            "set" if !request.args.iter().skip(3).any(is_condition) => SecondRun::Overwrites,
+            name if BLIND_WRITES.contains(&name) => SecondRun::Overwrites,
+            _ => SecondRun::Differs,
         }
-        // With these options, the second reply would say that another client had come first.
-        let asks_about_old_value =
-            |option: &[u8]| ["nx", "get", "ifeq"].iter().any(|it| option.is_keyword(it));
-        !request.args.iter().skip(3).any(asks_about_old_value)
     }
 
     /// Whether the first request in `input` may change a key.

@@ -54,6 +54,7 @@ mod observers;
 mod pubsub;
 mod random;
 mod request;
+mod resends;
 mod route;
 mod scan_progress;
 mod score;
@@ -83,17 +84,20 @@ pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use host::{
-    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
+    CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, ResendingLibrary,
+    TxnBody,
 };
 pub use hot_keys::HotKeys;
+pub use late_write::SecondRun;
 pub use lone_read::LoneReadHost;
 pub use lookahead::PeekedKey;
-pub use lost_watches::{LostWatches, MarkUpdate, can_lose_watch};
+pub use lost_watches::{LostWatches, MarkUpdate, WatchKind};
 pub use manual::manual;
 pub use pubsub::{
     InterestChange, KEYEVENT_PREFIX, Message, MessageOrigin, PubSubAction, Subscriptions,
     TopicKind, TopicMatch, TopicName, TopicTable,
 };
+pub use resends::{AbandonedWrites, AppliedWrites};
 pub use route::{Route, route};
 pub use screening::ScreeningResult;
 pub use settings::{CommandSettings, MAX_REQUEST_BYTES, REDIS_VERSION, RequestLimits};

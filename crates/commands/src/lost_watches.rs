@@ -2,8 +2,9 @@
 //!
 //! ioredis routes each command by its latest map, and replaces a closed connection in silence. So after a failover
 //! it sends `MULTI` on a connection that has no watch. To let the next owner know, a `WATCH` of that library saves
-//! a *mark* in the lane: one bit, chosen by the client's identity and the slot. The mark is cleared when the watch
-//! ends. If the lane changes owner first, or the connection breaks, the mark is *lost*.
+//! a *mark* in the lane: one bit, chosen by the client's identity and the slot. The mark is cleared when the client
+//! has the reply that ends the watch. If the lane changes owner first, or the connection breaks, the mark is *lost*.
+//! The library also sends a transaction again if its reply is lost, so a lost mark does not say whether that has run.
 //!
 //! A transaction is refused if its mark is lost and it is its connection's first since the loss. A later one cannot
 //! be the watch's: any `EXEC` may end a watch, so a program sends none between its `WATCH` and its own.
@@ -16,13 +17,31 @@ use cluster::{HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
 use rustc_hash::FxHashMap;
 
+use crate::request::ClientId;
+
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
 const STALE_MAP_TIME: Duration = Duration::from_secs(3);
 
-/// Whether a library can send a transaction on another connection than its `WATCH`.
-pub fn can_lose_watch(library: &str) -> bool {
-    ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it))
+/// Whether a client can send a transaction on another connection than its `WATCH`, given how it has spelled the name
+/// of either command.
+///
+/// iovalkey and older versions of ioredis give no name, nor does ioredis if it is told not to. They spell in lower
+/// case, which spares most other nameless clients the refusals that marks can cause (journal/1353).
+pub fn can_lose_watch(library: &str, spelling: &[u8]) -> bool {
+    match library {
+        "" => spelling.iter().all(u8::is_ascii_lowercase),
+        _ => ["ioredis", "iovalkey"].iter().any(|it| library.starts_with(it)),
+    }
+}
+
+/// What becomes of a watch if its lane leaves, from the least harm to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WatchKind {
+    /// Its transaction comes on the same connection, and fails cleanly.
+    Pinned,
+    /// It has a mark, since its transaction goes to the next owner. That can only call the transaction uncertain.
+    Marked,
 }
 
 /// A moment in the order of the events by which this node can have lost watches.
@@ -35,11 +54,18 @@ pub struct Mark {
     lane: LaneId,
     generation: u64,
     bit: u64,
+    /// Whether any lane has ever moved, so that a client can have been given an outdated map.
+    follows_move: bool,
 }
 
 impl Mark {
-    pub fn new(lane: LaneId, generation: u64, hash_of_client_and_slot: u64) -> Self {
-        Self { lane, generation, bit: 1 << (hash_of_client_and_slot % 64) }
+    pub fn new(
+        lane: LaneId,
+        generation: u64,
+        hash_of_client_and_slot: u64,
+        follows_move: bool,
+    ) -> Self {
+        Self { lane, generation, bit: 1 << (hash_of_client_and_slot % 64), follows_move }
     }
 }
 
@@ -54,6 +80,10 @@ pub struct SessionMarks {
 }
 
 impl SessionMarks {
+    pub fn is_empty(&self) -> bool {
+        self.by_slot.is_empty()
+    }
+
     pub fn handle_finish(&mut self, now: MonoTime) {
         self.finished_at = Some(now);
     }
@@ -63,6 +93,14 @@ impl SessionMarks {
     }
 }
 
+/// The marks of one connection's transactions whose replies may not have reached the client.
+#[derive(Default)]
+struct AnsweredMarks {
+    /// Those for which the node awaits a receipt.
+    awaited: BTreeMap<HashSlot, Mark>,
+    later: BTreeMap<HashSlot, Mark>,
+}
+
 /// The marks of every lane that serves on this node.
 #[derive(Default)]
 pub struct LostWatches {
@@ -70,6 +108,7 @@ pub struct LostWatches {
     latest: LossStamp,
     /// The lanes whose bytes have marks of watches that are no longer open.
     outdated: BTreeSet<LaneId>,
+    answered: BTreeMap<ClientId, AnsweredMarks>,
 }
 
 /// The watches of one generation of a lane.
@@ -162,10 +201,55 @@ impl LostWatches {
         }
     }
 
-    /// Whether [`Self::outdated_lanes`] has any.
+    /// Whether there are neither [`Self::outdated_lanes`] nor [`Self::answered_clients`].
     #[inline]
-    pub fn has_outdated_lanes(&self) -> bool {
-        !self.outdated.is_empty()
+    pub fn is_settled(&self) -> bool {
+        self.outdated.is_empty() && self.answered.is_empty()
+    }
+
+    /// The clients that keep marks until they are known to have their replies to `EXEC`.
+    pub fn answered_clients(&self) -> Vec<ClientId> {
+        self.answered.keys().copied().collect()
+    }
+
+    pub(crate) fn awaits_receipt(&self, client: ClientId) -> bool {
+        self.answered.contains_key(&client)
+    }
+
+    /// The client has every reply from before the last call, so the marks of those end. Returns whether it has later
+    /// marks, which the next call will end.
+    pub fn handle_receipt(&mut self, client: ClientId) -> bool {
+        let Some(AnsweredMarks { awaited, later }) = self.answered.remove(&client) else {
+            return false;
+        };
+        awaited.into_values().for_each(|mark| self.end(mark, &SessionMarks::default()));
+        let has_later = !later.is_empty();
+        if has_later {
+            self.answered.insert(client, AnsweredMarks { awaited: later, later: BTreeMap::new() });
+        }
+        has_later
+    }
+
+    /// An `EXEC` has ended the client's watches. Their marks stay until it has the reply.
+    pub(crate) fn handle_exec(&mut self, client: ClientId, own: SessionMarks) {
+        for (slot, mark) in own.by_slot {
+            if let Some(earlier) = self.answered.entry(client).or_default().later.insert(slot, mark)
+            {
+                self.end(earlier, &SessionMarks::default());
+            }
+        }
+    }
+
+    /// The connection has ended, and so has lost the marks for which no receipt has come.
+    pub(crate) fn handle_close(&mut self, client: ClientId, last_used_us: u64) {
+        let Some(AnsweredMarks { awaited, later }) = self.answered.remove(&client) else { return };
+        let closed = SessionMarks { last_used_us: Some(last_used_us), ..SessionMarks::default() };
+        awaited.into_values().chain(later.into_values()).for_each(|mark| self.end(mark, &closed));
+    }
+
+    /// The slots of the marks that await receipts.
+    pub(crate) fn answered_slots(&self) -> impl Iterator<Item = HashSlot> {
+        self.answered.values().flat_map(|it| it.awaited.keys().chain(it.later.keys())).copied()
     }
 
     /// Each lane whose marks the node must store anew, with its generation.
@@ -220,8 +304,9 @@ impl LostWatches {
         self.outdated.insert(mark.lane);
 
         // A program may well give a watch up by closing its client.
-        let is_given_up =
-            session.finished_at.is_some_and(|at| at >= watches.arrived_at + STALE_MAP_TIME);
+        let may_follow_stale_map =
+            |at| mark.follows_move && at < watches.arrived_at + STALE_MAP_TIME;
+        let is_given_up = session.finished_at.is_some_and(|at| !may_follow_stale_map(at));
         if let Some(last_used_us) = session.last_used_us.filter(|_| !is_given_up) {
             let lost = MarkSet::new(mark.bit, expiry_after(last_used_us));
             watches.disconnected = watches.disconnected.union(lost, to_seconds(last_used_us));

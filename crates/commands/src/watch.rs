@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siphasher::sip::SipHasher13;
 
-use crate::lost_watches::SessionMarks;
+use crate::lost_watches::{SessionMarks, WatchKind};
 
 /// About what one watch costs, beside its key.
 const OVERHEAD_BYTES: usize = 128;
@@ -40,6 +40,10 @@ impl SessionWatches {
 
     pub fn marks(&mut self) -> &mut SessionMarks {
         &mut self.marks
+    }
+
+    pub fn kind(&self) -> WatchKind {
+        if self.marks.is_empty() { WatchKind::Pinned } else { WatchKind::Marked }
     }
 
     pub fn key_bytes(&self) -> usize {

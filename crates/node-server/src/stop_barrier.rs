@@ -13,13 +13,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use cluster::MonoTime;
+use cluster::timeouts::MAX_LINGERING_STOP;
 
 /// The longest that a node stays after the signal for the sake of others. That is enough for their watches and
 /// pipelines to end, and its own waiting clients have not timed out yet.
 const BARRIER_TIMEOUT: Duration = Duration::from_millis(1400);
 /// The same for a node that has handed its lanes over, and so keeps no request waiting. The others may linger after
 /// their watches and handovers.
-const BARRIER_TIMEOUT_AFTER_HANDOVER: Duration = Duration::from_secs(3);
+const BARRIER_TIMEOUT_AFTER_HANDOVER: Duration =
+    MAX_LINGERING_STOP.saturating_add(Duration::from_millis(200));
 
 /// One stopping node's part in the barrier.
 pub struct StopBarrier {

@@ -506,7 +506,7 @@ fn a_cancelled_restore_keeps_the_keys_of_the_lanes_that_it_has_not_begun_to_writ
     world.set("kept");
     world.replace_everything(RestoreSource { cluster: ClusterId(0), ..world.restore_source(None) });
     world.wait(1000);
-    world.assert_reads("-LOADING");
+    world.assert_reads("-TRYAGAIN this key's slot is being");
     world.kill_key_owner();
     world.cancel_restore();
     world.assert_reads("kept");
@@ -550,7 +550,7 @@ fn a_lane_that_has_cost_two_owners_is_not_loaded_by_a_third() {
         world.wait(2000);
     }
     world.wait(5000);
-    world.assert_reads("-LOADING");
+    world.assert_reads("-TRYAGAIN this key's slot is being");
     world.await_recovery().unwrap();
     world.assert_reads("kept");
 }

@@ -81,6 +81,8 @@ struct SocketEnd {
     input: VecDeque<u8>,
     /// How many bytes of `input` have been delivered.
     arrived: usize,
+    /// When `input` was last written to while it was empty.
+    input_since: TrueTime,
     /// How the connection will end, once all of `input` is delivered.
     coming: Option<CloseReason>,
     delivery_scheduled: bool,
@@ -203,6 +205,7 @@ impl SimNetwork {
             version,
             input: VecDeque::new(),
             arrived: 0,
+            input_since: self.now,
             coming: None,
             delivery_scheduled: false,
             wants_room: false,
@@ -256,10 +259,20 @@ impl SimNetwork {
                 *empty_at = self.now.max(*empty_at) + sending;
                 self.strained_until.insert(path.0, *empty_at);
             }
-            self.ends[socket.other().0].input.extend(sent);
+            let other = &mut self.ends[socket.other().0];
+            if other.input.is_empty() {
+                other.input_since = self.now;
+            }
+            other.input.extend(sent);
             self.schedule_delivery(socket.other());
         }
         sent.len()
+    }
+
+    /// How long ago the oldest input that has yet to be read may have been sent.
+    pub fn input_age(&self, socket: SocketId) -> Duration {
+        let end = &self.ends[socket.0];
+        if end.input.is_empty() { Duration::ZERO } else { self.now - end.input_since }
     }
 
     /// Appends the bytes that have arrived to `into`. Returns how the connection ended, if it has.

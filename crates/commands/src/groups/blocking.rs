@@ -39,9 +39,10 @@ fn attempt(
 ) -> CommandResult {
     let (client, now, start) = (context.client, context.host.now(), context.reply.mark());
     let has_hung_up = context.session().has_hung_up;
+    let is_broken = context.session().is_broken;
     let TxnObservers { blocked, watches, .. } = &mut context.shared.observers;
     // Whatever was taken for a client that has gone would be lost.
-    if has_hung_up && blocked.contains(client) {
+    if is_broken || (has_hung_up && blocked.contains(client)) {
         context.closing = true;
         return Ok(());
     }

@@ -9,7 +9,7 @@ use super::kill::ClientType;
 use super::{blocking, kill, pause, tracking};
 use crate::arg::ArgExt;
 use crate::failure::{CommandResult, SYNTAX, exceed, fail};
-use crate::host::RequestNote;
+use crate::host::{RequestNote, ResendingLibrary};
 use crate::pubsub::TopicKind;
 use crate::request::CommandFlag::{Fast, NoMulti, Unrestricted};
 use crate::request::{
@@ -41,7 +41,7 @@ const SUBCOMMANDS: &[CommandSpec] = &[
     node("client|unpause", 2, &[NoMulti], pause::unpause, "Ends a pause.").admin(),
     node("client|unblock", -3, &[NoMulti], blocking::unblock, "Ends the wait of a client that is blocked on this node.").admin(),
     node("client|reply", 3, &[NoMulti], reply, "Turns replies on or off, or skips the next.")
-        .with_difference("A write that gets no reply may have been redirected or refused."),
+        .with_difference("If a request that gets no reply is redirected or refused, or its write is uncertain, the node closes the connection."),
     node("client|no-evict", 3, &[], no_evict, "Does nothing: no client is evicted.").admin(),
     node("client|tracking", -3, &[NoMulti], tracking::tracking, "Has the node say when a key that the client may have cached changes.")
         .with_difference("Needs RESP3, and has no `REDIRECT`. See [client-side caching](../develop.md#client-side-caching)."),
@@ -84,8 +84,12 @@ fn getname(context: &mut RequestContext, _: RequestArgs) -> CommandResult {
     Ok(())
 }
 
-/// Each has one pipeline at a time on a connection. After a timeout it closes that, and sends the pipeline on another.
-const RESENDING_LIBRARIES: [&str; 4] = ["go-redis", "redis-py", "valkey-py", "jedis"];
+const RESENDING_LIBRARIES: [(&str, ResendingLibrary); 4] = [
+    ("go-redis", ResendingLibrary::GoRedis),
+    ("jedis", ResendingLibrary::Jedis),
+    ("redis-py", ResendingLibrary::RedisPy),
+    ("valkey-py", ResendingLibrary::RedisPy),
+];
 
 fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
     let (session, attribute) = (context.session(), args[2].excerpt());
@@ -95,9 +99,9 @@ fn setinfo(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
         _ => return fail(format!("ERR Unrecognized option '{attribute}'")),
     };
     *label = parse_label(&args[3], &attribute)?;
-    if RESENDING_LIBRARIES.iter().any(|it| session.library.starts_with(it)) {
-        let is_slow = session.library.contains("-py");
-        let note = RequestNote::ResendingClient { client: session.fingerprint(), is_slow };
+    let known = RESENDING_LIBRARIES.iter().find(|(name, _)| session.library.starts_with(name));
+    if let Some(&(_, library)) = known {
+        let note = RequestNote::ResendingClient { client: session.fingerprint(), library };
         context.host.note(note);
     }
     context.reply.ok();

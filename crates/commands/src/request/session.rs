@@ -29,6 +29,8 @@ pub struct ClientSession {
     pub wrong_passwords: u8,
     /// Whether the client has closed its side of the connection.
     pub has_hung_up: bool,
+    /// Whether the connection has broken, so that no reply can reach the client.
+    pub is_broken: bool,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.
     pub queue: Option<MultiQueue>,
     pub watches: SessionWatches,
@@ -82,6 +84,8 @@ pub struct MultiQueue {
     len: usize,
     /// A command was refused, so `EXEC` must run none. Redis calls this state dirty too.
     pub dirty: bool,
+    /// What [`admit_transaction`](crate::CommandHost::admit_transaction) has said, if it has been asked.
+    pub admission: Option<Result<(), crate::HostError>>,
 }
 
 #[derive(Default)]

@@ -108,7 +108,7 @@ fn an_exec_that_is_refused_at_any_step_ends_its_transaction() {
 #[test]
 fn a_watched_exec_that_is_turned_away_while_it_stages_a_string_is_not_sent_again_unwatched() {
     let mut clients = TestClients::new();
-    clients.ask("watch {t}count; multi");
+    clients.ask("WATCH {t}count; multi");
     clients.send(&["set", "{t}long", &long_string()]);
     refuse_after(&mut clients, 1, "TRYAGAIN moving");
     assert_eq!(clients.ask("exec"), "nil");

@@ -34,7 +34,7 @@ fn watches_and_transactions_never_look_back() {
 #[test]
 fn a_watch_breaks_when_the_lane_generation_changes() {
     let mut clients = TestClients::new();
-    clients.ask("watch k");
+    clients.ask("WATCH k");
     clients.host.generation += 1;
     assert_eq!(clients.ask(WRITE), "nil");
     assert_eq!(clients.ask(WRITE), "[OK]");

@@ -18,7 +18,9 @@ use cluster::timeouts::{
 use cluster::{ClockReading, MonoTime, NodeProfile};
 use mio::event::Event;
 use mio::{Events, Registry, Token, Waker};
-use node::{CloseReason, ConnId, ConnKind, IoAction, Node, Probe, Slab, SocketBacklog};
+use node::{
+    CloseReason, ConnId, ConnKind, IoAction, MIN_PATIENCE, Node, Probe, Slab, SocketBacklog,
+};
 use runtime::clock;
 use rustc_hash::FxHashMap;
 use stripe::PrefetchQueue;
@@ -30,6 +32,7 @@ use crate::cluster_tls::LongWrites;
 use crate::conn_errors::ConnErrorLog;
 use crate::connection::{ConnStage, DialRequest, PEER_READ_BYTES, SocketConn};
 use crate::crew::BATCH_BYTES;
+use crate::delays::{PathWatch, has_waited_before_hangup};
 use crate::pending_conns::PendingConns;
 use crate::resolver::DnsResolver;
 use crate::standby::StandbyConns;
@@ -41,6 +44,8 @@ const PEER_SESSION_BYTES: usize = 8 << 10;
 
 /// How many clients of the read queue are prefetched together.
 const PREFETCHED_CLIENTS: usize = 8;
+/// Each look at the path to a client is a system call.
+const MAX_LOOKS_PER_TURN: usize = 256;
 
 /// The queues in which authenticated connections wait to be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,11 +90,14 @@ pub struct SocketTable {
     /// The open connections to peers, and any that have closed since they were last checked for strain.
     peers: Vec<(Token, StrainMeter)>,
     strain_check_at: MonoTime,
+    paths: PathWatch,
 }
 
 struct Hangup {
     id: ConnId,
     is_reset: bool,
+    /// Whether it is a client's, which had waited after its last request.
+    has_waited: bool,
 }
 
 impl SocketTable {
@@ -127,6 +135,7 @@ impl SocketTable {
             has_left_cluster: false,
             peers: Vec::new(),
             strain_check_at: MonoTime::default(),
+            paths: PathWatch::default(),
         }
     }
 
@@ -164,8 +173,13 @@ impl SocketTable {
         let (token, events) = (event.token(), SocketEvents::of(event));
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if let Some(id) = connection.open().filter(|_| events.has_hangup()) {
-            self.hung_up.push(Hangup { id, is_reset: event.is_write_closed() });
-            if connection.is_probed && event.is_write_closed() {
+            let is_reset = event.is_write_closed();
+            let is_first = !std::mem::replace(&mut connection.has_hung_up, true);
+            let has_waited = is_first
+                && (connection.kind == ConnKind::Client)
+                && has_waited_before_hangup(connection.channel.socket(), is_reset);
+            self.hung_up.push(Hangup { id, is_reset, has_waited });
+            if connection.is_probed && is_reset {
                 self.gone.push(token);
             }
         }
@@ -175,10 +189,14 @@ impl SocketTable {
 
     /// Reads the ready sockets, and passes their input and events to the node.
     pub fn deliver(&mut self, node: &mut Node) {
-        while let Some(Hangup { id, is_reset }) = self.hung_up.pop() {
-            node.handle_hangup(id, clock::instant());
+        while let Some(Hangup { id, is_reset, has_waited }) = self.hung_up.pop() {
+            let now = clock::instant();
+            if has_waited {
+                node.handle_delay(id, now + MIN_PATIENCE);
+            }
+            node.handle_hangup(id, now);
             if is_reset {
-                node.handle_reset(id, clock::instant());
+                node.handle_reset(id, now);
             }
         }
         while let Some(token) = self.gone.pop() {
@@ -243,6 +261,14 @@ impl SocketTable {
         while let Some((id, probe)) = node.poll_probe() {
             self.probe(id, probe, node);
         }
+        while let Some(id) = node.poll_wanted_receipt() {
+            let connection = self.tokens.get(&id).and_then(|token| self.connections.get(token));
+            if let Some(Ok(bytes)) =
+                connection.map(|it| tcp::unacknowledged_bytes(it.channel.socket()))
+            {
+                node.handle_receipt(id, bytes);
+            }
+        }
         self.post_jobs();
         self.help_threads();
         if !self.unwritten.is_empty() {
@@ -280,6 +306,22 @@ impl SocketTable {
         });
     }
 
+    /// Tells the node of the clients to which the path is broken.
+    #[inline]
+    pub fn watch_paths(&mut self, node: &mut Node, now: MonoTime) {
+        for _ in 0..MAX_LOOKS_PER_TURN {
+            let Some(look) = self.paths.next_due(now) else { return };
+            let clients = self.tokens.len().saturating_sub(self.peers.len());
+            if let Some(connection) = self.connections.get(&look.token)
+                && let Some(id) = connection.open()
+                && let Some(until) =
+                    self.paths.look(look, connection.channel.socket(), clients, now)
+            {
+                node.handle_delay(id, until);
+            }
+        }
+    }
+
     /// Closes every connection to a peer or a controller, for good. The node is not told, since it has left.
     pub fn leave_cluster(&mut self) {
         self.has_left_cluster = true;
@@ -301,6 +343,7 @@ impl SocketTable {
         self.tokens.shrink_to(capacity);
         self.read_queues.iter_mut().for_each(|queue| queue.shrink_to(capacity));
         self.crews.shrink();
+        self.paths.shrink();
     }
 
     /// The memory that the table holds besides what each client's share covers.

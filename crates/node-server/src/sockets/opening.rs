@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use cluster::{ClockReading, MonoTime};
 use mio::net::TcpStream;
@@ -18,6 +19,9 @@ use crate::connection::{ConnStage, DialRequest, SocketConn};
 use crate::login::LoginOutcome;
 use crate::pending_conns::PendingClass;
 use crate::tcp::{self, StrainMeter};
+
+/// A handshake takes this long only if one of its packets was lost.
+const MIN_DELAYED_HANDSHAKE: Duration = Duration::from_secs(1);
 
 impl SocketTable {
     /// Takes a connection that has come to one of the node's ports.
@@ -39,7 +43,11 @@ impl SocketTable {
         };
         if let Some(handshake) = handshake {
             let id = self.admit(token, node, clock::now());
-            return node.handle_handshake_time(id, handshake);
+            // Its first request may be as old as the handshake.
+            if handshake >= MIN_DELAYED_HANDSHAKE {
+                node.handle_delay(id, clock::instant() + MIN_DELAYED_HANDSHAKE);
+            }
+            return;
         }
         self.unauthenticated.insert(kind, token, from.ip(), clock::instant());
         self.enforce_limits(node);
@@ -218,6 +226,7 @@ impl SocketTable {
                 tcp::shorten_timeouts(&connection.channel.socket());
                 self.peers.push((token, StrainMeter::default()));
             }
+            (ConnKind::Client, _) => self.paths.add(token, now.instant),
             (ConnKind::Controller, Some(version)) => node.handle_controller_handshake(id, version),
             _ => {}
         }

@@ -12,7 +12,7 @@ use cluster::timeouts::{
     WATCH_UNMARK_DELAY,
 };
 use cluster::{ClusterMap, LaneId, MonoTime, NodeId};
-use commands::{CommandEngine, can_lose_watch};
+use commands::{CommandEngine, WatchKind};
 use rustc_hash::FxHashMap;
 
 /// A lane stays this long after its last watch. go-redis keeps its connection for the rest of a `Watch` callback
@@ -35,23 +35,6 @@ pub struct LeavingLanes {
     is_report_due: bool,
 }
 
-/// The open watch that would suffer most if its lane left.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum OpenWatch {
-    #[default]
-    None,
-    /// Its transaction would come on the same connection, and fail cleanly.
-    Pinned,
-    /// Its transaction would go to the next owner, and run there unwatched.
-    Unpinned,
-}
-
-impl OpenWatch {
-    fn of(library: &str) -> Self {
-        if can_lose_watch(library) { Self::Unpinned } else { Self::Pinned }
-    }
-}
-
 /// The wait for the watches on one lane, or on all.
 struct WatchWait {
     began_at: MonoTime,
@@ -70,12 +53,13 @@ impl WatchWait {
         self.holding_since.is_some_and(|since| now - since >= span)
     }
 
-    fn advance(&mut self, open: OpenWatch, now: MonoTime) {
-        if open != OpenWatch::None {
+    /// `open` is the open watch that would suffer most if its lane left.
+    fn advance(&mut self, open: Option<WatchKind>, now: MonoTime) {
+        if open.is_some() {
             self.watched_at = now;
         }
         let must_outwait =
-            open == OpenWatch::Unpinned && now - self.began_at < UNPINNED_WATCH_TIMEOUT;
+            open == Some(WatchKind::Marked) && now - self.began_at < UNPINNED_WATCH_TIMEOUT;
         let is_hold_over = self.has_held_for(OPEN_WATCH_TIMEOUT, now);
         match self.holding_since {
             None if must_outwait => {}
@@ -102,8 +86,7 @@ impl LeavingLanes {
     /// Returns whether a stopping node has waited long enough for its clients' watches.
     pub fn advance_stop(&mut self, engine: &CommandEngine, now: MonoTime) -> bool {
         if let Some(wait) = &mut self.stop {
-            let open = engine.watched_slots().map(|(_, library)| OpenWatch::of(library)).max();
-            wait.advance(open.unwrap_or_default(), now);
+            wait.advance(engine.watched_slots().map(|(_, kind)| kind).max(), now);
         }
         self.stop.take_if(|wait| wait.has_ended);
         self.stop.is_none()
@@ -144,13 +127,13 @@ impl LeavingLanes {
         if self.notices.values().all(|it| it.has_ended) {
             return;
         }
-        let mut watches = FxHashMap::<LaneId, OpenWatch>::default();
-        for (slot, library) in engine.watched_slots() {
-            let open = watches.entry(map.lane_of(slot)).or_default();
-            *open = OpenWatch::of(library).max(*open);
+        let mut watches = FxHashMap::<LaneId, WatchKind>::default();
+        for (slot, kind) in engine.watched_slots() {
+            let open = watches.entry(map.lane_of(slot)).or_insert(kind);
+            *open = kind.max(*open);
         }
         for (lane, wait) in self.notices.iter_mut().filter(|(_, it)| !it.has_ended) {
-            wait.advance(watches.get(lane).copied().unwrap_or_default(), now);
+            wait.advance(watches.get(lane).copied(), now);
             self.is_report_due |= wait.has_ended;
         }
     }

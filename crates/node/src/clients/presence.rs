@@ -1,22 +1,22 @@
-//! Whether a client still waits for the write that it has sent (journal/732 and journal/930).
+//! Whether a client still waits for the write that it has sent (journal/732 and journal/1350).
 //!
-//! A client that times out closes its connection, and goes on with another. Its kernel keeps sending the
-//! request, with the hangup behind it. Such a write arrives after a silence, and would undo later ones. So
-//! every write that follows a silence first waits for a [`Probe`].
+//! A client that times out closes its connection, and goes on with another. If its write ran after that, it would
+//! undo later ones. But a client may also write and close at once, and that write must run. Neither a close nor a
+//! silence tells the two apart. So a write is in doubt only on evidence that it has been held up:
 //!
-//! That rests on the client's kernel getting what the node sends. So no such write runs while an earlier reply
-//! is being sent again: the client may have closed before that reply, and a probe would wait behind it (journal/923).
+//! - its client waited for it, and hung up while it had yet to run; or
+//! - the driver has seen the path to the client broken, so that the request may be an old one that TCP sends again.
+//!
+//! Such a write waits for a [`Probe`], and runs if its client is still there. That rests on the client's kernel
+//! getting what the node sends, so the write does not run while an earlier reply is being sent again (journal/923).
 
 use std::time::Duration;
 
 use cluster::MonoTime;
 use cluster::timeouts::REQUEST_HOLD_TIMEOUT;
 
-/// Linux sends a lost packet again no sooner than this.
-const MIN_SILENCE: Duration = Duration::from_millis(200);
-/// Looking for a hangup that has yet to arrive costs a write two round trips. Many healthy connections are
-/// silent for less than this, and few clients time out sooner.
-const LONG_SILENCE: Duration = Duration::from_secs(1);
+/// A client that hangs up this long after its last request has waited for the reply, and given up.
+pub const MIN_PATIENCE: Duration = Duration::from_millis(200);
 /// What the two kernels may take over a probe, besides two round trips.
 const ACKNOWLEDGE_SLACK: Duration = Duration::from_micros(200);
 const URGENT_BYTE_SLACK: Duration = Duration::from_millis(20);
@@ -48,8 +48,9 @@ pub struct ProbeOutcome {
 pub struct Presence {
     /// When the connection was made, or last brought input.
     heard_at: MonoTime,
-    /// When the last silence ended.
-    resumed_at: MonoTime,
+    /// Until when input, or a hangup, may come from a client that has given up.
+    suspect_until: MonoTime,
+    may_have_given_up: bool,
     state: State,
 }
 
@@ -57,11 +58,6 @@ pub struct Presence {
 enum State {
     #[default]
     Present,
-    /// The input came after a silence. It is in doubt only if a hangup shows before it has run.
-    Resumed,
-    /// Input that followed a long silence has run with no probe, since it had no write. If it was delayed, the
-    /// rest of its pipeline is just behind.
-    Unprobed,
     /// A write must wait for a probe.
     InDoubt(Probe),
     /// The driver has been asked for the probe.
@@ -75,38 +71,21 @@ enum State {
 
 impl Presence {
     pub fn new(now: MonoTime) -> Self {
-        Self { heard_at: now, resumed_at: now, state: State::Present }
+        Self { heard_at: now, ..Self::default() }
     }
 
-    /// The connection was made this long before it was accepted.
-    pub fn backdate(&mut self, by: Duration) {
-        self.heard_at = MonoTime(self.heard_at.0.saturating_sub(by.as_micros() as u64));
+    /// What the connection brings `until` then may have been held up on its way.
+    pub fn handle_delay(&mut self, until: MonoTime) {
+        self.suspect_until = self.suspect_until.max(until);
     }
 
     #[inline]
     pub fn handle_input(&mut self, now: MonoTime) {
-        let heard_at = std::mem::replace(&mut self.heard_at, now);
-        if self.state != State::Present || now - heard_at >= MIN_SILENCE {
-            self.handle_doubtful_input(heard_at, now);
-        }
-    }
-
-    fn handle_doubtful_input(&mut self, heard_at: MonoTime, now: MonoTime) {
-        let silence = now - heard_at;
-        if self.state == State::Unprobed {
-            let is_just_behind = now - self.resumed_at < MIN_SILENCE;
-            self.state =
-                if is_just_behind { State::InDoubt(Probe::Acknowledge) } else { State::Present };
-        }
-        if self.state == State::Present {
-            self.resumed_at = now;
-        }
+        self.heard_at = now;
         match &mut self.state {
-            State::Present if silence < MIN_SILENCE => {}
-            // The hangup has shown ahead of the input.
-            State::InDoubt(_) | State::Requested(_) => {}
-            _ if silence >= LONG_SILENCE => self.state = State::InDoubt(Probe::Acknowledge),
-            State::Present => self.state = State::Resumed,
+            State::Present if now < self.suspect_until => {
+                self.state = State::InDoubt(Probe::Acknowledge);
+            }
             // A hangup would be behind this input too.
             State::Probing { until, wait, extensions_left } if *extensions_left > 0 => {
                 *until = now + *wait;
@@ -119,27 +98,30 @@ impl Presence {
     /// Every request that has arrived has run.
     #[inline]
     pub fn handle_input_drained(&mut self) {
-        self.state = match self.state {
-            State::InDoubt(Probe::Acknowledge) | State::Unprobed => State::Unprobed,
-            // The socket may still hold input from before the hangup.
-            State::InDoubt(Probe::UrgentByte) => self.state,
-            _ => State::Present,
-        };
-    }
-
-    pub fn handle_hangup(&mut self, now: MonoTime) {
-        if self.state == State::Unprobed && now - self.resumed_at >= MIN_SILENCE {
+        // The socket may still hold input from before the hangup.
+        if self.state != State::InDoubt(Probe::UrgentByte) {
             self.state = State::Present;
         }
-        if self.state != State::Present || now - self.heard_at >= MIN_SILENCE {
+    }
+
+    /// `has_waiting_request` says whether a complete request has yet to run.
+    pub fn handle_hangup(&mut self, has_waiting_request: bool, now: MonoTime) {
+        let has_waited = has_waiting_request && (now - self.heard_at >= MIN_PATIENCE);
+        if has_waited || now < self.suspect_until {
+            self.may_have_given_up = true;
             self.state = State::InDoubt(Probe::UrgentByte);
         }
+    }
+
+    /// Whether the client's hangup came with evidence that its requests were held up.
+    pub fn may_have_given_up(&self) -> bool {
+        self.may_have_given_up
     }
 
     #[inline]
     pub fn is_in_doubt(&self, now: MonoTime) -> bool {
         match self.state {
-            State::Present | State::Resumed | State::Unprobed => false,
+            State::Present => false,
             State::InDoubt(_) | State::Requested(_) => true,
             State::Probing { until, .. } => now < until,
         }
@@ -182,27 +164,39 @@ mod tests {
     const CLEAR: ProbeOutcome = ProbeOutcome { round_trip: ROUND_TRIP, is_reply_lost: false };
 
     #[test]
-    fn a_write_after_a_long_silence_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
-        let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(0) + LONG_SILENCE);
+    fn a_write_behind_a_broken_path_waits_for_a_hangup_that_is_a_round_trip_behind_it() {
+        let (mut presence, arrival) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+        presence.handle_delay(arrival + Duration::from_secs(1));
         presence.handle_input(arrival);
         assert_eq!(presence.request_probe(), Some(Probe::Acknowledge));
         presence.handle_probe_sent(CLEAR, arrival);
         assert!(presence.is_in_doubt(arrival + ROUND_TRIP));
         assert!(!presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
 
-        presence.handle_hangup(arrival + ROUND_TRIP);
+        presence.handle_hangup(true, arrival + ROUND_TRIP);
         assert!(presence.is_in_doubt(arrival + 3 * ROUND_TRIP));
         assert_eq!(presence.request_probe(), Some(Probe::UrgentByte));
     }
 
     #[test]
     fn input_that_is_just_behind_a_late_read_is_as_doubtful() {
-        for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_SILENCE, false)] {
-            let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(7) + LONG_SILENCE);
+        for (gap, is_doubtful) in [(ROUND_TRIP, true), (MIN_PATIENCE, false)] {
+            let (mut presence, arrival) = (Presence::new(MonoTime(7)), MonoTime(5_000_000));
+            presence.handle_delay(arrival + MIN_PATIENCE);
             presence.handle_input(arrival);
             presence.handle_input_drained();
             presence.handle_input(arrival + gap);
             assert_eq!(presence.is_in_doubt(arrival + gap), is_doubtful);
+        }
+    }
+
+    #[test]
+    fn a_hangup_after_a_silence_raises_doubt_only_if_a_request_has_waited_through_it() {
+        for has_waiting_request in [false, true] {
+            let (mut presence, later) = (Presence::new(MonoTime(0)), MonoTime(5_000_000));
+            presence.handle_hangup(has_waiting_request, later);
+            presence.handle_input(later);
+            assert_eq!(presence.is_in_doubt(later), has_waiting_request);
         }
     }
 }

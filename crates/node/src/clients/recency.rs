@@ -79,6 +79,8 @@ struct Doubt {
     /// Whether the client always waits for the reply to its `WATCH`, and follows no `ASK` on that connection
     /// even after `EXEC`.
     waits_for_watch: bool,
+    /// Whether the open transaction was judged as it was queued, so that it has its place in its slot's order.
+    is_transaction_admitted: bool,
     unanswered: Option<Unanswered>,
     refusals: FxHashMap<Fingerprint, SentReply>,
     /// How much input had arrived at the last refusal.
@@ -174,7 +176,18 @@ impl Recency {
     pub fn handle_multi(&mut self, at: InputPosition) {
         if let Some(doubt) = &mut self.doubt {
             doubt.watch.take_if(|(_, reply)| at.start < reply.received);
+            doubt.is_transaction_admitted = false;
         }
+    }
+
+    /// The first command with keys of a transaction has been judged recent.
+    pub fn handle_admitted_transaction(&mut self) {
+        self.doubt.get_or_insert_default().is_transaction_admitted = true;
+    }
+
+    /// Whether the transaction whose `EXEC` is running was judged recent as it was queued.
+    pub fn is_transaction_admitted(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|it| it.is_transaction_admitted)
     }
 
     pub fn handle_unwatch(&mut self) {

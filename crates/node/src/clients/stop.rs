@@ -5,11 +5,11 @@
 //! rest of its pipeline gets a refusal.
 //!
 //! A client that finds a port closed soon runs out of tries. So the node first hands its places to heirs, if the
-//! controllers can find any, and stays until its clients have followed them.
+//! controllers can find any, and stays until its clients have followed them (journal/1359).
 
 use std::time::Duration;
 
-use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT};
+use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT, MAX_LINGERING_STOP};
 use cluster::{MonoTime, StopStage};
 
 use super::ClientConns;
@@ -31,7 +31,7 @@ const MAX_PIPELINE_PAUSE: Duration = Duration::from_millis(500);
 const MIN_PIECE_BYTES: usize = 1200;
 
 /// How far a planned stop has come. Each phase leads to the next, but with no handover there is no
-/// [`Self::Lingering`].
+/// [`Self::Lingering`], and a node that has no places needs no [`Self::Finishing`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StopPhase {
     /// The node has not been told to stop.
@@ -58,6 +58,7 @@ pub enum StopPhase {
 /// The times of a planned stop, whose phase is in the [`RequestRunner`](super::RequestRunner).
 #[derive(Default)]
 pub struct StopProgress {
+    began_at: MonoTime,
     phase_since: MonoTime,
     /// Since when [`StopPhase::HandingOver`] has had no write left to save.
     quiet_since: Option<MonoTime>,
@@ -65,6 +66,8 @@ pub struct StopProgress {
     handed_over_at: Option<MonoTime>,
     /// Whether clients' maps may name this node.
     has_owned_lanes: bool,
+    /// Whether [`StopPhase::Lingering`] goes on only for the sake of the server's other nodes.
+    has_lingered: bool,
 }
 
 /// What a stopping node still is to the cluster.
@@ -119,6 +122,7 @@ impl Node {
     /// Begins a planned stop. The driver goes on with its turns, and does its part of each [`StopPhase`].
     pub fn begin_stop(&mut self, now: MonoTime) {
         if self.stop_phase() == StopPhase::Serving {
+            self.clients.stop.began_at = now;
             self.clients.enter_phase(StopPhase::EndingWatches, now);
             self.clients.runner.leaving_lanes.begin_stop(now);
             self.send_heartbeat();
@@ -153,12 +157,12 @@ impl Node {
 
     /// Whether a stopping node needs the cluster no longer.
     pub fn is_ready_to_leave(&self, now: MonoTime) -> bool {
-        self.stop_phase() == StopPhase::Finishing && self.clients.has_finished(now)
+        self.clients.is_in_last_phase_as_member() && self.clients.has_finished(now)
     }
 
-    /// Ends [`StopPhase::Finishing`]. The driver chooses the moment, so that a server's nodes leave together.
+    /// Begins [`StopPhase::Leaving`]. The driver chooses the moment, so that a server's nodes leave together.
     pub fn leave_cluster(&mut self, now: MonoTime) {
-        assert_eq!(self.stop_phase(), StopPhase::Finishing);
+        assert!(self.clients.is_in_last_phase_as_member());
         self.clients.enter_phase(StopPhase::Leaving, now);
     }
 }
@@ -204,7 +208,13 @@ impl ClientConns {
                 Some(next) => next,
                 None => return,
             },
-            StopPhase::Lingering if elapsed >= HANDOVER_LINGER || self.conns.is_empty() => {
+            StopPhase::Lingering if self.stop.has_lingered || self.have_clients_left(now) => {
+                self.stop.has_lingered = true;
+                // A stripe that falls short can give the node its places back. Otherwise it has no write to finish,
+                // and a late client need not be held.
+                if !standing.has_places {
+                    return;
+                }
                 StopPhase::Finishing
             }
             StopPhase::Leaving if elapsed >= LEAVING_TIME => StopPhase::Redirecting,
@@ -217,6 +227,21 @@ impl ClientConns {
             _ => return,
         };
         self.enter_phase(next, now);
+    }
+
+    /// A request for a key shows that some client's map still names this node, however long ago the handover was.
+    fn have_clients_left(&self, now: MonoTime) -> bool {
+        let is_quiet = now - self.runner.turned_away_at >= HANDOVER_LINGER;
+        let is_overdue = now - self.stop.began_at >= MAX_LINGERING_STOP;
+        let has_waited = now - self.stop.phase_since >= HANDOVER_LINGER;
+        self.conns.is_empty() || (has_waited && (is_quiet || is_overdue))
+    }
+
+    fn is_in_last_phase_as_member(&self) -> bool {
+        match self.runner.stop_phase {
+            StopPhase::Lingering => self.stop.has_lingered,
+            phase => phase == StopPhase::Finishing,
+        }
     }
 
     /// Returns the phase that follows [`StopPhase::HandingOver`], once that is over.

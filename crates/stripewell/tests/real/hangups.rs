@@ -14,6 +14,18 @@ use testkit::{TEST_TIMEOUT, TestCluster, wait_for};
 use crate::program::small_plan;
 
 const SILENCES: [Duration; 2] = [Duration::from_millis(600), Duration::from_millis(1500)];
+/// Long enough for two of a node's keepalives.
+const OUTAGE: Duration = Duration::from_millis(2500);
+/// Requests that each make the key `@`.
+const WRITES: [&str; 7] = [
+    "SET @ v EX 100",
+    "HSET @ field v",
+    "MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC",
+    "SET @ v NX",
+    "INCR @",
+    "MULTI\r\nSET @ 1\r\nINCR @\r\nEXEC",
+    "EVAL \"redis.call('SET', KEYS[1], 'v')\" 1 @",
+];
 
 /// Leaves a request in the client's kernel, which sends it in one packet with the hangup.
 fn write_with_hangup(mut socket: &TcpStream, request: &str) -> Result<()> {
@@ -25,6 +37,16 @@ fn used_connection(cluster: &TestCluster) -> Result<TcpStream> {
     let mut client = RawClient::connect(cluster.address(0))?;
     client.call(&["PING"])?;
     Ok(client.stream)
+}
+
+/// Used connections whose clients have just been cut off for a while.
+fn connections_after_outage(cluster: &TestCluster, count: usize) -> Result<Vec<TcpStream>> {
+    let sockets: Vec<_> = (0..count).map(|_| used_connection(cluster)).collect::<Result<_>>()?;
+    let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+    sockets.iter().try_for_each(|it| SockRef::from(it).attach_filter(&drop_all))?;
+    sleep(OUTAGE);
+    sockets.iter().try_for_each(|it| SockRef::from(it).detach_filter())?;
+    Ok(sockets)
 }
 
 #[test]
@@ -43,17 +65,13 @@ fn a_write_that_arrives_after_its_client_has_timed_out_and_closed_undoes_nothing
         script,
         set,
     ];
-    for silence in SILENCES {
-        let sockets: Vec<_> =
-            requests.iter().map(|_| used_connection(&cluster)).collect::<Result<_>>()?;
-        sleep(silence);
-        assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
-        for (socket, request) in sockets.into_iter().zip(&requests) {
-            write_with_hangup(&socket, request)?;
-        }
-        await_only_client(&mut client)?;
-        assert_eq!(client.call(&["GET", &key])?, "latest");
+    let sockets = connections_after_outage(&cluster, requests.len())?;
+    assert_eq!(client.call(&["SET", &key, "latest"])?, "OK");
+    for (socket, request) in sockets.into_iter().zip(&requests) {
+        write_with_hangup(&socket, request)?;
     }
+    await_only_client(&mut client)?;
+    assert_eq!(client.call(&["GET", &key])?, "latest");
     Ok(())
 }
 
@@ -68,6 +86,10 @@ fn a_client_that_only_shuts_down_its_sending_side_is_answered_after_any_silence(
         socket.shutdown(Shutdown::Write)?;
         assert_eq!(read_until_closed(socket)?, format!(":{count}\r\n").as_bytes());
     }
+    let socket = connections_after_outage(&cluster, 1)?.remove(0);
+    write_with_hangup(&socket, &format!("INCR {key}\r\n"))?;
+    socket.shutdown(Shutdown::Write)?;
+    assert_eq!(read_until_closed(socket)?, b":4\r\n");
     Ok(())
 }
 
@@ -90,29 +112,74 @@ fn a_write_whose_client_has_timed_out_and_closed_is_dropped_though_no_other_foll
     let cluster = TestCluster::start(small_plan())?;
     let mut client = RawClient::connect(cluster.address(0))?;
     let tag = client.own_key()?;
-    let requests = [
-        "SET @ v EX 100",
-        "HSET @ field v",
-        "MULTI\r\nHSET @ field v\r\nEXPIRE @ 100\r\nEXEC",
-        "SET @ v NX",
-        "INCR @",
-        "MULTI\r\nSET @ 1\r\nINCR @\r\nEXEC",
-        "EVAL \"redis.call('SET', KEYS[1], 'v')\" 1 @",
-    ];
     let key_of = |index: usize| format!("{{{tag}}}:{index}");
+    let sockets = connections_after_outage(&cluster, WRITES.len())?;
+    for (index, (socket, request)) in sockets.into_iter().zip(WRITES).enumerate() {
+        write_with_hangup(&socket, &format!("{}\r\n", request.replace('@', &key_of(index))))?;
+    }
+    await_only_client(&mut client)?;
+    for (index, request) in WRITES.into_iter().enumerate() {
+        assert_eq!(client.call(&["EXISTS", &key_of(index)])?, "0", "{request}");
+    }
+    Ok(())
+}
+
+/// A client that has left a reply unread closes with a reset.
+#[test]
+fn a_client_may_idle_write_and_close_without_reading() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let tag = client.own_key()?;
     for silence in SILENCES {
-        let sockets: Vec<_> =
-            requests.iter().map(|_| used_connection(&cluster)).collect::<Result<_>>()?;
+        let mut writes = Vec::new();
+        for earlier in ["", "PING\r\n"] {
+            for request in WRITES {
+                let mut socket = used_connection(&cluster)?;
+                socket.write_all(earlier.as_bytes())?;
+                let key = format!("{{{tag}}}:{}:{}", silence.as_millis(), writes.len());
+                writes.push((socket, format!("{}\r\n", request.replace('@', &key)), key));
+            }
+        }
         sleep(silence);
-        for (index, (socket, request)) in sockets.into_iter().zip(requests).enumerate() {
-            write_with_hangup(&socket, &format!("{}\r\n", request.replace('@', &key_of(index))))?;
+        let mut keys = Vec::new();
+        for (mut socket, request, key) in writes {
+            socket.write_all(request.as_bytes())?;
+            keys.push(key);
         }
         await_only_client(&mut client)?;
-        for (index, request) in requests.into_iter().enumerate() {
-            let count = client.call(&["EXISTS", &key_of(index)])?;
-            assert_eq!(count, "0", "{request}, after {silence:?}");
+        for key in keys {
+            assert_eq!(client.call(&["EXISTS", &key])?, "1", "{key}");
         }
     }
+    Ok(())
+}
+
+/// ioredis would send the transaction again on a new connection, where it has no watch.
+#[test]
+fn a_watch_counts_as_lost_if_a_reset_takes_the_reply_to_its_exec() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let mut client = RawClient::connect(cluster.address(0))?;
+    let key = client.own_key()?;
+    for (is_reply_lost, expected) in [(false, "*1"), (true, "-UNCERTAIN")] {
+        let mut watcher = RawClient::connect(cluster.address(0))?;
+        assert_eq!(watcher.call(&["watch", &key])?, "OK");
+        assert_eq!(client.call(&["SET", &key, "rival"])?, "OK");
+        if is_reply_lost {
+            lose_replies(&watcher.stream)?;
+        }
+        let transaction = format!("multi\r\nset {key} mine\r\nexec\r\n");
+        watcher.stream.write_all(transaction.as_bytes())?;
+        sleep(SILENCES[1]);
+        SockRef::from(&watcher.stream).set_linger(Some(Duration::ZERO))?;
+        drop(watcher);
+        await_only_client(&mut client)?;
+
+        let mut socket = connect(cluster.address(0))?;
+        socket.write_all(format!("{transaction}quit\r\n").as_bytes())?;
+        let replies = String::from_utf8(read_until_closed(socket)?)?;
+        assert!(replies.starts_with(&format!("+OK\r\n+QUEUED\r\n{expected}")), "{replies}");
+    }
+    assert_eq!(client.call(&["GET", &key])?, "rival");
     Ok(())
 }
 

@@ -11,9 +11,10 @@ use crate::handshakes::thread_time;
 use crate::program::small_plan;
 
 /// The tests of what a node promises a client's connection, which [`every_connection_may_be_lent`] runs again.
-const TESTS_OF_CONNECTIONS: [&str; 16] = [
+const TESTS_OF_CONNECTIONS: [&str; 17] = [
     "hangups::a_write_that_arrives_after_its_client_has_timed_out",
     "hangups::a_client_that_only_shuts_down",
+    "hangups::a_client_may_idle_write_and_close",
     "planned_stops::a_stopping_node_answers",
     "planned_stops::a_stopping_node_refuses",
     "planned_stops::a_stopping_node_gets_large_replies",

@@ -454,7 +454,9 @@ fn a_restore_outlasts_its_command_and_a_node_and_serves_no_slot_meanwhile() {
         let replies =
             (0..key_oracle::KEYS).map(|key| oracle.call(&["GET", &key_oracle::name(key)]));
         let replies = replies.collect::<Result<Vec<_>>>()?;
-        ensure!(replies.iter().any(|reply| reply.starts_with("-LOADING")));
+        ensure!(
+            replies.iter().any(|reply| reply.starts_with("-TRYAGAIN this key's slot is being"))
+        );
         for (key, _) in replies.iter().enumerate().filter(|(_, reply)| !reply.starts_with('-')) {
             oracle.check_key(key)?;
         }
@@ -494,7 +496,7 @@ fn a_damaged_object_is_an_error_that_names_its_slots_and_the_rest_can_be_restore
             [(0..key_oracle::KEYS).min_by_key(slot_of), (0..key_oracle::KEYS).max_by_key(slot_of)]
                 .map(Option::unwrap);
         let get_first = ["GET", &key_oracle::name(first)];
-        ensure!(oracle.call(&get_first)?.starts_with("-LOADING"));
+        ensure!(oracle.call(&get_first)?.starts_with("-TRYAGAIN this key's slot is being"));
         oracle.check_key(last)?;
 
         let mut client = client_of(&cluster);

@@ -97,7 +97,11 @@ fn a_cancel_opens_every_untouched_lane_though_a_host_has_died_since_the_start() 
         world.replace_everything(world.restore_source(None));
         world.inject(Fault::End(victim, MachineState::Stopped));
         world.wait(3000);
-        assert!(read_every_lane(&mut world).iter().all(|it| it.starts_with("-LOADING")));
+        assert!(
+            read_every_lane(&mut world)
+                .iter()
+                .all(|it| it.starts_with("-TRYAGAIN this key's slot is being"))
+        );
         cancel(&mut world);
         assert_eq!(read_every_lane(&mut world), [KEPT; 4]);
     }
@@ -135,7 +139,10 @@ fn a_lane_that_a_cancel_has_opened_stays_whole_when_the_dead_host_returns() {
         assert_eq!(warnings.contains("A cancelled restore has left slots"), !skipped.is_empty());
         for ((before, after), range) in before.iter().zip(after).zip(&world.map().slots) {
             if skipped.contains(range) {
-                assert!(before.starts_with("-LOADING") && after == "$-1\r\n", "{before} {after}");
+                assert!(
+                    before.starts_with("-TRYAGAIN this key's slot is being") && after == "$-1\r\n",
+                    "{before} {after}"
+                );
                 emptied += 1;
             } else {
                 assert_eq!(after, KEPT, "after a death at {delay_ms} ms");

@@ -205,6 +205,11 @@ impl NodeProcess {
         if !self.node.wants_input(conn.id) && !network.is_broken(socket) {
             return;
         }
+        // A real driver learns of such a delay from an unanswered keepalive, or from the kernel's times.
+        let delay = network.input_age(socket);
+        if conn.id.kind() == ConnKind::Client && delay.as_secs() >= 1 {
+            self.node.handle_delay(conn.id, now.instant + delay);
+        }
         self.input.clear();
         let ending = network.read(socket, &mut self.input);
         if ending.is_some() {

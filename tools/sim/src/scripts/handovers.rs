@@ -1,6 +1,6 @@
 //! Planned stops, in which a node hands its places to heirs before it ends.
 
-use cluster::timeouts::{HANDOVER_LINGER, RESTART_TIMEOUT};
+use cluster::timeouts::{HANDOVER_LINGER, MAX_LINGERING_STOP, RESTART_TIMEOUT};
 use probes::RarePath;
 
 use super::{CONTROLLERS, cluster, play_seeds};
@@ -94,6 +94,24 @@ fn a_stopping_owner_sends_clients_to_an_heir_that_serves_without_waiting_for_its
     let reply = client.ask_briefly(&mut world, &["GET", &key], millis(10));
     assert!(reply.ends_with(&format!(" {}\r\n", heir.owner.address(PortKind::Client))), "{reply}");
     world.await_end(node);
+    world.assert_heals();
+}
+
+/// A client that is short of CPU refreshes its map late, and some never do.
+#[test]
+fn a_stopping_node_redirects_for_as_long_as_a_client_has_the_old_map_up_to_a_limit() {
+    let mut world = loaded_cluster(7);
+    let (node, key) = (world.holder(0), world.key_at(0));
+    let client = DirectClient::connect(&mut world, &key);
+    let began = world.network.now;
+    world.terminate(node);
+    world.wait_until(|it| it.holder(0) != node);
+    for _ in 0..10 {
+        let reply = client.ask_briefly(&mut world, &["WATCH", &key], millis(500));
+        assert!(reply.starts_with("-MOVED"), "{reply:?} after {:?}", world.network.now - began);
+    }
+    world.await_end(node);
+    assert!(world.network.now - began < MAX_LINGERING_STOP + millis(500));
     world.assert_heals();
 }
 

@@ -13,7 +13,7 @@ use crate::world::World;
 
 const RAN: &str = "*1\r\n+OK\r\n";
 const CONFLICT: &str = "*-1\r\n";
-const REFUSED: &str = "-EXECABORT Transaction discarded because its WATCH may have been lost with another connection.\r\n";
+const REFUSED: &str = "-UNCERTAIN this transaction may have lost its WATCH with another connection, and may have run there: it was not run here\r\n";
 
 /// A connection that calls itself ioredis, to the owner of the first lane.
 #[derive(Clone, Copy)]
@@ -190,4 +190,43 @@ fn a_lost_watch_follows_its_slot_into_the_lane_of_a_new_code() {
     let owner = DirectClient::connect(&mut world, &key).owner;
     let client = clients.iter().find(|it| it.0.owner == owner).unwrap();
     assert_eq!(client.transact(&mut world, &key), REFUSED);
+}
+
+#[test]
+fn a_transaction_that_was_saved_as_its_node_died_is_not_said_to_have_run_nothing() {
+    let (mut world, key) = cluster_and_key();
+    assert_eq!(Ioredis::watching(&mut world, &key).transact(&mut world, &key), RAN);
+    // The node cannot know that the reply has arrived.
+    disturb_owner(&mut world, 0);
+    assert!(Ioredis::connect(&mut world).transact(&mut world, &key).starts_with("-UNCERTAIN"));
+}
+
+#[test]
+fn a_client_with_no_name_has_its_watch_marked_if_it_spells_as_ioredis_does() {
+    for (words, expected) in
+        [(["watch", "multi", "exec"], REFUSED), (["WATCH", "MULTI", "EXEC"], RAN)]
+    {
+        let [watch, multi, exec] = words;
+        let (mut world, key) = cluster_and_key();
+        let first = Ioredis(DirectClient::connect(&mut world, &key));
+        assert_eq!(first.ask(&mut world, &[watch, &key]), "+OK\r\n");
+        disturb_owner(&mut world, 0);
+        let second = Ioredis(DirectClient::connect(&mut world, &key));
+        assert_eq!(second.ask(&mut world, &[multi]), "+OK\r\n");
+        assert_eq!(second.ask(&mut world, &["set", &key, "mine"]), "+QUEUED\r\n");
+        assert_eq!(second.ask(&mut world, &[exec]), expected);
+    }
+}
+
+#[test]
+fn a_client_that_closes_in_good_order_loses_no_watch_in_a_cluster_that_has_just_formed() {
+    let (mut world, key) = cluster_and_key();
+    for has_transaction in [false, true] {
+        let watcher = Ioredis::watching(&mut world, &key);
+        if has_transaction {
+            assert_eq!(watcher.transact(&mut world, &key), RAN);
+        }
+        watcher.0.hang_up(&mut world);
+        assert_eq!(Ioredis::connect(&mut world).transact(&mut world, &key), RAN);
+    }
 }

@@ -25,6 +25,7 @@ mod overload;
 mod quick_failovers;
 mod quorum;
 mod random_splits;
+mod refusals;
 mod repair;
 mod resends;
 mod reshape;

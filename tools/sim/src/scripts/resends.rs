@@ -8,7 +8,7 @@ use crate::faults::Fault;
 use crate::time::millis;
 use crate::world::World;
 
-fn connect(world: &mut World, library: &str) -> DirectClient {
+pub fn connect(world: &mut World, library: &str) -> DirectClient {
     let client = DirectClient::connect_to(world, world.holder(0));
     let reply = client.ask_briefly(world, &["CLIENT", "SETINFO", "LIB-NAME", library], millis(20));
     assert_eq!(reply, "+OK\r\n");
@@ -17,7 +17,7 @@ fn connect(world: &mut World, library: &str) -> DirectClient {
 
 /// Sends requests that are separated by `;`, with `@` for a tag of the first lane. Returns the first word of each
 /// line that has come back after `wait_ms`.
-fn exchange(world: &mut World, client: DirectClient, requests: &str, wait_ms: u64) -> String {
+pub fn exchange(world: &mut World, client: DirectClient, requests: &str, wait_ms: u64) -> String {
     let requests = requests.replace('@', &format!("{{{}}}", world.key_at(0)));
     client.send_pipeline(world, requests.split("; ").map(|it| Vec::from_iter(it.split(' '))));
     world.wait(wait_ms);
@@ -26,12 +26,12 @@ fn exchange(world: &mut World, client: DirectClient, requests: &str, wait_ms: u6
 }
 
 /// No write can be saved for so long, and nobody is replaced.
-fn stall_parity(world: &mut World, ms: u64) {
+pub fn stall_parity(world: &mut World, ms: u64) {
     world.inject(Fault::Pause(CONTROLLERS[..1].to_vec(), millis(ms + 300)));
     world.inject(Fault::Pause(vec![world.holder(4)], millis(ms)));
 }
 
-fn calm_cluster() -> World {
+pub fn calm_cluster() -> World {
     cluster("3+2", 5, |it| {
         it.controllers = 1;
         it.network.latency = millis(1);
@@ -40,7 +40,7 @@ fn calm_cluster() -> World {
 
 #[test]
 fn a_write_that_a_library_sends_again_after_a_timeout_is_not_applied_twice() {
-    const PIPELINE: &str = "INCR @a; INCR @a; SET @s v EX 60; SET @old w GET; MULTI; INCR @b; EXEC";
+    const PIPELINE: &str = "INCR @a; INCR @a; SET @old w GET; MULTI; INCR @b; EXEC; SET @s v EX 60";
     for library in ["go-redis(,go1.26)", "redis-py", "jedis"] {
         let mut world = calm_cluster();
         let [first, second, third] = [(); 3].map(|()| connect(&mut world, library));
@@ -56,9 +56,74 @@ fn a_write_that_a_library_sends_again_after_a_timeout_is_not_applied_twice() {
         second.hang_up(&mut world);
         world.wait(10);
         let replies = exchange(&mut world, third, PIPELINE, 1000);
-        assert_eq!(replies, "-UNCERTAIN -UNCERTAIN +OK -UNCERTAIN +OK +QUEUED -UNCERTAIN");
+        assert_eq!(replies, "-UNCERTAIN -UNCERTAIN -UNCERTAIN +OK +QUEUED -UNCERTAIN +OK");
         let counts = exchange(&mut world, third, "INCR @a; INCR @b; INCR @earlier", 50);
         assert_eq!(counts, ":3 :2 :2", "through {library}");
+    }
+}
+
+/// Has redis-py time out on `pieces`, of which only the last is slow, and returns the connection for its repeat.
+fn time_out(world: &mut World, preparation: &str, pieces: &[&str]) -> DirectClient {
+    let [first, second] = [(); 2].map(|()| connect(world, "redis-py"));
+    // A write that made the lane grow would wait for the parity before it ran.
+    exchange(world, second, &format!("SET @room {}; DEL @room", "v".repeat(1000)), 50);
+    exchange(world, second, preparation, 50);
+    let (last, earlier) = pieces.split_last().unwrap();
+    for piece in earlier {
+        assert_ne!(exchange(world, first, piece, 100), "");
+    }
+    stall_parity(world, 1200);
+    exchange(world, first, last, 1000);
+    first.hang_up(world);
+    world.wait(1000);
+    second
+}
+
+#[test]
+fn a_repeat_is_refused_if_its_reply_would_tell_of_the_first_try() {
+    const PREPARATION: &str = "SADD @set a b; ZADD @sorted 1 a; SET @string v; HSET @hash a v";
+    for request in [
+        "SREM @set a",
+        "SADD @set c",
+        "ZREM @sorted a",
+        "DEL @string",
+        "EXPIRE @set 900 NX",
+        "HSET @hash b v",
+        "HDEL @hash a",
+    ] {
+        let mut world = calm_cluster();
+        let client = time_out(&mut world, PREPARATION, &[request]);
+        assert_eq!(exchange(&mut world, client, request, 50), "-UNCERTAIN", "{request}");
+    }
+}
+
+#[test]
+fn no_write_of_a_repeated_pipeline_undoes_a_later_one_that_is_refused() {
+    for (preparation, pipeline, read, expected) in [
+        ("RPUSH @a old", "DEL @a; RPUSH @a new", "LRANGE @a 0 9", "*1 $3 new"),
+        ("DEL @a", "DEL @a; RPUSH @a new", "LRANGE @a 0 9", "*1 $3 new"),
+        ("SET @a 7", "SET @a 0; INCR @a", "GET @a", "$1 1"),
+    ] {
+        let mut world = calm_cluster();
+        let client = time_out(&mut world, preparation, &[pipeline]);
+        assert_eq!(exchange(&mut world, client, pipeline, 50), "-UNCERTAIN -UNCERTAIN");
+        assert_eq!(exchange(&mut world, client, read, 50), expected, "after {pipeline}");
+    }
+}
+
+/// redis-py writes a long pipeline in pieces, and a node may answer each before the next comes.
+#[test]
+fn the_earlier_pieces_of_a_pipeline_are_refused_only_if_its_repeat_begins_with_them() {
+    let long_piece = |key| format!("INCR @{key}; EXISTS @{}", ["k"; 1000].join(" @"));
+    let pieces = [&*long_piece("a"), &long_piece("b"), "INCR @c"];
+    for repeat_start in 0..pieces.len() {
+        let mut world = calm_cluster();
+        let client = time_out(&mut world, "MSET @a 0 @b 0 @c 0", &pieces);
+        let repeat = &["INCR @a", "INCR @b", "INCR @c"][repeat_start..];
+        for request in repeat {
+            assert_eq!(exchange(&mut world, client, request, 50), "-UNCERTAIN", "{request}");
+        }
+        assert_eq!(exchange(&mut world, client, "INCR @a; INCR @b; INCR @c", 50), ":2 :2 :2");
     }
 }
 

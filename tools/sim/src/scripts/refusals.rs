@@ -1,0 +1,106 @@
+//! A refusal reaches its client, in a form on which that client's library acts rightly.
+
+use super::cluster;
+use super::resends::{calm_cluster, connect, exchange, stall_parity};
+use crate::direct_client::DirectClient;
+use crate::faults::Fault;
+use crate::network::MachineState;
+use crate::time::millis;
+use crate::world::World;
+
+/// Makes every connection to the first lane's owner too old to write without proof.
+fn pause_owner(world: &mut World) {
+    let owner = world.holder(0);
+    world.inject(Fault::Pause(vec![super::CONTROLLERS[0], owner], millis(2500)));
+    world.wait(5000);
+    assert_eq!(world.holder(0), owner);
+}
+
+/// Has requests wait for 0.9 s. The idle owner has no lease, and gets none while the others are paused.
+fn hold_requests(world: &mut World) {
+    world.wait(3000);
+    let others = world.nodes_except(&[world.holder(0)]);
+    world.inject(Fault::Pause(super::CONTROLLERS[..1].to_vec(), millis(1200)));
+    world.inject(Fault::Pause(others, millis(900)));
+}
+
+fn is_closed(world: &mut World, client: DirectClient) -> bool {
+    world.network.read(client.socket, &mut Vec::new()).is_some()
+}
+
+#[test]
+fn a_connection_with_its_replies_off_is_closed_at_its_first_refusal() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "redis-py");
+    assert_eq!(exchange(&mut world, client, "CLIENT REPLY OFF; INCR @a; INCR @a x", 50), "");
+    assert!(!is_closed(&mut world, client));
+    pause_owner(&mut world);
+    assert_eq!(exchange(&mut world, client, "INCR @a; CLIENT REPLY ON", 200), "");
+    assert!(is_closed(&mut world, client));
+}
+
+#[test]
+fn a_connection_with_its_replies_off_is_closed_if_its_write_is_uncertain() {
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "redis-py");
+    assert_eq!(exchange(&mut world, client, "INCR @a", 50), ":1");
+    stall_parity(&mut world, 4000);
+    assert_eq!(exchange(&mut world, client, "CLIENT REPLY SKIP; INCR @a; PING", 3500), "");
+    assert!(is_closed(&mut world, client));
+}
+
+#[test]
+fn a_write_that_waits_is_dropped_only_if_its_client_has_waited_too_before_it_closes() {
+    for (patience_ms, expected) in [(0, ":1"), (600, ":0")] {
+        let mut world = calm_cluster();
+        let [writer, other] = [(); 2].map(|()| connect(&mut world, "any"));
+        hold_requests(&mut world);
+        exchange(&mut world, writer, "SET @a v", patience_ms);
+        writer.hang_up(&mut world);
+        world.wait(2000);
+        assert_eq!(exchange(&mut world, other, "EXISTS @a", 50), expected);
+    }
+}
+
+#[test]
+fn a_broken_connection_still_writes_but_pops_nothing() {
+    let mut world = calm_cluster();
+    let [writer, other] = [(); 2].map(|()| connect(&mut world, "any"));
+    hold_requests(&mut world);
+    let list = format!("{{{}}}list", world.key_at(0));
+    let requests = [vec!["PING"], vec!["RPUSH", &list, "job"], vec!["BLPOP", &list, "0"]];
+    writer.send_pipeline(&mut world, requests.into_iter());
+    // The unread reply to `PING` makes the close a reset.
+    world.wait(100);
+    writer.hang_up(&mut world);
+    world.wait(2000);
+    assert_eq!(exchange(&mut world, other, "LLEN @list", 50), ":1");
+}
+
+#[test]
+fn valkey_go_gets_a_transactions_ask_as_its_commands_are_queued() {
+    const TRANSACTION: &str = "MULTI; GET @a; INCR @a; EXEC";
+    let mut world = calm_cluster();
+    let client = connect(&mut world, "valkey");
+    pause_owner(&mut world);
+    for _ in 0..2 {
+        assert_eq!(exchange(&mut world, client, TRANSACTION, 50), "+OK -ASK -ASK -EXECABORT");
+    }
+    let answer = format!("ASKING; {TRANSACTION}");
+    for replies in ["*2 $-1 :1", "*2 $1 1 :2"] {
+        let expected = format!("+OK +OK +QUEUED +QUEUED {replies}");
+        assert_eq!(exchange(&mut world, client, &answer, 50), expected);
+    }
+    assert_eq!(exchange(&mut world, client, "MULTI; INCR @a; EXEC", 50), "+OK +QUEUED *1 :3");
+}
+
+#[test]
+fn go_redis_finds_no_error_to_retry_behind_requests_of_its_own() {
+    let mut world = cluster("3+2", 5, |_| {});
+    let client = connect(&mut world, "go-redis");
+    world.end_all(&[world.holder(4)], MachineState::Stopped);
+    world.wait(3000);
+    let replies =
+        exchange(&mut world, client, "CLIENT GETNAME; INCR @a; GET @a; INCR @a; PING", 200);
+    assert_eq!(replies, "$-1 -NOREPLICAS: $-1 -NOREPLICAS +PONG");
+}
