@@ -17,7 +17,7 @@ use cluster::{HashSlot, LaneId, MonoTime};
 use keyspace::{Keyspace, MarkSet, TxnAbort, WatchMarks};
 use rustc_hash::FxHashMap;
 
-use crate::request::ClientId;
+use crate::client_id::ClientId;
 
 /// For this long after a lane has arrived, a client may still be given a map that leaves this node out. ioredis
 /// then closes its connection, and tells the program nothing.
