@@ -163,7 +163,9 @@ fn finish(mut large: LargeCollection, heap: &mut Heap<'_>) -> Result<RecordKind,
     let anchor = &large.anchor;
     match large.kind.value_kind() {
         ValueKind::Hash => large.anchor.soonest_expiry_ms = large.first_live_expiry(heap.memory)?,
-        ValueKind::SortedSet => assert_eq!(anchor.by_name.len(), anchor.by_weight.len()),
+        ValueKind::SortedSet => {
+            assert_eq!(anchor.by_name.len(), anchor.by_weight.len(), "each member has a score")
+        }
         _ => {}
     }
     heap.store_anchor(&large.anchor)?;

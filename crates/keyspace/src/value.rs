@@ -219,8 +219,8 @@ impl Value {
 }
 
 impl Keyspace<'_> {
-    /// The piece of `key` at `cursor`, which starts at 0. If the key does not change meanwhile, its
-    /// pieces have each member once.
+    /// The piece of `key` at `cursor`, which starts at 0. If no client changes the key meanwhile, its
+    /// pieces have each member once, whatever maintenance does. A piece may have no member.
     pub fn read_piece<'k, M: WorkMeter>(
         &mut self,
         key: impl Into<LookupKey<'k>>,

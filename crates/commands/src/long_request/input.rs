@@ -1,6 +1,6 @@
 //! Where a long request's members come from.
 //!
-//! Large collections are all scanned in the order of their names' hashes. So a union, an intersection or a
+//! Collections are all scanned in the order of their names' hashes. So a union, an intersection or a
 //! difference is a merge that holds only one chunk of each source. Ranges and payloads come in other orders, and
 //! are read whole before their first member can be stored.
 
@@ -25,10 +25,17 @@ pub struct MemberReader {
     merge: Merge,
     /// Whether a range or a payload has been read to its end.
     is_loaded: bool,
-    /// Where the scan of each source of a combination goes on, unless it has ended.
-    cursors: Vec<Option<u64>>,
+    /// How far the scan of each source of a combination has got, unless it has ended.
+    cursors: Vec<Option<ScanCursor>>,
     /// The sources whose runs are spent, and whose scans have not ended. The merge must wait for them.
     hungry: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ScanCursor {
+    /// The least [`name_order`] that has yet to be read.
+    order: u64,
+    members_read: usize,
 }
 
 impl MemberReader {
@@ -37,7 +44,7 @@ impl MemberReader {
             MemberInput::Combination(combination) => combination.sources.len(),
             MemberInput::Ranks { .. } | MemberInput::Payload(_) => 0,
         };
-        let (cursors, hungry) = (vec![Some(0); count], (0..count).collect());
+        let (cursors, hungry) = (vec![Some(ScanCursor::default()); count], (0..count).collect());
         Self { input, sorts_ranges, merge: Merge::default(), is_loaded: false, cursors, hungry }
     }
 
@@ -166,16 +173,32 @@ fn aggregate(combination: &Combination, total: Option<f64>, score: f64) -> f64 {
     }
 }
 
-fn scan(slice: &mut Slice, source: &Source, cursor: u64) -> SliceResult<(Chunk, Option<u64>)> {
+/// Reads the next members of `source`, and tells where the others begin, if there are any.
+fn scan(
+    slice: &mut Slice,
+    source: &Source,
+    cursor: ScanCursor,
+) -> SliceResult<(Chunk, Option<ScanCursor>)> {
     let (seed, most) = (slice.hash_seed(), slice.step_members());
+    // A lock does not keep fields from expiring.
+    let has_fixed_length = source.kind != ValueKind::Hash;
     slice.transact(|txn, _| {
         let mut chunk = Chunk::default();
         let collection = txn.keys.collection(&source.key, source.kind)?;
-        let next = collection.scan(cursor, most, CHUNK_BYTES, |member| {
-            chunk.push(name_order(member.name, seed).into(), member, false);
+        if has_fixed_length && (collection.len() != source.length) {
+            return Ok(None);
+        }
+        let next = collection.scan(cursor.order, most, CHUNK_BYTES, |member| {
+            let order = name_order(member.name, seed).into();
+            assert!(order >= cursor.order, "a scan never goes back");
+            chunk.push(order, member, false);
             Ok(())
         })?;
-        Ok(Some((chunk, (next != 0).then_some(next))))
+        let members_read = cursor.members_read + chunk.len();
+        if has_fixed_length && (next == 0) {
+            assert_eq!(members_read, source.length, "a scan shows each member once");
+        }
+        Ok(Some((chunk, (next != 0).then_some(ScanCursor { order: next, members_read }))))
     })
 }
 

@@ -116,5 +116,9 @@ fn store(
     if count == 0 {
         return txn.keys.remove(&target.key).map(drop);
     }
+    if target.kind.has_members() {
+        let size = txn.keys.drafts().size_if_large(draft)?;
+        assert_eq!(size.map(|it| it.members), Some(count), "the draft has every member");
+    }
     txn.keys.link_draft(draft, &target.key, target.expires_at_ms)
 }

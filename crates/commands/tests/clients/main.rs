@@ -25,6 +25,7 @@ mod slot_stats;
 mod topology;
 mod tracking;
 mod transactions;
+mod upkeep_between_slices;
 
 #[test]
 fn the_reference_of_commands_is_current() {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::SEARCH_NS;
 use crate::block::RecordKind;
+use crate::draft::name_order;
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
 use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS};
@@ -27,6 +28,7 @@ pub struct CollectionView<'a, M> {
     pub(super) content: Content<'a>,
     pub(super) key_expires_at_ms: Option<u64>,
     pub(super) is_compressed: bool,
+    seed: u64,
     meter: &'a M,
     /// The number of a packed collection's members, once a search has passed them all.
     counted: Cell<Option<usize>>,
@@ -50,6 +52,7 @@ impl Keyspace<'_> {
         kind: ValueKind,
         meter: &'a M,
     ) -> Result<CollectionView<'a, M>, M::Error> {
+        let seed = self.hash_seed();
         let record = self.find_record(key.into())?;
         let content = match record {
             None => Content::Packed(RecordKind::packed(kind), &[]),
@@ -74,6 +77,7 @@ impl Keyspace<'_> {
             content,
             key_expires_at_ms,
             is_compressed,
+            seed,
             meter,
             counted,
             searches,
@@ -201,8 +205,11 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     }
 
     /// Shows about `count` members from `cursor`, which starts at 0, and returns the next cursor,
-    /// or 0 at the end. A member that is there throughout is shown. A packed collection is shown
-    /// whole. A scan returns early rather than show much over `max_bytes`.
+    /// or 0 at the end. A scan returns early rather than show much over `max_bytes`.
+    ///
+    /// A cursor stands for the members whose [`name_order`] is at least that number, in either form of a
+    /// collection. So a member that is there throughout is shown exactly once, although maintenance may pack
+    /// the collection between two calls. A packed collection shows all of those at once, in its own order.
     pub fn scan(
         &self,
         cursor: u64,
@@ -210,10 +217,12 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         max_bytes: usize,
         mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
     ) -> Result<u64, M::Error> {
-        let Content::Large(large, memory, scratch) = &self.content else {
-            return self.for_each(visit).map(|()| 0);
-        };
         let Ok(from) = u32::try_from(cursor) else { return Ok(0) };
+        let Content::Large(large, memory, scratch) = &self.content else {
+            let is_ahead = |name| from == 0 || name_order(name, self.seed) >= from;
+            self.for_each(|member| if is_ahead(member.name) { visit(member) } else { Ok(()) })?;
+            return Ok(0);
+        };
         let tree = &large.anchor.by_name;
         let first = tree.rank_of(*memory, &from.to_be_bytes(), &large.names)?;
         let (mut rank, mut bytes, mut last_entry) = (first, 0, None);

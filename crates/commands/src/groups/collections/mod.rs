@@ -204,6 +204,8 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
     }
     let (mut matching, mut count) = (Vec::new(), 0);
     let mut writer = ReplyWriter::new(&mut matching, txn.reply.protocol);
+    // Redis shows a small collection whole, whatever the cursor.
+    let cursor = if collection.is_packed() { 0 } else { cursor };
     let next = collection.scan(cursor, options.count, MAX_SCAN_BYTES, |member| {
         if options.pattern.matches(member.name, txn.meter)? {
             writer.bulk(member.name);
