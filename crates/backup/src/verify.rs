@@ -1,10 +1,12 @@
 //! Reads a backup through, in steps that can run side by side.
 
+use std::collections::BTreeSet;
+
 use cluster::ClusterId;
 use keyspace::KeyspaceUsage;
 use stripe::{Geometry, LaneImage};
 
-use crate::load::visit_keys;
+use crate::load::{VisitedLane, visit_keys};
 use crate::reader::BackupReader;
 use crate::segment_index::SegmentIndexCache;
 use crate::{Catalog, CheckpointName, ObjectStore, SlotsError};
@@ -17,11 +19,13 @@ pub struct VerifyStep {
     until_us: Option<u64>,
 }
 
-/// What some steps have found. All but `read_bytes` is of the latest checkpoints alone.
-#[derive(Clone, Copy, Debug, Default)]
+/// What some steps have found. All but the first two are of the latest checkpoints alone.
+#[derive(Clone, Debug, Default)]
 pub struct VerifiedLanes {
     /// The size of all the lanes that were rebuilt and checked.
     pub read_bytes: u64,
+    /// The keys that have members twice or out of order. A restore keeps the first entry of each member.
+    pub damaged_keys: BTreeSet<Vec<u8>>,
     /// The number of keys.
     pub keys: u64,
     /// What the lanes take once they are restored, without their parity.
@@ -36,6 +40,7 @@ impl VerifiedLanes {
     /// Adds what another step has found.
     pub fn add(&mut self, other: Self) {
         self.read_bytes += other.read_bytes;
+        self.damaged_keys.extend(other.damaged_keys);
         self.keys += other.keys;
         self.restored_bytes += other.restored_bytes;
         self.largest_lane_bytes = self.largest_lane_bytes.max(other.largest_lane_bytes);
@@ -72,11 +77,13 @@ impl VerifyStep {
             &SegmentIndexCache::default(),
             |lane| {
                 let invalid = || reader.invalid_lane(checkpoint);
-                let usage = visit_keys(lane, name.slots, &mut |_| Ok(()), invalid)?;
+                let VisitedLane { usage, damaged_keys } =
+                    visit_keys(lane, name.slots, &mut |_| Ok(()), invalid)?;
                 let usage = if until_us.is_none() { usage } else { KeyspaceUsage::default() };
                 let restored_bytes = usage.record_bytes + usage.index_bytes;
                 Ok(VerifiedLanes {
                     read_bytes: lane.len() as u64,
+                    damaged_keys: damaged_keys.into_iter().collect(),
                     keys: usage.keys,
                     restored_bytes,
                     largest_lane_bytes: restored_bytes,

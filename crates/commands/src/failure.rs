@@ -56,6 +56,15 @@ pub fn wrong_arity<T>(command: &str) -> CommandResult<T> {
 }
 
 impl CommandFailure {
+    /// The failure of a request that needs a damaged collection. All of a script or a transaction is rolled back,
+    /// since its author cannot have expected this.
+    pub fn of_damaged(key: &str) -> Self {
+        let error = format!(
+            "ERR {key} is damaged, and can only be scanned, deleted or replaced: see `stripewell status`"
+        );
+        Self::LimitExceeded(error.into())
+    }
+
     /// The failure for a transaction on `slot` that the host did not run.
     pub fn from_host_error(stop: HostError, slot: cluster::HashSlot) -> Self {
         match stop {
@@ -91,6 +100,7 @@ impl From<ValueError> for CommandFailure {
         match error {
             ValueError::Aborted(abort) => abort.into(),
             ValueError::WrongKind => WRONG_TYPE.into(),
+            ValueError::Damaged => Self::of_damaged("a key"),
             ValueError::NameTooLong => Self::LimitExceeded(
                 format!("ERR a field or a member may take at most {MAX_MEMBER_BYTES} bytes").into(),
             ),

@@ -29,6 +29,17 @@ pub struct LongRequestState {
     pub finding: Option<Finding>,
 }
 
+impl LongRequestState {
+    /// Forgets all that belongs to the running request, which has been stopped at some unknown point.
+    pub fn end_attempt(&mut self) {
+        self.locks.end_run();
+        self.locks.take_refusal();
+        self.plan = None;
+        self.staged_strings.clear();
+        self.finding = None;
+    }
+}
+
 /// What the slices of the running request have found out, before it has run again.
 pub enum Finding {
     /// The payload of its `RESTORE` matches its checksum.

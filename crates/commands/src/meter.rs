@@ -144,6 +144,7 @@ impl RequestMeter {
         self.unchecked_work_ns.set(self.limits.unchecked_work_ns);
         self.begin_transaction();
         self.commands.set(0);
+        self.cleanup_us.set(0);
         self.started_us.set(None);
     }
 
@@ -437,6 +438,11 @@ impl WorkMeter for RequestMeter {
     #[inline]
     fn charge_memory(&self, bytes: usize) -> CommandResult {
         self.charge_memory(bytes)
+    }
+
+    #[cold]
+    fn refuse_damaged(&self, key: &[u8]) -> CommandFailure {
+        CommandFailure::of_damaged(&format!("the key '{}'", key.escape_ascii()))
     }
 
     fn check_transaction(&self, size: TransactionSize) -> CommandResult {

@@ -11,8 +11,10 @@ pub enum TxnAbort {
     Full,
     /// The bytes are of another lane or another format, or their first page is damaged.
     WrongSuperblock,
-    /// A compressed value or its dictionary is damaged, although its pages pass their checksums.
+    /// A value or its dictionary is damaged, although its pages pass their checksums.
     DamagedValue,
+    /// The work has panicked. Only the memory's owner says this, once it has caught the panic.
+    Panicked,
 }
 
 /// A key that a transaction's answer depends on, or that the transaction changed. Keys are

@@ -9,6 +9,8 @@ pub enum ValueError {
     Aborted(TxnAbort),
     /// The key holds another type. Nothing has changed.
     WrongKind,
+    /// The key holds a collection that an audit has found damaged. Nothing has changed.
+    Damaged,
     /// A name is over [`MAX_MEMBER_BYTES`](crate::MAX_MEMBER_BYTES). Nothing has changed.
     NameTooLong,
     /// A value is over [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). Nothing has changed.
@@ -37,6 +39,11 @@ pub trait WorkMeter {
     /// Counts memory that the operation is about to fill, and to keep until it ends.
     fn charge_memory(&self, bytes: usize) -> Result<(), Self::Error> {
         self.charge(bytes)
+    }
+
+    /// The error for [`ValueError::Damaged`], which may name the key.
+    fn refuse_damaged(&self, _key: &[u8]) -> Self::Error {
+        ValueError::Damaged.into()
     }
 
     /// Reports that the transaction has grown to `size`, or is about to.

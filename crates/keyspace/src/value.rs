@@ -123,13 +123,40 @@ impl Value {
 
     /// The names of the fields, or the members. A sequence has none.
     pub fn member_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.members().map(|member| member.name)
+    }
+
+    /// The fields or the members. A string or a sequence has none.
+    pub fn members(&self) -> impl Iterator<Item = Member<'_>> {
         let count = if self.is_sequence() { 0 } else { self.member_count() };
         (0..count).map(move |index| match self {
             Self::String(_) | Self::List(_) | Self::Stream(_) => unreachable!("it has no names"),
-            Self::Hash(fields) => &*fields[index].name,
-            Self::Set(members) => &members[index],
-            Self::SortedSet(members) => &members[index].0,
+            Self::Hash(fields) => {
+                let HashField { name, value, expires_at_ms } = &fields[index];
+                Member { name, value, expires_at_ms: *expires_at_ms, ..Member::default() }
+            }
+            Self::Set(members) => Member { name: &members[index], ..Member::default() },
+            Self::SortedSet(members) => {
+                Member { name: &members[index].0, score: members[index].1, ..Member::default() }
+            }
         })
+    }
+
+    /// Whether some name comes more than once.
+    pub fn has_repeats(&self) -> bool {
+        let mut names = Vec::from_iter(self.member_names());
+        names.sort_unstable();
+        names.array_windows().any(|[one, next]| one == next)
+    }
+
+    /// Keeps only the fields or members whose names `keep` accepts. It sees them in their order.
+    pub fn retain_members(&mut self, mut keep: impl FnMut(&[u8]) -> bool) {
+        match self {
+            Self::String(_) | Self::List(_) | Self::Stream(_) => {}
+            Self::Hash(fields) => fields.retain(|field| keep(&field.name)),
+            Self::Set(members) => members.retain(|name| keep(name)),
+            Self::SortedSet(members) => members.retain(|(name, _)| keep(name)),
+        }
     }
 
     /// The bytes of the string, or of all members with their values or scores.

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use stripewell_keyspace::{
-    DraftKey, Keyspace, MaintenanceBacklog, MaintenanceState, Member, PlainMemory, Superblock,
-    Unmetered, Value, ValueKind, name_order,
+    AuditState, DraftKey, Keyspace, MaintenanceBacklog, MaintenanceState, Member, PlainMemory,
+    Superblock, Unmetered, Value, ValueKind, name_order,
 };
 
 const SEED: u64 = 7;
@@ -67,4 +67,31 @@ fn a_draft_takes_no_member_twice_or_out_of_order() {
         let outcome = std::panic::catch_unwind(|| append(by_name, by_weight));
         assert!(outcome.is_err(), "{by_name:?} and {by_weight:?} were taken");
     }
+}
+
+#[test]
+fn an_audit_ends_and_finds_nothing_while_sound_collections_change_under_it() {
+    let (memory, random) = (&mut PlainMemory::default(), &mut fastrand::Rng::with_seed(1));
+    let (mut state, mut maintenance) = (AuditState::default(), MaintenanceState::default());
+    let mut passes = 0;
+    for step in 0..1500 {
+        let mut keys = keyspace(memory, 1000 + step);
+        // The three keys have names that are stored whole, abbreviated, and with their hashes.
+        let padding = [0, 40, 300][random.usize(..3)];
+        let (key, first) = (padding.to_string(), random.u32(..3000));
+        let name = |number: u32| format!("{number:padding$}").into_bytes();
+        let members = (first..first + 60).map(|it| (name(it), f64::from(random.u8(..))));
+        keys.write_piece(&key, &Value::SortedSet(members.collect()), None, &Unmetered).unwrap();
+        if let Some(size) = keys.size_if_large(&key).unwrap().filter(|_| step % 16 == 0) {
+            keys.trim(&key, 0..size.members / 4, &Unmetered).unwrap();
+        }
+        keys.maintain(&mut maintenance).unwrap();
+        if keys.audit(&mut state).unwrap() == MaintenanceBacklog::Clear {
+            passes += 1;
+            state.repeat();
+        }
+        assert_eq!(state.damaged_keys().count(), 0);
+        memory.commit();
+    }
+    assert!(passes > 10);
 }

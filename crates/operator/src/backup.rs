@@ -72,6 +72,8 @@ struct BackupFindings {
     restored_bytes: Option<u64>,
     largest_lane_bytes: Option<u64>,
     errors: Vec<String>,
+    /// The keys that have members twice or out of order, with all but printable ASCII escaped.
+    damaged_keys: Vec<String>,
     /// The objects that are ignored, since Stripewell writes no such names.
     unknown_names: Vec<String>,
     #[serde(skip)]
@@ -148,6 +150,7 @@ async fn read(
     ensure!(unreadable.is_empty(), unreadable.join("\n"));
     let damaged = findings.iter().filter(|it| !it.errors.is_empty()).count();
     ensure!(damaged == 0 || !reads_through, "some slots cannot be restored");
+    ensure!(findings.iter().all(|it| it.damaged_keys.is_empty()), "some keys are damaged");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -161,7 +164,8 @@ fn examine(
     let mut verified = None;
     if reads_through {
         let (lanes, errors) = verify(source, survey)?;
-        (verified, plan.keys) = (Some(lanes), lanes.keys);
+        plan.keys = lanes.keys;
+        verified = Some(lanes);
         plan.errors = SlotsError::merge(plan.errors.into_iter().chain(errors));
     }
     let (checkpoints, (segments, log_bytes)) =
@@ -185,11 +189,18 @@ fn examine(
         format::count(checkpoints, "checkpoint"),
         format::bytes(log_bytes)
     ));
+    let verified = verified.as_ref();
+    let damaged_keys = verified.iter().flat_map(|it| &it.damaged_keys);
+    let damaged_keys = Vec::from_iter(damaged_keys.map(|key| key.escape_ascii().to_string()));
+    lines.extend(damaged_keys.iter().map(|key| {
+        format!("  Damaged   \"{key}\" has members twice. A restore keeps the first entry of each.")
+    }));
     match (verified, plan.errors.is_empty()) {
         (_, false) => lines.push(format!("  Cannot be restored:{}", describe_errors(&plan.errors))),
         (Some(lanes), true) => {
             lines.push(format!("  Needs     {}", describe_needs(lanes)));
-            lines.push(format!("  Verified  {}: all is sound", format::bytes(lanes.read_bytes)));
+            let verdict = if damaged_keys.is_empty() { "all is sound" } else { "no other damage" };
+            lines.push(format!("  Verified  {}: {verdict}", format::bytes(lanes.read_bytes)));
         }
         (None, true) => {}
     }
@@ -207,13 +218,14 @@ fn examine(
         restored_bytes: verified.map(|it| it.restored_bytes),
         largest_lane_bytes: verified.map(|it| it.largest_lane_bytes),
         errors: plan.errors.iter().map(ToString::to_string).collect(),
+        damaged_keys,
         unknown_names: survey.unknown_names.clone(),
         text: lines.join("\n"),
     })
 }
 
-fn describe_needs(lanes: VerifiedLanes) -> String {
-    let VerifiedLanes { restored_bytes, largest_lane_bytes, saved_bytes, .. } = lanes;
+fn describe_needs(lanes: &VerifiedLanes) -> String {
+    let VerifiedLanes { restored_bytes, largest_lane_bytes, saved_bytes, .. } = *lanes;
     let [data, largest, uncompressed] =
         [restored_bytes, largest_lane_bytes, restored_bytes + saved_bytes].map(format::bytes);
     let unless = match saved_bytes {

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
 use keyspace::{PlainMemory, Value};
 
@@ -140,4 +142,28 @@ fn the_later_of_two_keys_with_one_name_counts() {
         let lane = import(&format(), &keys.to_vec(), u32::MAX).unwrap();
         assert_eq!(keys_in(&lane, SlotSpan::ALL), keys[1..]);
     }
+}
+
+/// The program of release 0.2.0 wrote this lane. There, `{t}damaged` should be the union of `{t}day` with twenty
+/// times `{t}total`, but has some members twice.
+#[test]
+fn a_set_that_was_saved_with_repeats_is_reported_and_restored_right() {
+    let lane = include_bytes!("../../../keyspace/tests/golden/damaged-union-0.2.0.lane");
+    let damaged_keys = |lane: &[u8]| {
+        visit_keys(lane, SlotSpan::ALL, &mut |_| Ok(()), || panic!()).unwrap().damaged_keys
+    };
+    assert_eq!(damaged_keys(lane), [b"{t}damaged"]);
+    let format = LaneFormat { codec: None, trained: Mutex::default() };
+    let restored = restore(&format, lane, SlotSpan::ALL);
+    assert!(damaged_keys(&restored).is_empty());
+
+    let keys = keys_in(&restored, SlotSpan::ALL);
+    let scores = |wanted: &[u8]| -> BTreeMap<&[u8], f64> {
+        let pieces = keys.iter().filter(|(key, _)| key == wanted);
+        pieces.flat_map(|(_, piece)| piece.members()).map(|it| (it.name, it.score)).collect()
+    };
+    let (mut union, day) = (scores(b"{t}total"), scores(b"{t}day"));
+    union.iter_mut().for_each(|(name, it)| *it = 20.0 * *it + day.get(name).unwrap_or(&0.0));
+    assert!(union.len() >= 5000 && scores(b"{t}damaged") == union);
+    assert_eq!(keys.iter().filter(|(key, _)| key.starts_with(b"{t}other")).count(), 100);
 }

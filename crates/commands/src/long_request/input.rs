@@ -262,17 +262,8 @@ pub fn take_ranks(ranks: &mut Range<usize>, most: usize, direction: Direction) -
 }
 
 fn add_piece(chunk: &mut Chunk, piece: &Value, seed: u64) {
-    for (index, name) in piece.member_names().enumerate() {
-        let mut member = Member { name, ..Member::default() };
-        match piece {
-            Value::Hash(fields) => {
-                member.value = &fields[index].value;
-                member.expires_at_ms =
-                    fields[index].expires_at_ms.map(|at| at.min(i64::MAX as u64));
-            }
-            Value::SortedSet(members) => member.score = members[index].1,
-            _ => {}
-        }
-        chunk.push(name_order(name, seed).into(), member, false);
+    for member in piece.members() {
+        let expires_at_ms = member.expires_at_ms.map(|at| at.min(i64::MAX as u64));
+        chunk.push(name_order(member.name, seed).into(), Member { expires_at_ms, ..member }, false);
     }
 }

@@ -20,7 +20,7 @@ mod streams;
 
 use cluster::HashSlot;
 use keyspace::DraftKey;
-use probes::{RarePath, reach};
+use probes::{PanicSite, RarePath, reach};
 use rdb::PayloadCheck;
 use resp::RequestArgs;
 
@@ -297,6 +297,7 @@ impl LongRequest {
                     return Err(CommandFailure::Yield.into());
                 }
             }
+            probes::panic_if_planted(PanicSite::Slice, args.get(1).unwrap_or_default());
             context.meter.end_step();
             // A wait's deadline starts afresh only after a yield, and this request has got further.
             if self.has_waited {

@@ -6,6 +6,7 @@ mod bits;
 mod clocks;
 mod cluster_scan;
 mod collections;
+mod damaged_values;
 mod differential;
 mod dry_runs;
 mod dump;

@@ -52,18 +52,20 @@ impl Keyspace<'_> {
         kind: ValueKind,
         meter: &'a M,
     ) -> Result<CollectionView<'a, M>, M::Error> {
-        let seed = self.hash_seed();
-        let record = self.find_record(key.into())?;
+        let (key, seed) = (key.into(), self.hash_seed());
+        let record = self.find_record(key)?;
         let content = match record {
             None => Content::Packed(RecordKind::packed(kind), &[]),
             Some(record) if record.meta.kind.value_kind() != kind => {
                 return Err(ValueError::WrongKind.into());
             }
-            Some(record) if record.meta.kind.is_large() => Content::Large(
-                self.open()?.heap.large_collection(record)?.into(),
-                &*self.memory,
-                self.compressor.get().empty_scratch(),
-            ),
+            Some(record) if record.meta.kind.is_large() => {
+                let large = self.open()?.heap.large_collection(record)?;
+                if large.anchor.is_damaged() {
+                    return Err(meter.refuse_damaged(key.bytes()));
+                }
+                Content::Large(large.into(), &*self.memory, self.compressor.get().empty_scratch())
+            }
             Some(record) => {
                 let run = self.value_of(record)?;
                 meter.charge(run.len())?;
@@ -237,7 +239,9 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                     && let hash = large.names.hash_in(entry)
                     && hash != large.names.hash_in(last)
                 {
-                    return Ok(u32::from_be_bytes(hash).into());
+                    // Its reader would go round for ever in a collection that no audit has reached yet.
+                    let next = Some(u32::from_be_bytes(hash)).filter(|&next| next > from);
+                    return Ok(next.ok_or(TxnAbort::DamagedValue)?.into());
                 }
                 self.meter.charge(VISIT_NS + entry.key.len() + entry.value.len())?;
                 (rank, bytes) = (rank + 1, bytes + entry.key.len() + entry.value.len());

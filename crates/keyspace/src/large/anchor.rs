@@ -21,6 +21,9 @@ const LEAF_BYTES: u16 = 1024;
 /// A sorted set pays for its second tree by having fewer leaves in the first (journal/074).
 const SORTED_NAME_LEAF_BYTES: u16 = 2560;
 
+/// Marks a [damaged](super::damage) collection. Older releases never read that field of a live one.
+const DAMAGE_MARK: u32 = u32::MAX;
+
 /// The fields that most writes change are adjacent, so that they make one short extent in a delta.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
@@ -32,7 +35,8 @@ pub struct Anchor {
     /// The soonest expiry among the other fields, or `u64::MAX`.
     pub soonest_expiry_ms: u64,
     pub number: u32,
-    /// If the collection has been deleted, the one that was deleted before it, or 0.
+    /// If the collection has been deleted, the one that was deleted before it, or 0. Until then it is 0, or
+    /// [`DAMAGE_MARK`].
     next_deleted: u32,
     /// How many fields are gone but not yet removed. See [`super::expired`].
     pub expired: u32,
@@ -66,6 +70,22 @@ impl Anchor {
             by_name,
             by_weight,
         }
+    }
+
+    #[inline]
+    pub fn is_damaged(&self) -> bool {
+        self.next_deleted == DAMAGE_MARK
+    }
+
+    /// No field of a damaged hash expires any more, since that would take a search.
+    pub fn mark_damaged(&mut self) {
+        self.next_deleted = DAMAGE_MARK;
+        self.soonest_expiry_ms = u64::MAX;
+    }
+
+    /// Whether maintenance has members to remove that are gone.
+    pub fn needs_sweep(&self) -> bool {
+        self.expired > 0 && !self.is_damaged()
     }
 
     pub fn block_bytes(&self) -> u32 {
@@ -197,11 +217,11 @@ impl Heap<'_> {
         self.store_anchor(&anchor)
     }
 
-    /// The tree with this id, unless it has been freed.
-    pub fn tree(&self, id: TreeId) -> Result<Option<Tree>, TxnAbort> {
+    /// The tree with this id, unless it has been freed, and whether its collection is damaged.
+    pub fn tree(&self, id: TreeId) -> Result<Option<(Tree, bool)>, TxnAbort> {
         Ok(self.load_anchor(id.collection())?.map(|anchor| match id.role() {
-            TreeRole::ByName => anchor.by_name,
-            TreeRole::ByWeight => anchor.by_weight,
+            TreeRole::ByName => (anchor.by_name, anchor.is_damaged()),
+            TreeRole::ByWeight => (anchor.by_weight, anchor.is_damaged()),
         }))
     }
 

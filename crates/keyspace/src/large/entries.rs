@@ -153,12 +153,14 @@ impl WeightKeys {
         let Some((hash, weight_top)) = entry.value.split_first_chunk() else {
             return Ok((read_weight(entry.key), &entry.key[WEIGHT_BYTES..]));
         };
-        let mut found = None;
+        let (mut found, mut count) = (None, 0);
         let hash_in = |entry: Pair<'_>| self.names.hash_in(entry);
         self.by_name.for_each_with_prefix(memory, hash, hash_in, scratch, |entry| {
-            assert!(found.replace(entry).is_none(), "a twin's entry is not abbreviated");
+            found = Some(entry);
+            count += 1;
         })?;
-        let found = found.expect("a member is in the tree by name");
+        // A member is in the tree by name, and a twin's entry is not abbreviated.
+        let found = found.filter(|_| count == 1).ok_or(TxnAbort::DamagedValue)?;
         let weight = if weight_top.is_empty() { entry.key } else { found.value };
         Ok((read_weight(weight), NameKeys::name_in(found)))
     }

@@ -7,6 +7,7 @@
 mod anchor;
 mod append;
 mod check;
+mod damage;
 mod entries;
 mod expired;
 mod trimmed;
@@ -14,6 +15,7 @@ mod trimmed;
 use std::ops::Range;
 
 pub use self::anchor::Anchor;
+pub use self::damage::{AuditPlace, AuditVerdict};
 pub use self::entries::{NameHash, NameKeys, WeightKeys};
 use crate::block::RecordKind;
 use crate::entry::ValueKind;

@@ -1,11 +1,13 @@
 //! Background work, in steps short enough to go between two requests.
 
+mod audit;
 mod compact;
 mod expire;
 mod expiry_sample;
 mod rebuild_free_map;
 mod repack;
 
+pub use self::audit::AuditState;
 pub use self::expiry_sample::ExpirySample;
 pub use self::repack::RepackState;
 use crate::index::Crowding;

@@ -14,6 +14,8 @@ pub struct FreeMapSurvey {
     trees: Vec<TreeId>,
     /// Where the survey goes on in that tree.
     next_key: Vec<u8>,
+    /// The same if the tree is damaged. Its keys are then out of order, but its ranks never change.
+    next_rank: usize,
 }
 
 impl HashTable<'_> {
@@ -43,7 +45,14 @@ impl HashTable<'_> {
     fn next_blocks(&mut self, survey: &mut FreeMapSurvey) -> Result<Vec<ByteRange>, TxnAbort> {
         if let Some(id) = survey.trees.pop() {
             let key = std::mem::take(&mut survey.next_key);
-            let Some(tree) = self.heap.tree(id)? else { return Ok(Vec::new()) };
+            let rank = std::mem::take(&mut survey.next_rank);
+            let Some((tree, is_damaged)) = self.heap.tree(id)? else { return Ok(Vec::new()) };
+            if is_damaged {
+                let (blocks, next_rank) = tree.blocks_around_rank(self.heap.memory, rank)?;
+                survey.trees.extend(next_rank.map(|_| id));
+                survey.next_rank = next_rank.unwrap_or(0);
+                return Ok(blocks);
+            }
             let (blocks, next_key) = tree.blocks_around(self.heap.memory, &key)?;
             if let Some(next_key) = next_key {
                 survey.trees.push(id);

@@ -60,7 +60,7 @@ impl HashTable<'_> {
 
     /// The soonest expiry among the fields that still take memory. It is 0 if some of them are gone.
     pub fn soonest_unreclaimed_expiry(&self, record: HeapRecord) -> Result<u64, TxnAbort> {
-        if record.meta.kind.is_large() && self.heap.large_collection(record)?.anchor.expired > 0 {
+        if record.meta.kind.is_large() && self.heap.large_collection(record)?.anchor.needs_sweep() {
             return Ok(0);
         }
         self.soonest_field_expiry(record)

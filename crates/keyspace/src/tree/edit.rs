@@ -142,16 +142,16 @@ impl Tree {
         keys: &dyn LeafKeys,
     ) -> Result<usize, TxnAbort> {
         let (memory, mut run, mut count) = (&*heap.memory, Vec::new(), 0);
-        let FoundLeaf { node: leaf, first_rank, .. } = self.leaf_at(memory, rank)?;
+        // In a damaged tree, a search for one of the leaf's keys could give the path to another leaf.
+        let mut path = Vec::new();
+        let FoundLeaf { node: leaf, first_rank, .. } =
+            self.descend(memory, rank, |step| path.push(step))?;
         let old = &*self.read_leaf(memory, leaf)?.run();
         for (place, _) in placed_pairs(old).filter(|(_, entry)| keep(*entry)) {
             run.extend_from_slice(&old[place]);
             count += 1;
         }
         if run.len() < old.len() {
-            let (key, mut path) =
-                (keys.key(memory, read_pair(&mut &*old).expect("no leaf is empty"))?, Vec::new());
-            self.leaf_for(memory, &key, |_, step| path.push(step))?;
             self.rewrite_leaf(heap, path, leaf, LeafRun { bytes: &run, count }, keys)?;
         }
         Ok(first_rank + count)

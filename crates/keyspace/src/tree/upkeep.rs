@@ -47,13 +47,46 @@ impl Tree {
         let start = NodeRef { start: leftmost.start, lengths: leftmost.size() << 8, entries: 1 };
         let scratch = &Scratch::new();
         let first = self.read_leaf(heap.memory, start)?.entries(0..1, scratch).next();
-        let key = keys.key(heap.memory, first.expect("no leaf is empty"))?;
         let mut path = Vec::new();
-        let (mut node, _) = self.leaf_for(heap.memory, &key, |_, step| path.push(step))?;
-        while node.span() != span {
-            node = path.pop().expect("a node is on the path to its keys").branch;
+        match keys.key(heap.memory, first.expect("no leaf is empty")) {
+            Ok(key) => {
+                let (leaf, _) = self.leaf_for(heap.memory, &key, |_, step| path.push(step))?;
+                let mut candidate = Some(leaf);
+                while let Some(node) = candidate {
+                    if node.span() == span {
+                        return Ok((path, node));
+                    }
+                    candidate = path.pop().map(|step| step.branch);
+                }
+            }
+            Err(TxnAbort::DamagedValue) => {}
+            Err(abort) => return Err(abort),
         }
-        Ok((path, node))
+        // The keys of a damaged tree do not lead to their nodes.
+        let node = Self::search_branches(heap.memory, (self.root, self.height), span, &mut path)?;
+        Ok((path, node.expect("a node is in its tree")))
+    }
+
+    /// Finds the node at `span` among all those from `node` down, and extends `path` to it. It reads no leaf.
+    fn search_branches(
+        memory: &dyn TxnMemory,
+        (node, height): (NodeRef, u16),
+        span: ByteRange,
+        path: &mut Vec<PathStep>,
+    ) -> Result<Option<NodeRef>, TxnAbort> {
+        if node.span() == span || height == 0 {
+            return Ok(Some(node).filter(|node| node.span() == span));
+        }
+        let branch = Branch::new(node.contents(memory)?);
+        for index in 0..branch.len() {
+            path.push(PathStep::through(node, branch, index));
+            let child = (branch.node(index), height - 1);
+            if let Some(found) = Self::search_branches(memory, child, span, path)? {
+                return Ok(Some(found));
+            }
+            path.pop();
+        }
+        Ok(None)
     }
 
     /// The blocks on the path to `key`, and all the leaves of the bottom branch on that path. Also
@@ -67,11 +100,36 @@ impl Tree {
         let mut nodes = self.blocks_sharing_label(memory, key)?;
         let (bottom, next_key) =
             above_leaves.leaf_for(memory, key, |_, step| nodes.push(step.branch))?;
+        Ok((self.blocks_with_bottom(memory, nodes, bottom)?, next_key.map(Vec::from)))
+    }
+
+    /// Like [`Self::blocks_around`], by ranks.
+    pub fn blocks_around_rank(
+        &self,
+        memory: &dyn TxnMemory,
+        rank: usize,
+    ) -> Result<(Vec<ByteRange>, Option<usize>), TxnAbort> {
+        if rank >= self.len() {
+            return Ok((Vec::new(), None));
+        }
+        let above_leaves = Self { height: self.height.saturating_sub(1), ..*self };
+        let mut nodes = Vec::new();
+        let bottom = above_leaves.descend(memory, rank, |step| nodes.push(step.branch))?;
+        Ok((self.blocks_with_bottom(memory, nodes, bottom.node)?, Some(bottom.ranks().end)))
+    }
+
+    /// The blocks of `nodes`, and of a `bottom` branch with its leaves.
+    fn blocks_with_bottom(
+        &self,
+        memory: &dyn TxnMemory,
+        mut nodes: Vec<NodeRef>,
+        bottom: NodeRef,
+    ) -> Result<Vec<ByteRange>, TxnAbort> {
         nodes.extend((!self.is_empty()).then_some(bottom));
         if self.height > 0 {
             nodes.extend(Branch::new(bottom.contents(memory)?).children().map(|leaf| leaf.node));
         }
-        Ok((nodes.into_iter().map(NodeRef::span).collect(), next_key.map(Vec::from)))
+        Ok(nodes.into_iter().map(NodeRef::span).collect())
     }
 
     /// How many entries [`Self::free_first_branch`] would remove.

@@ -54,6 +54,7 @@ impl Holding {
                     memory.buffers += data.owner().page_bytes();
                 }
                 LaneRole::Data(data) => {
+                    data.progress().report_bugs(id, &mut stats.bugs);
                     let (usage, owner) = (data.progress().usage, data.owner_mut());
                     stats.keys += usage.clients_keys();
                     stats.expiring_keys += usage.expiring_keys.saturating_sub(usage.drafts);

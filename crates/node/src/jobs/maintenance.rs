@@ -1,5 +1,5 @@
-//! Schedules expiry, compaction and repacking for the data lanes, round robin, between clients' requests. A
-//! *step* is one small transaction of such work.
+//! Schedules expiry, compaction, repacking and audits for the data lanes, round robin, between clients'
+//! requests. A *step* is one small transaction of such work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use keyspace::{Keyspace, MaintenanceBacklog, TxnAbort};
 use super::duty_cycle::MaintenancePacer;
 use crate::jobs::{Job, JobTable, TurnBudget};
 use crate::lanes::progress::JobProgress;
-use crate::lanes::{GateState, LaneTable, ReplyGate, TxnOptions};
+use crate::lanes::{GateState, LaneTable, ReplyGate, TxnDenial, TxnOptions};
 use crate::load::NodeLoad;
 use crate::memory::ledger::{FRUGALITY, MAX_FREE_RATIO};
 
@@ -31,6 +31,8 @@ const MAX_CATCH_UP_STEP_BYTES: usize = 16 << 10;
 const FRUGAL_UNSAVED_DIVISOR: usize = 3;
 /// A step that only searches counts as this much compaction, so that every debt is paid in bounded time.
 const MIN_PAYMENT_BYTES: usize = 4 << 10;
+/// A step that has panicked would most likely do so again, and each panic costs its lane a survey.
+const REST_AFTER_PANIC: Duration = Duration::from_secs(5);
 
 pub struct MaintenanceScheduler {
     due: VecDeque<LaneId>,
@@ -191,22 +193,50 @@ impl MaintenanceScheduler {
         id: LaneId,
         options: TxnOptions,
     ) -> MaintenanceBacklog {
+        // What the audit marks may be what the other steps would trip over, so it goes first.
+        let is_auditing = self.audit(table, id, options);
         let unsaved_steps = self.unsaved.len();
         let is_sparse = self.compact(table, id, options);
         self.has_dead_data |= is_sparse && self.unsaved.len() > unsaved_steps;
-        let is_urgent = is_sparse
+        let is_urgent = is_auditing
+            | is_sparse
             | self.transact(
                 table,
                 id,
                 options,
-                |it| &mut it.repack,
+                |it| (&mut it.repack, &mut it.maintenance_retry_at),
                 |keys, state| keys.repack(state),
             );
-        table
-            .data_mut(id)
-            .into_iter()
-            .for_each(|(data, _)| data.progress_mut().maintenance_due = is_urgent);
+        if let Some((data, _)) = table.data_mut(id) {
+            let progress = data.progress_mut();
+            progress.maintenance_due = is_urgent;
+            for retry_at in [&mut progress.maintenance_retry_at, &mut progress.audit_retry_at] {
+                retry_at.take_if(|at| !is_urgent && (*at <= options.now));
+            }
+        }
         if is_urgent { MaintenanceBacklog::Urgent } else { MaintenanceBacklog::Clear }
+    }
+
+    /// Runs one step of the audit, if it has any, and logs what that finds. Returns whether more is urgent.
+    fn audit(&mut self, table: &mut JobTable<'_>, id: LaneId, options: TxnOptions) -> bool {
+        let audit = table.data(id).map(|data| &data.progress().audit);
+        let Some(audit) = audit.filter(|audit| audit.has_work()) else { return false };
+        let known_keys = audit.damaged_keys().count();
+        let is_urgent = self.transact(
+            table,
+            id,
+            options,
+            |it| (&mut it.audit, &mut it.audit_retry_at),
+            |keys, state| keys.audit(state),
+        );
+        let damaged = table.data(id).into_iter().flat_map(|it| it.progress().audit.damaged_keys());
+        for key in damaged.skip(known_keys) {
+            tracing::error!(
+                "the key \"{}\" is damaged, and is refused until it is deleted or replaced",
+                key.escape_ascii()
+            );
+        }
+        is_urgent
     }
 
     /// Runs one step of expiry and compaction. Returns whether more of it is urgent.
@@ -215,32 +245,41 @@ impl MaintenanceScheduler {
             table,
             id,
             options,
-            |it| &mut it.maintenance,
+            |it| (&mut it.maintenance, &mut it.maintenance_retry_at),
             |keys, state| keys.maintain(state),
         )
     }
 
     /// Runs `work` as one transaction, and keeps the progress that it made only if that commits.
     /// Work that aborts makes none, and notes in its state what the next step must pass over.
+    /// After a panic it rests, until the time that `state_of` gives beside its state.
     /// Returns whether more of it is urgent.
     fn transact<State: Clone>(
         &mut self,
         table: &mut JobTable<'_>,
         id: LaneId,
         options: TxnOptions,
-        state_of: fn(&mut JobProgress) -> &mut State,
+        state_of: fn(&mut JobProgress) -> (&mut State, &mut Option<MonoTime>),
         work: fn(&mut Keyspace<'_>, &mut State) -> Result<MaintenanceBacklog, TxnAbort>,
     ) -> bool {
         let Some(mut lane) = table.lane(id) else { return false };
-        let mut state = state_of(lane.data_mut().progress_mut()).clone();
+        let (state, retry_at) = state_of(lane.data_mut().progress_mut());
+        if retry_at.is_some_and(|at| options.now < at) {
+            return false;
+        }
+        let mut state = state.clone();
         let (before, mut backlog) = (lane.data().owner().position(), None);
         let outcome = lane.transact(options, &mut |keys| {
             backlog = Some(work(keys, &mut state)?);
             Ok(())
         });
         let data = lane.data_mut();
+        let (kept_state, retry_at) = state_of(data.progress_mut());
         if outcome.is_ok() || backlog.is_none() {
-            *state_of(data.progress_mut()) = state;
+            *kept_state = state;
+        }
+        if let Err(TxnDenial::Aborted(TxnAbort::Panicked)) = outcome {
+            *retry_at = Some(options.now + REST_AFTER_PANIC);
         }
         let Ok(gate) = outcome else { return false };
         let changed = data.owner().position() > before;

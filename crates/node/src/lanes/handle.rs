@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::MonoTime;
 use commands::TxnBody;
 use keyspace::{FreeMap, KeyAccess, LoneRead, LookupKey, TxnAbort, WholeValue};
-use probes::{RarePath, Rule, follows_rule, reach};
+use probes::{PanicSite, RarePath, Rule, follows_rule, reach};
 use stripe::{LaneTxn, Position};
 
 use super::copying::LaneService;
@@ -93,7 +93,12 @@ impl LaneHandle<'_> {
         }
         let TxnBuffers { delta, compressor, .. } = &mut *self.buffers;
         let (head, reader) = self.data.owner.begin_reading(LoneRead::HEAD_BYTES, delta)?;
-        answer(read.run(head, &mut ReadLane(reader), unix_ms, compressor)?)?;
+        // The reader changes nothing, and the transaction that follows decides what a panic costs.
+        containment::contain(|| {
+            probes::panic_if_planted(PanicSite::LoneRead, key.bytes());
+            answer(read.run(head, &mut ReadLane(reader), unix_ms, compressor)?)
+        })
+        .ok()??;
         reach(RarePath::ReadAlone);
         Some(self.gate_after(TxnOutcome { position, wrote: false }))
     }
@@ -170,7 +175,12 @@ impl LaneHandle<'_> {
         let (room, floor_ahead_ms) = (data.write_room(io), data.floor_ahead(io).unwrap_or(0));
         let mut memory = LaneMemory::begin(&mut data.owner, &mut data.free_map, buffers, io);
         memory.change_log = data.change_log.as_mut();
-        memory.run(data.superblock, unix_ms, work).map_err(|abort| memory.deny(abort))?;
+        if let Err(abort) = memory.run(data.superblock, unix_ms, work) {
+            if let TxnAbort::Panicked | TxnAbort::DamagedValue = abort {
+                data.progress.audit.repeat();
+            }
+            return Err(memory.deny(abort));
+        }
         // A later owner may obey a floor that fast clocks have left, and would take the key for expired.
         if memory.soonest_deadline_ms < floor_ahead_ms {
             drop(memory);

@@ -3,8 +3,8 @@
 //! A lane carries its own progress, which so ends with it. The schedulers make every decision.
 
 use backup::{LoadedLane, SlotSpan};
-use cluster::{LaneRestoreState, MonoTime};
-use keyspace::{IndexWalk, KeyspaceUsage, MaintenanceState, RepackState};
+use cluster::{BugStats, LaneId, LaneRestoreState, MonoTime};
+use keyspace::{AuditState, IndexWalk, KeyspaceUsage, MaintenanceState, RepackState};
 
 /// The jobs' own notes on one lane.
 #[derive(Default)]
@@ -12,6 +12,11 @@ pub struct JobProgress {
     pub index_first: IndexFirst,
     pub maintenance: MaintenanceState,
     pub repack: RepackState,
+    pub audit: AuditState,
+    /// Set from a panic in maintenance until it next gets through all its work. It rests until this time.
+    pub maintenance_retry_at: Option<MonoTime>,
+    /// The same for the audit, which goes on while the rest of maintenance rests.
+    pub audit_retry_at: Option<MonoTime>,
     /// Whether the lane is in the maintenance scheduler's queue.
     pub maintenance_due: bool,
     /// The keyspace's usage, as of the last report that could read it.
@@ -21,9 +26,20 @@ pub struct JobProgress {
 }
 
 impl JobProgress {
+    pub fn report_bugs(&self, lane: LaneId, stats: &mut BugStats) {
+        let damaged_keys = self.audit.damaged_keys().count() as u64;
+        stats.damaged_keys.extend((damaged_keys > 0).then_some((lane, damaged_keys)));
+        stats
+            .unmaintained_lanes
+            .extend(self.maintenance_retry_at.or(self.audit_retry_at).map(|_| lane));
+    }
+
     pub(super) fn forget_keys(&mut self) {
         self.maintenance = MaintenanceState::default();
         self.repack = RepackState::default();
+        self.audit = AuditState::default();
+        self.maintenance_retry_at = None;
+        self.audit_retry_at = None;
         self.usage = KeyspaceUsage::default();
     }
 }

@@ -30,6 +30,7 @@ mod monitoring;
 mod operator;
 mod overload;
 mod package;
+mod panics;
 mod parity_nodes;
 mod planned_operations;
 mod planned_stops;

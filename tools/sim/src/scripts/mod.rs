@@ -22,6 +22,7 @@ mod late_changes;
 mod long_requests;
 mod lost_watches;
 mod overload;
+mod panics;
 mod quick_failovers;
 mod quorum;
 mod random_splits;

@@ -195,18 +195,17 @@ fn reply_for_each(
 /// `HSCAN`, `SSCAN` and `ZSCAN`.
 fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResult {
     let cursor = parse_cursor(&args[2])?;
-    let collection = txn.keys.collection(&args[1], kind)?;
+    let damaged = txn.keys.read_damaged_piece(&args[1], kind, cursor)?;
+    let collection = damaged.is_none().then(|| txn.keys.collection(&args[1], kind)).transpose()?;
     // Redis does not look at the options when the key is missing.
-    let options =
-        ScanOptions::parse(args.skip(if collection.is_empty() { args.len() } else { 3 }))?;
+    let is_missing = collection.as_ref().is_some_and(|it| it.is_empty());
+    let options = ScanOptions::parse(args.skip(if is_missing { args.len() } else { 3 }))?;
     if options.kind.is_some() {
         return fail(SYNTAX);
     }
     let (mut matching, mut count) = (Vec::new(), 0);
     let mut writer = ReplyWriter::new(&mut matching, txn.reply.protocol);
-    // Redis shows a small collection whole, whatever the cursor.
-    let cursor = if collection.is_packed() { 0 } else { cursor };
-    let next = collection.scan(cursor, options.count, MAX_SCAN_BYTES, |member| {
+    let mut visit = |member: Member<'_>| {
         if options.pattern.matches(member.name, txn.meter)? {
             writer.bulk(member.name);
             match kind {
@@ -219,7 +218,15 @@ fn scan(txn: &mut CommandTxn, args: RequestArgs, kind: ValueKind) -> CommandResu
             count += if kind == ValueKind::Set { 1 } else { 2 };
         }
         Ok(())
-    })?;
+    };
+    let next = if let Some(collection) = collection {
+        // Redis shows a small collection whole, whatever the cursor.
+        let cursor = if collection.is_packed() { 0 } else { cursor };
+        collection.scan(cursor, options.count, MAX_SCAN_BYTES, visit)?
+    } else {
+        damaged.iter().flat_map(|piece| piece.value.members()).try_for_each(&mut visit)?;
+        damaged.and_then(|piece| piece.next_cursor).unwrap_or(0)
+    };
     txn.reply.array(2);
     txn.reply.bulk(itoa::Buffer::new().format(next));
     txn.reply.array(count);

@@ -1,0 +1,100 @@
+//! Collections that have members twice or out of order, as release 0.2.0 could save them.
+//!
+//! No search of such a tree can be trusted, but its nodes are sound: they can be walked by rank, moved and freed.
+//! A collection that is found *damaged* is marked in its anchor. It then never changes until it is deleted, and can
+//! only be listed as it is stored. Which of two entries is right cannot be known once clients have written to it, so
+//! a lane never repairs one (`journal/1202`).
+
+use super::LargeCollection;
+use crate::entry::ValueKind;
+use crate::member::Member;
+use crate::memory::{TxnAbort, TxnMemory};
+use crate::tree::{LeafKeys, Scratch};
+
+/// One step of an audit ends with the leaf in which it has read this many members, or this many bytes of names.
+const MEMBERS_PER_STEP: usize = 256;
+const NAME_BYTES_PER_STEP: usize = 16 << 10;
+
+/// The last member that an audit has read, with the rank that it had then.
+#[derive(Clone, Debug, Default)]
+pub struct AuditPlace {
+    rank: usize,
+    key: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AuditVerdict {
+    Sound,
+    Damaged,
+    Unfinished,
+}
+
+impl LargeCollection {
+    /// Checks the order of a few leaves of the tree by name, from `place` on.
+    pub fn audit(
+        &self,
+        memory: &dyn TxnMemory,
+        place: &mut AuditPlace,
+    ) -> Result<AuditVerdict, TxnAbort> {
+        let (tree, scratch) = (&self.anchor.by_name, &Scratch::new());
+        let is_sorted_set = self.kind.value_kind() == ValueKind::SortedSet;
+        if self.anchor.is_damaged() || (is_sorted_set && self.anchor.by_weight.len() != self.len())
+        {
+            return Ok(AuditVerdict::Damaged);
+        }
+        // Removals lower the place's rank. A search finds the new one, unless damage leads it too far.
+        let first = match place.rank {
+            0 => 0,
+            rank => rank.min(tree.rank_of(memory, &place.key, &self.names)?),
+        };
+        let (mut rank, mut name_bytes, mut previous) = (first, 0, Vec::new());
+        while rank < tree.len() {
+            // The first member was read in the last step, so a step of one would get no further.
+            let is_spent = rank - first >= MEMBERS_PER_STEP || name_bytes >= NAME_BYTES_PER_STEP;
+            if is_spent && rank - first > 1 {
+                *place = AuditPlace { rank: rank - 1, key: previous };
+                return Ok(AuditVerdict::Unfinished);
+            }
+            let leaf = tree.leaf_at(memory, rank)?;
+            let ends = [rank, leaf.ranks().end - 1];
+            for entry in leaf.entries(memory, rank..usize::MAX, scratch)? {
+                let key = self.names.key(memory, entry)?;
+                // The branches' keys may be out of order although the members that misled them have been removed.
+                let is_lost =
+                    ends.contains(&rank) && tree.rank_of(memory, &key, &self.names)? != rank;
+                if key <= previous || is_lost {
+                    return Ok(AuditVerdict::Damaged);
+                }
+                rank += 1;
+                name_bytes += key.len();
+                previous = key;
+            }
+        }
+        Ok(AuditVerdict::Sound)
+    }
+
+    /// Shows the members of the leaf by name that has `rank`, from that rank on, with no search of that tree.
+    /// Returns the next leaf's rank, if there is one.
+    pub fn list_as_stored<'m, E: From<TxnAbort>>(
+        &self,
+        memory: &'m dyn TxnMemory,
+        scratch: &'m Scratch,
+        rank: usize,
+        mut visit: impl FnMut(Member<'m>) -> Result<(), E>,
+    ) -> Result<Option<usize>, E> {
+        let tree = &self.anchor.by_name;
+        if rank >= tree.len() {
+            return Ok(None);
+        }
+        let leaf = tree.leaf_at(memory, rank)?;
+        for entry in leaf.entries(memory, rank..usize::MAX, scratch)? {
+            let member = self.member_by_name(entry);
+            match self.is_gone(memory, &member) {
+                Ok(true) => {}
+                Ok(false) | Err(TxnAbort::DamagedValue) => visit(member)?,
+                Err(abort) => return Err(abort.into()),
+            }
+        }
+        Ok(Some(leaf.ranks().end).filter(|&next| next < tree.len()))
+    }
+}
