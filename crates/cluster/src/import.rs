@@ -5,7 +5,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HashSlot, MapVersion, NodeId};
+use crate::{ClusterMap, HashSlot, MapVersion, NodeId, ProtocolVersion};
+
+/// The cluster version from which the map keeps a [`ShardRecord`] and a [`SwitchRecord`].
+pub const IMPORT_RECORDS_VERSION: ProtocolVersion = ProtocolVersion(3);
 
 /// A move from a running Redis or Valkey, which is the *source*. It stays in the map from the first copy
 /// until the operator gives up the way back.
@@ -15,14 +18,41 @@ pub struct ImportJob {
     pub id: u64,
     /// The version at which the job began, by which reports name it.
     pub began: MapVersion,
-    /// Rises with each change of the job. An operator's change names the revision that it replaces.
+    /// Rises with each change that an operator makes to the job. An operator's change names the revision that it replaces.
     pub revision: u64,
     /// How far the move has got.
     pub phase: ImportPhase,
-    /// Raising this makes each shard that has stopped start again, with a new copy.
+    /// Raising this asks for a new copy of each shard that waits for the operator. Before the cut-over that is a
+    /// shard which has stopped, and after it a shard with [stray writes](ShardRecord::stray_writes).
     pub retries: u64,
     /// Where the keys come from.
     pub source: ImportSource,
+    /// What the switches must remember.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub switch: SwitchRecord,
+}
+
+/// What `cut-over` and `go-back` leave for the nodes, and for their own next run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SwitchRecord {
+    /// How the source's servers may save the fence.
+    pub saving: FenceSaving,
+    /// Each shard's master as it was when it had every write of the lanes. It is empty unless `go-back` has closed
+    /// the lanes for good, and has yet to open the source. The lanes may then have the only copy.
+    pub unopened: Vec<MasterIdentity>,
+}
+
+/// What the operator allows, so that the source is still closed after a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FenceSaving {
+    /// `ACL SAVE`, or `CONFIG REWRITE` on a server that has no secret and no named user.
+    #[default]
+    Harmless,
+    /// `CONFIG REWRITE` on any server.
+    AnyRewrite,
+    /// No file is written.
+    Never,
 }
 
 /// The servers that an import follows.
@@ -43,8 +73,63 @@ pub struct ImportSource {
 pub struct SourceShard {
     /// The shard's slots, in order. There is at least one.
     pub slots: Vec<RangeInclusive<u16>>,
-    /// The addresses of its servers when the job last changed. Any of them can say which is the master now.
+    /// The addresses of its servers, with the last known master first. Unless the source is a cluster, which keeps
+    /// such a list itself, only the operator can remove one.
     pub servers: Vec<String>,
+    /// What has been seen of those servers.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub record: ShardRecord,
+}
+
+/// What must be remembered of a shard, since its servers may forget anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    /// The last master that was accepted.
+    pub master: Option<MasterIdentity>,
+    /// The replication ids of that master and of those that it has succeeded, the newest last. What was copied
+    /// under any other id may have writes that a restart has cost the source.
+    pub histories: Vec<String>,
+    /// The former masters that have not answered since their replicas succeeded them.
+    pub replaced: Vec<String>,
+    /// The servers that have been masters beside the accepted one, and so may lack any number of its writes.
+    pub rivals: Vec<String>,
+    /// Writes that have passed the fence, unless the operator has given them up.
+    pub stray_writes: Option<StrayWrites>,
+}
+
+/// Tells a master's contents from what the same address holds after a restart, a failover or an eviction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MasterIdentity {
+    /// Where it was reached.
+    pub address: String,
+    /// The name that its process chose as it started.
+    pub run_id: String,
+    /// The name of its history of writes.
+    pub replication_id: String,
+    /// How many keys it had evicted. Only [`SwitchRecord::unopened`] keeps count.
+    pub evicted_keys: u64,
+}
+
+/// Writes that clients have made to the source after the cut-over, or may have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StrayWrites {
+    /// The server that let them in.
+    pub server: String,
+    /// A bound on their number, if the server was watched all the time.
+    pub most: Option<u64>,
+}
+
+/// What a node has learned of a shard, and the map still lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardFinding {
+    /// The shard's index in [`ImportSource::shards`].
+    pub shard: usize,
+    /// The [`ImportJob::revision`] that it builds on. An operator's later change outdates it.
+    pub revision: u64,
+    /// The next [`SourceShard::servers`].
+    pub servers: Vec<String>,
+    /// The next [`SourceShard::record`].
+    pub record: ShardRecord,
 }
 
 /// How far an [`ImportJob`] has got. Clients are served here only in [`Self::WayBack`].
@@ -100,6 +185,11 @@ impl ImportPhase {
 }
 
 impl SourceShard {
+    /// A shard of which nothing has been seen yet.
+    pub fn new(slots: Vec<RangeInclusive<u16>>, servers: Vec<String>) -> Self {
+        Self { slots, servers, record: ShardRecord::default() }
+    }
+
     /// Whether the shard has `slot`.
     pub fn contains(&self, slot: HashSlot) -> bool {
         let index = self.slots.partition_point(|range| *range.end() < slot.0);
@@ -162,6 +252,9 @@ pub struct ImportStats {
     pub shards: Vec<ShardProgress>,
     /// The memory that the work holds.
     pub buffer_bytes: u64,
+    /// What the controllers should add to the map.
+    #[serde(with = "wire::AddedField::<3>")]
+    pub findings: Vec<ShardFinding>,
 }
 
 /// How far one shard has got.

@@ -1,8 +1,8 @@
-//! Which servers a source has, and which slots each master has.
+//! Which servers a source that is a cluster has, and which slots each master has.
 
 use std::ops::RangeInclusive;
 
-use cluster::{HashSlot, SourceShard};
+use cluster::SourceShard;
 
 use crate::server_info::join_address;
 
@@ -29,15 +29,10 @@ pub struct TopologyShard {
 }
 
 impl TopologyShard {
-    /// A server that is no cluster.
-    pub fn single(master: String, replicas: Vec<String>) -> Self {
-        Self { slots: vec![0..=HashSlot::COUNT - 1], master, replicas }
-    }
-
     /// The shard as the map keeps it.
     pub fn to_source_shard(&self) -> SourceShard {
         let servers = [&self.master].into_iter().chain(&self.replicas).cloned().collect();
-        SourceShard { slots: self.slots.clone(), servers }
+        SourceShard::new(self.slots.clone(), servers)
     }
 }
 

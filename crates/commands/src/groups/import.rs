@@ -79,7 +79,7 @@ impl Part {
             lane: range.lane,
             lane_slots: range.first.0..=range.last.0,
             // Only these servers' slots matter here.
-            shard: SourceShard { slots: shard.slots.clone(), servers: Vec::new() },
+            shard: SourceShard::new(shard.slots.clone(), Vec::new()),
             phase: job.phase,
             mark_key: format!("{{{}}}\0stripewell import", tag_of(slot)).into_bytes(),
         })
@@ -141,7 +141,7 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         (b"apply", count @ 4..) if count % 2 == 0 && phase.holds_expiry() => {
             context.transact(slot, |txn| apply(txn, part, words))
         }
-        _ if matches!(phase, ImportPhase::Checking | ImportPhase::GoneBack) => fail(WRONG_PHASE),
+        _ if phase == ImportPhase::Checking => fail(WRONG_PHASE),
         (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
         (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
         (b"hold", 3) => read_under_lock(context, part, &words[0], number(&words[1])?, &words[2]),

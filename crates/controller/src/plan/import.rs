@@ -1,9 +1,9 @@
 //! The steps of a live import in the map. The operator's command decides each, and the controller only
-//! checks that it follows from the job that the command saw.
+//! checks that it follows from the job that the command saw. It also records what nodes learn of the source.
 
-use cluster::{ClusterMap, ImportJob, ImportPhase, RestoreJob};
+use cluster::{ClusterMap, ImportJob, ImportPhase, RestoreJob, ShardRecord};
 
-use super::{MapBuilder, Objection, begin_flush};
+use super::{MapBuilder, Objection, PlanInput, begin_flush};
 
 const OVERTAKEN: &str = "another command has changed the import meanwhile: see `stripewell status`";
 
@@ -33,8 +33,36 @@ pub(crate) fn set_import(builder: &mut MapBuilder, job: &ImportJob) -> Result<()
         }
         Some(former) => former.began,
     };
-    builder.map.settings.import = Some(ImportJob { began, ..job.clone() });
+    let mut next = ImportJob { began, ..job.clone() };
+    // The command may have read the job before a node's finding was recorded.
+    if let Some(former) = settings.import.as_ref().filter(|former| former.retries == job.retries) {
+        for (shard, former) in next.source.shards.iter_mut().zip(&former.source.shards) {
+            let stray_writes = &mut shard.record.stray_writes;
+            *stray_writes = former.record.stray_writes.clone().or(stray_writes.take());
+        }
+    }
+    builder.map.settings.import = Some(next);
     Ok(())
+}
+
+/// Records what each shard's worker has learned. That keeps the revision, so it fails no operator's command.
+pub(crate) fn record_import_findings(builder: &mut MapBuilder, input: &PlanInput<'_>) {
+    let Some(job) = &builder.map.settings.import else { return };
+    let finding_of = |index: usize| {
+        let worker = job.source.shards[index].worker(&builder.map);
+        let stats = input.reports.get(&worker)?.stats?.import.as_ref()?;
+        let finding = stats.findings.iter().find(|finding| finding.shard == index)?;
+        let is_current = (stats.began == job.began) && (finding.revision == job.revision);
+        (is_current && !finding.servers.is_empty()).then_some(finding)
+    };
+    let findings = Vec::from_iter((0..job.source.shards.len()).filter_map(finding_of));
+    let Some(job) = &mut builder.map.settings.import else { return };
+    for finding in findings {
+        let shard = &mut job.source.shards[finding.shard];
+        let stray_writes = shard.record.stray_writes.take().or(finding.record.stray_writes.clone());
+        shard.servers.clone_from(&finding.servers);
+        shard.record = ShardRecord { stray_writes, ..finding.record.clone() };
+    }
 }
 
 /// Takes the job out of the map. Lanes that hold an incomplete or outdated copy are handed to a flush
@@ -46,13 +74,13 @@ pub(crate) fn end_import(
     flush_id: u64,
 ) -> Result<(), Objection> {
     let job = builder.map.settings.import.take_if(|job| job.id == id && job.revision == revision);
-    match job.map(|job| job.phase) {
-        None => refuse(OVERTAKEN),
-        Some(ImportPhase::Checking | ImportPhase::WayBack) => Ok(()),
-        Some(ImportPhase::GoingBack) => refuse("`stripewell go-back` is unfinished: run it again"),
-        Some(ImportPhase::Following | ImportPhase::CuttingOver | ImportPhase::GoneBack) => {
-            begin_flush(builder, flush_id)
+    let Some(job) = job else { return refuse(OVERTAKEN) };
+    match job.phase {
+        ImportPhase::Checking | ImportPhase::WayBack => Ok(()),
+        phase if (phase == ImportPhase::GoingBack) || !job.switch.unopened.is_empty() => {
+            refuse("`stripewell go-back` is unfinished: run it again")
         }
+        _ => begin_flush(builder, flush_id),
     }
 }
 

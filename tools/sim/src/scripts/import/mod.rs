@@ -37,8 +37,7 @@ fn start(seed: u64) -> World {
         it.network.latency = millis(1);
     });
     world.stop_clients().unwrap();
-    let shard =
-        |(first, last)| SourceShard { slots: vec![first..=last], servers: vec!["source:1".into()] };
+    let shard = |(first, last)| SourceShard::new(vec![first..=last], vec!["source:1".into()]);
     let shards = SHARD_SLOTS.map(shard).into();
     let source = ImportSource {
         address: "source:1".into(),
@@ -47,7 +46,15 @@ fn start(seed: u64) -> World {
         sealed_login: Vec::new(),
     };
     let (began, phase) = (MapVersion::default(), ImportPhase::Checking);
-    let job = ImportJob { id: 7, began, revision: 0, phase, retries: 0, source };
+    let job = ImportJob {
+        id: 7,
+        began,
+        revision: 0,
+        phase,
+        retries: 0,
+        source,
+        switch: Default::default(),
+    };
     world.repeat_admin_request(&AdminRequest::SetImport(job.into())).unwrap();
     advance(&mut world, ImportPhase::Following);
     world
