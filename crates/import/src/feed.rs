@@ -114,6 +114,27 @@ impl ShardFeed {
         Some(least)
     }
 
+    /// Fails if the parts hold a whole copy that may be better than what a master with this `lineage` has. That
+    /// master has run under the replication ids in `histories`, or has succeeded those that did.
+    pub fn check_replaceable(
+        &self,
+        lineage: &Lineage,
+        histories: &[String],
+    ) -> Result<(), FeedError> {
+        let marks = self.parts.iter().filter_map(|part| Mark::parse(&part.mark));
+        let copies = Vec::from_iter(marks.filter(|mark| mark.stage == Stage::Streaming));
+        let is_known =
+            |mark: &Mark| (mark.history == lineage.id) || histories.contains(&mark.history);
+        if copies.is_empty() || copies.iter().any(is_known) {
+            return Ok(());
+        }
+        Err(FeedError::Inapplicable(
+            "it has restarted, or has taken the place of a master that it did not follow to the end. So it may lack \
+             writes that were copied from there, and the copy here is kept until you ask for a new one"
+                .to_owned(),
+        ))
+    }
+
     /// Begins a new copy, which `name` tells from all others, by deleting the keys of every part.
     pub fn begin_clearing(&mut self, name: &str) {
         self.begin(Stage::Clearing, name, CLEARED_POSITION);

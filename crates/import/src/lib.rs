@@ -9,15 +9,19 @@
 //! - [`ShardFeed`] queues a shard's writes for its parts, and knows where to resume.
 //! - `snapshot` and `stream` turn what a master sends into those writes.
 //! - [`ServerInfo`] and [`Topology`] read what the source says of itself.
+//! - A [`Survey`] of a shard's servers decides which is the master, and whether they all agree.
 //! - [`fence`] works out how to keep clients from the source's keys, and how to let them back.
+//! - [`saving`] decides whether a server can be made to keep its fence through a restart, with no harm.
 
 mod feed;
 pub mod fence;
 mod mark;
 mod part;
+pub mod saving;
 mod server_info;
 mod snapshot;
 mod stream;
+mod survey;
 mod topology;
 
 pub use feed::{FeedError, FeedRequest, ShardFeed};
@@ -26,4 +30,5 @@ pub use part::{Inspection, Part, PartTable};
 pub use server_info::{Lineage, ServerInfo, join_address};
 pub use snapshot::{SnapshotError, SnapshotReader};
 pub use stream::{StreamReader, StreamStep};
+pub use survey::{Disagreement, Survey, Verdict};
 pub use topology::{Topology, TopologyShard};

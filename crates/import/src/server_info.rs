@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use cluster::MasterIdentity;
 use probes::{Rule, follows_rule};
 use rdb::Dialect;
 
@@ -54,6 +55,43 @@ impl ServerInfo {
     /// Whether the server takes writes from clients.
     pub fn is_master(&self) -> bool {
         self.0.get("role").is_some_and(|role| role == "master")
+    }
+
+    /// The name that the server's process chose as it started.
+    pub fn run_id(&self) -> &str {
+        self.0.get("run_id").map_or("", String::as_str)
+    }
+
+    /// How many keys the server has evicted.
+    pub fn evicted_keys(&self) -> u64 {
+        self.get("evicted_keys").unwrap_or(0)
+    }
+
+    /// The identity of the master at `address`, which has said this.
+    pub fn identity(&self, address: &str) -> MasterIdentity {
+        MasterIdentity {
+            address: address.to_owned(),
+            run_id: self.run_id().to_owned(),
+            replication_id: self.lineage().id,
+            evicted_keys: self.evicted_keys(),
+        }
+    }
+
+    /// A name for the master's contents, which changes whenever it may have lost a key that it had confirmed: in a
+    /// restart, a failover or an eviction.
+    pub fn basis(&self) -> String {
+        match self.evicted_keys() {
+            0 => self.lineage().id,
+            evicted_keys => format!("{} less {evicted_keys}", self.lineage().id),
+        }
+    }
+
+    /// Whether the server replays the transactions of its append-only file with the rights of the user `default`,
+    /// and drops those that it may not run. Redis 8.8 is the oldest release that is known not to.
+    pub fn replays_as_default_user(&self) -> bool {
+        let is_fixed = self.version("valkey_version").is_none()
+            && self.version("redis_version") >= Some((8, 8));
+        (self.get::<u8>("aof_enabled") == Some(1)) && !is_fixed
     }
 
     /// How long the server's replication stream is.

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
-use cluster::ImportSource;
+use cluster::{FenceSaving, HashSlot, ImportSource, SourceShard};
 use import::{ServerInfo, TopologyShard};
 use rdb::{PayloadReader, RdbError};
 use resp::encode_request;
 use status::format;
 
+use crate::census::{Census, Scope};
 use crate::connection::{Connection, strings, text};
+use crate::saver;
 use crate::source::{self, BUSY_SERVER_TIMEOUT, Source};
 
 /// How many keys are read in all, and at least of each master.
@@ -58,8 +60,21 @@ pub struct SourceCheck {
 impl SourceCheck {
     /// Finds the servers of the source that the one at `address` belongs to.
     pub fn locate(servers: &Source, address: &str) -> anyhow::Result<ImportSource> {
-        let (topology, is_cluster) = servers.topology_at(address)?;
-        let shards = topology.shards.iter().map(TopologyShard::to_source_shard).collect();
+        let is_cluster = servers.connect(address)?.1.get::<u8>("cluster_enabled") == Some(1);
+        let shards = if is_cluster {
+            servers
+                .topology_at(address)?
+                .shards
+                .iter()
+                .map(TopologyShard::to_source_shard)
+                .collect()
+        } else {
+            let known = SourceShard::new(vec![0..=HashSlot::COUNT - 1], vec![address.to_owned()]);
+            let scope = Scope { servers: &known.servers, is_cluster, without: &[] };
+            let verdict = Census::default().take(servers, &scope).judge(&known, None);
+            verdict.master?;
+            vec![verdict.shard]
+        };
         let source = ImportSource {
             address: address.to_owned(),
             is_cluster,
@@ -86,7 +101,7 @@ impl SourceCheck {
         for shard in check.source.shards.clone() {
             let (mut master, _) = servers.connect_to_master(&shard.servers[0])?;
             master.timeout = BUSY_SERVER_TIMEOUT;
-            if check.source.is_cluster && servers.topology_at(&master.address)?.0.is_resharding {
+            if check.source.is_cluster && servers.topology_at(&master.address)?.is_resharding {
                 check.obstacles.insert(
                     "Slots are moving between the source's masters. Let that end first.".into(),
                 );
@@ -160,6 +175,12 @@ impl SourceCheck {
             self.warnings.insert(
                 "The source evicts keys when it is full. Stripewell refuses writes instead.".into(),
             );
+        }
+        if let Some(obstacle) = saver::foresee_obstacle(master, FenceSaving::Harmless)? {
+            self.warnings.insert(format!(
+                "A plain `stripewell cut-over` will refuse {}, which must stay closed after a restart: {obstacle}.",
+                master.address
+            ));
         }
         if info.get::<u64>("number_of_libraries") > Some(0) {
             self.warnings.insert(

@@ -15,6 +15,7 @@ use crate::connection::{Connection, text};
 use crate::lanes::LaneClient;
 use crate::source;
 use crate::values::{KeyWalk, StoredValue, read_under_lock, read_values};
+use crate::writer::WriteBatch;
 
 const KEYS_PER_STEP: usize = 512;
 /// What expires this soon counts as gone, since the two sides have different clocks.
@@ -65,6 +66,43 @@ impl Comparison<'_> {
             self.add(missing)?;
         }
         Ok(())
+    }
+
+    /// Sends every key of the lanes to the master, and deletes those that only the master has. Neither may change.
+    pub fn overwrite_master(&mut self) -> anyhow::Result<()> {
+        let mut batch = WriteBatch::new(&source::info(self.master)?);
+        let mut walk = KeyWalk::new(self.table.parts().iter().copied());
+        while let Some(keys) = walk.step(self.lanes)? {
+            self.send_keys(&mut batch, keys, Option::is_some)?;
+        }
+        let mut cursor = 0;
+        loop {
+            let keys;
+            (cursor, keys) = source::scan(self.master, cursor, KEYS_PER_STEP)?;
+            self.send_keys(&mut batch, keys, Option::is_none)?;
+            if cursor == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn send_keys(
+        &mut self,
+        batch: &mut WriteBatch,
+        keys: Vec<Vec<u8>>,
+        wanted: fn(&Option<StoredValue>) -> bool,
+    ) -> anyhow::Result<()> {
+        let mut write = |key: Vec<u8>, stored| {
+            if wanted(&stored) {
+                batch.push(&key, stored)?;
+            }
+            if batch.is_full() { batch.send(self.master).map(drop) } else { Ok(()) }
+        };
+        for key in read_values(self.lanes, self.table, keys, &mut write)? {
+            let stored = read_under_lock(self.lanes, self.table, &key)?;
+            write(key, stored)?;
+        }
+        batch.send(self.master).map(drop)
     }
 
     /// Clears the suspects that were only lagging.

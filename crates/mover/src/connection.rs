@@ -2,8 +2,8 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -18,20 +18,32 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 const SLICE: Duration = Duration::from_millis(100);
 pub const READ_BYTES: usize = 64 << 10;
 
-/// Ends the waits of another thread.
+/// Ends the waits of another thread, at once or at a deadline.
 #[derive(Clone, Default)]
-pub struct StopFlag(Arc<AtomicBool>);
+pub struct StopFlag(Arc<(AtomicBool, Mutex<Option<Instant>>)>);
 
 impl StopFlag {
     pub fn raise(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn set_deadline(&self, deadline: Option<Instant>) {
+        *self.0.1.lock().expect("nothing panics under this lock") = deadline;
+    }
+
+    fn time_left(&self) -> Duration {
+        let deadline = *self.0.1.lock().expect("nothing panics under this lock");
+        deadline.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()))
     }
 
     pub fn check(&self) -> io::Result<()> {
-        match self.0.load(Ordering::Relaxed) {
-            true => Err(io::Error::other("the work has ended on this node")),
-            false => Ok(()),
+        if self.0.0.load(Ordering::Relaxed) {
+            return Err(io::Error::other("the work has ended on this node"));
         }
+        if self.time_left().is_zero() {
+            return Err(io::Error::other("the pause has run out of time"));
+        }
+        Ok(())
     }
 
     pub fn sleep(&self, time: Duration) -> io::Result<()> {
@@ -61,6 +73,7 @@ pub struct Connection {
     start: usize,
     end: usize,
     stop: StopFlag,
+    has_hung_up: bool,
 }
 
 impl Connection {
@@ -72,8 +85,9 @@ impl Connection {
         let connect = || {
             let mut outcome = Err(io::Error::other("its name has no address"));
             for candidate in address.to_socket_addrs()? {
-                outcome =
-                    outcome.or_else(|_| TcpStream::connect_timeout(&candidate, CONNECT_TIMEOUT));
+                stop.check()?;
+                let timeout = CONNECT_TIMEOUT.min(stop.time_left());
+                outcome = outcome.or_else(|_| TcpStream::connect_timeout(&candidate, timeout));
             }
             outcome
         };
@@ -98,6 +112,7 @@ impl Connection {
             start: 0,
             end: 0,
             stop: stop.clone(),
+            has_hung_up: false,
         })
     }
 
@@ -119,6 +134,7 @@ impl Connection {
                     while self.read_within(Duration::from_millis(1))? {}
                 }
                 Err(error) => {
+                    self.has_hung_up = !is_timeout(&error);
                     return Err(error).context(format!("cannot send to {}", self.address));
                 }
             }
@@ -185,6 +201,11 @@ impl Connection {
         self.expect(|reply| reply.as_array()?.iter().map(text).collect())
     }
 
+    /// Whether the last error was the end of the connection, rather than silence or a refusal.
+    pub fn has_hung_up(&self) -> bool {
+        self.has_hung_up
+    }
+
     /// What has been received and not consumed.
     pub fn unread(&self) -> &[u8] {
         &self.input[self.start..self.end]
@@ -197,7 +218,10 @@ impl Connection {
             self.socket.set_read_timeout(Some(wait))?;
         }
         self.make_room();
-        match self.stream.read(&mut self.input[self.end..]) {
+        let outcome = self.stream.read(&mut self.input[self.end..]);
+        self.has_hung_up =
+            outcome.as_ref().map_or_else(|error| !is_timeout(error), |&count| count == 0);
+        match outcome {
             Ok(0) => Err(io::Error::new(ErrorKind::ConnectionAborted, "it hung up")),
             Ok(count) => {
                 self.end += count;

@@ -44,15 +44,18 @@ const MAX_LAG_SAMPLES: usize = 1024;
 struct Attempts {
     /// Whether the marks must not be resumed from.
     must_copy: bool,
+    /// Whether the operator has asked for a new copy, whatever the master has become.
+    is_copy_wanted: bool,
     copy_delay: Duration,
     /// When the lanes last had every write, as far as this worker knows.
     caught_up_at: Instant,
 }
 
 /// Follows the shard until the node stops the worker, or the shard has something that cannot be applied.
-pub fn run(mut worker: Worker, must_copy: bool) {
+pub fn run(mut worker: Worker, is_copy_wanted: bool) {
     let mut attempts = Attempts {
-        must_copy,
+        must_copy: is_copy_wanted,
+        is_copy_wanted,
         copy_delay: Duration::ZERO,
         caught_up_at: Instant::now().checked_sub(UNKNOWN_LAG).unwrap_or_else(Instant::now),
     };
@@ -77,7 +80,11 @@ fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
     let marks = lanes.inspect(table.parts(), FAILOVER_PATIENCE)?.into_iter().map(|it| it.mark);
     let mut feed = ShardFeed::new(table, marks);
     let lineage = info.lineage();
-    let offset = feed.resume(&lineage).filter(|_| !attempts.must_copy);
+    let offset = feed.resume(&lineage);
+    if offset.is_none() && !attempts.is_copy_wanted {
+        feed.check_replaceable(&lineage, &worker.record()?.histories)?;
+    }
+    let offset = offset.filter(|_| !attempts.must_copy);
     let mut follower = Follower { worker, lanes, feed, blocked_since: None };
     if offset.is_none() {
         follower.await_turn_to_copy(attempts)?;
@@ -103,6 +110,7 @@ fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
             follower.feed.begin_streaming(id, offset);
             follower.settle()?;
             attempts.must_copy = false;
+            attempts.is_copy_wanted = false;
             id
         }
         _ => bail!("it answered PSYNC with {answer:.200?}"),
@@ -246,7 +254,7 @@ impl Follower<'_> {
                     .state
                     .update(|progress| (progress.lag_ms, progress.lag_bytes) = lag.behind(saved));
             }
-            self.worker.check_master(source, &master.address)?;
+            self.worker.check_master(info.run_id())?;
             if start.elapsed() > STEADY_TIME {
                 attempts.copy_delay = Duration::ZERO;
             }

@@ -1,91 +1,134 @@
-//! Keeps one shard of the source fenced for as long as the way back lasts.
+//! Keeps one server of the source fenced for as long as the way back lasts, and notices what passes the fence.
 //!
 //! A saved fence outlasts a restart. But a server's files may be made anew at each start, somebody may add a user,
-//! and a new replica knows nothing of the move. So the guard looks at every server of the shard again and again.
+//! and a new replica knows nothing of the move. So every server is looked at again and again.
 //!
 //! `go-back` lowers the fence only after every owner has begun to refuse senders, and first ends their connections.
-//! So the guard may raise the fence over a connection only if some owner has answered since that was made.
+//! So a guard may raise the fence over a connection only if some owner has answered since that was made.
 
-use std::collections::BTreeMap;
-
-use import::{ServerInfo, fence};
+use cluster::{ClusterMap, FenceSaving, IMPORT_RECORDS_VERSION, ImportJob, StrayWrites};
+use import::ServerInfo;
+use import::fence::{self, Breach, FenceClaim};
+use import::saving::SaveObstacle;
 
 use crate::connection::Connection;
-use crate::sender::SENDER_ROLE;
-use crate::source::{self, Source};
+use crate::saver::{FenceSaver, SaveStep};
+use crate::source;
 
-/// A sender's connections to its shard's replicas.
+/// What a job asks of each server's fence.
+#[derive(Clone)]
+pub struct FenceRules {
+    claim: FenceClaim,
+    saving: FenceSaving,
+    /// Whether the cluster may still return to release 0.2.0, which could not lower all of this release's fence.
+    may_downgrade: bool,
+}
+
+impl FenceRules {
+    pub fn new(map: &ClusterMap, job: &ImportJob) -> Self {
+        Self {
+            claim: FenceClaim::new(map, job),
+            saving: job.switch.saving,
+            may_downgrade: map.settings.cluster_version < IMPORT_RECORDS_VERSION,
+        }
+    }
+
+    /// Whether a server with these `users` must be fenced anew.
+    pub fn has_gap(&self, users: &[String]) -> bool {
+        match self.may_downgrade {
+            true => fence::admits_clients(users),
+            false => !fence::raise(users, &self.claim).is_empty(),
+        }
+    }
+}
+
+/// The watch over one process of the source.
 #[derive(Default)]
 pub struct FenceGuard {
-    replicas: BTreeMap<String, Connection>,
+    write_commands: Vec<String>,
+    /// How many writes the server has run if no client has made any, while that is being counted.
+    expected_writes: Option<u64>,
+    saver: Option<FenceSaver>,
+    /// Why the latest fence could not be saved.
+    pub unsaved: Option<SaveObstacle>,
 }
 
 impl FenceGuard {
-    /// Connects to those of `replicas` that are new. One that cannot be reached is tried again at the next call.
-    pub fn connect(&mut self, source: &Source, replicas: &[String]) {
-        self.replicas.retain(|address, _| replicas.contains(address));
-        for address in replicas {
-            if !self.replicas.contains_key(address)
-                && let Ok((mut replica, _)) = source.connect(address)
-                && source::take_over(&mut replica, SENDER_ROLE).is_ok()
-            {
-                self.replicas.insert(address.clone(), replica);
+    /// Fences the server if it is open. Returns what it says of itself, and any writes that clients have made there,
+    /// now or earlier, unless the operator has given those up.
+    pub fn patrol(
+        &mut self,
+        server: &mut Connection,
+        rules: &FenceRules,
+    ) -> anyhow::Result<(ServerInfo, Option<StrayWrites>)> {
+        let users = source::users(server)?;
+        rules.claim.check(&server.address, &users)?;
+        // The first count leaves a record even if this node dies as the fence goes up. The second has the writes
+        // that came in between.
+        let (mut info, mut breach) = self.count_writes(server, &users)?;
+        if rules.has_gap(&users) {
+            source::raise_fence(server, &rules.claim)?;
+            tracing::warn!(server = %server.address, "the source let clients in, and is fenced again");
+            self.saver = (rules.saving != FenceSaving::Never).then(FenceSaver::default);
+            let later;
+            (info, later) = self.count_writes(server, &users)?;
+            breach = breach.or(later);
+        }
+        if let Some(saver) = &mut self.saver {
+            match saver.step(server, rules.saving)? {
+                SaveStep::Waiting => {}
+                SaveStep::Saved => (self.saver, self.unsaved) = (None, None),
+                SaveStep::Refused(obstacle) => (self.saver, self.unsaved) = (None, Some(obstacle)),
             }
         }
+        let breach = breach.or(fence::recorded_breach(&users));
+        Ok((info, breach.map(|Breach(most)| StrayWrites { server: server.address.clone(), most })))
     }
 
-    /// Fences every server that is open. Returns how many writes clients may have made to the master, now or
-    /// earlier, unless the operator has given those up. Sending keys back would overwrite them.
-    pub fn patrol(&mut self, master: &mut Connection) -> anyhow::Result<Option<u64>> {
-        let users = source::users(master)?;
-        let mut breach = fence::recorded_breach(&users);
-        if !fence::raise(&users).is_empty() {
-            // The first count leaves a record even if this node dies as the fence goes up. The second has
-            // the writes that came in between.
-            breach = breach.max(self.record_writes(master)?);
-            source::change_users(master, fence::raise)?;
-            breach = breach.max(self.record_writes(master)?);
-            save_fence(master)?;
+    /// Whether the next patrol has a save to go on with.
+    pub fn is_saving(&self) -> bool {
+        self.saver.is_some()
+    }
+
+    /// Accounts for writes that the move has made itself.
+    pub fn expect_writes(&mut self, count: u64) {
+        self.expected_writes = self.expected_writes.map(|expected| expected + count);
+    }
+
+    /// Stops counting, since somebody else may write to the server for the move before the next patrol.
+    pub fn lose_count(&mut self) {
+        self.expected_writes = None;
+    }
+
+    fn count_writes(
+        &mut self,
+        server: &mut Connection,
+        users: &[String],
+    ) -> anyhow::Result<(ServerInfo, Option<Breach>)> {
+        if self.write_commands.is_empty() {
+            self.write_commands = server.ask_lines(&["ACL", "CAT", "write"])?;
         }
-        // A replica that fails is connected to again, and must not hold the way back up.
-        self.replicas.retain(|_, replica| fence_replica(replica).is_ok());
-        Ok(breach)
-    }
-
-    /// The replicas have the same writes, and one of them may be promoted, so they get the record too.
-    fn record_writes(&mut self, master: &mut Connection) -> anyhow::Result<Option<u64>> {
-        let statistics = ServerInfo::parse(master.ask(&["INFO", "commandstats"])?.as_bytes());
-        let writes = fence::count_writes(&statistics, &master.ask_lines(&["ACL", "CAT", "write"])?);
-        if writes == 0 {
-            return Ok(None);
+        let sections =
+            ["INFO", "server", "replication", "persistence", "stats", "keyspace", "commandstats"];
+        let info = ServerInfo::parse(server.ask(&sections)?.as_bytes());
+        let writes = fence::count_writes(&info, &self.write_commands);
+        let breach = fence::find_breach(&info, users, writes, self.expected_writes.replace(writes));
+        if let Some(breach) = breach {
+            server.run(&fence::record_breach(breach))?;
         }
-        let record = fence::record_breach(writes);
-        master.run(&record)?;
-        self.replicas.retain(|_, replica| replica.run(&record).is_ok());
-        Ok(Some(writes))
+        Ok((info, breach))
     }
 }
 
-fn fence_replica(replica: &mut Connection) -> anyhow::Result<()> {
-    if fence::raise(&source::users(replica)?).is_empty() {
-        return Ok(());
-    }
-    source::change_users(replica, fence::raise)?;
-    save_fence(replica)
-}
-
-fn save_fence(server: &mut Connection) -> anyhow::Result<()> {
-    let unsaved = source::save_users(server)?;
-    tracing::warn!(server = %server.address, unsaved, "the source let clients in, and is fenced again");
-    Ok(())
-}
-
-/// What the operator is told of a master on which a breach has counted so many `writes`.
-pub fn describe_breach(writes: u64) -> String {
+/// What the operator is told of stray writes.
+pub fn describe_stray_writes(StrayWrites { server, most }: &StrayWrites) -> String {
+    let writes = match most {
+        Some(most) => format!("has taken up to {}", status::format::count(*most as usize, "write")),
+        None => "may have taken writes".to_owned(),
+    };
     format!(
-        "it let clients in after the cut-over, and has taken up to {} that Stripewell lacks. It is fenced again, \
-         and nothing there is overwritten. `stripewell import --differences` lists the keys that differ. Copy \
-         what you need, and run `stripewell import --overwrite-source`",
-        status::format::count(writes as usize, "write")
+        "{server} let clients in after the cut-over, and {writes} that Stripewell lacks. It is fenced again, and \
+         nothing there is overwritten. `stripewell import --differences` lists the keys that differ. Copy what you \
+         need, and run `stripewell import --overwrite-source`"
     )
 }

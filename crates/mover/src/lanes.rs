@@ -25,6 +25,13 @@ pub struct ClusterView {
     pub credentials: Credentials,
 }
 
+impl ClusterView {
+    /// The job with this `id`, unless it has ended.
+    pub fn job(&self, id: u64) -> anyhow::Result<&ImportJob> {
+        self.map.settings.import.as_ref().filter(|job| job.id == id).context("the import has ended")
+    }
+}
+
 /// A view that another thread may keep up to date.
 #[derive(Clone)]
 pub struct SharedView(Arc<Mutex<Arc<ClusterView>>>);
@@ -173,6 +180,23 @@ impl LaneClient {
             Ok(())
         })?;
         Ok(inspections)
+    }
+
+    /// Whether some owner still answers a sender. No log has the basis that is asked for, so none is touched.
+    pub fn is_way_back_on(&mut self, table: &PartTable) -> anyhow::Result<bool> {
+        for &part in table.parts() {
+            let request = part.request("CHANGES", &["none", "0"]);
+            let round = self.send([(part, &request[..])].into_iter());
+            let mut has_answered = false;
+            self.receive(round, |_, reply| {
+                has_answered = !matches!(reply, RespReply::Error(_));
+                Ok(())
+            })?;
+            if has_answered {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -4,27 +4,29 @@
 //!
 //! - Only one connection can write to it, and values are read after that connection has ended all others.
 //! - A key leaves its part's log only once the master has confirmed a value that was read after it was listed.
-//! - A log's basis is the master's replication id. A failover there may lose confirmed writes, and changes that id.
+//! - A log's basis changes whenever the master may have lost a confirmed write: see [`ServerInfo::basis`].
 //!
 //! A part that has no log with that basis is sent whole, and the keys that only the master has are deleted.
+//! Nothing is sent once a client may have written to the master, since there is no other copy of that write.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use cluster::{ImportPhase, ShardState};
 use commands::slot_of;
-use import::PartTable;
-use rdb::Dialect;
-use resp::{RespReply, encode_request};
+use import::{PartTable, ServerInfo};
+use resp::RespReply;
 
 use crate::connection::{Connection, strings};
-use crate::guard::{FenceGuard, describe_breach};
+use crate::guard::{FenceGuard, FenceRules, describe_stray_writes};
 use crate::lanes::{FAILOVER_PATIENCE, LaneClient, RETRY_DELAY, UNREADABLE_REPLY};
 use crate::random_name;
 use crate::source;
 use crate::values::{KeyWalk, PartsAtOnce, StoredValue, read_under_lock, read_values};
+use crate::watch::describe_unsaved;
 use crate::worker::{Attempt, Periodic, Worker};
+use crate::writer::{BATCH_BYTES, WriteBatch};
 
 /// The role in which a sender logs in to the master.
 pub const SENDER_ROLE: &str = "sender";
@@ -34,20 +36,30 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const PAUSE_PER_PART: Duration = Duration::from_micros(100);
 /// How long whole parts are sent for at least, before the logs are emptied again.
 const RESEND_SLICE: Duration = Duration::from_millis(50);
-/// How often the servers' fences and the master's role are checked.
+/// How often the master's fence and role are checked while nothing is sent.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);
-/// A replica that cannot be reached holds the sender up for a second, so it is not tried at every patrol.
-const REPLICA_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// Commands for the master are sent once they take this much.
-const FLUSH_BYTES: usize = 256 << 10;
+/// Sending every key again would only make a full master evict others, so that waits for this long.
+const EVICTION_REST: Duration = Duration::from_secs(10);
+const EVICTION_PROBLEM: &str =
+    "it evicts keys, and so lacks some that Stripewell has. Raise its `maxmemory`";
 const KEYS_PER_SCAN: usize = 1024;
 /// A key that was locked to be read is then left to its writers for so many times as long.
 const REST_PER_LOCKED_TIME: u32 = 9;
 
+/// What outlasts an attempt.
+#[derive(Default)]
+struct Attempts {
+    /// The run id of the last master, and its guard.
+    guard: (String, FenceGuard),
+    /// When that master was last seen to evict, unless it has had every key since.
+    evicted_at: Option<Instant>,
+}
+
 /// Sends changes until the node stops the worker.
-pub fn run(mut worker: Worker) {
+pub fn run(worker: Worker) {
+    let mut attempts = Attempts::default();
     loop {
-        let Err(error) = attempt(&mut worker);
+        let Err(error) = attempt(&worker, &mut attempts);
         if worker.state.stop.check().is_err() {
             return;
         }
@@ -57,43 +69,31 @@ pub fn run(mut worker: Worker) {
     }
 }
 
-fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
-    let Attempt { table, lanes, mut master, info, source } = worker.connect()?;
-    source::take_over(&mut master, SENDER_ROLE)?;
-    master.timeout = FAILOVER_PATIENCE;
-    let id = info.lineage().id;
+fn attempt(worker: &Worker, attempts: &mut Attempts) -> anyhow::Result<std::convert::Infallible> {
+    let Attempt { table, mut lanes, master: mut server, info, .. } = worker.connect()?;
+    source::take_over(&mut server, SENDER_ROLE)?;
+    server.timeout = FAILOVER_PATIENCE;
+    let mut complete_at = Instant::now();
+    // Until an owner answers, the clients may have gone back, so the fence can be neither judged nor raised.
+    while !lanes.is_way_back_on(&table)? {
+        ensure!(complete_at.elapsed() < FAILOVER_PATIENCE / 2, "no lane can be read");
+        worker.state.stop.sleep(RETRY_DELAY)?;
+    }
+    if attempts.guard.0 != info.run_id() {
+        *attempts =
+            Attempts { guard: (info.run_id().to_owned(), FenceGuard::default()), evicted_at: None };
+    }
+    attempts.guard.1.lose_count();
+    let id = info.basis();
     let logs = vec![PartLog { basis: id.clone(), confirmed: 0 }; table.parts().len()];
-    let master =
-        MasterWriter { server: master, dialect: info.dialect(), requests: Vec::new(), count: 0 };
+    let master = GuardedMaster { worker, attempts, server, batch: WriteBatch::new(&info), info };
     let mut sender =
         Sender { table, lanes, master, id, logs, resend: None, resting: BTreeMap::new() };
     let mut patrols = Periodic::new(PATROL_INTERVAL);
-    let mut replica_retries = Periodic::new(REPLICA_RETRY_INTERVAL);
-    let mut complete_at = Instant::now();
-    let mut guard = FenceGuard::default();
-    guard.connect(&source, worker.replicas());
-    let mut hindrance = sender.patrol(&mut guard)?;
+    sender.master.patrol()?;
     loop {
-        worker.check_master(&source, &sender.master.server.address)?;
-        if replica_retries.is_due() {
-            guard.connect(&source, worker.replicas());
-        }
-        if hindrance.is_some() || patrols.is_due() {
-            hindrance = sender.patrol(&mut guard)?;
-        }
-        match hindrance {
-            Some(Hindrance::StrayWrites(writes)) => {
-                worker.set_problem(Some(describe_breach(writes)));
-                worker.state.update(|progress| progress.state = ShardState::Connecting);
-                worker.state.stop.sleep(RECONNECT_DELAY)?;
-                continue;
-            }
-            Some(Hindrance::NoOwnerAnswers) => {
-                ensure!(complete_at.elapsed() < FAILOVER_PATIENCE / 2, "no lane can be read");
-                worker.state.stop.sleep(RETRY_DELAY)?;
-                continue;
-            }
-            None => {}
+        if patrols.is_due() {
+            sender.master.patrol()?;
         }
 
         let began = Instant::now();
@@ -117,10 +117,15 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
             progress.copied_keys = sender.resend.as_ref().map_or(0, |resend| resend.visited_keys);
         });
         let is_lasting = complete_at.elapsed() > FAILOVER_PATIENCE / 2;
+        let obstacle = round.obstacle.filter(|_| is_lasting);
+        let GuardedMaster { attempts, server, .. } = &mut sender.master;
+        attempts.evicted_at.take_if(|_| is_whole);
         worker.set_problem(
-            round.obstacle.filter(|_| is_lasting).map(|it| format!("a lane cannot be read: {it}")),
+            (obstacle.map(|it| format!("a lane cannot be read: {it}")))
+                .or(attempts.evicted_at.map(|_| EVICTION_PROBLEM.to_owned()))
+                .or(describe_unsaved(&server.address, &attempts.guard.1)),
         );
-        worker.set_held_bytes(2 * FLUSH_BYTES + sender.lanes.held_bytes());
+        worker.set_held_bytes(2 * BATCH_BYTES + sender.lanes.held_bytes());
 
         if !is_whole {
             // Under load a round takes far longer than a slice, and must not starve the resend.
@@ -131,15 +136,6 @@ fn attempt(worker: &mut Worker) -> anyhow::Result<std::convert::Infallible> {
             worker.state.stop.sleep(RETRY_DELAY.max(PAUSE_PER_PART * sender.logs.len() as u32))?;
         }
     }
-}
-
-/// Why nothing may be sent to the master.
-#[derive(Clone, Copy)]
-enum Hindrance {
-    /// The clients may have gone back, so the fence can be neither judged nor raised.
-    NoOwnerAnswers,
-    /// Clients may have made so many writes there, of which there is no other copy.
-    StrayWrites(u64),
 }
 
 /// What the sender knows of a part's log.
@@ -176,11 +172,11 @@ struct ChangeRound {
     obstacle: Option<String>,
 }
 
-struct Sender {
+struct Sender<'a> {
     table: PartTable,
     lanes: LaneClient,
-    master: MasterWriter,
-    /// The master's replication id.
+    master: GuardedMaster<'a>,
+    /// The basis of a log against the master.
     id: String,
     logs: Vec<PartLog>,
     resend: Option<Resend>,
@@ -188,37 +184,7 @@ struct Sender {
     resting: BTreeMap<Vec<u8>, Rest>,
 }
 
-impl Sender {
-    /// Checks that the master is still the same, and that no client can write to it, or has.
-    fn patrol(&mut self, guard: &mut FenceGuard) -> anyhow::Result<Option<Hindrance>> {
-        let info = source::replication_info(&mut self.master.server)?;
-        ensure!(
-            info.is_master() && info.lineage().id == self.id,
-            "its role or its replication id has changed"
-        );
-        if !self.is_way_back_on()? {
-            return Ok(Some(Hindrance::NoOwnerAnswers));
-        }
-        Ok(guard.patrol(&mut self.master.server)?.map(Hindrance::StrayWrites))
-    }
-
-    /// Whether some owner still answers a sender. No log has the basis that is asked for, so none is touched.
-    fn is_way_back_on(&mut self) -> anyhow::Result<bool> {
-        for &part in self.table.parts() {
-            let request = part.request("CHANGES", &["none", "0"]);
-            let round = self.lanes.send([(part, &request[..])].into_iter());
-            let mut has_answered = false;
-            self.lanes.receive(round, |_, reply| {
-                has_answered = !matches!(reply, RespReply::Error(_));
-                Ok(())
-            })?;
-            if has_answered {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
+impl Sender<'_> {
     /// A part that cannot be reached keeps its log, and does not hold the others up.
     fn send_changes(&mut self) -> anyhow::Result<ChangeRound> {
         let mut outcome = ChangeRound::default();
@@ -348,38 +314,57 @@ impl Sender {
     }
 }
 
-/// Pipelines commands to the master.
-struct MasterWriter {
+/// The master, which is looked at before each batch that would overwrite its keys.
+struct GuardedMaster<'a> {
+    worker: &'a Worker,
+    attempts: &'a mut Attempts,
     server: Connection,
-    dialect: Dialect,
-    requests: Vec<u8>,
-    count: usize,
+    /// What it said as the attempt began.
+    info: ServerInfo,
+    batch: WriteBatch,
 }
 
-impl MasterWriter {
-    fn write(&mut self, key: &[u8], stored: Option<StoredValue>) -> anyhow::Result<()> {
-        match stored {
-            None => encode_request(&mut self.requests, &[b"UNLINK", key]),
-            Some(StoredValue { value, expires_at_ms }) => {
-                ensure!(
-                    self.dialect != Dialect::Common || !value.has_expiring_fields(),
-                    "it cannot hold {}, whose fields expire. That takes Redis 7.4 or Valkey 9",
-                    status::format::key(key)
-                );
-                let (expiry, payload) =
-                    (expires_at_ms.unwrap_or(0).to_string(), rdb::dump_for(&value, self.dialect));
-                encode_request(
-                    &mut self.requests,
-                    &[b"RESTORE", key, expiry.as_bytes(), &payload, b"REPLACE", b"ABSTTL"],
-                );
-            }
+impl GuardedMaster<'_> {
+    /// Fails unless the master is still the same, has all that it has confirmed, and has taken no client's write.
+    fn patrol(&mut self) -> anyhow::Result<()> {
+        let view = self.worker.view.get();
+        let job = view.job(self.worker.job)?;
+        let rules = FenceRules::new(&view.map, job);
+        let (info, stray_writes) = self.attempts.guard.1.patrol(&mut self.server, &rules)?;
+        if let Some(found) = stray_writes {
+            self.worker.state.knowledge().note_stray_writes(job, self.worker.shard, found.clone());
+            bail!(describe_stray_writes(&found));
         }
-        self.count += 1;
-        if self.requests.len() < FLUSH_BYTES { Ok(()) } else { self.flush() }
+        if let Some(found) = self.worker.record()?.stray_writes {
+            bail!(describe_stray_writes(&found));
+        }
+        self.worker.check_master(self.info.run_id())?;
+        if info.evicted_keys() > self.info.evicted_keys() {
+            self.attempts.evicted_at = Some(Instant::now());
+        }
+        ensure!(
+            self.attempts.evicted_at.is_none_or(|at| at.elapsed() > EVICTION_REST),
+            EVICTION_PROBLEM
+        );
+        ensure!(
+            info.is_master() && (info.basis() == self.info.basis()),
+            "its role or its replication id has changed"
+        );
+        Ok(())
+    }
+
+    fn write(&mut self, key: &[u8], stored: Option<StoredValue>) -> anyhow::Result<()> {
+        self.batch.push(key, stored)?;
+        if self.batch.is_full() { self.flush() } else { Ok(()) }
     }
 
     fn flush(&mut self) -> anyhow::Result<()> {
-        self.server.send(&std::mem::take(&mut self.requests))?;
-        (0..std::mem::take(&mut self.count)).try_for_each(|_| self.server.expect(|_| Some(())))
+        if self.batch.is_empty() {
+            return Ok(());
+        }
+        self.patrol()?;
+        let writes = self.batch.send(&mut self.server)?;
+        self.attempts.guard.1.expect_writes(writes);
+        Ok(())
     }
 }

@@ -1,11 +1,12 @@
-//! The servers of the source: logging in, and finding a shard's present master.
+//! The servers of the source: logging in, a cluster's own list of them, and their users.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use cluster::ImportSource;
-use import::{ServerInfo, Topology, TopologyShard, fence};
+use import::fence::{self, FenceClaim};
+use import::{ServerInfo, Topology, TopologyShard};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 
@@ -69,45 +70,28 @@ impl Source {
         Ok((server, info))
     }
 
-    /// The source that the server at `address` is part of, and whether that is a cluster.
-    pub(crate) fn topology_at(&self, address: &str) -> anyhow::Result<(Topology, bool)> {
-        let (mut server, info) = self.connect(address)?;
-        if info.get::<u8>("cluster_enabled") == Some(1) {
-            let topology = Topology::parse(&server.ask(&["CLUSTER", "NODES"])?, address);
-            return Ok((
-                topology.context(format!("{address} gave a list of nodes that Redis would not"))?,
-                true,
-            ));
-        }
-        let shard = match info.master() {
-            Some(master) => {
-                TopologyShard::single(master.clone(), self.connect(&master)?.1.replicas())
-            }
-            None => TopologyShard::single(address.to_owned(), info.replicas()),
-        };
-        Ok((Topology { shards: vec![shard], is_resharding: false, absent: Vec::new() }, false))
+    /// The cluster that the server at `address` is a member of.
+    pub(crate) fn topology_at(&self, address: &str) -> anyhow::Result<Topology> {
+        let nodes = self.connect(address)?.0.ask(&["CLUSTER", "NODES"])?;
+        Topology::parse(&nodes, address)
+            .context(format!("{address} gave a list of nodes that Redis would not"))
     }
 
-    /// The servers to ask about a shard, the most credible first.
-    ///
-    /// In a cluster that is a replica, since a master that has just been replaced still names itself. Otherwise
-    /// it is the server that the operator named, since a replica may have been detached for some other use.
+    /// The members of a cluster to ask about a shard. Its replicas come first, since a master that has just been
+    /// replaced still names itself.
     pub(crate) fn informants(source: &ImportSource, shard: usize) -> Vec<String> {
         let own = source.shards[shard].servers.iter();
-        if !source.is_cluster {
-            return [&source.address].into_iter().chain(own).cloned().collect();
-        }
         let others = source.shards.iter().cycle().skip(shard + 1).take(OTHER_INFORMANTS);
         own.rev().chain(others.map(|it| &it.servers[0])).chain([&source.address]).cloned().collect()
     }
 
-    /// The source as the first of `informants` that answers sees it. In a cluster that one is moved to the front.
+    /// The cluster as the first of `informants` that answers sees it. That one is moved to the front.
     pub(crate) fn topology(&self, informants: &mut [String]) -> anyhow::Result<Topology> {
         let mut first_error = None;
         for index in 0..informants.len() {
             match self.topology_at(&informants[index]) {
-                Ok((topology, is_cluster)) => {
-                    informants.swap(0, if is_cluster { index } else { 0 });
+                Ok(topology) => {
+                    informants.swap(0, index);
                     return Ok(topology);
                 }
                 Err(error) => first_error = first_error.or(Some(error)),
@@ -152,22 +136,36 @@ pub fn user_for(role: &str) -> String {
 /// Makes this the only connection in its `role`, with rights that no fence takes away.
 ///
 /// A process that was replaced may still have commands on their way. They run before this returns, or never.
-/// The user is left with no password that could be given, so nobody else can use it.
-pub fn take_over(server: &mut Connection, role: &str) -> anyhow::Result<()> {
-    let (user, password) = (&*user_for(role), random_name());
-    server.run(&[
-        "ACL",
-        "SETUSER",
-        user,
-        "on",
-        "resetpass",
-        &format!(">{password}"),
-        "allkeys",
-        "+@all",
-    ])?;
-    server.run(&["AUTH", user, &password])?;
-    server.run(&["ACL", "SETUSER", user, "resetpass"])?;
+/// Returns a new password for [`resume_role`], which nobody else has.
+pub fn take_over(server: &mut Connection, role: &str) -> anyhow::Result<String> {
+    let password = random_name();
+    let rules = ["on", "resetpass", &format!(">{password}"), "allkeys", "+@all"];
+    server.run(&[&["ACL", "SETUSER", &user_for(role)][..], &rules].concat())?;
+    resume_role(server, role, &password).map(|()| password)
+}
+
+/// Takes the place of an earlier connection in its `role`. It fails if anybody has taken the role over since.
+pub fn resume_role(server: &mut Connection, role: &str, password: &str) -> anyhow::Result<()> {
+    let user = &*user_for(role);
+    server.run(&["AUTH", user, password])?;
     server.run(&["CLIENT", "KILL", "USER", user, "SKIPME", "yes"])
+}
+
+/// Closes a server to its clients, old and new.
+pub fn raise_fence(server: &mut Connection, claim: &FenceClaim) -> anyhow::Result<()> {
+    let users = users(server)?;
+    claim.check(&server.address, &users)?;
+    fence::raise(&users, claim).iter().try_for_each(|words| server.run(words))?;
+    let orders = fence::end_unfenced_connections(&clients(server)?, &users);
+    let mut requests = Vec::new();
+    orders.iter().for_each(|words| resp::encode_request(&mut requests, words));
+    server.send(&requests)?;
+    orders.iter().try_for_each(|_| server.expect(|_| Some(())))
+}
+
+/// The server's clients, but for its subscribers, its replicas and its master.
+pub fn clients(server: &mut Connection) -> anyhow::Result<String> {
+    server.ask(&["CLIENT", "LIST", "TYPE", "normal"])
 }
 
 /// Runs the commands that `plan` works out from the server's users, each only if those before it have succeeded.
@@ -181,24 +179,6 @@ pub fn change_users(
 /// The lines of `ACL LIST`.
 pub fn users(server: &mut Connection) -> anyhow::Result<Vec<String>> {
     server.ask_lines(&["ACL", "LIST"])
-}
-
-/// Has the server write its users to the file from which it reads them at a start. Returns why it cannot, if so.
-pub fn save_users(server: &mut Connection) -> anyhow::Result<Option<String>> {
-    let mut refusal_of = |words: &[&str]| {
-        server.send_command(words)?;
-        server.receive(|reply| match reply {
-            resp::RespReply::Error(error) => Some(String::from_utf8_lossy(error).into_owned()),
-            _ => None,
-        })
-    };
-    match refusal_of(&["ACL", "SAVE"])? {
-        // With an ACL file, `CONFIG REWRITE` would succeed, but leave the users out.
-        Some(error) if error.contains("not configured to use an ACL file") => {
-            refusal_of(&["CONFIG", "REWRITE"])
-        }
-        outcome => Ok(outcome),
-    }
 }
 
 /// One step of a `SCAN`: the next cursor, which is 0 at the end, and some keys.

@@ -1,26 +1,24 @@
 //! What the thread of one shard has, whichever way it moves keys.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use cluster::{ImportJob, ImportPhase, ShardProgress};
+use anyhow::{anyhow, ensure};
+use cluster::{ImportPhase, ShardProgress, ShardRecord};
 use import::{PartTable, ServerInfo};
 
 use crate::connection::{Connection, StopFlag};
-use crate::lanes::{LaneClient, SharedView};
-use crate::login::SourceLogin;
-use crate::source::{Source, shard_in};
+use crate::lanes::{LaneClient, RETRY_DELAY, SharedView};
+use crate::source::Source;
+use crate::watch::ShardKnowledge;
 
-/// How often the other servers are asked who the master and its replicas are.
-const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-
-/// What a thread shares with its node.
+/// What a worker's two threads share with each other, and with their node.
 #[derive(Default)]
 pub struct WorkerState {
     pub stop: StopFlag,
     pub progress: Mutex<ShardProgress>,
+    pub knowledge: Mutex<ShardKnowledge>,
     /// The most that the thread may queue.
     pub budget_bytes: AtomicUsize,
     pub held_bytes: AtomicUsize,
@@ -30,20 +28,18 @@ impl WorkerState {
     pub fn update<T>(&self, change: impl FnOnce(&mut ShardProgress) -> T) -> T {
         change(&mut self.progress.lock().expect("nothing panics under this lock"))
     }
+
+    pub fn knowledge(&self) -> MutexGuard<'_, ShardKnowledge> {
+        self.knowledge.lock().expect("nothing panics under this lock")
+    }
 }
 
 pub struct Worker {
+    /// The id of the job.
+    pub job: u64,
     pub shard: usize,
     pub state: Arc<WorkerState>,
-    view: SharedView,
-    /// The job, as of the last attempt.
-    job: ImportJob,
-    /// It is kept, since the secret that sealed it may be retired.
-    login: Option<SourceLogin>,
-    informants: Vec<String>,
-    /// The shard's replicas, as of the last look for its master.
-    replicas: Vec<String>,
-    master_checks: Periodic,
+    pub view: SharedView,
 }
 
 /// The connections of one attempt at the work.
@@ -56,71 +52,37 @@ pub struct Attempt {
 }
 
 impl Worker {
-    pub fn new(job: &ImportJob, shard: usize, view: &SharedView, state: Arc<WorkerState>) -> Self {
-        let informants = Source::informants(&job.source, shard);
-        Self {
-            shard,
-            state,
-            view: view.clone(),
-            job: job.clone(),
-            login: None,
-            informants,
-            replicas: Vec::new(),
-            master_checks: Periodic::new(MASTER_CHECK_INTERVAL),
-        }
-    }
-
-    /// Connects to the shard's present master.
-    pub fn connect(&mut self) -> anyhow::Result<Attempt> {
-        let view = self.view.get();
-        let job = view.map.settings.import.as_ref().filter(|job| job.id == self.job.id);
-        let job = job.context("the import has ended")?;
-        if job.source != self.job.source {
-            self.informants = Source::informants(&job.source, self.shard);
-            self.login.take_if(|_| job.source.sealed_login != self.job.source.sealed_login);
-        }
-        self.job = job.clone();
-        let login = match self.login.take() {
-            Some(login) => login,
-            None => SourceLogin::unseal(&job.source.sealed_login, &view.credentials)?,
+    /// Connects to the master that the watch has accepted.
+    pub fn connect(&self) -> anyhow::Result<Attempt> {
+        let (source, accepted) = loop {
+            let verdict = self.state.knowledge().master.clone();
+            match verdict {
+                Some(verdict) => break verdict.map_err(|reason| anyhow!(reason))?,
+                None => self.state.stop.sleep(RETRY_DELAY)?,
+            }
         };
-        let source = Source::new(self.login.insert(login).clone())?.stopped_by(&self.state.stop);
-        let address = self.find_master(&source)?;
-        self.state.update(|progress| progress.master.clone_from(&address));
-        let (master, info) = source.connect_to_master(&address)?;
-        let table = PartTable::new(&view.map, job, self.shard);
-        Ok(Attempt {
-            table,
-            lanes: LaneClient::new(&self.view, &self.state.stop),
-            source,
-            master,
-            info,
-        })
+        self.state.update(|progress| progress.master.clone_from(&accepted.address));
+        let (master, info) = source.connect_to_master(&accepted.address)?;
+        ensure!(info.run_id() == accepted.run_id, "it has just restarted");
+        let view = self.view.get();
+        let table = PartTable::new(&view.map, view.job(self.job)?, self.shard);
+        let lanes = LaneClient::new(&self.view, &self.state.stop);
+        Ok(Attempt { table, lanes, source, master, info })
     }
 
-    /// Fails if the other servers have replaced `master`. One that is cut off from them does not know that itself.
-    pub fn check_master(&mut self, source: &Source, master: &str) -> anyhow::Result<()> {
-        let is_replaced =
-            self.master_checks.is_due() && self.find_master(source).is_ok_and(|it| it != master);
+    /// Fails if another server has replaced the master with this `run_id`. One that is cut off from the others
+    /// does not know that itself.
+    pub fn check_master(&self, run_id: &str) -> anyhow::Result<()> {
+        let knowledge = self.state.knowledge();
+        let is_replaced = matches!(&knowledge.master, Some(Ok((_, it))) if it.run_id != run_id);
         ensure!(!is_replaced, "it has been replaced as the master");
         Ok(())
     }
 
-    /// The address of the shard's master. It also learns of the shard's new servers.
-    fn find_master(&mut self, source: &Source) -> anyhow::Result<String> {
-        let topology = source.topology(&mut self.informants)?;
-        let shard = shard_in(&topology, &self.job.source, self.shard)?;
-        for server in shard.to_source_shard().servers {
-            if !self.informants.contains(&server) {
-                self.informants.push(server);
-            }
-        }
-        self.replicas.clone_from(&shard.replicas);
-        Ok(shard.master.clone())
-    }
-
-    pub fn replicas(&self) -> &[String] {
-        &self.replicas
+    /// What is known of the shard's servers.
+    pub fn record(&self) -> anyhow::Result<ShardRecord> {
+        let view = self.view.get();
+        Ok(self.state.knowledge().shard(view.job(self.job)?, self.shard).record.clone())
     }
 
     pub fn phase(&self) -> Option<ImportPhase> {
@@ -135,8 +97,9 @@ impl Worker {
         self.state.held_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    /// Shows what holds the work up, and logs each new reason.
+    /// Shows what holds the work up, or else the watch's warning, and logs each new reason.
     pub fn set_problem(&self, problem: Option<String>) {
+        let problem = problem.or_else(|| self.state.knowledge().warning.clone());
         self.state.update(|progress| {
             if let Some(problem) = problem.as_ref().filter(|_| progress.problem != problem) {
                 tracing::warn!(master = %progress.master, "the import is held up: {problem}");

@@ -8,6 +8,7 @@ use auth::Credentials;
 use cluster::{ClusterMap, ImportJob, ImportStats, NodeId, ShardState};
 
 use crate::lanes::{ClusterView, SharedView};
+use crate::watch::Watch;
 use crate::worker::{Worker, WorkerState};
 use crate::{follower, sender};
 
@@ -95,6 +96,9 @@ impl ImportWorkers {
             buffer_bytes: states()
                 .map(|state| state.held_bytes.load(Ordering::Relaxed) as u64)
                 .sum(),
+            findings: (self.by_shard.iter())
+                .filter_map(|(&shard, running)| running.state.knowledge().finding(job, shard))
+                .collect(),
         })
     }
 }
@@ -110,12 +114,15 @@ fn spawn(
     let state =
         Arc::new(WorkerState { budget_bytes: MIN_QUEUE_BYTES.into(), ..Default::default() });
     state.update(|progress| progress.shard = shard);
-    let worker = Worker::new(job, shard, view, state.clone());
-    let thread =
-        std::thread::Builder::new().name("import".to_owned()).spawn(move || match direction {
+    let worker = Worker { job: job.id, shard, state: state.clone(), view: view.clone() };
+    let watch = Watch::new(job, shard, view, state.clone());
+    let named = |name: &str| std::thread::Builder::new().name(name.to_owned());
+    let thread = named("import watch").spawn(move || watch.run()).and_then(|_| {
+        named("import").spawn(move || match direction {
             Direction::In => follower::run(worker, has_stopped),
             Direction::Back => sender::run(worker),
-        });
+        })
+    });
     if let Err(error) = thread {
         state.update(|progress| {
             progress.state = ShardState::Stopped;

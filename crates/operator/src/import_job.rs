@@ -3,13 +3,28 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use cluster::{ClusterMap, ImportJob, ImportPhase};
+use cluster::{ClusterMap, IMPORT_RECORDS_VERSION, ImportJob, ImportPhase, StrayWrites};
 use controller::{AdminReply, AdminRequest};
-use mover::{Source, SourceLogin, Switch};
+use mover::{Fence, FenceClaim, Source, SourceLogin, Switch};
+use runtime::settings::values;
 
 use crate::controller_client::{ControllerClient, unexpected};
 
 pub const NO_IMPORT: &str = "this cluster has no import: start one with `stripewell import --from`";
+
+/// The servers that the operator vouches for.
+#[derive(Clone, Default, clap::Args)]
+pub struct WithoutArgs {
+    /// Forget this server of the source, which is gone for good or serves none of its clients. May be repeated
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = values::address)]
+    without: Vec<String>,
+}
+
+impl WithoutArgs {
+    pub fn servers(&self) -> &[String] {
+        &self.without
+    }
+}
 
 /// The latest map that a controller has.
 pub async fn read_map(client: &mut ControllerClient) -> anyhow::Result<Arc<ClusterMap>> {
@@ -57,21 +72,81 @@ impl JobHandle {
         Source::new(SourceLogin::unseal(&self.job.source.sealed_login, client.credentials())?)
     }
 
+    /// The name under which this job fences its source.
+    pub fn claim(&self) -> FenceClaim {
+        FenceClaim::new(&self.map, &self.job)
+    }
+
+    /// Fails unless the map can keep what a switch must remember.
+    pub fn check_cluster_version(&self) -> anyhow::Result<()> {
+        check_cluster_version(&self.map)
+    }
+
+    /// Connects to the source's servers in place of any earlier command, and notes what they say for the next
+    /// [`Self::store`].
+    pub fn open_fence(
+        &mut self,
+        client: &ControllerClient,
+        without: &WithoutArgs,
+    ) -> anyhow::Result<Fence> {
+        let fence = Fence::open(
+            &self.servers(client)?,
+            &self.job.source,
+            Some(&self.claim()),
+            without.servers(),
+        )?;
+        self.job.source.shards = fence.shards();
+        Ok(fence)
+    }
+
     /// Takes the move over from any earlier command, and stores it in `phase`.
     pub async fn take_over(
         &mut self,
         client: &mut ControllerClient,
         phase: ImportPhase,
-    ) -> anyhow::Result<Switch> {
-        let mut switch = Switch::open(
-            self.map.clone(),
-            &self.job,
-            &self.servers(client)?,
-            client.credentials(),
-        )?;
-        self.job.source.shards = switch.shards();
+        without: &WithoutArgs,
+    ) -> anyhow::Result<Fence> {
+        let fence = self.open_fence(client, without)?;
         self.store(client, phase).await?;
-        switch.follow(&self.job);
-        Ok(switch)
+        Ok(fence)
     }
+
+    /// Both sides of the move.
+    pub fn switch(&self, client: &ControllerClient, fence: Fence) -> anyhow::Result<Switch> {
+        Switch::new(fence, self.map.clone(), &self.job, client.credentials())
+    }
+
+    /// The writes of clients that the source has taken since the cut-over, by the map or by the source's own record.
+    pub fn stray_writes(&self, fence: Option<&mut Fence>) -> anyhow::Result<Option<StrayWrites>> {
+        let recorded = self.job.source.shards.iter().find_map(|it| it.record.stray_writes.clone());
+        match (recorded, fence) {
+            (None, Some(fence)) => fence.stray_writes(),
+            (recorded, _) => Ok(recorded),
+        }
+    }
+
+    /// Gives up whatever clients have written to the source, and has every key sent there again.
+    pub async fn overwrite_source(
+        &mut self,
+        client: &mut ControllerClient,
+        switch: &mut Switch,
+    ) -> anyhow::Result<()> {
+        switch.void_logs()?;
+        switch.fence.forget_stray_writes()?;
+        self.job.retries += 1;
+        self.job.source.shards.iter_mut().for_each(|shard| shard.record.stray_writes = None);
+        self.store(client, self.job.phase).await
+    }
+}
+
+/// Fails unless `map` can keep what an import must remember of its source.
+pub fn check_cluster_version(map: &ClusterMap) -> anyhow::Result<()> {
+    let version = map.settings.cluster_version;
+    ensure!(
+        version >= IMPORT_RECORDS_VERSION,
+        "this cluster stores its map in version {version}, which cannot remember the source's servers, so a fault of \
+         the source could lose writes. Finish the upgrade with `stripewell set cluster-version \
+         {IMPORT_RECORDS_VERSION}`, and run this again"
+    );
+    Ok(())
 }

@@ -5,17 +5,17 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use cluster::{ImportJob, ImportPhase, ImportSource, MapVersion, ShardState};
+use cluster::{ImportJob, ImportPhase, ImportSource, MapVersion, ShardState, SwitchRecord};
 use controller::{AdminRequest, RestoreScope};
-use mover::{Fence, Source, SourceArgs, SourceCheck, Switch};
+use mover::{Fence, ForeignFence, Source, SourceArgs, SourceCheck, Switch, describe_stray_writes};
 use runtime::settings::values;
 use status::{ClusterStatus, format};
 use tokio::time::sleep;
 
 use crate::controller_client::ControllerClient;
-use crate::import_job::{JobHandle, NO_IMPORT, read_map};
+use crate::import_job::{JobHandle, NO_IMPORT, WithoutArgs, check_cluster_version, read_map};
 use crate::progress::{self, WaitArgs};
-use crate::{TargetArgs, flush, print_line};
+use crate::{TargetArgs, flush, print_line, switch};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command ends once no shard is further behind than this.
@@ -49,6 +49,8 @@ pub struct ImportArgs {
     #[arg(long, conflicts_with_all = ["from", "cancel", "finish", "differences"])]
     overwrite_source: bool,
     #[command(flatten)]
+    without: WithoutArgs,
+    #[command(flatten)]
     wait: WaitArgs,
     #[command(flatten)]
     target: TargetArgs,
@@ -59,11 +61,15 @@ pub struct ImportArgs {
 pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
     let client = &mut args.target.controller_client().await?;
     match (JobHandle::read(client).await?, &args.from) {
-        (Some(handle), _) if args.cancel => cancel(client, handle, args.wait).await?,
-        (Some(handle), _) if args.finish => finish(client, handle).await?,
-        (Some(handle), _) if args.differences => list_differences(client, handle).await?,
-        (Some(handle), _) if args.overwrite_source => {
-            take_way_back_over(client, handle).await?.overwrite_source()?;
+        (Some(handle), _) if args.cancel => cancel(client, handle, &args).await?,
+        (Some(handle), _) if args.finish => finish(client, handle, &args.without).await?,
+        (Some(handle), _) if args.differences => {
+            list_differences(client, handle, &args.without).await?
+        }
+        (Some(mut handle), _) if args.overwrite_source => {
+            let mut switch = take_way_back_over(client, &mut handle, &args.without).await?;
+            handle.overwrite_source(client, &mut switch).await?;
+            switch.fence.close(false);
             print_line("Every key is being sent to the source again: see `stripewell status`.");
         }
         (None, _) if args.cancel || args.finish => {
@@ -80,6 +86,7 @@ pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
 }
 
 async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> anyhow::Result<()> {
+    check_cluster_version(&*read_map(client).await?)?;
     let login = args.source.load()?;
     let sealed_login = login.seal(client.credentials())?;
     let mut check = SourceCheck::run(&Source::new(login)?, from)?;
@@ -109,6 +116,7 @@ async fn start(client: &mut ControllerClient, from: &str, args: &ImportArgs) -> 
         phase: ImportPhase::Checking,
         retries: 0,
         source: ImportSource { sealed_login, ..check.source },
+        switch: SwitchRecord::default(),
     };
     client.request(AdminRequest::SetImport(job.clone().into())).await?;
     let handle = JobHandle { map: read_map(client).await?, job };
@@ -192,7 +200,21 @@ async fn go_on(
             "an import from {} is under way: end it first, with --cancel or --finish",
             before.source.address
         );
-        handle.job.source = ImportSource { sealed_login, ..found };
+        // What the map remembers of the servers stays, since the one at `from` may be a master that was replaced.
+        let source = &mut handle.job.source;
+        (source.address, source.sealed_login) = (found.address, sealed_login);
+        for shard in &mut source.shards {
+            let same_slots = found.shards.iter().filter(|it| it.slots == shard.slots);
+            let servers = same_slots.flat_map(|it| &it.servers);
+            let new = Vec::from_iter(servers.filter(|it| !shard.servers.contains(it)).cloned());
+            shard.servers.extend(new);
+        }
+    }
+    for server in args.without.servers() {
+        let shard = handle.job.source.shards.iter_mut().find(|it| it.servers.contains(server));
+        let Some(shard) = shard else { continue };
+        ensure!(shard.servers.len() > 1, "{server} is the only known server of its shard");
+        shard.servers.retain(|it| it != server);
     }
     match before.phase {
         ImportPhase::Checking => begin_following(client, handle).await?,
@@ -275,7 +297,7 @@ async fn follow(
 async fn cancel(
     client: &mut ControllerClient,
     mut handle: JobHandle,
-    wait: WaitArgs,
+    args: &ImportArgs,
 ) -> anyhow::Result<()> {
     let (phase, source) = (handle.job.phase, handle.job.source.address.clone());
     ensure!(
@@ -283,23 +305,32 @@ async fn cancel(
         "the cut-over is done, so clients may have written here. Return them to {source} with `stripewell \
          go-back`, or keep them here with `stripewell import --finish`"
     );
+    ensure!(
+        handle.job.switch.unopened.is_empty(),
+        "`stripewell go-back` is unfinished, so this cluster may have the only copy of some writes: run it again"
+    );
     // A command that was interrupted may have left the source fenced.
     if phase != ImportPhase::Checking {
         let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
-        let lowered = handle
-            .take_over(client, phase)
-            .await
-            .and_then(|mut switch| switch.fence.lower().map(|()| switch.fence.close(true)));
-        if let Err(error) = lowered {
-            print_line(format!(
+        let lowered = handle.take_over(client, phase, &args.without).await.and_then(|mut fence| {
+            let (unsaved, found) = (fence.lower()?, fence.masters());
+            fence.close(true);
+            switch::check_reopened(&unsaved).and(found.map(drop).map_err(Into::into))
+        });
+        match lowered {
+            Ok(()) => {}
+            Err(error) if error.is::<ForeignFence>() => {
+                print_line(format!("{source} was closed by another move, and is left as it is."))
+            }
+            Err(error) => print_line(format!(
                 "Warning: {error:#}. If {source} refuses its clients with NOPERM, run `stripewell go-back \
                  --lose-unsent-writes --from {source}`."
-            ));
+            )),
         }
     }
     let flush_id = handle.end(client).await?;
     if phase != ImportPhase::Checking {
-        flush::complete(client, flush_id, wait).await?;
+        flush::complete(client, flush_id, args.wait).await?;
     }
     print_line(format!("The import from {source} has ended, and none of its keys is left here."));
     Ok(())
@@ -307,17 +338,23 @@ async fn cancel(
 
 async fn take_way_back_over(
     client: &mut ControllerClient,
-    mut handle: JobHandle,
+    handle: &mut JobHandle,
+    without: &WithoutArgs,
 ) -> anyhow::Result<Switch> {
     ensure!(
         handle.job.phase == ImportPhase::WayBack,
         "the clients are not served here: see `stripewell status`"
     );
-    handle.take_over(client, ImportPhase::WayBack).await
+    let fence = handle.take_over(client, ImportPhase::WayBack, without).await?;
+    handle.switch(client, fence)
 }
 
-async fn list_differences(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Result<()> {
-    let mut switch = take_way_back_over(client, handle).await?;
+async fn list_differences(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+    without: &WithoutArgs,
+) -> anyhow::Result<()> {
+    let mut switch = take_way_back_over(client, &mut handle, without).await?;
     switch.compare(u64::MAX, true, &|_| {})?;
     for key in switch.differences()? {
         print_line(key.escape_ascii().to_string());
@@ -326,17 +363,24 @@ async fn list_differences(client: &mut ControllerClient, handle: JobHandle) -> a
     Ok(())
 }
 
-async fn finish(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Result<()> {
-    let source = &handle.job.source;
+async fn finish(
+    client: &mut ControllerClient,
+    mut handle: JobHandle,
+    without: &WithoutArgs,
+) -> anyhow::Result<()> {
     ensure!(
         handle.job.phase == ImportPhase::WayBack,
         "the clients are not served here, so there is no way back to give up: see `stripewell status`"
     );
     // The source may have been shut down already.
-    let mut fence = handle.servers(client).and_then(|servers| Fence::open(&servers, source)).ok();
-    let breaches = fence.as_mut().and_then(|fence| fence.breaches().ok()).unwrap_or_default();
-    if let Some((server, _)) = breaches.first() {
-        bail!("{server} has taken writes that this cluster lacks: see `stripewell status`");
+    let mut fence = handle.open_fence(client, without).ok();
+    if let Some(found) = handle.stray_writes(fence.as_mut())? {
+        bail!(describe_stray_writes(&found));
+    }
+    if let Some(server) = fence.as_mut().map(Fence::first_open_server).transpose()?.flatten() {
+        bail!(
+            "{server} lets clients in, and the nodes have yet to close it: see `stripewell status`"
+        );
     }
     handle.end(client).await?;
     if let Some(fence) = fence {
@@ -344,7 +388,7 @@ async fn finish(client: &mut ControllerClient, handle: JobHandle) -> anyhow::Res
     }
     print_line(format!(
         "The move is finished. {} gets no more changes, and goes on refusing its clients. It can be shut down.",
-        source.address
+        handle.job.source.address
     ));
     Ok(())
 }

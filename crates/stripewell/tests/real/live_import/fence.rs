@@ -1,12 +1,15 @@
 //! After the cut-over, no client writes to the source unnoticed, whatever becomes of its servers.
 
-use super::way_back::{go_back_and_compare, moved_in};
+use super::refusals::expect_refusal;
+use super::source_faults::await_problem;
+use super::way_back::{go_back_and_compare, moved_in, unfenced_client};
 use super::*;
 
-fn check_fenced(source: &SourceServers, server: usize) -> Result<()> {
+pub fn check_fenced(source: &SourceServers, server: usize) -> Result<()> {
     let mut client = RawClient::connect(source.address(server))?;
-    for words in [&["GET", "key"][..], &["FLUSHALL"], &["FLUSHDB"], &["SWAPDB", "0", "1"]] {
-        let reply = client.call(words)?;
+    let requests = "GET key, FLUSHALL, FLUSHDB, SWAPDB 0 1, KEYS *, SCAN 0, RANDOMKEY, PUBLISH news text, SUBSCRIBE news";
+    for words in requests.split(", ") {
+        let reply = client.call(&Vec::from_iter(words.split(' ')))?;
         ensure!(reply.starts_with("-NOPERM"), "{words:?} gets {reply}");
     }
     Ok(())
@@ -74,4 +77,84 @@ fn a_stray_write_to_the_source_is_reported_and_kept_until_it_is_given_up() -> Re
     ensure!(cluster.run(&["import", "--differences"])?.trim() == "string:1");
     cluster.run(&["import", "--overwrite-source"])?;
     go_back_and_compare(&cluster, &source, 0)
+}
+
+#[test]
+fn stray_writes_are_remembered_though_the_source_forgets_them_and_its_worker_dies() -> Result<()> {
+    let mut source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let mut cluster = moved_in(&source)?;
+    let mut client = RawClient::connect(source.address(0))?;
+    for words in [
+        "MULTI",
+        "ACL SETUSER default allkeys",
+        "EVAL return(redis.call('SET','stray',1)) 0",
+        "EXEC",
+        "SAVE",
+    ] {
+        client.call(&Vec::from_iter(words.split(' ')))?;
+    }
+    await_problem(&cluster, "let clients in")?;
+    await_status(&cluster, "the map to know", |status| {
+        let mut reports = status.nodes.iter().filter_map(|it| it.stats.as_ref()?.import.as_ref());
+        reports.all(|report| report.findings.is_empty())
+    })?;
+    // The source comes back fenced, with the stray key and with no record of it.
+    source.process(0).kill();
+    let settings = std::fs::read_to_string(source.configuration_file(0))?;
+    let kept = Vec::from_iter(settings.lines().filter(|line| !line.contains("stray-writes")));
+    std::fs::write(source.configuration_file(0), kept.join("\n"))?;
+    kill_worker(&mut cluster, 0)?;
+    source.restart(0)?;
+    await_problem(&cluster, "let clients in")?;
+    expect_refusal(&cluster, &["go-back"], &["let clients in"])?;
+    ensure!(cluster.run(&["import", "--differences"])?.trim() == "stray");
+    Ok(())
+}
+
+#[test]
+fn a_stray_write_to_a_key_that_keeps_changing_is_not_overwritten() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = moved_in(&source)?;
+    let mut observer = unfenced_client(&source)?;
+    write_all(&cluster, "SET cart first")?;
+    source.wait_to_hear(0, "INFO keyspace", "keys=1,", 1)?;
+    for words in ["MULTI", "ACL SETUSER default allkeys", "SET cart stray", "EXEC"] {
+        observer.call(&Vec::from_iter(words.split(' ')))?;
+    }
+    write_all(&cluster, "SET cart second")?;
+    await_problem(&cluster, "let clients in")?;
+    ensure!(observer.call(&["GET", "cart"])? == "stray");
+    Ok(())
+}
+
+#[test]
+fn a_user_that_is_added_and_never_writes_is_fenced_and_is_no_breach() -> Result<()> {
+    let source = filled_valkey("")?;
+    let cluster = moved_in(&source)?;
+    await_import(&cluster, "a sender", |import| import.lag_ms().is_some())?;
+    source.call(0, "ACL SETUSER reports on nopass ~reports:* +@all")?;
+    wait_for("a fence", TEST_TIMEOUT, || {
+        ensure!(source.call(0, "ACL DRYRUN reports GET reports:1")? != "OK");
+        Ok(())
+    })?;
+    go_back_and_compare(&cluster, &source, 0)
+}
+
+#[test]
+fn waiting_clients_subscribers_and_replicas_of_replicas_are_closed_too() -> Result<()> {
+    let mut source = SourceServers::single("redis-server", "")?;
+    let replica = source.add_replica(0)?;
+    let last = source.add_replica(replica)?;
+    let (mut worker, mut subscriber) =
+        (RawClient::connect(source.address(0))?, RawClient::connect(source.address(0))?);
+    worker.send(&["BLPOP", "jobs", "0"], 1)?;
+    subscriber.call(&["SUBSCRIBE", "news"])?;
+    source.wait_to_hear(0, "INFO clients", "blocked_clients:1", 1)?;
+    let cluster = moved_in(&source)?;
+    write_all(&cluster, "RPUSH jobs job")?;
+    for client in [worker, subscriber] {
+        ensure!(testkit::raw_client::read_until_closed(client.stream)?.is_empty());
+    }
+    cluster.run(&["import", "--finish"])?;
+    check_fenced(&source, last)
 }

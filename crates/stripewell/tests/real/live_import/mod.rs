@@ -1,8 +1,11 @@
 //! Moves in from real Redis and Valkey servers while they take writes, and back again.
 
 mod fence;
+mod no_harm;
 mod refusals;
+mod relay;
 mod resumption;
+mod source_faults;
 mod way_back;
 
 use std::collections::BTreeMap;

@@ -8,7 +8,7 @@ use testkit::ReservedPort;
 use super::*;
 use crate::tls::TestCertificates;
 
-fn expect_refusal(cluster: &TestCluster, words: &[&str], phrases: &[&str]) -> Result<()> {
+pub fn expect_refusal(cluster: &TestCluster, words: &[&str], phrases: &[&str]) -> Result<()> {
     let error =
         format!("{:#}", cluster.run(words).err().context(format!("{words:?} has succeeded"))?);
     ensure!(phrases.iter().all(|phrase| error.contains(phrase)), "{error}");
@@ -153,7 +153,9 @@ fn a_source_is_reached_with_tls_and_a_password_that_shows_nowhere() -> Result<()
     let mut shown = cluster.run(&words)?;
     fs::remove_file(file)?;
     kill_worker(&mut cluster, 0)?;
-    shown += &switch(&cluster, "cut-over")?;
+    expect_refusal(&cluster, &["cut-over"], &["`mover`", "--rewrite-config"])?;
+    shown +=
+        &wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
     shown += &cluster.status()?.to_string();
     shown += &switch(&cluster, "go-back")?;
     ensure!(shown.contains("3,807 keys matched"), "{shown}");

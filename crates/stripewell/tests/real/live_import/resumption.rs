@@ -70,6 +70,7 @@ fn a_promoted_replica_that_has_every_write_is_followed_with_no_copy() -> Result<
     source.kill_without_loss(0, replica)?;
     source.call(replica, "REPLICAOF NO ONE")?;
     source.call(replica, "INCR counter:1")?;
+    cluster.run(&["import", "--without", &source.address(0)])?;
     cut_over_and_compare(&cluster, &source, replica)?;
     ensure!(source.figure(replica, "sync_full")? == 0);
     Ok(())
@@ -94,6 +95,7 @@ fn writes_that_a_failover_of_the_source_has_lost_are_taken_back() -> Result<()> 
     source.process(0).kill();
     // The new master's stream grows past the lanes' marks, so that only its history tells the two apart.
     source.call(replica, &format!("SET kept {}", "x".repeat(1000)))?;
+    cluster.run(&["import", "--without", &source.address(0)])?;
     cut_over_and_compare(&cluster, &source, replica)
 }
 

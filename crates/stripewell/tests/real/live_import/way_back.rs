@@ -23,7 +23,7 @@ pub fn go_back_and_compare(
 }
 
 /// A client of the source whose user the fence leaves alone.
-fn unfenced_client(source: &SourceServers) -> Result<RawClient> {
+pub fn unfenced_client(source: &SourceServers) -> Result<RawClient> {
     source.call(0, "ACL SETUSER stripewell-move:rescuer on nopass allkeys +@all")?;
     let mut client = RawClient::connect(source.address(0))?;
     ensure!(client.call(&["AUTH", "stripewell-move:rescuer", "any"])? == "OK");
@@ -92,10 +92,14 @@ fn changes_that_a_failover_of_the_source_has_lost_are_sent_again() -> Result<()>
     let replica = source.add_replica(0)?;
     let cluster = moved_in(&source)?;
     source.call(replica, "REPLICAOF NO ONE")?;
+    refusals::expect_refusal(&cluster, &["go-back"], &["say that they are the master"])?;
     ensure!(source.call(replica, "SET key value").is_err(), "a promoted replica is not fenced");
     change_many(&cluster)?;
     source.wait_to_hear(0, "INFO commandstats", "cmdstat_unlink:calls=99,", 1)?;
     source.process(0).kill();
+    // Nothing but the operator's word tells this replica from one that was detached for some other use.
+    refusals::expect_refusal(&cluster, &["go-back"], &["--without"])?;
+    cluster.run(&["import", "--without", &source.address(0)])?;
     go_back_and_compare(&cluster, &source, replica)
 }
 
@@ -115,7 +119,9 @@ fn a_source_that_is_left_stays_fenced_until_it_is_reopened() -> Result<()> {
     let source = filled_valkey("")?;
     source.call(0, "ACL SETUSER shop on nopass ~cart:* +@all (%R~price:* +get)")?;
     let rules = source.call(0, "ACL LIST")?;
-    let cluster = moved_in(&source)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
     let reopen = ["go-back", "--lose-unsent-writes", "--from", &source.address(0)];
     ensure!(cluster.run(&reopen).is_err_and(|error| error.to_string().contains("is running")));
     cluster.run(&["import", "--finish"])?;

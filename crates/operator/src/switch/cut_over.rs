@@ -1,0 +1,199 @@
+//! `stripewell cut-over`.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use cluster::ImportPhase::{Checking, CuttingOver, Following, GoingBack, GoneBack, WayBack};
+use cluster::{FenceSaving, ShardState};
+use mover::{Fence, Switch, Unsaved};
+use status::format;
+
+use super::{
+    CATCH_UP_TIME, CLOSED_TIME, CompareArgs, PREPARATION_TIME, UNCHANGED, check_reopened, compare,
+    defer_signals, settle,
+};
+use crate::controller_client::ControllerClient;
+use crate::import_job::{JobHandle, NO_IMPORT, WithoutArgs};
+use crate::{TargetArgs, print_line};
+
+/// The source ends the pause by itself after this long, even if this command dies.
+const MAX_PAUSE: Duration = Duration::from_millis(1900);
+const DANGER: &str = "so after a restart it could take writes that never reach this cluster";
+
+#[derive(clap::Args)]
+pub struct CutOverArgs {
+    #[command(flatten)]
+    compare: CompareArgs,
+    /// Write no file of the source, and cut over though a server that was replaced is down. Give this only if no
+    /// client can reach a server of the source after it has restarted
+    #[arg(long)]
+    unsaved_fence: bool,
+    /// Let servers with no ACL file save their users with CONFIG REWRITE, though that puts their passwords into a
+    /// file that everybody can read. No user may be defined on their command lines or in included files
+    #[arg(long, conflicts_with = "unsaved_fence")]
+    rewrite_config: bool,
+    #[command(flatten)]
+    without: WithoutArgs,
+    #[command(flatten)]
+    target: TargetArgs,
+}
+
+impl CutOverArgs {
+    fn saving(&self) -> FenceSaving {
+        match (self.unsaved_fence, self.rewrite_config) {
+            (true, _) => FenceSaving::Never,
+            (false, true) => FenceSaving::AnyRewrite,
+            (false, false) => FenceSaving::Harmless,
+        }
+    }
+}
+
+/// How far a cut-over has got, and so what a failure must undo.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Preparing,
+    Pausing,
+    Fencing,
+    /// The change of the map that opens the lanes may have been proposed.
+    Deciding,
+}
+
+pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
+    let client = &mut args.target.controller_client().await?;
+    let mut handle = JobHandle::read(client).await?.context(NO_IMPORT)?;
+    let source = handle.job.source.address.clone();
+    match handle.job.phase {
+        Following | CuttingOver => {}
+        WayBack => {
+            print_line(format!("The cut-over from {source} is done already."));
+            return Ok(ExitCode::SUCCESS);
+        }
+        Checking | GoingBack | GoneBack => {
+            bail!("the import is not following {source}: see `stripewell status`")
+        }
+    }
+    let import = client.status().await?.import;
+    let mut fence = handle.take_over(client, Following, &args.without).await.context(UNCHANGED)?;
+    // An earlier run may have been killed with the fence up.
+    check_reopened(&fence.lower()?)?;
+    handle.check_cluster_version().context(UNCHANGED)?;
+    fence.check_agreement().context(UNCHANGED)?;
+    if let Some(import) = import.filter(|it| it.count(ShardState::Stopped) > 0) {
+        bail!("{UNCHANGED}: the import has stopped at {}", import.problem().unwrap_or_default());
+    }
+    check_fence_lasts(&mut fence, args.saving()).context(UNCHANGED)?;
+    let mut switch = handle.switch(client, fence)?;
+    let prepared = switch.await_source_writes(Instant::now() + PREPARATION_TIME);
+    let compared =
+        prepared.and_then(|_| compare(&mut switch, args.compare, false)).context(UNCHANGED)?;
+
+    let _signals = defer_signals()?;
+    handle.job.switch.saving = args.saving();
+    let (mut step, mut paused_at) = (Step::Preparing, Instant::now());
+    let outcome = async {
+        handle.store(client, CuttingOver).await?;
+        switch.follow(&handle.job);
+        switch.await_source_writes(Instant::now() + PREPARATION_TIME)?;
+        paused_at = Instant::now();
+        switch.fence.set_deadline(Some(paused_at + CLOSED_TIME));
+        close_source(&mut switch, &handle, paused_at, &mut step)?;
+        step = Step::Deciding;
+        handle.store(client, WayBack).await
+    }
+    .await;
+    switch.fence.set_deadline(None);
+    if let Err(error) = outcome {
+        let is_done = undo(client, &mut handle, &mut switch.fence, step).await;
+        if !is_done.context(format!("{error:#}"))? {
+            return Err(error.context(UNCHANGED));
+        }
+    }
+
+    // The writes that have waited now get `NOPERM`.
+    _ = switch.fence.unpause();
+    let pause = paused_at.elapsed();
+    switch.follow(&handle.job);
+    // This only tidies the count of keys.
+    _ = switch.await_owners();
+    switch.fence.close(false);
+    print_line(format!(
+        "Cut over: {compared} matched, and writes paused for {:.2} s.\n\
+         This cluster serves the clients now, and {source} refuses them with NOPERM.\n\
+         It is sent every change, for `stripewell go-back`, until `stripewell import --finish`.",
+        pause.as_secs_f64()
+    ));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Pauses the source, and fences it once the lanes are equal to it.
+fn close_source(
+    switch: &mut Switch,
+    handle: &JobHandle,
+    start: Instant,
+    step: &mut Step,
+) -> anyhow::Result<()> {
+    *step = Step::Pausing;
+    switch.fence.pause(MAX_PAUSE)?;
+    let (theirs, ours) = switch.await_source_writes(start + CATCH_UP_TIME)?;
+    let keys = format::count(theirs as usize, "key");
+    ensure!(theirs == ours, "the source has {keys}, and this cluster {ours}");
+    switch.compare_suspects()?;
+    switch.track_changes()?;
+
+    *step = Step::Fencing;
+    switch.fence.raise(&handle.claim())?;
+    let saving = handle.job.switch.saving;
+    if saving != FenceSaving::Never {
+        check_saved(&switch.fence.save(saving, start + CLOSED_TIME)?)?;
+    }
+    // The pause rests on a clock, and a failover ends it. Only the fence shows that no write can follow.
+    switch.await_source_writes(start + CLOSED_TIME).map(drop)
+}
+
+/// Opens the source again after a failure at `step`, unless the cut-over has been decided. Returns whether it has.
+async fn undo(
+    client: &mut ControllerClient,
+    handle: &mut JobHandle,
+    fence: &mut Fence,
+    step: Step,
+) -> anyhow::Result<bool> {
+    if (step == Step::Deciding) && settle(client, handle, Following, WayBack).await? {
+        return Ok(true);
+    }
+    let unsaved = match step {
+        Step::Preparing => Ok(Vec::new()),
+        // The pause ends by itself if this fails.
+        Step::Pausing => fence.unpause().map(|()| Vec::new()).or(Ok(Vec::new())),
+        Step::Fencing | Step::Deciding => fence.lower_and_unpause(),
+    };
+    if step < Step::Deciding {
+        settle(client, handle, Following, WayBack).await?;
+    }
+    let unsaved = unsaved
+        .context("some of the source's servers may still refuse their clients: run this again")?;
+    check_reopened(&unsaved).map(|()| false)
+}
+
+/// Fails if some server could come back from a restart with no fence. It changes nothing.
+fn check_fence_lasts(fence: &mut Fence, saving: FenceSaving) -> anyhow::Result<()> {
+    if saving == FenceSaving::Never {
+        return Ok(());
+    }
+    if let Some(server) = fence.absent_servers().next() {
+        bail!(
+            "{server} is down and cannot be fenced, {DANGER}. Bring it back, or add `--without {server}` if it is \
+             gone for good"
+        );
+    }
+    check_saved(&fence.foresee_obstacles(saving)?)
+}
+
+fn check_saved(unsaved: &Unsaved) -> anyhow::Result<()> {
+    let Some((server, obstacle)) = unsaved.first() else { return Ok(()) };
+    bail!(
+        "{server} cannot save its users, {DANGER}: {obstacle}. Or add --unsaved-fence, if no client can reach it \
+         after a restart. That goes for {} in all",
+        format::count(unsaved.len(), "server")
+    )
+}

@@ -1,0 +1,102 @@
+//! A move does no harm to the source's data, its files or its secrets, and opens no source that another has closed.
+
+use std::fs;
+
+use super::fence::check_fenced;
+use super::refusals::expect_refusal;
+use super::way_back::moved_in;
+use super::*;
+
+const TWO_WRITES: &str = "redis.call('SET', 'one', 1) redis.call('SET', 'two', 2)";
+
+fn reopen(cluster: &TestCluster, source: &SourceServers) -> Result<String> {
+    let words = ["go-back", "--lose-unsent-writes", "--from", &source.address(0)];
+    wait_for("the source to be reopened", TEST_TIMEOUT, || cluster.run(&words))
+}
+
+#[test]
+fn a_fenced_source_keeps_the_transactions_of_its_append_only_file() -> Result<()> {
+    for program in ["redis-server".into(), redis_server::valkey_program()] {
+        let mut source = SourceServers::single(program, "--appendonly yes --appendfsync always")?;
+        RawClient::connect(source.address(0))?.call(&["EVAL", TWO_WRITES, "0"])?;
+        let cluster = moved_in(&source)?;
+        cluster.run(&["import", "--finish"])?;
+        source.restart(0)?;
+        wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
+        reopen(&cluster, &source)?;
+        ensure!(source.call(0, "EXISTS one two")? == "2");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_file_of_the_source_is_written_if_that_is_forbidden_or_would_expose_a_secret() -> Result<()> {
+    let source = SourceServers::single("redis-server", "--masterauth a-secret")?;
+    let is_untouched = || anyhow::Ok(fs::read(source.configuration_file(0))?.is_empty());
+    let cluster = TestCluster::start(small_plan())?;
+    ensure!(cluster.run(&["import", "--from", &source.address(0)])?.contains("masterauth"));
+    expect_refusal(&cluster, &["cut-over"], &["masterauth", "--rewrite-config"])?;
+    ensure!(is_untouched()?);
+
+    wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--unsaved-fence"]))?;
+    source.call(0, "ACL SETUSER default allkeys")?;
+    wait_for("the fence", TEST_TIMEOUT, || check_fenced(&source, 0))?;
+    switch(&cluster, "go-back")?;
+    cluster.run(&["import", "--cancel"])?;
+    ensure!(is_untouched()?);
+    Ok(())
+}
+
+#[test]
+fn a_source_that_would_restart_fenced_after_going_back_is_reported() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (present, away) = (folder.path().join("present"), folder.path().join("away"));
+    fs::create_dir(&present)?;
+    fs::write(present.join("users.acl"), "")?;
+    let flags = format!("--aclfile {}/users.acl", present.display());
+    let mut source = SourceServers::single("redis-server", &flags)?;
+    let cluster = moved_in(&source)?;
+    fs::rename(&present, &away)?;
+    wait_for("a report", TEST_TIMEOUT, || {
+        expect_refusal(&cluster, &["go-back"], &["serves its clients", "could not save its users"])
+    })?;
+    source.call(0, "SET key value")?;
+
+    fs::rename(&away, &present)?;
+    cluster.run(&["go-back"])?;
+    source.restart(0)?;
+    source.call(0, "SET key value").map(drop)
+}
+
+#[test]
+fn a_source_is_not_reopened_while_any_node_may_serve() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let mut cluster = moved_in(&source)?;
+    let words = ["go-back", "--lose-unsent-writes", "--from", &source.address(0)];
+    let worker = worker_of(&cluster, 0)?;
+    cluster.kill(ProcessId::Controller(0));
+    expect_refusal(&cluster, &words, &["is running"])?;
+    // With no controller nothing replaces the worker, so only the fence tells of the other nodes.
+    cluster.kill(ProcessId::Node(worker));
+    source.wait_to_hear(0, "CLIENT LIST", "stripewell-move:sender", 0)?;
+    expect_refusal(&cluster, &words, &["takes connections"])?;
+    check_fenced(&source, 0)?;
+
+    let nodes = Vec::from_iter(cluster.running_nodes().into_iter().map(ProcessId::Node));
+    cluster.kill_at_once(&nodes);
+    let mut command = cluster.operator().command(&words);
+    let output = command.args(["--at", &cluster.address(0)]).output()?;
+    ensure!(output.status.success(), "{output:?}");
+    source.call(0, "SET key value").map(drop)
+}
+
+#[test]
+fn a_rehearsal_neither_opens_nor_takes_a_source_that_the_real_move_has_closed() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let rehearsal = TestCluster::start(small_plan())?;
+    rehearsal.run(&["import", "--from", &source.address(0)])?;
+    moved_in(&source)?.run(&["import", "--finish"])?;
+    expect_refusal(&rehearsal, &["cut-over"], &["another move"])?;
+    ensure!(rehearsal.run(&["import", "--cancel"])?.contains("another move"));
+    check_fenced(&source, 0)
+}

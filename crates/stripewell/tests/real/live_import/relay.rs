@@ -1,0 +1,90 @@
+//! Stands in front of a server of the source, so that a test can strike at one step of an operator's command.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use anyhow::Result;
+
+/// Only an operator's command logs in as this user.
+const OPERATOR_USER: &str = "stripewell-move:operator";
+
+/// Picks the request to hold, and then tells the test, which answers when it is to go on.
+struct Trap {
+    is_wanted: Box<dyn FnMut(&str) -> bool + Send>,
+    sprung: Sender<HeldRequest>,
+}
+
+/// A request that the server has not got. Dropping this passes it on.
+pub struct HeldRequest {
+    _release: Sender<()>,
+}
+
+pub struct Relay {
+    pub address: String,
+    trap: Arc<Mutex<Option<Trap>>>,
+}
+
+impl Relay {
+    /// A relay to the server that `target` names at the time of each connection.
+    pub fn start(target: impl Fn() -> String + Send + 'static) -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let relay = Self { address: listener.local_addr()?.to_string(), trap: Arc::default() };
+        let trap = Arc::downgrade(&relay.trap);
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Some(trap) = trap.upgrade() else { return };
+                if let Ok(server) = TcpStream::connect(target()) {
+                    thread::spawn(move || pass_on(client, server, &trap));
+                }
+            }
+        });
+        Ok(relay)
+    }
+
+    pub fn to(address: String) -> Result<Self> {
+        Self::start(move || address.clone())
+    }
+
+    /// Holds the first request of an operator's command that `is_wanted`.
+    pub fn hold(
+        &self,
+        is_wanted: impl FnMut(&str) -> bool + Send + 'static,
+    ) -> Receiver<HeldRequest> {
+        let (sprung, held) = mpsc::channel();
+        *self.trap.lock().unwrap() = Some(Trap { is_wanted: Box::new(is_wanted), sprung });
+        held
+    }
+
+    /// Holds no request.
+    pub fn disarm(&self) {
+        *self.trap.lock().unwrap() = None;
+    }
+}
+
+fn pass_on(mut client: TcpStream, mut server: TcpStream, trap: &Mutex<Option<Trap>>) -> Result<()> {
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let (mut replies, mut reader) = (server.try_clone()?, client.try_clone()?);
+    thread::spawn(move || {
+        _ = std::io::copy(&mut replies, &mut reader);
+        _ = reader.shutdown(Shutdown::Both);
+    });
+    let (mut buffer, mut is_operator) = (vec![0; 1 << 16], false);
+    while let Ok(length @ 1..) = client.read(&mut buffer) {
+        let request = String::from_utf8_lossy(&buffer[..length]);
+        is_operator |= request.contains(OPERATOR_USER);
+        let sprung = trap.lock().unwrap().take_if(|trap| is_operator && (trap.is_wanted)(&request));
+        if let Some(trap) = sprung {
+            let (_release, released) = mpsc::channel();
+            _ = trap.sprung.send(HeldRequest { _release });
+            _ = released.recv();
+        }
+        if server.write_all(&buffer[..length]).is_err() {
+            break;
+        }
+    }
+    Ok(server.shutdown(Shutdown::Both)?)
+}

@@ -1,0 +1,190 @@
+//! No fault of the source makes a switch lose a write, or claim a success that it has not had.
+
+use super::refusals::expect_refusal;
+use super::relay::Relay;
+use super::way_back::{go_back_and_compare, moved_in};
+use super::*;
+
+fn empty_valkey(flags: &str) -> Result<SourceServers> {
+    SourceServers::single(redis_server::valkey_program(), flags)
+}
+
+pub fn await_problem(cluster: &TestCluster, phrase: &str) -> Result<()> {
+    await_import(cluster, phrase, |it| it.problem().is_some_and(|it| it.contains(phrase))).map(drop)
+}
+
+pub fn make_replica(source: &SourceServers, server: usize, master: usize) -> Result<()> {
+    let address = source.address(master).replace(':', " ");
+    source.call(server, &format!("REPLICAOF {address}"))?;
+    source.wait_to_hear(server, "INFO replication", "master_link_status:up", 1)
+}
+
+/// Does what Sentinel does when server 0 dies, and waits until the map knows.
+fn fail_over(cluster: &TestCluster, source: &mut SourceServers, heir: usize) -> Result<()> {
+    source.kill_without_loss(0, heir)?;
+    source.call(heir, "REPLICAOF NO ONE")?;
+    let address = source.address(heir);
+    await_import(cluster, "the heir", |it| it.shards[0].master == address && it.lag_ms().is_some())
+        .map(drop)
+}
+
+#[test]
+fn a_cut_over_is_refused_while_a_replaced_master_says_that_it_is_the_master() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let heir = source.add_replica(0)?;
+    source.call(0, "SET old 1")?;
+    source.call(0, "SAVE")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    fail_over(&cluster, &mut source, heir)?;
+    source.call(heir, "SET new 2")?;
+    expect_refusal(&cluster, &["cut-over"], &[&source.address(0), "--without"])?;
+
+    source.restart(0)?;
+    expect_refusal(&cluster, &["cut-over"], &["say that they are the master"])?;
+    await_problem(&cluster, "say that they are the master")?;
+    make_replica(&source, 0, heir)?;
+    switch(&cluster, "cut-over")?;
+    ensure!(contents_of_cluster(&cluster.target())?.len() == 2);
+    ensure!(source.figure(heir, "sync_full")? <= 1, "only the old master was to be copied to");
+    (0..2).try_for_each(|server| fence::check_fenced(&source, server))
+}
+
+#[test]
+fn going_back_is_refused_while_a_replaced_master_says_that_it_is_the_master() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let heir = source.add_replica(0)?;
+    source.call(0, "SET old 1")?;
+    let cluster = moved_in(&source)?;
+    fail_over(&cluster, &mut source, heir)?;
+    source.restart(0)?;
+    write_all(&cluster, "SET new 2")?;
+    for words in [&["go-back"][..], &["go-back", "--lose-unsent-writes"]] {
+        expect_refusal(&cluster, words, &["say that they are the master"])?;
+    }
+    write_all(&cluster, "SET newer 3")?;
+    make_replica(&source, 0, heir)?;
+    go_back_and_compare(&cluster, &source, heir)
+}
+
+#[test]
+fn a_master_that_restarts_with_less_does_not_replace_the_copy_unasked() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    source.call(0, "MSET one 1 two 2")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.restart(0)?;
+    await_problem(&cluster, "the copy here is kept")?;
+    expect_refusal(&cluster, &["cut-over"], &["has restarted"])?;
+    ensure!(source.figure(0, "sync_full")? == 0);
+
+    source.call(0, "SET three 3")?;
+    cluster.run(&["import"])?;
+    switch(&cluster, "cut-over")?;
+    ensure!(contents_of_cluster(&cluster.target())?.into_keys().eq(["three"]));
+    Ok(())
+}
+
+#[test]
+fn a_source_that_crashes_as_it_is_opened_gets_every_key_again_or_stays_closed() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    source.call(0, "MSET old 1 deleted 1")?;
+    source.call(0, "SAVE")?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+    switch(&cluster, "cut-over")?;
+    write_all(&cluster, "SET new 2, DEL deleted")?;
+    let expected = contents_of_cluster(&cluster.target())?;
+
+    let held = relay.hold(|request| request.contains("DELUSER"));
+    let mut go_back = cluster.operator().command(&["go-back", "--at", &cluster.address(0)]);
+    let mut go_back = go_back.spawn()?;
+    // On a busy machine the command may give up to keep its pause short.
+    let request = wait_for("the last step", TEST_TIMEOUT, || {
+        if go_back.try_wait()?.is_some() {
+            go_back =
+                cluster.operator().command(&["go-back", "--at", &cluster.address(0)]).spawn()?;
+        }
+        Ok(held.try_recv()?)
+    })?;
+    source.restart(0)?;
+    drop(request);
+    ensure!(!go_back.wait()?.success());
+
+    expect_refusal(&cluster, &["go-back"], &["has restarted", "--resend"])?;
+    expect_refusal(&cluster, &["import", "--cancel"], &["only copy"])?;
+    fence::check_fenced(&source, 0)?;
+    cluster.run(&["go-back", "--resend"])?;
+    check_same(&expected, &contents_of_server(&ClusterTarget::at(vec![source.address(0)]))?)?;
+    cluster.run(&["import", "--cancel"]).map(drop)
+}
+
+#[test]
+fn keys_that_the_source_has_evicted_are_reported_and_sent_again() -> Result<()> {
+    let source = empty_valkey("--maxmemory-policy volatile-lru")?;
+    source.call(0, "SET old 1")?;
+    let cluster = moved_in(&source)?;
+    write_all(&cluster, "SET session token EX 86400")?;
+    source.wait_to_hear(0, "INFO keyspace", "keys=2,", 1)?;
+    source.call(0, "CONFIG SET maxmemory 1")?;
+    source.wait_to_hear(0, "INFO stats", "evicted_keys:1\r", 1)?;
+    await_problem(&cluster, "evicts keys")?;
+    source.call(0, "CONFIG SET maxmemory 0")?;
+    go_back_and_compare(&cluster, &source, 0)
+}
+
+#[test]
+fn a_replica_that_freezes_as_it_is_fenced_does_not_keep_the_master_closed() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let replica = source.add_replica(0)?;
+    let relay = Relay::to(source.address(replica))?;
+    let (_, port) = relay.address.split_once(':').context("an address has a port")?;
+    source.call(replica, &format!("CONFIG SET replica-announce-port {port}"))?;
+    source.call(0, "CLIENT KILL TYPE replica")?;
+    source.wait_to_hear(0, "INFO replication", &format!("port={port},state=online"), 1)?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+
+    let held = relay.hold(|request| request.contains("keys-of"));
+    let words = ["cut-over", "--at", &cluster.address(0)];
+    let mut cut_over = cluster.operator().command(&words).spawn()?;
+    let request = wait_for("the fence", TEST_TIMEOUT, || {
+        if cut_over.try_wait()?.is_some() {
+            cut_over = cluster.operator().command(&words).spawn()?;
+        }
+        Ok(held.try_recv()?)
+    })?;
+    let frozen_at = std::time::Instant::now();
+    wait_for("a write", TEST_TIMEOUT, || source.call(0, "SET key value"))?;
+    // The replica's own timeout is 3 s.
+    ensure!(frozen_at.elapsed() < Duration::from_millis(2700), "{:?}", frozen_at.elapsed());
+    ensure!(!cut_over.wait()?.success());
+    drop(request);
+    source.call(replica, "GET key").map(drop)
+}
+
+#[test]
+fn a_switch_outlasts_the_sources_timeout_for_idle_clients() -> Result<()> {
+    let mut source = empty_valkey("")?;
+    let replica = source.add_replica(0)?;
+    source.call(replica, "CONFIG SET timeout 1")?;
+    let relay = Relay::to(source.address(0))?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &relay.address])?;
+
+    let held = relay.hold(|request| request.contains("SCAN"));
+    let source = &source;
+    thread::scope(|scope| {
+        let comparison = scope.spawn(move || {
+            let _request = held.recv_timeout(TEST_TIMEOUT)?;
+            source.wait_to_hear(replica, "CLIENT LIST", "stripewell-move:operator", 0)
+        });
+        // On a busy machine the command may give up to keep its pause short.
+        let failure = cluster.run(&["cut-over"]).err().map(|error| format!("{error:#}"));
+        ensure!(!failure.as_ref().is_some_and(|it| it.contains("hung up")), "{failure:?}");
+        comparison.join().expect("it does not panic")
+    })?;
+    switch(&cluster, "cut-over")?;
+    fence::check_fenced(source, replica)
+}
