@@ -218,6 +218,15 @@ pub fn key(name: &[u8]) -> String {
     format!("\"{}{}\"", start.escape_ascii(), if start == name { "" } else { "..." })
 }
 
+/// The `text` with all that it quotes left out, for readers who may not see a [`key`]. A key's name is often a
+/// secret, such as a session's token, and a server's error may quote one too.
+pub fn without_keys(text: &str) -> String {
+    match text.find('"').zip(text.rfind('"')) {
+        Some((first, last)) => format!("{}\"...\"{}", &text[..first], &text[last + 1..]),
+        None => text.to_owned(),
+    }
+}
+
 /// `950`, `17.2k`, `4.00M`.
 pub fn amount(number: u64) -> String {
     scaled(number, 1000.0, &["", "k", "M", "G", "T"])

@@ -16,6 +16,18 @@ pub struct ImportStatus {
     pub shards: Vec<ShardProgress>,
 }
 
+impl ClusterStatus {
+    /// The warnings, as a reader with no credential may see them. Only an import's can name a key.
+    pub fn public_warnings(&self) -> Vec<String> {
+        let problem = self.import.as_ref().and_then(ImportStatus::problem);
+        let hide = |warning: &String| match &problem {
+            Some(problem) => warning.replace(problem, &format::without_keys(problem)),
+            None => warning.clone(),
+        };
+        self.warnings.iter().map(hide).collect()
+    }
+}
+
 impl ImportStatus {
     pub(crate) fn of(map: &ClusterMap, status: &ClusterStatus) -> Option<Self> {
         let job = map.settings.import.as_ref()?;

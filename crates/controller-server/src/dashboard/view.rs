@@ -47,7 +47,7 @@ pub fn render(status: &ClusterStatus, trend: &VecDeque<TrendSample>) -> String {
         "health": status.health,
         "verdict": format::headline(status),
         "summary": status.summary,
-        "warnings": lost.iter().chain(&status.suspended_reason).chain(&voters).chain(&status.warnings).collect::<Vec<_>>(),
+        "warnings": lost.iter().chain(&status.suspended_reason).chain(&voters).chain(&status.public_warnings()).collect::<Vec<_>>(),
         "cluster": status.cluster,
         "code": status.code,
         "slack": status.slack,
