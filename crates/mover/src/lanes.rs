@@ -211,7 +211,9 @@ impl LaneClient {
         if !self.nodes.contains_key(address) {
             let tls = credentials.tls().map(|tls| tls.client(address)).transpose()?;
             let mut node = Connection::open(address, tls, &self.stop)?;
-            node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]])?;
+            node.run(&["AUTH", IMPORT_USER, &credentials.import_passwords()[0]]).context(
+                "cannot log in to a node. A live import needs the cluster secret, unless the nodes listen only on loopback",
+            )?;
             self.nodes.insert(address.to_owned(), node);
         }
         Ok(self.nodes.get_mut(address).expect("it is open"))

@@ -102,6 +102,7 @@ impl Worker {
         let problem = problem.or_else(|| self.state.knowledge().warning.clone());
         self.state.update(|progress| {
             if let Some(problem) = problem.as_ref().filter(|_| progress.problem != problem) {
+                let problem = status::format::without_keys(problem);
                 tracing::warn!(master = %progress.master, "the import is held up: {problem}");
             }
             progress.problem = problem;

@@ -193,8 +193,7 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
         txn.reply.bulk(mark);
         return Ok(());
     }
-    // A command deletes a key rather than give it an expiry that has passed.
-    txn.now_us = 0;
+    let now_us = txn.now_us;
     let (mut parser, mut reached) = (RequestParser::default(), 0);
     for (position, mut commands) in words.skip(2).pairs() {
         while !commands.is_empty() {
@@ -202,6 +201,10 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
             let Some(request) = parsed.ok().flatten().filter(|it| !it.args.is_empty()) else {
                 return exceed(SYNTAX);
             };
+            // A command deletes a key rather than give it an expiry that has passed, so it is told no time. But a
+            // new consumer of a stream is last seen now, and the source's stream does not say when that was.
+            let needs_time = request.args[0].eq_ignore_ascii_case(b"xgroup");
+            txn.now_us = if needs_time { now_us } else { 0 };
             apply_command(txn, part, request.args)?;
             commands = &commands[request.length..];
         }

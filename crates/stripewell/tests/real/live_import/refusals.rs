@@ -180,3 +180,25 @@ fn no_client_can_send_an_imports_requests() -> Result<()> {
     ensure!(client.call(&["AUTH", "stripewell import", ""])?.starts_with("-WRONGPASS"));
     Ok(())
 }
+
+#[test]
+fn the_key_at_which_an_import_stops_is_in_no_page_and_no_log() -> Result<()> {
+    const KEY: &str = "session:9f8e7d6c";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, &format!("SET {KEY} token"))?;
+    source.call(0, &format!("COPY {KEY} elsewhere"))?;
+    source_faults::await_problem(&cluster, KEY)?;
+    let page = crate::fixture::await_response(
+        &cluster,
+        ProcessId::Controller(0),
+        "/view.json",
+        "has stopped",
+    )?;
+    ensure!(!page.contains(KEY), "{page}");
+    for node in cluster.nodes() {
+        ensure!(!cluster.supervised(ProcessId::Node(node)).process().log().contains(KEY));
+    }
+    Ok(())
+}

@@ -57,11 +57,6 @@ impl Relay {
         *self.trap.lock().unwrap() = Some(Trap { is_wanted: Box::new(is_wanted), sprung });
         held
     }
-
-    /// Holds no request.
-    pub fn disarm(&self) {
-        *self.trap.lock().unwrap() = None;
-    }
 }
 
 fn pass_on(mut client: TcpStream, mut server: TcpStream, trap: &Mutex<Option<Trap>>) -> Result<()> {

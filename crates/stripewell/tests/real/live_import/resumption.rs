@@ -153,3 +153,20 @@ fn an_import_stays_within_the_bound_on_memory() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_consumer_that_is_made_during_an_import_has_just_been_seen() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, "XGROUP CREATE jobs workers $ MKSTREAM")?;
+    source.call(0, "XGROUP CREATECONSUMER jobs workers fresh")?;
+    switch(&cluster, "cut-over")?;
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let (slot, mut question) = (Slot(commands::slot_of(b"jobs").0), redis::cmd("XINFO"));
+    question.arg("CONSUMERS").arg("jobs").arg("workers");
+    let consumers = wait_for("the consumers", TEST_TIMEOUT, || Ok(client.ask(slot, &question)?))?;
+    let consumers: Vec<BTreeMap<String, Value>> = redis::from_redis_value(consumers)?;
+    ensure!(matches!(consumers[0]["idle"], Value::Int(..3_600_000)), "{consumers:?}");
+    Ok(())
+}
