@@ -17,7 +17,7 @@ Both switches ran against a master that Sentinel had replaced, so they now ask e
 |Refuse if two servers say that they are masters.|Not enough: the real one may be the one that is silent.|
 |Record every server and the master's `run_id` in the map, and judge all answers together.|Chosen. `import::Survey` decides, with no I/O.|
 
-The recorded master stays the master while it says so. Another is accepted if its replication id succeeds the recorded one, or if every server answers and agrees. A master that restarts from its RDB file also names its former self as its predecessor, so an heir must have another address. A restarted master may have lost writes, so the import then stops and keeps its copy until the operator asks for a new one.
+The recorded master stays the master while it says so. Another is accepted if its replication id succeeds the recorded one, or if every server answers and agrees. A master that restarts from its RDB file also names its former self as its predecessor, so an heir must be a process that was seen as a replica. A restarted master may have lost writes, so the import then stops and keeps its copy until the operator asks for a new one.
 
 **Tests.** `a_cut_over_is_refused_while_a_replaced_master_says_that_it_is_the_master`, `going_back_is_refused_while_a_replaced_master_says_that_it_is_the_master`, `a_master_that_restarts_with_less_does_not_replace_the_copy_unasked`.
 

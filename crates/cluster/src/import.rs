@@ -91,8 +91,9 @@ pub struct ShardRecord {
     pub histories: Vec<String>,
     /// The former masters that have not answered since their replicas succeeded them.
     pub replaced: Vec<String>,
-    /// The servers that have been masters beside the accepted one, and so may lack any number of its writes.
-    pub rivals: Vec<String>,
+    /// The run ids of the processes that were replicas when they last answered. Any other that becomes the master
+    /// may lack any number of writes, whatever history it names.
+    pub replicas: Vec<String>,
     /// Writes that have passed the fence, unless the operator has given them up.
     pub stray_writes: Option<StrayWrites>,
 }

@@ -81,7 +81,7 @@ pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
-pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
+pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,
 };

@@ -4,23 +4,17 @@
 //! reply that arrives is passed to [`ShardFeed::handle_reply`] in order. A lost request or reply needs no
 //! report, since the next round sends again whatever no mark has been seen to cover.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use cluster::HashSlot;
 use commands::CLEARED_POSITION;
 use resp::RespReply;
 
+use crate::detour::{Detour, KeyCopies};
 use crate::mark::{Mark, Stage, position_under};
 use crate::part::{Part, PartTable};
+use crate::queue::{Entry, WriteQueue};
 use crate::server_info::Lineage;
-
-/// A batch is a transaction, in which a write costs more the more pages have been written before it.
-const MAX_BATCH_BYTES: usize = 16 << 10;
-const MAX_BATCH_WEIGHT: usize = 64;
-/// What a queued entry takes, besides its commands.
-const ENTRY_OVERHEAD_BYTES: usize = 48;
-/// A command can run out of time through no fault of its own, so it is tried this often.
-const MAX_ATTEMPTS: u8 = 5;
 
 /// Why a feed cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,26 +37,16 @@ pub struct FeedRequest {
     pub bytes: Vec<u8>,
 }
 
-/// The commands that take a part to one position.
-struct Entry {
-    position: u64,
-    commands: Vec<u8>,
-    /// About how many keys or members they write.
-    weight: usize,
-}
-
 #[derive(Default)]
 struct PartFeed {
     /// The part's mark, as its owner last gave it.
     mark: Vec<u8>,
-    /// The position that the part is known to have reached in the present stage.
+    /// The position that the part is known to have reached in the present stage, or that its detour takes it to.
     saved: Option<u64>,
-    /// In order of position, and all beyond `saved`.
-    queue: VecDeque<Entry>,
-    /// Up to this position each entry is sent alone, to find the one that has made a batch fail.
-    isolates_until: Option<u64>,
-    /// How often the first entry has failed alone.
-    failures: u8,
+    /// Its entries are all beyond `saved`.
+    queue: WriteQueue,
+    /// The writes that come before those of `queue`, if some of them cannot be replayed.
+    detour: Option<Box<Detour>>,
     /// Whether a request of this round has failed. The later ones expected it to succeed.
     has_failed: bool,
 }
@@ -80,11 +64,15 @@ pub struct ShardFeed {
     position: u64,
     queued_bytes: usize,
     obstacle: Option<String>,
+    /// A name that no other feed has. With the number of the round, it names a detour.
+    name: String,
+    rounds: u64,
 }
 
 impl ShardFeed {
-    /// A feed for parts that have these `marks`. Go on with [`Self::resume`] or [`Self::begin_clearing`].
-    pub fn new(table: PartTable, marks: impl IntoIterator<Item = Vec<u8>>) -> Self {
+    /// A feed for parts that have these `marks`, which `name` tells from all others. Go on with [`Self::resume`] or
+    /// [`Self::begin_clearing`].
+    pub fn new(table: PartTable, marks: impl IntoIterator<Item = Vec<u8>>, name: String) -> Self {
         let parts =
             Vec::from_iter(marks.into_iter().map(|mark| PartFeed { mark, ..Default::default() }));
         assert_eq!(parts.len(), table.parts().len(), "each part has one mark");
@@ -96,6 +84,8 @@ impl ShardFeed {
             position: 0,
             queued_bytes: 0,
             obstacle: None,
+            name,
+            rounds: 0,
         }
     }
 
@@ -135,15 +125,15 @@ impl ShardFeed {
         ))
     }
 
-    /// Begins a new copy, which `name` tells from all others, by deleting the keys of every part.
-    pub fn begin_clearing(&mut self, name: &str) {
-        self.begin(Stage::Clearing, name, CLEARED_POSITION);
+    /// Begins this feed's one copy, by deleting the keys of every part.
+    pub fn begin_clearing(&mut self) {
+        self.begin(Stage::Clearing, &self.name.clone(), CLEARED_POSITION);
     }
 
     /// Goes on to the pieces of a snapshot, whose positions count from 1.
-    pub fn begin_copying(&mut self, name: &str) {
+    pub fn begin_copying(&mut self) {
         assert!(self.stage == Stage::Clearing && self.is_settled(), "the parts must be empty");
-        self.begin(Stage::Copying, name, 0);
+        self.begin(Stage::Copying, &self.name.clone(), 0);
     }
 
     /// Goes on to the stream that follows the snapshot, which must have ended and matched its checksum.
@@ -162,37 +152,16 @@ impl ShardFeed {
         }
     }
 
-    /// Queues a command that writes about `weight` keys or members in `slot`, and is part of reaching
-    /// `position`. Call [`Self::advance`] before the next round.
-    pub(crate) fn push(
-        &mut self,
-        position: u64,
-        slot: HashSlot,
-        command: Vec<u8>,
-        weight: usize,
-    ) -> Result<(), FeedError> {
-        assert!(position > self.position && self.stage != Stage::Clearing);
+    /// Queues commands that write to `slot`. Call [`Self::advance`] before the next round.
+    pub(crate) fn push(&mut self, slot: HashSlot, entry: Entry) -> Result<(), FeedError> {
+        assert!(entry.position > self.position && self.stage != Stage::Clearing);
         let index = self.table.index_of(slot).ok_or_else(|| {
             FeedError::Inapplicable(format!(
                 "it has a key of slot {slot}, which was another master's. Slots must not move during \
                  an import: if they have, cancel it and start anew"
             ))
         })?;
-        let part = &mut self.parts[index];
-        if part.saved >= Some(position) {
-            return Ok(());
-        }
-        self.queued_bytes += command.len();
-        match part.queue.back_mut().filter(|last| last.position == position) {
-            Some(last) => {
-                last.commands.extend(command);
-                last.weight += weight;
-            }
-            None => {
-                self.queued_bytes += ENTRY_OVERHEAD_BYTES;
-                part.queue.push_back(Entry { position, commands: command, weight });
-            }
-        }
+        self.parts[index].account_to(&mut self.queued_bytes, |part| part.push(entry));
         Ok(())
     }
 
@@ -209,11 +178,22 @@ impl ShardFeed {
 
     /// The position up to which every write is saved.
     pub fn saved_position(&self) -> u64 {
-        let firsts = self
-            .parts
-            .iter()
-            .filter_map(|part| part.queue.iter().find(|it| !it.commands.is_empty()));
-        firsts.map(|entry| entry.position - 1).min().unwrap_or(self.position)
+        let firsts = self.parts.iter().filter_map(PartFeed::first_write);
+        firsts.map(|position| position - 1).min().unwrap_or(self.position)
+    }
+
+    /// Some keys that the master must be asked for, at one moment, since a command on them cannot be replayed.
+    pub fn wanted_keys(&self) -> Option<&BTreeSet<Vec<u8>>> {
+        self.parts.iter().find_map(PartFeed::wanted_keys)
+    }
+
+    /// Takes the answer to the latest [`Self::wanted_keys`]. Nothing else may have been called since.
+    pub fn handle_copies(&mut self, copies: KeyCopies) -> Result<(), FeedError> {
+        assert!(copies.offset >= self.position, "the copies must be newer than what has been read");
+        let part = self.parts.iter_mut().find(|part| part.wanted_keys().is_some());
+        part.expect("some keys were wanted").account_to(&mut self.queued_bytes, |part| {
+            part.detour.as_mut().expect("only a detour wants keys").handle_copies(copies)
+        })
     }
 
     /// The memory that the queues take.
@@ -238,6 +218,8 @@ impl ShardFeed {
     pub fn poll_requests(&mut self, moves_idle_marks: bool) -> Vec<FeedRequest> {
         let mut requests = Vec::new();
         self.obstacle = None;
+        self.rounds += 1;
+        let detour_header = Mark::header(Stage::Detour, &format!("{} {}", self.name, self.rounds));
         for (index, (feed, &part)) in self.parts.iter_mut().zip(self.table.parts()).enumerate() {
             feed.has_failed = false;
             let mut send = |bytes| requests.push(FeedRequest { index, part, bytes });
@@ -248,21 +230,21 @@ impl ShardFeed {
                 }
                 continue;
             }
-            // A part that was ahead when the feed resumed keeps its mark until the others have caught up.
-            let is_behind = marked < Some(self.position) && feed.saved <= Some(self.position);
-            let last = feed.queue.back().map(|entry| entry.position);
-            if is_behind && last < Some(self.position) && (moves_idle_marks || last.is_some()) {
-                // A part that is stalled needs only the latest of these.
-                if feed.queue.pop_back_if(|entry| entry.commands.is_empty()).is_none() {
-                    self.queued_bytes += ENTRY_OVERHEAD_BYTES;
+            feed.account_to(&mut self.queued_bytes, |feed| {
+                let was_on_detour = feed.detour.is_some();
+                feed.plan_detour(self.position, &detour_header);
+                if let Some(detour) = &feed.detour {
+                    return detour.queue.send(part, &feed.mark, &detour.header, send);
                 }
-                feed.queue.push_back(Entry {
-                    position: self.position,
-                    commands: Vec::new(),
-                    weight: 0,
-                });
-            }
-            feed.batches(part, &self.header, send);
+                // A part that was ahead when the feed resumed keeps its mark until the others have caught up.
+                let is_behind = marked < Some(self.position) && feed.saved <= Some(self.position);
+                let last = feed.queue.last_position();
+                let moves_mark = moves_idle_marks || was_on_detour || last.is_some();
+                if is_behind && last < Some(self.position) && moves_mark {
+                    feed.queue.push_mark(self.position);
+                }
+                feed.queue.send(part, &feed.mark, &self.header, send);
+            });
         }
         requests
     }
@@ -287,68 +269,89 @@ impl ShardFeed {
         };
         // Another worker may have moved the mark along the same stream, which does no harm. A scan's
         // cursors do not rise.
-        let position = position_under(&self.header, mark)
-            .filter(|&position| self.stage == Stage::Clearing || Some(position) >= feed.saved)
-            .ok_or(FeedError::Overtaken)?;
+        let position = match &feed.detour {
+            Some(detour) => position_under(&detour.header, mark),
+            None => position_under(&self.header, mark)
+                .filter(|&position| self.stage == Stage::Clearing || Some(position) >= feed.saved),
+        };
+        let position = position.ok_or(FeedError::Overtaken)?;
         feed.mark = mark.to_vec();
-        feed.saved = Some(position);
-        feed.failures = 0;
-        while let Some(entry) = feed.queue.pop_front_if(|entry| entry.position <= position) {
-            self.queued_bytes -= entry.commands.len() + ENTRY_OVERHEAD_BYTES;
+        if feed.detour.is_none() {
+            feed.saved = Some(position);
         }
-        if feed.queue.is_empty() {
-            feed.queue = VecDeque::new();
-        }
+        feed.account_to(&mut self.queued_bytes, |feed| feed.sent_queue().confirm(position));
         Ok(())
     }
 }
 
 impl PartFeed {
-    /// Sends the whole queue, in batches that each expect the mark which the one before will leave.
-    fn batches(&self, part: Part, header: &[u8], mut send: impl FnMut(Vec<u8>)) {
-        let mut entries = self.queue.iter().peekable();
-        let mut expected = self.mark.clone();
-        while let Some(first) = entries.next() {
-            let (mut batch, mut bytes, mut weight) =
-                (vec![first], first.commands.len(), first.weight);
-            let is_alone = Some(first.position) <= self.isolates_until;
-            while let Some(next) = entries.next_if(|next| {
-                let fits = (bytes + next.commands.len() <= MAX_BATCH_BYTES)
-                    && (weight + next.weight <= MAX_BATCH_WEIGHT);
-                fits && !is_alone
-            }) {
-                bytes += next.commands.len();
-                weight += next.weight;
-                batch.push(next);
-            }
-            let positions = Vec::from_iter(batch.iter().map(|entry| entry.position.to_string()));
-            let pairs = positions
-                .iter()
-                .zip(&batch)
-                .flat_map(|(position, entry)| [position.as_bytes(), &entry.commands]);
-            send(part.request(
-                "APPLY",
-                &Vec::from_iter([&expected[..], header].into_iter().chain(pairs)),
-            ));
-            expected = [header, &batch[batch.len() - 1].position.to_le_bytes()].concat();
+    fn queued_bytes(&self) -> usize {
+        self.queue.bytes() + self.detour.as_ref().map_or(0, |detour| detour.queue.bytes())
+    }
+
+    /// Makes a `change`, and keeps the `total_bytes` of all parts' queues right.
+    fn account_to<T>(&mut self, total_bytes: &mut usize, change: impl FnOnce(&mut Self) -> T) -> T {
+        *total_bytes -= self.queued_bytes();
+        let outcome = change(self);
+        *total_bytes += self.queued_bytes();
+        outcome
+    }
+
+    /// The queue from which the latest round was sent.
+    fn sent_queue(&mut self) -> &mut WriteQueue {
+        self.detour.as_mut().map_or(&mut self.queue, |detour| &mut detour.queue)
+    }
+
+    fn first_write(&self) -> Option<u64> {
+        self.detour.as_ref().map(|detour| detour.first_write).or_else(|| self.queue.first_write())
+    }
+
+    fn wanted_keys(&self) -> Option<&BTreeSet<Vec<u8>>> {
+        self.detour.as_ref()?.wanted_keys()
+    }
+
+    fn push(&mut self, entry: Entry) {
+        if self.saved >= Some(entry.position) {
+            return;
+        }
+        match self.detour_beyond(entry.position - 1) {
+            Some(detour) => detour.push(entry),
+            None => self.queue.push(entry),
         }
     }
 
-    /// The batch that begins the queue has been rolled back.
+    /// The detour, if it must still take the writes after `position`. All up to there have been pushed.
+    fn detour_beyond(&mut self, position: u64) -> Option<&mut Detour> {
+        let detour = self.detour.as_deref_mut().filter(|detour| detour.has_stale_keys())?;
+        // No lesser mark may be built on, since `queue` lacks the writes that the detour has taken.
+        self.saved = Some(position);
+        detour.advance(position);
+        detour.has_stale_keys().then_some(detour)
+    }
+
+    /// Begins, changes or ends the detour, between two rounds. New marks get this `header`.
+    fn plan_detour(&mut self, position: u64, header: &[u8]) {
+        if let Some(detour) = self.detour.as_mut().filter(|it| it.queue.has_unreplayable()) {
+            detour.replan(header.to_vec());
+        }
+        let has_stale_keys = self.detour.as_ref().is_some_and(|detour| detour.has_stale_keys());
+        if (has_stale_keys || self.queue.has_unreplayable())
+            && let Some(first_write) = self.queue.first_write()
+        {
+            let detour =
+                self.detour.get_or_insert_with(|| Detour::new(header.to_vec(), first_write).into());
+            self.queue.take().into_iter().for_each(|entry| detour.push(entry));
+        }
+        if self.detour_beyond(position).is_none() {
+            self.detour.take_if(|detour| detour.queue.is_empty());
+        }
+    }
+
+    /// Only the first failure of a round counts, since the later batches expected that one to succeed.
     fn handle_failure(&mut self, reason: &str) -> Result<(), FeedError> {
-        if std::mem::replace(&mut self.has_failed, true) {
-            return Ok(());
-        }
-        let first = self.queue.front().map(|entry| entry.position);
-        if first > self.isolates_until {
-            self.isolates_until =
-                self.queue.iter().take(MAX_BATCH_WEIGHT).next_back().map(|it| it.position);
-            return Ok(());
-        }
-        self.failures += 1;
-        match self.failures {
-            ..MAX_ATTEMPTS => Ok(()),
-            _ => Err(FeedError::Inapplicable(reason.to_owned())),
+        match std::mem::replace(&mut self.has_failed, true) {
+            true => Ok(()),
+            false => self.sent_queue().handle_failure(reason),
         }
     }
 }

@@ -8,15 +8,18 @@
 //!
 //! - [`ShardFeed`] queues a shard's writes for its parts, and knows where to resume.
 //! - `snapshot` and `stream` turn what a master sends into those writes.
+//! - `detour` has keys copied again, in place of commands that cannot be replayed.
 //! - [`ServerInfo`] and [`Topology`] read what the source says of itself.
 //! - A [`Survey`] of a shard's servers decides which is the master, and whether they all agree.
 //! - [`fence`] works out how to keep clients from the source's keys, and how to let them back.
 //! - [`saving`] decides whether a server can be made to keep its fence through a restart, with no harm.
 
+mod detour;
 mod feed;
 pub mod fence;
 mod mark;
 mod part;
+mod queue;
 pub mod saving;
 mod server_info;
 mod snapshot;
@@ -24,6 +27,7 @@ mod stream;
 mod survey;
 mod topology;
 
+pub use detour::{DumpedValue, KeyCopies};
 pub use feed::{FeedError, FeedRequest, ShardFeed};
 pub use mark::{Mark, Stage};
 pub use part::{Inspection, Part, PartTable};

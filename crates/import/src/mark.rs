@@ -15,16 +15,18 @@ pub enum Stage {
     Copying,
     /// The part is as the shard was at this offset of its replication stream.
     Streaming,
+    /// Some of the part's keys are being copied again, and so many steps of that are done.
+    Detour,
 }
 
-const STAGES: [Stage; 3] = [Stage::Clearing, Stage::Copying, Stage::Streaming];
+const STAGES: [Stage; 4] = [Stage::Clearing, Stage::Copying, Stage::Streaming, Stage::Detour];
 
 /// How much of a shard a part holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mark {
     /// What is being done to the part.
     pub stage: Stage,
-    /// The master's replication id, or before the stream, a name that one copy has chosen at random.
+    /// The master's replication id, or in the other stages, a name that one worker has chosen at random.
     pub history: String,
     /// How far the stage has got.
     pub position: u64,

@@ -7,6 +7,7 @@ use rdb::{FileKey, FileReader, RdbError, Value};
 use resp::encode_request;
 
 use crate::feed::{FeedError, ShardFeed};
+use crate::queue::{Entry, EntryKind};
 
 /// Why a snapshot was not read to its end.
 #[derive(Debug, thiserror::Error)]
@@ -60,39 +61,48 @@ impl<R: BufRead> SnapshotReader<R> {
             let Some(key) = &self.key else { return Ok(false) };
             self.keys += 1;
             if let Some(name) = key.unsupported_type {
-                return Err(refusal(key, &format!("holding a {name}")).into());
+                return Err(refusal(&key.name, &format!("holding a {name}")).into());
             }
         }
     }
 }
 
 fn push_piece(key: &FileKey, piece: &Value, feed: &mut ShardFeed) -> Result<(), FeedError> {
-    let limit = piece.exceeded_limit(&key.name);
-    if let Some(limit) = limit.or((key.database != 0).then_some("in databases other than 0")) {
-        return Err(refusal(key, limit));
+    let commands = encode_piece(&key.name, key.expires_at_ms, piece)?;
+    if key.database != 0 {
+        return Err(refusal(&key.name, "in databases other than 0"));
     }
-    let expiry = key.expires_at_ms.map(|at_ms| at_ms.max(1).to_string());
-    let mut command = Vec::with_capacity(key.name.len() + piece.raw_bytes() + 80);
-    match (piece, expiry.as_ref().map(String::as_bytes)) {
-        (Value::String(bytes), None) => {
-            encode_request(&mut command, &[b"SET", &key.name[..], bytes])
-        }
-        (Value::String(bytes), Some(at_ms)) => {
-            encode_request(&mut command, &[b"SET", &key.name[..], bytes, b"PXAT", at_ms]);
-        }
-        (_, at_ms) => {
-            let words =
-                [PIECE_WORD.as_bytes(), &key.name, at_ms.unwrap_or(b"0"), &rdb::dump(piece)];
-            encode_request(&mut command, &words);
-        }
-    }
-    let position = feed.position() + 1;
-    feed.push(position, slot_of(&key.name), command, piece.member_count().max(1))?;
+    let (position, weight) = (feed.position() + 1, piece.member_count().max(1));
+    feed.push(slot_of(&key.name), Entry { position, commands, weight, kind: EntryKind::Copied })?;
     feed.advance(position);
     Ok(())
 }
 
-fn refusal(key: &FileKey, limit: &str) -> FeedError {
-    let name = status::format::key(&key.name);
+/// The command that adds a `piece` to a key.
+pub(crate) fn encode_piece(
+    key: &[u8],
+    expires_at_ms: Option<u64>,
+    piece: &Value,
+) -> Result<Vec<u8>, FeedError> {
+    if let Some(limit) = piece.exceeded_limit(key) {
+        return Err(refusal(key, limit));
+    }
+    let expiry = expires_at_ms.map(|at_ms| at_ms.max(1).to_string());
+    let mut command = Vec::with_capacity(key.len() + piece.raw_bytes() + 80);
+    match (piece, expiry.as_ref().map(String::as_bytes)) {
+        (Value::String(bytes), None) => encode_request(&mut command, &[b"SET", key, bytes]),
+        (Value::String(bytes), Some(at_ms)) => {
+            encode_request(&mut command, &[b"SET", key, bytes, b"PXAT", at_ms]);
+        }
+        (_, at_ms) => {
+            let words = [PIECE_WORD.as_bytes(), key, at_ms.unwrap_or(b"0"), &rdb::dump(piece)];
+            encode_request(&mut command, &words);
+        }
+    }
+    Ok(command)
+}
+
+fn refusal(key: &[u8], limit: &str) -> FeedError {
+    let name = status::format::key(key);
     FeedError::Inapplicable(format!("Stripewell cannot hold keys {limit}, such as {name}"))
 }

@@ -1,12 +1,13 @@
 //! Turns a master's replication stream into writes. Whatever Stripewell has a command for is passed on as it is.
 
-use commands::{MAX_REQUEST_BYTES, slot_of_write};
+use commands::slot_of_write;
 use resp::{OwnedArgs, ParseLimits, ParseProgress, RequestArgs, RequestParser, encode_request};
 
 use crate::feed::{FeedError, ShardFeed};
+use crate::queue::{Entry, EntryKind};
 
-/// A command must fit in a request, beside the rest of its batch.
-const LIMITS: ParseLimits = ParseLimits { bytes: (MAX_REQUEST_BYTES / 2) as u32, words: 1 << 20 };
+/// A master takes no longer command, unless its `client-query-buffer-limit` has been raised.
+pub(crate) const LIMITS: ParseLimits = ParseLimits { bytes: 1 << 30, words: u32::MAX };
 
 /// These change no key. A transaction needs no bounds, since no client reads the lanes until all of it is there.
 const WITHOUT_EFFECT: [&str; 7] =
@@ -87,7 +88,7 @@ fn push_command(
         };
     }
     match (slot_of_write(args), DIVISIBLE.into_iter().find(|(name, _)| is(name))) {
-        (Ok(slot), _) => feed.push(end, slot, command.to_vec(), args.len() / 2)?,
+        (Ok(slot), _) => feed.push(slot, entry_of(args, command.to_vec(), end))?,
         (Err(_), Some((_, words))) if args.len() > 1 => push_divided(args, words, end, feed)?,
         (Err(reason), _) => return Err(FeedError::Inapplicable(reason)),
     }
@@ -107,12 +108,18 @@ fn push_divided(
         args.skip(start).iter().take(words).for_each(|word| single.push(word));
         let mut command = Vec::new();
         encode_request(&mut command, &Vec::from_iter(single.as_args().iter()));
-        feed.push(
-            end,
-            slot_of_write(single.as_args()).map_err(FeedError::Inapplicable)?,
-            command,
-            1,
-        )?;
+        let slot = slot_of_write(single.as_args()).map_err(FeedError::Inapplicable)?;
+        feed.push(slot, entry_of(single.as_args(), command, end))?;
     }
     Ok(())
+}
+
+fn entry_of(args: RequestArgs<'_>, commands: Vec<u8>, position: u64) -> Entry {
+    // A pattern reads keys that the command does not name, which may be stale. It also leaves ties in no set order.
+    let has_pattern = || args.skip(2).iter().any(|word| word.contains(&b'*'));
+    let kind = match args[0].eq_ignore_ascii_case(b"sort") && has_pattern() {
+        true => EntryKind::Unreplayable("SORT with a pattern is not replayed".into()),
+        false => EntryKind::Replayed,
+    };
+    Entry { position, commands, weight: args.len() / 2, kind }
 }

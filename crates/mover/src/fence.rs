@@ -30,6 +30,9 @@ const SENDER_IDLE_SECONDS: u64 = 30;
 /// A wait for an append-only file ends this long before the deadline, so that its cause can be named.
 const REWRITE_MARGIN: Duration = Duration::from_millis(100);
 
+/// How long a command that ends may take to delete its user.
+const TIDYING_TIME: Duration = Duration::from_secs(3);
+
 /// Servers that cannot save their users, each with the reason.
 pub type Unsaved = Vec<(String, SaveObstacle)>;
 
@@ -39,6 +42,8 @@ pub(crate) struct Server {
     pub shard: usize,
     /// Whether it is the master that its shard's verdict has accepted.
     pub is_master: bool,
+    /// Whether it said that it was a master, though another was accepted.
+    is_rival: bool,
     run_id: String,
     source: Source,
     password: String,
@@ -124,7 +129,7 @@ impl Fence {
             {
                 let is_master = verdict.master.as_ref().is_ok_and(|it| it.address == *address);
                 let connection = census.connections.remove(address).expect("it has answered");
-                found.push((shard, is_master, info.run_id().to_owned(), connection));
+                found.push((shard, is_master, info.clone(), connection));
             }
             addresses.extend(survey.answers.into_iter().map(|(address, _)| address));
             addresses.extend(survey.silent.into_iter().map(|(address, _)| address));
@@ -139,7 +144,7 @@ impl Fence {
             });
             checks.into_iter().collect::<anyhow::Result<()>>()?;
         }
-        let taken = in_threads(found, |(shard, is_master, run_id, mut connection)| {
+        let taken = in_threads(found, |(shard, is_master, info, mut connection)| {
             let password = source::take_over(&mut connection, OPERATOR_ROLE)?;
             let (address, connection) =
                 (connection.address.clone(), Some((connection, Instant::now())));
@@ -147,7 +152,8 @@ impl Fence {
                 address,
                 shard,
                 is_master,
-                run_id,
+                is_rival: info.is_master() && !is_master,
+                run_id: info.run_id().to_owned(),
                 source: servers.clone(),
                 password,
                 connection,
@@ -299,14 +305,13 @@ impl Fence {
         self.on_masters(|server| server.run(&["CLIENT", "UNPAUSE"])).map(drop)
     }
 
-    /// Deletes the users through which the move has reached the keys, as far as it can.
-    pub fn close(mut self, has_ended: bool) {
-        let roles = if has_ended {
-            &[SENDER_ROLE, GUARD_ROLE, OPERATOR_ROLE][..]
-        } else {
-            &[OPERATOR_ROLE]
-        };
-        // Nobody knows the password of a user that is left behind, so a failure does no harm.
+    /// Deletes the users through which the nodes have reached the keys, as far as it can.
+    pub fn end_move(mut self) {
+        self.delete_users(&[SENDER_ROLE, GUARD_ROLE]);
+    }
+
+    /// Nobody knows the password of a user that is left behind, so a failure does no harm.
+    fn delete_users(&mut self, roles: &[&str]) {
         _ = self.on_every_server(|_, server| {
             roles
                 .iter()
@@ -324,14 +329,12 @@ impl Fence {
                 "{} is no longer a master",
                 server.address
             );
-            let is_known_rival =
-                self.verdicts[server.shard].shard.record.rivals.contains(&server.address);
-            let is_promoted = info.is_master() && !server.is_master && !is_known_rival;
+            let is_promoted = info.is_master() && !server.is_master && !server.is_rival;
             ensure!(!is_promoted, "{} has become a master", server.address);
             let is_new =
                 |it: &String| self.addresses.as_ref().is_some_and(|known| !known.contains(it));
             if let Some(replica) =
-                info.replicas().into_iter().find(is_new).filter(|_| !is_known_rival)
+                info.replicas().into_iter().find(is_new).filter(|_| !server.is_rival)
             {
                 anyhow::bail!("{replica} has just become a replica: run this again");
             }
@@ -368,5 +371,13 @@ impl Fence {
     ) -> anyhow::Result<Vec<(String, T)>> {
         let answers = self.on_every_server(ask)?.into_iter().zip(&self.servers);
         Ok(answers.filter_map(|(answer, server)| Some((server.address.clone(), answer?))).collect())
+    }
+}
+
+/// Even a command that refuses leaves no user of its own behind.
+impl Drop for Fence {
+    fn drop(&mut self) {
+        self.set_deadline(Some(Instant::now() + TIDYING_TIME));
+        self.delete_users(&[OPERATOR_ROLE]);
     }
 }

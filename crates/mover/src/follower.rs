@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use cluster::{ImportPhase, ShardState};
 use import::{
-    FeedError, FeedRequest, ShardFeed, SnapshotError, SnapshotReader, StreamReader, StreamStep,
+    FeedError, FeedRequest, KeyCopies, ShardFeed, SnapshotError, SnapshotReader, StreamReader,
+    StreamStep,
 };
 
 use crate::connection::Connection;
@@ -78,7 +79,7 @@ pub fn run(mut worker: Worker, is_copy_wanted: bool) {
 fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
     let Attempt { table, mut lanes, source, mut master, info } = worker.connect()?;
     let marks = lanes.inspect(table.parts(), FAILOVER_PATIENCE)?.into_iter().map(|it| it.mark);
-    let mut feed = ShardFeed::new(table, marks);
+    let mut feed = ShardFeed::new(table, marks, random_name());
     let lineage = info.lineage();
     let offset = feed.resume(&lineage);
     if offset.is_none() && !attempts.is_copy_wanted {
@@ -152,10 +153,9 @@ impl Follower<'_> {
             progress.total_keys = total_keys;
             progress.seconds_left = None;
         });
-        let name = random_name();
-        self.feed.begin_clearing(&name);
+        self.feed.begin_clearing();
         self.settle()?;
-        self.feed.begin_copying(&name);
+        self.feed.begin_copying();
 
         let header = read_line(master)?;
         ensure!(header.starts_with('$'), "it sent {header:.200?} in place of a snapshot");
@@ -237,6 +237,7 @@ impl Follower<'_> {
                 master.consume(master.unread().len());
             }
             self.receive(round, stream.held_bytes() + master.held_bytes())?;
+            self.copy_stale_keys(&mut observer, id)?;
 
             let saved = self.feed.saved_position();
             if acks.is_due() {
@@ -259,6 +260,25 @@ impl Follower<'_> {
                 attempts.copy_delay = Duration::ZERO;
             }
         }
+    }
+
+    /// Asks the master, whose replication id must still be `id`, for the keys of commands that cannot be replayed.
+    fn copy_stale_keys(&mut self, master: &mut Connection, id: &str) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while let Some(keys) = self.feed.wanted_keys()
+            && (self.feed.queued_bytes() < self.worker.budget_bytes())
+            && (began.elapsed() < ACK_INTERVAL)
+        {
+            let (info, values) = source::dump_at_once(master, keys)?;
+            let is_same = info.is_master() && (info.lineage().id == id);
+            let offset = info.offset();
+            ensure!(
+                is_same && (offset >= self.feed.position()),
+                "it has been replaced as the master"
+            );
+            self.feed.handle_copies(KeyCopies { offset, values })?;
+        }
+        Ok(())
     }
 
     /// Sends rounds until every mark shows all that has been read.

@@ -1,12 +1,13 @@
 //! The servers of the source: logging in, a cluster's own list of them, and their users.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use cluster::ImportSource;
 use import::fence::{self, FenceClaim};
-use import::{ServerInfo, Topology, TopologyShard};
+use import::{DumpedValue, ServerInfo, Topology, TopologyShard};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 
@@ -192,6 +193,39 @@ pub fn scan(
         let [cursor, keys] = reply.as_array()? else { return None };
         text(cursor)?.parse().ok().zip(strings(keys))
     })
+}
+
+/// What a master says of its replication, and what `keys` hold, at one moment.
+pub fn dump_at_once(
+    master: &mut Connection,
+    keys: &BTreeSet<Vec<u8>>,
+) -> anyhow::Result<(ServerInfo, Vec<Option<DumpedValue>>)> {
+    let mut requests = Vec::new();
+    resp::encode_request(&mut requests, &["MULTI"]);
+    resp::encode_request(&mut requests, &["INFO", "replication"]);
+    for key in keys {
+        resp::encode_request(&mut requests, &[b"DUMP", &key[..]]);
+        resp::encode_request(&mut requests, &[b"PEXPIRETIME", &key[..]]);
+    }
+    master.send(&requests)?;
+    (0..2 * (keys.len() + 1)).try_for_each(|_| master.expect(|_| Some(())))?;
+    master.send_command(&["EXEC"])?;
+    let timeout = std::mem::replace(&mut master.timeout, BUSY_SERVER_TIMEOUT);
+    let outcome = master.expect(|reply| {
+        let (info, pairs) = reply.as_array()?.split_first()?;
+        let values = pairs.chunks_exact(2).map(|pair| match pair[1].as_integer()? {
+            // The key may have expired between the two commands.
+            ..-1 => Some(None),
+            expiry => {
+                let payload = pair[0].as_bytes()?.to_vec();
+                Some(Some(DumpedValue { payload, expires_at_ms: expiry.try_into().ok() }))
+            }
+        });
+        let values = values.collect::<Option<Vec<_>>>().filter(|it| it.len() == keys.len())?;
+        Some((ServerInfo::parse(info.as_bytes()?), values))
+    });
+    master.timeout = timeout;
+    outcome
 }
 
 /// The part of [`info`] that is about replication, which costs the server less.

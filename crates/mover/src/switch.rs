@@ -19,6 +19,7 @@ use crate::lanes::{
 use crate::source::{self, BUSY_SERVER_TIMEOUT};
 
 const MAX_THREADS: usize = 16;
+const LANES_LACK_WRITES: &str = "has writes that the lanes still lack";
 
 /// Both sides of a move.
 pub struct Switch {
@@ -143,17 +144,24 @@ impl Switch {
         })
     }
 
-    /// Waits until the lanes have saved every write that the source has made so far. Returns how many keys
+    /// Waits until each part has had every write that the source has made so far. They need not all show that at
+    /// one moment, since later writes may keep some of them on detours.
+    pub fn await_catching_up(&mut self, deadline: Instant) -> anyhow::Result<()> {
+        let (masters, mut arrived) = (self.fence.survey()?, BTreeSet::new());
+        let has_arrived = |shard: usize, part: Part, inspection: &Inspection| {
+            arrived.extend(has_writes_of(&masters[shard], inspection).then_some(part.slot));
+            arrived.contains(&part.slot)
+        };
+        self.await_parts(deadline, LANES_LACK_WRITES, has_arrived).map(drop)
+    }
+
+    /// Waits until the lanes have saved every write of the source, which must take no more. Returns how many keys
     /// the source had, and how many the lanes have.
     pub fn await_source_writes(&mut self, deadline: Instant) -> anyhow::Result<(u64, u64)> {
         let masters = self.fence.survey()?;
-        let targets =
-            Vec::from_iter(masters.iter().map(|master| (master.lineage(), master.offset())));
-        let lane_keys =
-            self.await_parts(deadline, "has writes that the lanes still lack", |shard, part| {
-                let (lineage, offset) = &targets[shard];
-                Mark::parse(&part.mark).and_then(|mark| lineage.offset_of(&mark)) >= Some(*offset)
-            })?;
+        let lane_keys = self.await_parts(deadline, LANES_LACK_WRITES, |shard, _, inspection| {
+            has_writes_of(&masters[shard], inspection)
+        })?;
         Ok((masters.iter().map(ServerInfo::keys).sum(), lane_keys))
     }
 
@@ -165,7 +173,7 @@ impl Switch {
         deadline: Instant,
     ) -> anyhow::Result<Vec<MasterIdentity>> {
         let masters = self.fence.survey()?;
-        let has_caught_up = |shard: usize, part: &Inspection| {
+        let has_caught_up = |shard: usize, _, part: &Inspection| {
             part.basis == masters[shard].basis().as_bytes() && part.changed_keys <= most_keys
         };
         self.await_parts(deadline, "still lacks writes that the lanes have", has_caught_up)?;
@@ -178,7 +186,7 @@ impl Switch {
 
     /// Waits until every owner knows of the job's revision. If the lanes are open, that also removes their marks.
     pub fn await_owners(&mut self) -> anyhow::Result<()> {
-        self.await_parts(Instant::now() + FAILOVER_PATIENCE, "", |_, _| true).map(drop)
+        self.await_parts(Instant::now() + FAILOVER_PATIENCE, "", |_, _, _| true).map(drop)
     }
 
     /// Returns how many keys the lanes had once every part `is_ready`.
@@ -186,7 +194,7 @@ impl Switch {
         &mut self,
         deadline: Instant,
         shortfall: &str,
-        is_ready: impl Fn(usize, &Inspection) -> bool,
+        mut is_ready: impl FnMut(usize, Part, &Inspection) -> bool,
     ) -> anyhow::Result<u64> {
         let all = self
             .tables
@@ -197,9 +205,9 @@ impl Switch {
         loop {
             let inspections = self.lanes[0]
                 .inspect(&parts, deadline.saturating_duration_since(Instant::now()))?;
-            let Some((&shard, _)) =
-                shards.iter().zip(&inspections).find(|(shard, it)| !is_ready(**shard, it))
-            else {
+            let late =
+                (0..parts.len()).filter(|&it| !is_ready(shards[it], parts[it], &inspections[it]));
+            let Some(shard) = late.map(|index| shards[index]).min() else {
                 // A lane of several parts may have been counted before the last of them was ready.
                 let is_shared = self.tables.len() > 1;
                 let recount = is_shared.then(|| {
@@ -236,4 +244,9 @@ impl Switch {
             });
         outcomes.into_iter().collect()
     }
+}
+
+fn has_writes_of(master: &ServerInfo, part: &Inspection) -> bool {
+    let offset = Mark::parse(&part.mark).and_then(|mark| master.lineage().offset_of(&mark));
+    offset >= Some(master.offset())
 }

@@ -69,7 +69,6 @@ pub async fn run(args: ImportArgs) -> anyhow::Result<ExitCode> {
         (Some(mut handle), _) if args.overwrite_source => {
             let mut switch = take_way_back_over(client, &mut handle, &args.without).await?;
             handle.overwrite_source(client, &mut switch).await?;
-            switch.fence.close(false);
             print_line("Every key is being sent to the source again: see `stripewell status`.");
         }
         (None, _) if args.cancel || args.finish => {
@@ -314,7 +313,7 @@ async fn cancel(
         let phase = if phase == ImportPhase::CuttingOver { ImportPhase::Following } else { phase };
         let lowered = handle.take_over(client, phase, &args.without).await.and_then(|mut fence| {
             let (unsaved, found) = (fence.lower()?, fence.masters());
-            fence.close(true);
+            fence.end_move();
             switch::check_reopened(&unsaved).and(found.map(drop).map_err(Into::into))
         });
         match lowered {
@@ -359,7 +358,6 @@ async fn list_differences(
     for key in switch.differences()? {
         print_line(key.escape_ascii().to_string());
     }
-    switch.fence.close(false);
     Ok(())
 }
 
@@ -384,7 +382,7 @@ async fn finish(
     }
     handle.end(client).await?;
     if let Some(fence) = fence {
-        fence.close(true);
+        fence.end_move();
     }
     print_line(format!(
         "The move is finished. {} gets no more changes, and goes on refusing its clients. It can be shut down.",

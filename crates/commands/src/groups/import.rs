@@ -14,11 +14,12 @@
 use std::ops::RangeInclusive;
 
 use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
-use keyspace::ValuePiece;
+use keyspace::{ValueKind, ValuePiece};
 use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
 use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser};
 
+use super::collections::ranges::common_score;
 use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
@@ -216,15 +217,15 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
     part.set_mark(txn, &words[1], reached)
 }
 
-/// The source passes on only the commands that have succeeded. So an error shows that the two differ, and it
-/// rolls the whole batch back.
+/// The source passes on only the commands that have succeeded. So an error shows that the two differ. It
+/// rolls the whole batch back, and the worker then copies the command's keys.
 fn apply_command(txn: &mut CommandTxn, part: &Part, args: RequestArgs) -> CommandResult {
     let start = txn.reply.mark();
     let outcome = if args.len() == 4 && args[0] == *PIECE_WORD.as_bytes() {
         add_piece(txn, args)
     } else {
         resolve_write(txn.table, args).and_then(|(command, slot)| match part.contains(slot) {
-            true => txn.run(command, args),
+            true => check_specified(txn, command, args).and_then(|()| txn.run(command, args)),
             false => fail("ERR its key belongs elsewhere"),
         })
     };
@@ -234,6 +235,23 @@ fn apply_command(txn: &mut CommandTxn, part: &Part, args: RequestArgs) -> Comman
             exceed(format!("ERR {}", describe_failure(args, &error)))
         }
         outcome => outcome,
+    }
+}
+
+/// Fails if Redis leaves the command's result open, so that the source may have got another.
+fn check_specified(
+    txn: &mut CommandTxn,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
+    let set = match command.name {
+        "zremrangebylex" => &args[1],
+        "zrangestore" if args.skip(5).iter().any(|word| word.is_keyword("bylex")) => &args[2],
+        _ => return Ok(()),
+    };
+    match common_score(&txn.keys.collection(set, ValueKind::SortedSet)?)? {
+        Some(_) => Ok(()),
+        None => fail("ERR it takes a range of names from members with different scores"),
     }
 }
 
@@ -444,6 +462,15 @@ pub fn slot_of_write(args: RequestArgs) -> Result<HashSlot, String> {
         }
         Err(_) => unreachable!("finding a command runs nothing"),
     }
+}
+
+/// Each key of a command that has passed [`slot_of_write`], and whether the command may change it.
+pub fn keys_of_write(args: RequestArgs<'_>) -> impl Iterator<Item = (&[u8], bool)> {
+    let command = super::COMMAND_TABLE.resolve(args).ok();
+    command.into_iter().flat_map(move |command| {
+        let is_written = |index| command.destination.is_none_or(|it| usize::from(it) == index);
+        command.keys_in(args).enumerate().map(move |(index, key)| (key, is_written(index)))
+    })
 }
 
 /// Whether Stripewell has a command of this name.

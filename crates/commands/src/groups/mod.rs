@@ -40,7 +40,7 @@ use std::sync::LazyLock;
 
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
-pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
+pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, keys_of_write, slot_of_write};
 pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;
 pub use tracking::end_caching_override;

@@ -84,9 +84,9 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     }
     check_fence_lasts(&mut fence, args.saving()).context(UNCHANGED)?;
     let mut switch = handle.switch(client, fence)?;
-    let prepared = switch.await_source_writes(Instant::now() + PREPARATION_TIME);
+    let prepared = switch.await_catching_up(Instant::now() + PREPARATION_TIME);
     let compared =
-        prepared.and_then(|_| compare(&mut switch, args.compare, false)).context(UNCHANGED)?;
+        prepared.and_then(|()| compare(&mut switch, args.compare, false)).context(UNCHANGED)?;
 
     let _signals = defer_signals()?;
     handle.job.switch.saving = args.saving();
@@ -94,7 +94,7 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     let outcome = async {
         handle.store(client, CuttingOver).await?;
         switch.follow(&handle.job);
-        switch.await_source_writes(Instant::now() + PREPARATION_TIME)?;
+        switch.await_catching_up(Instant::now() + PREPARATION_TIME)?;
         paused_at = Instant::now();
         switch.fence.set_deadline(Some(paused_at + CLOSED_TIME));
         close_source(&mut switch, &handle, paused_at, &mut step)?;
@@ -116,7 +116,6 @@ pub async fn cut_over(args: CutOverArgs) -> anyhow::Result<ExitCode> {
     switch.follow(&handle.job);
     // This only tidies the count of keys.
     _ = switch.await_owners();
-    switch.fence.close(false);
     print_line(format!(
         "Cut over: {compared} matched, and writes paused for {:.2} s.\n\
          This cluster serves the clients now, and {source} refuses them with NOPERM.\n\

@@ -104,7 +104,7 @@ pub async fn go_back(args: GoBackArgs) -> anyhow::Result<ExitCode> {
              `stripewell go-back --lose-unsent-writes --from {server}`."
         ));
     }
-    switch.fence.close(true);
+    switch.fence.end_move();
     if !std::mem::take(&mut handle.job.switch.unopened).is_empty() {
         let stored = handle.store(client, GoneBack).await;
         stored.context(

@@ -6,7 +6,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use cluster::{ClusterMap, ImportPhase};
 use mover::{Fence, Source, SourceCheck};
 use tokio::net::TcpStream;
@@ -31,12 +31,9 @@ pub async fn reopen_source(from: &str, args: &GoBackArgs) -> anyhow::Result<()> 
     let servers = Source::new(args.source.load()?)?;
     let source = SourceCheck::locate(&servers, from)?;
     let mut fence = Fence::open(&servers, &source, None, args.without.servers())?;
-    if let Err(error) = check_cluster_is_gone(&mut fence, map.as_deref(), args).await {
-        fence.close(false);
-        return Err(error.context("nothing was changed"));
-    }
+    check_cluster_is_gone(&mut fence, map.as_deref(), args).await.context("nothing was changed")?;
     let unsaved = fence.lower()?;
-    fence.close(true);
+    fence.end_move();
     check_reopened(&unsaved)?;
     print_line(format!(
         "{from} serves its clients again. If the Stripewell cluster still has its way back, do not start it \

@@ -6,7 +6,7 @@ mod combinations;
 mod field_expiry;
 mod hashes;
 mod multi_pop;
-mod ranges;
+pub(super) mod ranges;
 mod sets;
 mod sorted_sets;
 

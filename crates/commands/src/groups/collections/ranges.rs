@@ -24,8 +24,8 @@ use crate::typed_keyspace::Collection;
 pub const COMMANDS: &[CommandSpec] = &[
     data("zrange", -4, &[Read], |txn, args| list(txn, args, None),
         "Returns a range of members, by rank, score or name.")
-        .with_difference("A range of names is taken among the members that have the lowest score. Redis too \
-                          expects equal scores there, and otherwise gives other members."),
+        .with_difference("If the members' names do not rise with their scores, a range of names may give other members \
+                          than in Redis, which leaves that case open."),
     data("zrevrange", -4, &[Read], |txn, args| list(txn, args, Some((Rank, Descending))),
         "`ZRANGE` with `REV`."),
     data("zrangebyscore", -4, &[Read], |txn, args| list(txn, args, Some((Score, Ascending))),
@@ -68,7 +68,7 @@ enum Boundary {
     Start,
     End,
     BeforeScore(f64),
-    /// Names are in order only among equal scores. As in Redis, the scores should all be the same.
+    /// As in Redis, the names must rise with the ranks, as they do if all scores are the same.
     BeforeName(Vec<u8>),
 }
 
@@ -104,16 +104,41 @@ impl Boundary {
             Self::Start => Ok(0),
             Self::End => Ok(set.len()),
             Self::BeforeScore(score) => set.rank_of(*score, &[]),
-            Self::BeforeName(name) => {
-                let mut score = 0.0;
-                set.for_each_in(0..1, Ascending, |first| {
-                    score = first.score;
-                    Ok(())
-                })?;
-                set.rank_of(score, name)
-            }
+            Self::BeforeName(name) => match common_score(set)? {
+                Some(score) => set.rank_of(score, name),
+                None => search_by_name(set, name),
+            },
         }
     }
+}
+
+/// The score of every member of a sorted set, unless they differ.
+pub fn common_score(set: &Collection<'_>) -> CommandResult<Option<f64>> {
+    let Some(last) = set.len().checked_sub(1) else { return Ok(Some(0.0)) };
+    let mut scores = [0.0; 2];
+    for (rank, score) in [0, last].into_iter().zip(&mut scores) {
+        set.for_each_in(rank..rank + 1, Ascending, |member| {
+            *score = member.score;
+            Ok(())
+        })?;
+    }
+    Ok((scores[0] == scores[1]).then_some(scores[0]))
+}
+
+/// The number of members before `name`, if their names rise with their ranks.
+fn search_by_name(set: &Collection<'_>, name: &[u8]) -> CommandResult<usize> {
+    let mut candidates = 0..set.len();
+    while !candidates.is_empty() {
+        let middle = candidates.start.midpoint(candidates.end);
+        set.for_each_in(middle..middle + 1, Ascending, |member| {
+            match member.name < name {
+                true => candidates.start = middle + 1,
+                false => candidates.end = middle,
+            }
+            Ok(())
+        })?;
+    }
+    Ok(candidates.start)
 }
 
 enum MemberRange {

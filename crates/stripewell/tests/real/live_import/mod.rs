@@ -1,9 +1,11 @@
 //! Moves in from real Redis and Valkey servers while they take writes, and back again.
 
+mod every_step;
 mod fence;
 mod no_harm;
 mod refusals;
 mod relay;
+mod replay;
 mod resumption;
 mod source_faults;
 mod way_back;

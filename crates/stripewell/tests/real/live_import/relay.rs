@@ -28,24 +28,19 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// A relay to the server that `target` names at the time of each connection.
-    pub fn start(target: impl Fn() -> String + Send + 'static) -> Result<Self> {
+    pub fn to(target: String) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let relay = Self { address: listener.local_addr()?.to_string(), trap: Arc::default() };
         let trap = Arc::downgrade(&relay.trap);
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Some(trap) = trap.upgrade() else { return };
-                if let Ok(server) = TcpStream::connect(target()) {
+                if let Ok(server) = TcpStream::connect(&target) {
                     thread::spawn(move || pass_on(client, server, &trap));
                 }
             }
         });
         Ok(relay)
-    }
-
-    pub fn to(address: String) -> Result<Self> {
-        Self::start(move || address.clone())
     }
 
     /// Holds the first request of an operator's command that `is_wanted`.

@@ -113,8 +113,14 @@ fn contents(world: &mut World, keys: impl Iterator<Item = String>) -> BTreeMap<S
 
 /// Imports both shards through faults, cuts over, and returns whether the lanes hold just what the source does.
 fn imports_exactly(seed: u64) -> bool {
+    imports_exactly_from(seed, |source| source)
+}
+
+/// The same, from sources that have been through `adapt`.
+fn imports_exactly_from(seed: u64, adapt: fn(ModelSource) -> ModelSource) -> bool {
     let (mut world, mut rng) = (start(seed), SimRng::new(seed));
-    let mut sources = SHARD_SLOTS.map(|(first, last)| ModelSource::new(first..=last, rng.fork()));
+    let mut sources =
+        SHARD_SLOTS.map(|(first, last)| adapt(ModelSource::new(first..=last, rng.fork())));
     // Each shard has two workers, as when one has been replaced and does not know it.
     let mut workers = [0, 1, 0, 1].map(|shard| ModelWorker::new(shard, rng.fork()));
     for _ in 0..150 {
@@ -132,6 +138,11 @@ fn imports_exactly(seed: u64) -> bool {
 
     world.wait(3000);
     for (worker, source) in workers.iter_mut().zip(&mut sources) {
+        // A fault on a detour has the shard copied anew, which would hide what the detours had got wrong.
+        for _ in 0..if source.has_odd_writes { 60 } else { 0 } {
+            (0..rng.between(0, 4)).for_each(|_| source.write_some());
+            worker.step(&mut world, source, false);
+        }
         source.extend_every_key();
         // Only a planted bug keeps a worker from catching up.
         if !(0..500).any(|_| worker.step(&mut world, source, false)) {
@@ -154,6 +165,13 @@ fn imports_exactly(seed: u64) -> bool {
 #[test]
 fn an_import_is_exact_whatever_fails_on_either_side() {
     super::play_seeds(0..SEEDS, |seed| assert!(imports_exactly(seed)));
+}
+
+#[test]
+fn an_import_is_exact_though_commands_cannot_be_replayed() {
+    super::play_seeds(0..SEEDS, |seed| {
+        assert!(imports_exactly_from(seed, ModelSource::with_odd_writes));
+    });
 }
 
 #[test]

@@ -1,14 +1,16 @@
 //! One shard of a source: counters in hashes, which expire only when it says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use import::Lineage;
+use import::{DumpedValue, KeyCopies, Lineage};
 use rdb::{Dialect, FileWriter, HashField, Value};
 
 use crate::rng::SimRng;
 
 const KEYS: usize = 12;
+/// How many keys share a slot, in a source with odd writes.
+const KEYS_PER_SLOT: usize = 4;
 /// Every simulated clock is between these two.
 const PAST_MS: u64 = 5;
 const FUTURE_MS: u64 = 4_102_444_800_000;
@@ -24,6 +26,13 @@ enum Write {
     Add(u64),
     ExpireAt(u64),
     Delete,
+    /// The same as `Add`, in words that only a lane finds to be wrong.
+    AddOddly(u64),
+    /// The same as `Delete`, by a command that the worker itself does not replay.
+    StoreNothing,
+    /// Replaces the key with this index by a copy, if there is something to copy.
+    CopyTo(usize),
+    RenameTo(usize),
 }
 
 pub struct ModelSource {
@@ -32,6 +41,7 @@ pub struct ModelSource {
     writes: Vec<(usize, Write, usize)>,
     pub stream: Vec<u8>,
     pub lineage: Lineage,
+    pub has_odd_writes: bool,
     rng: SimRng,
 }
 
@@ -43,7 +53,14 @@ impl ModelSource {
             .take(KEYS)
             .collect();
         let lineage = Lineage { id: rng.seed().to_string(), former: None };
-        Self { keys, writes: Vec::new(), stream: Vec::new(), lineage, rng }
+        Self { keys, writes: Vec::new(), stream: Vec::new(), lineage, has_odd_writes: false, rng }
+    }
+
+    /// Has the source also make writes that cannot be replayed, and writes that link two keys.
+    pub fn with_odd_writes(mut self) -> Self {
+        let key = |index: usize| format!("{{{}}}{index}", self.keys[index / KEYS_PER_SLOT]);
+        self.keys = (0..KEYS).map(key).collect();
+        Self { has_odd_writes: true, ..self }
     }
 
     pub fn keys(&self) -> &[String] {
@@ -60,6 +77,25 @@ impl ModelSource {
                 (Write::Delete, 1),
             ]);
             self.write(key, write);
+            if self.has_odd_writes && self.rng.chance(0.4) {
+                self.write_oddly();
+            }
+        }
+    }
+
+    fn write_oddly(&mut self) {
+        let key = self.rng.between(0, KEYS - 1);
+        let neighbor = (key + self.rng.between(1, KEYS_PER_SLOT - 1)) % KEYS_PER_SLOT;
+        let other = key - key % KEYS_PER_SLOT + neighbor;
+        let write = self.rng.weighted(&[
+            (Write::AddOddly(100), 1),
+            (Write::StoreNothing, 1),
+            (Write::CopyTo(other), 4),
+            (Write::RenameTo(other), 4),
+        ]);
+        // A master passes on only what has changed something.
+        if self.contents().contains_key(&self.keys[key]) {
+            self.write(key, write);
         }
     }
 
@@ -73,6 +109,10 @@ impl ModelSource {
             Write::Add(amount) => format!("HINCRBY {key} count {amount}"),
             Write::ExpireAt(at_ms) => format!("PEXPIREAT {key} {at_ms}"),
             Write::Delete => format!("DEL {key}"),
+            Write::AddOddly(amount) => format!("HINCRBY {key} count {amount}!"),
+            Write::StoreNothing => format!("SORT {key}:absent BY * STORE {key}"),
+            Write::CopyTo(other) => format!("COPY {key} {} REPLACE", self.keys[other]),
+            Write::RenameTo(other) => format!("RENAME {key} {}", self.keys[other]),
         };
         resp::encode_request(&mut self.stream, &Vec::from_iter(command.split(' ')));
         self.writes.push((index, write, self.stream.len()));
@@ -92,11 +132,17 @@ impl ModelSource {
         for &(index, write, _) in &self.writes {
             let entry = contents.entry(self.keys[index].clone());
             match write {
-                Write::Add(amount) => entry.or_default().count += amount,
+                Write::Add(amount) | Write::AddOddly(amount) => entry.or_default().count += amount,
                 Write::ExpireAt(at_ms) => {
                     drop(entry.and_modify(|it| it.expires_at_ms = Some(at_ms)))
                 }
-                Write::Delete => drop(contents.remove(&self.keys[index])),
+                Write::Delete | Write::StoreNothing => drop(contents.remove(&self.keys[index])),
+                Write::CopyTo(other) | Write::RenameTo(other) => {
+                    contents.insert(self.keys[other].clone(), contents[&self.keys[index]]);
+                    if matches!(write, Write::RenameTo(_)) {
+                        contents.remove(&self.keys[index]);
+                    }
+                }
             }
         }
         contents
@@ -104,14 +150,28 @@ impl ModelSource {
 
     pub fn snapshot(&self) -> Vec<u8> {
         let mut file = FileWriter::new(Vec::new(), Dialect::Common).unwrap();
-        for (key, KeyState { count, expires_at_ms }) in self.contents() {
-            let field = HashField {
-                name: "count".into(),
-                value: count.to_string().into(),
-                expires_at_ms: None,
-            };
-            file.write_key(key.as_bytes(), &Value::Hash(vec![field]), expires_at_ms).unwrap();
+        for (key, state) in self.contents() {
+            file.write_key(key.as_bytes(), &state.value(), state.expires_at_ms).unwrap();
         }
         file.finish().unwrap()
+    }
+
+    pub fn copy(&self, keys: &BTreeSet<Vec<u8>>) -> KeyCopies {
+        let contents = self.contents();
+        let dump = |key: &Vec<u8>| {
+            let state = contents.get(str::from_utf8(key).unwrap())?;
+            Some(DumpedValue {
+                payload: rdb::dump(&state.value()),
+                expires_at_ms: state.expires_at_ms,
+            })
+        };
+        KeyCopies { offset: self.stream.len() as u64, values: keys.iter().map(dump).collect() }
+    }
+}
+
+impl KeyState {
+    fn value(&self) -> Value {
+        let value = self.count.to_string().into();
+        Value::Hash(vec![HashField { name: "count".into(), value, expires_at_ms: None }])
     }
 }

@@ -105,7 +105,6 @@ struct Link {
     /// The master's replication id, and how much of its stream has been read or is in the snapshot.
     id: String,
     offset: usize,
-    copy_name: String,
 }
 
 pub struct ModelWorker {
@@ -154,16 +153,16 @@ impl ModelWorker {
             self.conns.ask(world, part, &part.inspect(), Inspection::parse).unwrap().mark
         };
         let marks = Vec::from_iter(table.parts().iter().map(mark_of));
-        let (mut feed, copy_name) = (ShardFeed::new(table, marks), self.rng.seed().to_string());
+        let mut feed = ShardFeed::new(table, marks, self.rng.seed().to_string());
         let (stage, offset) =
             match feed.resume(&source.lineage).filter(|&it| it as usize <= source.stream.len()) {
                 Some(offset) => (Stage::Streaming(StreamReader::default()), offset as usize),
                 None => {
-                    feed.begin_clearing(&copy_name);
+                    feed.begin_clearing();
                     (Stage::Clearing(source.snapshot()), source.stream.len())
                 }
             };
-        Link { feed, stage, id: source.lineage.id.clone(), offset, copy_name }
+        Link { feed, stage, id: source.lineage.id.clone(), offset }
     }
 }
 
@@ -172,7 +171,7 @@ impl Link {
     fn read(&mut self, source: &ModelSource, rng: &mut SimRng) -> Result<(), FeedError> {
         match &mut self.stage {
             Stage::Clearing(snapshot) if self.feed.is_settled() => {
-                self.feed.begin_copying(&self.copy_name);
+                self.feed.begin_copying();
                 let reader = SnapshotReader::new(Cursor::new(std::mem::take(snapshot))).unwrap();
                 self.stage = Stage::Copying(reader.into());
             }
@@ -189,6 +188,9 @@ impl Link {
                 let end = source.stream.len().min(self.offset + rng.between(1, 1500));
                 reader.handle_bytes(&source.stream[self.offset..end], &mut self.feed)?;
                 self.offset = end;
+                while let Some(keys) = self.feed.wanted_keys().filter(|_| rng.chance(0.7)) {
+                    self.feed.handle_copies(source.copy(keys))?;
+                }
             }
             Stage::Clearing(_) | Stage::Settling => {}
         }

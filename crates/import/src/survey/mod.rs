@@ -147,12 +147,13 @@ impl Survey {
         };
         let is_first_look =
             record.master.is_none() && (known.servers.first() == Some(&candidate.0));
-        if is_heir(record, candidate) || (elected == Some(&candidate.0)) {
+        if is_heir(record, &candidate.1) || (elected == Some(&candidate.0)) {
             return Ok(candidate);
         }
         // It has restarted, or comes from nowhere. A failover may have passed it by, which only the others know.
-        let is_unaccounted = |it: &&String| self.is_silent(it) && !record.replaced.contains(it);
-        if let Some(server) = known.servers.iter().find(is_unaccounted).filter(|_| !is_first_look) {
+        // Even a master that it once replaced may have taken its place again.
+        let silent = known.servers.iter().find(|it| self.is_silent(it));
+        if let Some(server) = silent.filter(|_| !is_first_look) {
             return Err(Disagreement::Silent(server.clone()));
         }
         self.find_dissent(candidate, elected.is_some()).map_or(Ok(candidate), Err)
@@ -203,7 +204,7 @@ impl Survey {
     fn next_record(&self, shard: &SourceShard, master: &Answer) -> ShardRecord {
         let (former, (address, info)) = (&shard.record, master);
         let mut record = former.clone();
-        if is_heir(former, master) {
+        if is_heir(former, info) {
             record.replaced.extend(former.master.iter().map(|it| it.address.clone()));
         } else if !is_present_master(former, info) {
             record.histories.clear();
@@ -215,14 +216,21 @@ impl Survey {
         record.histories.push(id);
         record.histories.drain(..record.histories.len().saturating_sub(MAX_HISTORIES));
 
-        let is_rival = |server: &&String| match self.info_at(server) {
-            Some(other) => other.is_master() && (other.run_id() != info.run_id()),
-            None => former.rivals.contains(server),
-        };
-        record.rivals = shard.servers.iter().filter(is_rival).cloned().collect();
+        record.replicas = self.replicas_of(shard);
         // A count that keeps rising would change the map at every look.
         record.master = Some(MasterIdentity { evicted_keys: 0, ..info.identity(address) });
         record
+    }
+
+    /// A replica that is silent keeps its place, since it may be promoted before it is heard again.
+    fn replicas_of(&self, shard: &SourceShard) -> Vec<String> {
+        let heard = self.servers().filter(|(_, info)| !info.is_master());
+        let is_unheard = |id: &&String| self.servers().all(|(_, info)| info.run_id() != *id);
+        let unheard = shard.record.replicas.iter().filter(is_unheard).take(self.silent.len());
+        let mut replicas =
+            Vec::from_iter(heard.map(|(_, info)| info.run_id().to_owned()).chain(unheard.cloned()));
+        replicas.sort();
+        replicas
     }
 
     fn info_at(&self, address: &str) -> Option<&ServerInfo> {
@@ -238,12 +246,15 @@ fn is_present_master(record: &ShardRecord, info: &ServerInfo) -> bool {
     record.master.as_ref().is_some_and(|master| master.run_id == info.run_id())
 }
 
-/// Whether `candidate` was a replica of the recorded master until that went. A master that restarts from its
-/// RDB file also names its former self as its predecessor, so the address must be another.
-fn is_heir(record: &ShardRecord, (address, info): &Answer) -> bool {
+/// Whether this process was a replica of the recorded master until that went. A server that starts as a master from
+/// an old RDB file also names a predecessor, so that alone shows nothing.
+fn is_heir(record: &ShardRecord, info: &ServerInfo) -> bool {
     let predecessor = info.lineage().former.map(|(id, _)| id);
-    let is_successor = |master: &MasterIdentity| {
-        (master.address != *address) && (predecessor.as_ref() == Some(&master.replication_id))
-    };
-    record.master.as_ref().is_some_and(is_successor) && !record.rivals.contains(address)
+    let is_successor =
+        |master: &MasterIdentity| predecessor.as_ref() == Some(&master.replication_id);
+    record.master.as_ref().is_some_and(is_successor)
+        && record.replicas.iter().any(|id| id == info.run_id())
 }
+
+#[cfg(test)]
+mod tests;
