@@ -14,11 +14,12 @@
 use std::ops::RangeInclusive;
 
 use cluster::{ClusterMap, HashSlot, ImportPhase, LaneId, SourceShard};
-use keyspace::ValuePiece;
+use keyspace::{ValueKind, ValuePiece};
 use probes::{Rule, follows_rule};
 use rdb::PayloadReader;
 use resp::{ParseProgress, ReplyWriter, RequestArgs, RequestParser};
 
+use super::collections::ranges::common_score;
 use super::hyperloglog::CACHING_PFCOUNT;
 use crate::acl::IMPORT_USER;
 use crate::arg::ArgExt;
@@ -79,7 +80,7 @@ impl Part {
             lane: range.lane,
             lane_slots: range.first.0..=range.last.0,
             // Only these servers' slots matter here.
-            shard: SourceShard { slots: shard.slots.clone(), servers: Vec::new() },
+            shard: SourceShard::new(shard.slots.clone(), Vec::new()),
             phase: job.phase,
             mark_key: format!("{{{}}}\0stripewell import", tag_of(slot)).into_bytes(),
         })
@@ -141,7 +142,7 @@ pub fn import(context: &mut RequestContext, args: RequestArgs) -> CommandResult 
         (b"apply", count @ 4..) if count % 2 == 0 && phase.holds_expiry() => {
             context.transact(slot, |txn| apply(txn, part, words))
         }
-        _ if matches!(phase, ImportPhase::Checking | ImportPhase::GoneBack) => fail(WRONG_PHASE),
+        _ if phase == ImportPhase::Checking => fail(WRONG_PHASE),
         (b"keys", 1) => context.transact(slot, |txn| list_keys(txn, part, &words[0])),
         (b"read", count @ 2..) if count % 2 == 0 => context.transact(slot, |txn| read(txn, words)),
         (b"hold", 3) => read_under_lock(context, part, &words[0], number(&words[1])?, &words[2]),
@@ -193,8 +194,7 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
         txn.reply.bulk(mark);
         return Ok(());
     }
-    // A command deletes a key rather than give it an expiry that has passed.
-    txn.now_us = 0;
+    let now_us = txn.now_us;
     let (mut parser, mut reached) = (RequestParser::default(), 0);
     for (position, mut commands) in words.skip(2).pairs() {
         while !commands.is_empty() {
@@ -202,6 +202,10 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
             let Some(request) = parsed.ok().flatten().filter(|it| !it.args.is_empty()) else {
                 return exceed(SYNTAX);
             };
+            // A command deletes a key rather than give it an expiry that has passed, so it is told no time. But a
+            // new consumer of a stream is last seen now, and the source's stream does not say when that was.
+            let needs_time = request.args[0].eq_ignore_ascii_case(b"xgroup");
+            txn.now_us = if needs_time { now_us } else { 0 };
             apply_command(txn, part, request.args)?;
             commands = &commands[request.length..];
         }
@@ -213,15 +217,15 @@ fn apply(txn: &mut CommandTxn, part: &Part, words: RequestArgs) -> CommandResult
     part.set_mark(txn, &words[1], reached)
 }
 
-/// The source passes on only the commands that have succeeded. So an error shows that the two differ, and it
-/// rolls the whole batch back.
+/// The source passes on only the commands that have succeeded. So an error shows that the two differ. It
+/// rolls the whole batch back, and the worker then copies the command's keys.
 fn apply_command(txn: &mut CommandTxn, part: &Part, args: RequestArgs) -> CommandResult {
     let start = txn.reply.mark();
     let outcome = if args.len() == 4 && args[0] == *PIECE_WORD.as_bytes() {
         add_piece(txn, args)
     } else {
         resolve_write(txn.table, args).and_then(|(command, slot)| match part.contains(slot) {
-            true => txn.run(command, args),
+            true => check_specified(txn, command, args).and_then(|()| txn.run(command, args)),
             false => fail("ERR its key belongs elsewhere"),
         })
     };
@@ -231,6 +235,23 @@ fn apply_command(txn: &mut CommandTxn, part: &Part, args: RequestArgs) -> Comman
             exceed(format!("ERR {}", describe_failure(args, &error)))
         }
         outcome => outcome,
+    }
+}
+
+/// Fails if Redis leaves the command's result open, so that the source may have got another.
+fn check_specified(
+    txn: &mut CommandTxn,
+    command: &CommandSpec,
+    args: RequestArgs,
+) -> CommandResult {
+    let set = match command.name {
+        "zremrangebylex" => &args[1],
+        "zrangestore" if args.skip(5).iter().any(|word| word.is_keyword("bylex")) => &args[2],
+        _ => return Ok(()),
+    };
+    match common_score(&txn.keys.collection(set, ValueKind::SortedSet)?)? {
+        Some(_) => Ok(()),
+        None => fail("ERR it takes a range of names from members with different scores"),
     }
 }
 
@@ -441,6 +462,15 @@ pub fn slot_of_write(args: RequestArgs) -> Result<HashSlot, String> {
         }
         Err(_) => unreachable!("finding a command runs nothing"),
     }
+}
+
+/// Each key of a command that has passed [`slot_of_write`], and whether the command may change it.
+pub fn keys_of_write(args: RequestArgs<'_>) -> impl Iterator<Item = (&[u8], bool)> {
+    let command = super::COMMAND_TABLE.resolve(args).ok();
+    command.into_iter().flat_map(move |command| {
+        let is_written = |index| command.destination.is_none_or(|it| usize::from(it) == index);
+        command.keys_in(args).enumerate().map(move |(index, key)| (key, is_written(index)))
+    })
 }
 
 /// Whether Stripewell has a command of this name.

@@ -10,6 +10,7 @@ mod damaged_values;
 mod differential;
 mod dry_runs;
 mod dump;
+mod far_expiries;
 mod fixture;
 mod garbage;
 mod host;

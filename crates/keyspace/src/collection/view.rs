@@ -6,10 +6,9 @@ use std::ops::Range;
 
 use super::SEARCH_NS;
 use crate::block::RecordKind;
-use crate::draft::name_order;
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
-use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS};
+use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS, name_order};
 use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};

@@ -69,6 +69,9 @@ impl LargeCollection {
                 name_bytes += key.len();
                 previous = key;
             }
+            if rank <= ends[1] {
+                return Err(TxnAbort::DamagedValue);
+            }
         }
         Ok(AuditVerdict::Sound)
     }

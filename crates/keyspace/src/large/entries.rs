@@ -40,6 +40,12 @@ const WEIGHT_TOP_BYTES: usize = 4;
 
 pub type NameHash = [u8; HASH_BYTES];
 
+/// Members are in the order of this number, and then of their names, in lanes that have this `seed`. That is also
+/// the order in which a scan shows a large collection. Members with the same number are *twins*.
+pub fn name_order(name: &[u8], seed: u64) -> u32 {
+    u32::from_be_bytes(NameKeys { seed }.hash_of(name))
+}
+
 /// The keys of a tree by name.
 #[derive(Clone, Copy)]
 pub struct NameKeys {

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 pub use self::anchor::Anchor;
 pub use self::damage::{AuditPlace, AuditVerdict};
-pub use self::entries::{NameHash, NameKeys, WeightKeys};
+pub use self::entries::{NameHash, NameKeys, WeightKeys, name_order};
 use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::heap::Heap;
