@@ -1,8 +1,9 @@
-//! Reading what a damaged collection holds.
+//! Finding damaged collections, and reading what they hold.
 
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
 use crate::large::{AuditPlace, AuditVerdict, LargeCollection};
+use crate::maintenance::{AuditState, MaintenanceBacklog};
 use crate::member::Member;
 use crate::memory::TxnAbort;
 use crate::operations::Keyspace;
@@ -10,6 +11,17 @@ use crate::tree::Scratch;
 use crate::value::{Value, ValuePiece};
 
 impl Keyspace<'_> {
+    /// Does one short step of the audit. It marks a damaged collection, so it should have a transaction of its own.
+    pub fn audit(&mut self, state: &mut AuditState) -> Result<MaintenanceBacklog, TxnAbort> {
+        let mut advanced = state.clone();
+        self.with_table(|table| table.audit(&mut advanced))?;
+        *state = advanced;
+        Ok(match state.is_unfinished() {
+            true => MaintenanceBacklog::Urgent,
+            false => MaintenanceBacklog::Clear,
+        })
+    }
+
     /// Whether `key` holds a collection of this `kind` that an audit has marked as damaged.
     pub fn is_marked_damaged<'k>(
         &mut self,

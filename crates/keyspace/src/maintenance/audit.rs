@@ -2,10 +2,8 @@
 //!
 //! Each new owner makes one pass, since it cannot know which release has written the lane. A panic starts another.
 
-use super::MaintenanceBacklog;
 use crate::large::{AuditPlace, AuditVerdict, LargeCollection};
 use crate::memory::TxnAbort;
-use crate::operations::Keyspace;
 use crate::table::HashTable;
 
 /// One step looks at about this many keys, for large collections.
@@ -65,21 +63,8 @@ impl AuditState {
     }
 }
 
-impl Keyspace<'_> {
-    /// Does one short step of the audit. It marks a damaged collection, so it should have a transaction of its own.
-    pub fn audit(&mut self, state: &mut AuditState) -> Result<MaintenanceBacklog, TxnAbort> {
-        let mut advanced = state.clone();
-        self.with_table(|table| table.audit(&mut advanced))?;
-        *state = advanced;
-        Ok(match state.is_unfinished() {
-            true => MaintenanceBacklog::Urgent,
-            false => MaintenanceBacklog::Clear,
-        })
-    }
-}
-
 impl HashTable<'_> {
-    fn audit(&mut self, state: &mut AuditState) -> Result<(), TxnAbort> {
+    pub fn audit(&mut self, state: &mut AuditState) -> Result<(), TxnAbort> {
         if self.heap.header.keys == 0 || self.heap.header.last_collection == 0 {
             *state = AuditState { is_wanted: false, ..AuditState::default() };
         } else if !state.pending.is_empty() {
