@@ -6,9 +6,11 @@ mod bits;
 mod clocks;
 mod cluster_scan;
 mod collections;
+mod damaged_values;
 mod differential;
 mod dry_runs;
 mod dump;
+mod far_expiries;
 mod fixture;
 mod garbage;
 mod host;
@@ -26,6 +28,7 @@ mod slot_stats;
 mod topology;
 mod tracking;
 mod transactions;
+mod upkeep_between_slices;
 
 #[test]
 fn the_reference_of_commands_is_current() {
