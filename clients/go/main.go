@@ -1,4 +1,4 @@
-// go-redis, set up to recover quickly. See docs/develop.md.
+// go-redis, with the settings of connect/.
 package main
 
 import (
@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"stripewell/clients/go/connect"
 )
 
 func main() {
@@ -25,24 +26,21 @@ func main() {
 		runMove(os.Args[2:])
 		return
 	}
-	cluster := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs:                      os.Args[1:],
-		ContextTimeoutEnabled:      true,
-		DialTimeout:                time.Second,
-		ReadTimeout:                time.Second,
-		MaxRedirects:               8,
-		ClusterStateReloadInterval: time.Second,
-	})
+	var client redis.Cmdable
+	if os.Args[1] == "--gateway" {
+		client = connect.ToGateway(os.Args[2])
+	} else {
+		client = connect.ToCluster(os.Args[1:])
+	}
 
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-		// Without a deadline, go-redis tries a silent node again and again, and may apply a write twice.
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), connect.CallTimeout)
 		var reply string
 		var err error
 		if key, value, isWrite := strings.Cut(lines.Text(), " "); isWrite {
-			reply, err = cluster.Set(ctx, key, value, 0).Result()
+			reply, err = client.Set(ctx, key, value, 0).Result()
 		} else {
-			reply, err = cluster.Get(ctx, key).Result()
+			reply, err = client.Get(ctx, key).Result()
 		}
 		cancel()
 		if err != nil && err != redis.Nil {

@@ -1,9 +1,9 @@
 // node-redis, set up to recover quickly. See docs/develop.md.
 
 const readline = require("node:readline");
-const { createCluster, TimeoutReadError } = require("redis");
+const { createClient, createCluster, TimeoutReadError } = require("redis");
 
-const connect = () =>
+const toCluster = () =>
   createCluster({
     rootNodes: process.argv.slice(2).map((address) => ({ url: `redis://${address}` })),
     topologyRefreshOnReconnectionAttemptStrategy: 100,
@@ -13,9 +13,16 @@ const connect = () =>
       pingInterval: 1000,
       socket: { connectTimeout: 1000, socketTimeout: 2000, reconnectStrategy: 100 },
     },
-  })
-    .on("error", (error) => console.error(error.message))
-    .connect();
+  });
+
+const toGateway = () =>
+  createClient({ url: `redis://${process.argv[3]}`, commandOptions: { timeout: 5000, rejectInFlight: true } });
+
+function connect() {
+  const client = process.argv[2] === "--gateway" ? toGateway() : toCluster();
+  client.on("error", (error) => console.error(error.message));
+  return client.connect();
+}
 
 async function main() {
   let cluster = await connect();

@@ -1,24 +1,14 @@
-"""redis-py, set up to recover quickly. See docs/develop.md."""
+"""redis-py, with the settings of connect.py."""
 
 import sys
 
-from redis.backoff import ConstantBackoff
-from redis.cluster import ClusterNode, RedisCluster
-from redis.retry import Retry
+import connect
 
-seeds = [address.rsplit(":", 1) for address in sys.argv[1:]]
-cluster = RedisCluster(
-    startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
-    socket_timeout=1,
-    socket_connect_timeout=1,
-    retry=Retry(ConstantBackoff(0.1), 10),
-    require_full_coverage=False,
-    decode_responses=True,
-)
+client = connect.to_gateway(sys.argv[2]) if sys.argv[1] == "--gateway" else connect.to_cluster(sys.argv[1:])
 
 for line in sys.stdin:
     key, *value = line.split()
     try:
-        print("OK" if value and cluster.set(key, *value) else cluster.get(key), flush=True)
+        print("OK" if value and client.set(key, *value) else client.get(key), flush=True)
     except Exception as error:
         print("ERROR", repr(error), flush=True)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 
 func main() {
 	ctx := context.Background()
-	cluster, err := valkey.NewClient(valkey.ClientOption{InitAddress: os.Args[1:]})
+	// The library finds out by itself that a gateway has no cluster mode.
+	addresses := slices.DeleteFunc(os.Args[1:], func(word string) bool { return word == "--gateway" })
+	cluster, err := valkey.NewClient(valkey.ClientOption{InitAddress: addresses})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -132,12 +132,10 @@ func (r *run) destroy(host *machine, isPowerOff, counts bool) {
 	}
 	end, mend := r.begin(class, what, host), func() {}
 	host.faults.Add(1)
-	start := now()
 	if isPowerOff {
 		mend = r.drop([]string{host.ip}, r.others(host.ip), 100, true)
 	}
 	host.kill()
-	r.rec.locked(func() { r.rec.Kills = append(r.rec.Kills, Span{start, now()}) })
 	if os.RemoveAll(host.dir + ".aside"); r.rec.Episode != "memory" {
 		os.Rename(host.dir, host.dir+".aside")
 	}

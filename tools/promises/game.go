@@ -58,9 +58,9 @@ type action struct {
 	use     Use
 }
 
-func (l *load) startGame() *game {
+func (l *load) startGame(settings librarySettings) *game {
 	// The second half of a library's workers are the rivals of the previous library's.
-	g := &game{load: l, libraries: l.cluster.startLibraries(2 * gameWorkers)}
+	g := &game{load: l, libraries: l.cluster.startLibraries(2*gameWorkers, settings)}
 	g.rush.Store(&rush{})
 	var workers []*gameWorker
 	for i, library := range g.libraries {
@@ -209,7 +209,6 @@ func (w *gameWorker) do(through *library, how way, actions ...action) bool {
 	for i, it := range actions {
 		use := it.use
 		use.Span, use.Library, use.How, use.Phase = span, through.name, how, w.phase
-		use.Remark = answer.Remark
 		switch {
 		case answer.IsConflict && how == byWatch:
 			// redis-py gives a watch up so. That says nothing of the command that it was sending.
@@ -222,6 +221,9 @@ func (w *gameWorker) do(through *library, how way, actions ...action) bool {
 			use.Out, use.Error = unknown, answer.Results[i].Error
 		case use.Kind != write && answer.Results[i].Value != nil:
 			use.Val = w.parse(it, *answer.Results[i].Value)
+		}
+		if saysNotApplied(use.Error) {
+			use.Out = refused
 		}
 		w.uses = append(w.uses, use)
 		isDone = isDone && use.Out == done

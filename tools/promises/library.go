@@ -5,7 +5,6 @@ package main
 // pools, redirections and retries are the library's own.
 
 import (
-	"embed"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -50,7 +49,6 @@ type libraryAnswer struct {
 	Results    []libraryResult
 	Error      string
 	IsConflict bool
-	Remark     string
 }
 
 // Every library gives up on a request long before this.
@@ -64,8 +62,14 @@ type library struct {
 	answers []chan libraryAnswer // By worker.
 }
 
-//go:embed stock/redis_py.py stock/ioredis.js
-var stockScripts embed.FS
+// librarySettings is a program's first argument. The others are the nodes' addresses.
+type librarySettings string
+
+const (
+	atDefaults librarySettings = "defaults"
+	// The very files of clients/ that docs/develop.md gives. They send no write twice, whatever fails.
+	asInGuide librarySettings = "guide"
+)
 
 // besideTheCheck gives the path of something that `cargo xtask promises` has installed or built.
 func besideTheCheck(name string) string {
@@ -76,13 +80,13 @@ func besideTheCheck(name string) string {
 	return path
 }
 
-func (c *cluster) startLibraries(workers int) []*library {
-	err := os.CopyFS(scratch, stockScripts)
-	must(err == nil, "%v", err)
+func (c *cluster) startLibraries(workers int, settings librarySettings) []*library {
+	stock := besideTheCheck("../tools/promises/stock")
+	pythonPath := besideTheCheck("clients/python") + ":" + besideTheCheck("../clients/python")
 	return []*library{
-		c.startLibrary("go-redis", workers, besideTheCheck("promises-go-redis")),
-		c.startLibrary("ioredis", workers, "env", "NODE_PATH="+besideTheCheck("clients/node/node_modules"), "node", scratch+"/stock/ioredis.js"),
-		c.startLibrary("redis-py", workers, "env", "PYTHONPATH="+besideTheCheck("clients/python"), "python3", scratch+"/stock/redis_py.py"),
+		c.startLibrary("go-redis", workers, besideTheCheck("promises-go-redis"), string(settings)),
+		c.startLibrary("ioredis", workers, "env", "NODE_PATH="+besideTheCheck("clients/node/node_modules"), "node", stock+"/ioredis.js", string(settings)),
+		c.startLibrary("redis-py", workers, "env", "PYTHONPATH="+pythonPath, "python3", "-B", stock+"/redis_py.py", string(settings)),
 	}
 }
 

@@ -16,10 +16,10 @@ import (
 const firstHTTPPort = 7200
 
 // withGame plays an episode while the game runs beside the check's own clients.
-func withGame(episode func(*run)) func(*run) {
+func withGame(settings librarySettings, episode func(*run)) func(*run) {
 	return func(r *run) {
 		r.rec.tested("P47", "P54", "P57")
-		r.game = r.load.startGame()
+		r.game = r.load.startGame(settings)
 		r.fillPools()
 		episode(r)
 		r.settle(false)

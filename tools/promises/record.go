@@ -155,7 +155,6 @@ type Record struct {
 	Faults                   []Fault
 	Outages                  []Outage
 	Memory                   []MemorySample
-	Kills                    []Span // Within each, a machine was destroyed.
 	Uncontrolled, Moving     []Span
 	NodeLimit                int64 // --memory, where it is put to the test.
 	PowerCutAt               int64

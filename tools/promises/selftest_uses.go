@@ -42,7 +42,7 @@ func testUses() (code int) {
 		{"a double in a drain", "P54 " + doubledWrite, harmless, []Use{counted(1), counted(3), counted(4)}},
 		{"a double that only a read shows", "P54 " + doubledWrite, harmless, []Use{counted(1), sawCount(2)}},
 		{"a double in a planned stop", "P55 " + doubledWrite, stopped, []Use{counted(1), counted(3)}},
-		{"a double in a crash", "", destroyed, []Use{counted(1), counted(3), counted(4)}},
+		{"a double in a crash", "P56 " + doubledWrite, destroyed, []Use{counted(1), counted(3), counted(4)}},
 		{"a double beside a host that is out", "P56 " + doubledWrite, away, []Use{counted(1), counted(3)}},
 		{"a double long after a crash", "P54 " + doubledWrite, destroyed, []Use{counted(1), counted(2), counted(4)}},
 		{"an increment that a crash loses", "P56 " + lostWrite, destroyed, []Use{counted(1), counted(1)}},
@@ -51,7 +51,7 @@ func testUses() (code int) {
 		{"a failed increment that did not run", "", stopped, []Use{counted(1), with(unknown, counted(0)), counted(2)}},
 		{"a failed increment that ran", "", stopped, []Use{counted(1), with(unknown, counted(0)), counted(3)}},
 		{"a failed increment that ran twice", "P54 " + doubledWrite, stopped, []Use{counted(1), with(unknown, counted(0)), counted(3), counted(5)}},
-		{"the same in a crash", "", destroyed, []Use{counted(1), with(unknown, counted(0)), counted(4)}},
+		{"the same in a crash", "P54 " + doubledWrite, destroyed, []Use{counted(1), with(unknown, counted(0)), counted(4)}},
 		{"a session that goes back", "P54 " + lostWrite, harmless, []Use{wrote(1), wrote(2), saw(1)}},
 		{"a session that a crash loses", "P56 " + lostWrite, destroyed, []Use{wrote(1), saw(0)}},
 		{"a failed write that ran", "", stopped, []Use{wrote(1), with(unknown, wrote(2)), saw(2), saw(2)}},
@@ -61,25 +61,19 @@ func testUses() (code int) {
 		{"a lost watch in a drain", "P54 " + lostWatch, harmless, []Use{wrote(1), paid(2, 0), saw(2)}},
 		{"a lost watch in a planned stop", "P55 " + lostWatch, stopped, []Use{wrote(1), paid(2, 0)}},
 		{"a lost watch in a crash", "P56 " + lostWatch, destroyed, []Use{wrote(1), paid(2, 0)}},
-		{"a watch whose connection ended in a planned stop", "P55 " + lostWatch, stopped, []Use{wrote(1), {Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}},
-		{"a watch whose connection ended in a crash", "P56 " + lostWatch, destroyed, []Use{wrote(1), {Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}},
 		{"a conflict that ran", "P54 " + appliedConflict, stopped, []Use{wrote(1), with(refused, paid(2, 1)), saw(2)}},
 		{"a conflict that counted", "P54 " + appliedConflict, stopped, []Use{counted(1), with(refused, counted(0)), counted(3)}},
-		{"a conflict that ran in a crash", "", destroyed, []Use{wrote(1), with(refused, paid(2, 1)), saw(2)}},
+		{"a conflict that ran in a crash", "P54 " + appliedConflict, destroyed, []Use{wrote(1), with(refused, paid(2, 1)), saw(2)}},
 	} {
 		r := &Record{Uses: test.uses, Notes: map[string]int{}, Faults: []Fault{{Class: test.fault, Start: 9 * second, End: 11 * second}}}
-		if test.fault == destroyed {
-			r.Kills = []Span{{10 * second, 10 * second}}
-		}
 		for i := range int64(len(r.Uses)) {
 			r.Uses[i].Span = Span{10 * i * second, (10*i + 1) * second}
 		}
 		code |= expectBreaches(test.name, test.broken, r.judgeUses())
 	}
 	r := newRecord()
-	r.Kills = []Span{{0, 0}}
 	r.Faults = []Fault{{Class: destroyed, End: second}, {Class: away, Start: 9 * second, End: 11 * second}}
-	r.Uses = []Use{wrote(1), {Span: Span{10 * second, 11 * second}, Kind: write, Val: 2, IsWatched: true, Remark: "closed"}}
+	r.Uses = []Use{wrote(1), {Span: Span{10 * second, 11 * second}, Kind: write, Val: 2, IsWatched: true}}
 	return code | expectBreaches("a watch that a pause ends, long after a crash", "P56 "+lostWatch, r.judgeUses())
 }
 

@@ -11,11 +11,11 @@ import (
 )
 
 // A Use is what an application asked of one cell, and what its library returned after any retries.
-// It is `refused` if the library said that a watched key had changed, and `unknown` after any error.
+// It is `refused` if the library said that a watched key had changed or that nothing was applied, and `unknown`
+// after any other error.
 type Use struct {
 	Span
 	Cell, Library, Error string
-	Remark               string // How ioredis left the connection that had the watch, if it did.
 	How                  way
 	Type                 CellType
 	Kind                 Kind
@@ -32,7 +32,7 @@ func (u Use) String() string {
 	if u.IsWatched {
 		text += fmt.Sprint(" if still ", u.Watched)
 	}
-	return text + [...]string{"", " CONFLICT", " ERROR "}[u.Out] + u.Error
+	return text + [...]string{"", " REFUSED ", " ERROR "}[u.Out] + u.Error
 }
 
 // A trouble is the worst that the check was doing to the cluster during a use.
@@ -43,15 +43,14 @@ const (
 	noTrouble trouble = iota
 	// A node was stopped by SIGTERM. A request may fail, but none may run twice.
 	plannedStop
-	// Any other fault, but the request cannot have lost its answer to it. The same holds.
-	afterCrash
-	// The request was under way as a machine died, or timed out after that. Its answer may have been lost, so
-	// a library's retry may run a write twice.
+	// Any other fault. The same holds, since those episodes have the guide's settings.
 	crash
 )
 
-// How long the libraries wait for a reply.
-const libraryTimeout = 2 * second
+// The errors of which the guide says that nothing was applied, by their codes or by redis-py's classes.
+var notApplied = regexp.MustCompile(`^(\w+: )?(TRYAGAIN|CLUSTERDOWN|NOREPLICAS|LOADING|OVERLOADED|OOM|EXECABORT)\b|^(TryAgain|ClusterDown|BusyLoading|OutOfMemory|ExecAbort)Error`)
+
+func saysNotApplied(errorText string) bool { return notApplied.MatchString(errorText) }
 
 func (r *Record) troubleIn(span Span) (worst trouble) {
 	for _, f := range r.Faults {
@@ -60,12 +59,8 @@ func (r *Record) troubleIn(span Span) (worst trouble) {
 			continue
 		}
 		if worst = max(worst, plannedStop); f.Class != stopped {
-			worst = afterCrash
+			worst = crash
 		}
-	}
-	meetsKill := slices.ContainsFunc(r.Kills, func(kill Span) bool { return span.Start <= kill.End && kill.Start <= span.End })
-	if worst == afterCrash && (meetsKill || span.End-span.Start >= libraryTimeout) {
-		return crash
 	}
 	return worst
 }
@@ -73,21 +68,18 @@ func (r *Record) troubleIn(span Span) (worst trouble) {
 // An expectation is what the uses so far say of one cell.
 type expectation struct {
 	last Use // The last that succeeded. Its Val is what the cell has.
-	// Writes that failed, and may yet take effect. Each may do so once, or any number of times if it met a crash.
-	pending, repeatable []Use
-	conflicts           []Use // Since the last that succeeded.
+	// Writes that failed, and may yet take effect. Each may do so once.
+	pending   []Use
+	conflicts []Use // Since the last that succeeded.
 }
 
 // follow takes in the cell's next use. If that cannot be, it says why, and gives the earlier uses that prove it.
-func (e *expectation) follow(u Use, during trouble) (what string, proof []Use) {
+func (e *expectation) follow(u Use) (what string, proof []Use) {
 	switch {
 	case u.Out == done:
-		what, proof = e.contradiction(u, during), append([]Use{e.last}, e.conflicts...)
+		what, proof = e.contradiction(u), append([]Use{e.last}, e.conflicts...)
 		e.last, e.conflicts = u, nil
 	case u.Kind == read:
-	case during == crash:
-		// That holds for a conflict too: redis-py reports one when the answer to EXEC is lost.
-		e.repeatable = append(e.repeatable, u)
 	case u.Out == unknown:
 		e.pending = append(e.pending, u)
 	default:
@@ -100,12 +92,12 @@ const (
 	lostWrite       = "an acknowledged write was lost or overwritten"
 	lostWatch       = "a transaction ran though its watched key had changed"
 	doubledWrite    = "an increment ran twice"
-	appliedConflict = "a transaction ran though it was reported as a conflict"
+	appliedConflict = "a write ran though it was reported as a conflict or as not applied"
 )
 
-func (e *expectation) contradiction(u Use, during trouble) string {
+func (e *expectation) contradiction(u Use) string {
 	if u.Type == counter {
-		return e.contradictionOfCount(u, during)
+		return e.contradictionOfCount(u)
 	}
 	if u.Kind == write {
 		if u.IsWatched && !e.mayHold(u.Watched) {
@@ -129,10 +121,10 @@ func (e *expectation) mayHold(value uint64) bool {
 		e.pending = slices.DeleteFunc(e.pending, wroteIt)
 		return true
 	}
-	return value == e.last.Val || slices.ContainsFunc(e.repeatable, wroteIt)
+	return value == e.last.Val
 }
 
-func (e *expectation) contradictionOfCount(u Use, during trouble) string {
+func (e *expectation) contradictionOfCount(u Use) string {
 	surplus := int(u.Val) - int(e.last.Val)
 	if u.Kind == increment {
 		surplus--
@@ -140,7 +132,7 @@ func (e *expectation) contradictionOfCount(u Use, during trouble) string {
 	switch {
 	case surplus < 0:
 		return lostWrite
-	case surplus == 0 || (u.Kind == increment && during == crash) || len(e.repeatable) > 0:
+	case surplus == 0:
 		return ""
 	case surplus <= len(e.pending):
 		e.pending = e.pending[surplus:]
@@ -161,7 +153,7 @@ func (r *Record) judgeUses() (breaches []Breach) {
 			cells[u.Cell] = &expectation{}
 		}
 		during := r.troubleIn(u.Span)
-		what, proof := cells[u.Cell].follow(u, during)
+		what, proof := cells[u.Cell].follow(u)
 		if what != "" {
 			detail := u.Cell
 			for _, it := range append(proof, u) {
@@ -171,10 +163,8 @@ func (r *Record) judgeUses() (breaches []Breach) {
 				}
 				detail += fmt.Sprint("\n        ", it)
 			}
-			if what += ", through " + u.Library; u.Remark != "" {
-				what += " (" + u.Remark + ")"
-			}
-			promise := [...]string{noTrouble: "P54", plannedStop: "P55", afterCrash: "P56", crash: "P56"}[during]
+			what += ", through " + u.Library
+			promise := [...]string{noTrouble: "P54", plannedStop: "P55", crash: "P56"}[during]
 			breaches = append(breaches, Breach{promise, what, detail, u.Start, -1})
 		}
 		if u.Error != "" && during == noTrouble {

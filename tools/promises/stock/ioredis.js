@@ -1,28 +1,17 @@
-// Passes the check's orders to ioredis, at the settings of docs/develop.md. ../library.go describes the orders.
+// Passes the check's orders to ioredis. ../library.go describes the orders and the arguments.
 
 const readline = require("node:readline");
 const { Cluster } = require("ioredis");
+const { toCluster } = require("../../../clients/node/connect.js");
 
 /**
  * @typedef {{worker: number, how: string, key: string, commands: string[][]}} Order
  * @typedef {{value?: string | null, error?: string}} Result
- * @typedef {{results?: Result[], error?: string, isConflict?: boolean, remark?: string}} Answer
+ * @typedef {{results?: Result[], error?: string, isConflict?: boolean}} Answer
  */
 
-// ioredis leaves the promise of its ASKING unhandled, so a connection that broke just then would end the process.
-/** @type {(node: import("ioredis").Redis) => void} */
-function handleAsking(node) {
-  const asking = node.asking.bind(node);
-  node.asking = () => asking().catch(() => /** @type {const} */ ("OK"));
-}
-
-const connect = () =>
-  new Cluster(process.argv.slice(2), {
-    slotsRefreshInterval: 1000,
-    redisOptions: { connectTimeout: 1000, commandTimeout: 2000 },
-  })
-    .on("+node", handleAsking)
-    .on("error", (error) => console.error(error.message));
+const [settings, ...seeds] = process.argv.slice(2);
+const connect = () => (settings === "guide" ? toCluster(seeds) : new Cluster(seeds));
 
 const shared = connect();
 
@@ -30,23 +19,6 @@ const shared = connect();
 // needs a client of its own.
 /** @type {Cluster[]} */
 const watchers = [];
-
-// For each of those, the connections that its last WATCH and its last EXEC were sent on. In a cluster, ioredis
-// never connects one of these objects a second time.
-/** @type {Record<string, import("ioredis").Redis>[]} */
-const lastSentOn = [];
-
-/** @type {(worker: number) => Cluster} */
-function connectWatcher(worker) {
-  lastSentOn[worker] = {};
-  return connect().on("+node", (/** @type {import("ioredis").Redis} */ node) => {
-    const send = node.sendCommand.bind(node);
-    node.sendCommand = (command, stream) => {
-      lastSentOn[worker][command.name] = node;
-      return send(command, stream);
-    };
-  });
-}
 
 // An aborted transaction does not say why in its message.
 /** @type {(error: Error & {previousErrors?: Error[]}) => string} */
@@ -70,23 +42,13 @@ async function pipelined(order, client, method) {
 
 /** @type {(order: Order) => Promise<Answer>} */
 async function watch(order) {
-  watchers[order.worker] ??= connectWatcher(order.worker);
+  watchers[order.worker] ??= connect();
   await watchers[order.worker].watch(order.key);
   const results = [];
   for (const words of order.commands) {
     results.push(await call(watchers[order.worker], words));
   }
   return { results };
-}
-
-/** @type {(order: Order) => Promise<Answer>} */
-async function exec(order) {
-  const answer = await pipelined(order, watchers[order.worker], "multi");
-  const { watch, exec } = lastSentOn[order.worker];
-  if (watch !== exec) {
-    answer.remark = watch.status === "ready" ? "sent to another node" : "the watch's connection had closed";
-  }
-  return answer;
 }
 
 /** @type {(order: Order) => Promise<Answer>} */
@@ -99,7 +61,7 @@ async function carryOut(order) {
     case "watch":
       return watch(order);
     case "exec":
-      return exec(order);
+      return pipelined(order, watchers[order.worker], "multi");
     case "unwatch":
       // UNWATCH has no key, so the cluster client would send it to any one node.
       await Promise.allSettled(watchers[order.worker].nodes().map((node) => node.status === "ready" && node.unwatch()));

@@ -1,4 +1,4 @@
-"""Passes the check's orders to redis-py, at the settings of docs/develop.md. ../library.go describes the orders."""
+"""Passes the check's orders to redis-py. ../library.go describes the orders and the arguments."""
 
 import json
 import sys
@@ -6,10 +6,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypedDict
 
-from redis.backoff import ConstantBackoff
+import connect
 from redis.cluster import ClusterNode, ClusterPipeline, RedisCluster
 from redis.exceptions import WatchError
-from redis.retry import Retry
 
 
 class Order(TypedDict):
@@ -19,15 +18,9 @@ class Order(TypedDict):
     commands: list[list[str]]
 
 
-seeds = [address.rsplit(":", 1) for address in sys.argv[1:]]
-cluster = RedisCluster(
-    startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
-    socket_timeout=2,
-    socket_connect_timeout=1,
-    retry=Retry(ConstantBackoff(0.1), 10),
-    require_full_coverage=False,
-    decode_responses=True,
-)
+settings, *addresses = sys.argv[1:]
+seeds = [ClusterNode(host, int(port)) for host, port in (address.rsplit(":", 1) for address in addresses)]
+cluster = connect.to_cluster(addresses) if settings == "guide" else RedisCluster(startup_nodes=seeds, decode_responses=True)
 watches: dict[int, ClusterPipeline] = {}
 output_lock = threading.Lock()
 

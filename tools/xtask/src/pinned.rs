@@ -26,8 +26,10 @@ pub fn install(source: &Path, home: &Path, installer: Installer) -> anyhow::Resu
 }
 
 fn contents(folder: &Path) -> anyhow::Result<Vec<u8>> {
-    let entries = fs::read_dir(folder)?.flatten();
-    let mut files: Vec<_> = entries.map(|it| it.path()).filter(|path| path.is_file()).collect();
+    let walk = walkdir::WalkDir::new(folder).max_depth(2).into_iter();
+    let entries = walk.filter_entry(|it| it.file_name() != "__pycache__").flatten();
+    let mut files: Vec<_> =
+        entries.map(|it| it.into_path()).filter(|path| path.is_file()).collect();
     files.sort();
     Ok(files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat())
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use cluster::timeouts::{HANDOVER_LINGER, HANDOVER_TIMEOUT, MAX_LINGERING_STOP};
 use cluster::{MonoTime, StopStage};
+use commands::ResendingLibrary;
 
 use super::ClientConns;
 use super::conn::ClientConn;
@@ -230,8 +231,13 @@ impl ClientConns {
     }
 
     /// A request for a key shows that some client's map still names this node, however long ago the handover was.
+    /// Silence shows nothing of go-redis: it refreshes its map only when it is used, and meanwhile sends by the old
+    /// one. Its transactions and pipelines then fail if the port is closed.
     fn have_clients_left(&self, now: MonoTime) -> bool {
-        let is_quiet = now - self.runner.turned_away_at >= HANDOVER_LINGER;
+        let is_go_redis =
+            |it: &ClientConn| it.pipeline.applied.library() == Some(ResendingLibrary::GoRedis);
+        let is_quiet = (now - self.runner.turned_away_at >= HANDOVER_LINGER)
+            && !self.conns.values().any(|it| is_go_redis(it));
         let is_overdue = now - self.stop.began_at >= MAX_LINGERING_STOP;
         let has_waited = now - self.stop.phase_since >= HANDOVER_LINGER;
         self.conns.is_empty() || (has_waited && (is_quiet || is_overdue))

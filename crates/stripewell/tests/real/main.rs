@@ -23,6 +23,7 @@ mod leases;
 mod limits;
 mod live_import;
 mod loaded;
+mod lost_replies;
 mod many_clients;
 mod memory_bound;
 mod migration;

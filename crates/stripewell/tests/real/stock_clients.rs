@@ -209,7 +209,7 @@ fn follows_lanes_away_and_back(mut command: Command) -> Result<()> {
     cluster.check_alive()
 }
 
-fn redis_py() -> Result<Command> {
+pub fn redis_py() -> Result<Command> {
     python("clients/python/client.py")
 }
 
@@ -217,15 +217,15 @@ pub fn go_redis() -> Result<Command> {
     Ok(Command::new(installed("go")?.join("client")))
 }
 
-fn valkey_go() -> Result<Command> {
+pub fn valkey_go() -> Result<Command> {
     Ok(Command::new(installed("valkey-go")?.join("client")))
 }
 
-fn ioredis() -> Result<Command> {
+pub fn ioredis() -> Result<Command> {
     node("clients/node/client.js")
 }
 
-fn node_redis() -> Result<Command> {
+pub fn node_redis() -> Result<Command> {
     node("clients/node/with-node-redis.js")
 }
 
@@ -236,15 +236,15 @@ pub fn node(script: &str) -> Result<Command> {
     Ok(command)
 }
 
-fn jedis() -> Result<Command> {
+pub fn jedis() -> Result<Command> {
     java("java", "clients/java/WithJedis.java")
 }
 
-fn lettuce() -> Result<Command> {
+pub fn lettuce() -> Result<Command> {
     java("java", "clients/java/WithLettuce.java")
 }
 
-fn lettuce_6() -> Result<Command> {
+pub fn lettuce_6() -> Result<Command> {
     java("spring", "clients/java/WithLettuce.java")
 }
 
@@ -253,7 +253,7 @@ fn spring_session() -> Result<Command> {
     java("spring", "shop.WithSpringSession")
 }
 
-fn redis_rs() -> Result<Command> {
+pub fn redis_rs() -> Result<Command> {
     Ok(Command::new(installed("rust")?.join("bin/with-redis-rs")))
 }
 
@@ -318,7 +318,7 @@ impl StockClient {
     }
 
     /// Asks again after an error, as an application would.
-    fn ask_until_ok(&mut self, line: &str) -> Result<String> {
+    pub fn ask_until_ok(&mut self, line: &str) -> Result<String> {
         wait_for(&format!("`{line}` to succeed"), TEST_TIMEOUT, || {
             let reply = self.ask(line)?;
             let failed = reply.starts_with("ERROR");

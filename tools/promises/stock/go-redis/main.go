@@ -1,4 +1,4 @@
-// Passes the check's orders to go-redis, at the settings of docs/develop.md. ../../library.go describes the orders.
+// Passes the check's orders to go-redis. ../../library.go describes the orders and the arguments.
 package main
 
 import (
@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"stripewell/clients/go/connect"
 )
 
 type order struct {
@@ -32,15 +33,23 @@ type answer struct {
 }
 
 var (
-	ctx     = context.Background()
-	cluster = redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs:                      os.Args[1:],
-		DialTimeout:                time.Second,
-		ReadTimeout:                2 * time.Second,
-		ClusterStateReloadInterval: time.Second,
-	})
+	cluster    = newCluster()
 	outputLock sync.Mutex
 )
+
+func newCluster() *redis.ClusterClient {
+	if os.Args[1] == "guide" {
+		return connect.ToCluster(os.Args[2:])
+	}
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: os.Args[2:]})
+}
+
+func callContext() (context.Context, context.CancelFunc) {
+	if os.Args[1] == "guide" {
+		return context.WithTimeout(context.Background(), connect.CallTimeout)
+	}
+	return context.WithCancel(context.Background())
+}
 
 func send(a answer) {
 	outputLock.Lock()
@@ -64,6 +73,8 @@ func answerOf(o order, commands []*redis.Cmd) answer {
 }
 
 func oneByOne(o order, process func(context.Context, redis.Cmder) error) answer {
+	ctx, cancel := callContext()
+	defer cancel()
 	var commands []*redis.Cmd
 	for _, words := range o.Commands {
 		command := redis.NewCmd(ctx, words...)
@@ -74,6 +85,8 @@ func oneByOne(o order, process func(context.Context, redis.Cmder) error) answer 
 }
 
 func pipelined(o order, pipe redis.Pipeliner) answer {
+	ctx, cancel := callContext()
+	defer cancel()
 	var commands []*redis.Cmd
 	for _, words := range o.Commands {
 		commands = append(commands, pipe.Do(ctx, words...))
@@ -86,6 +99,8 @@ func pipelined(o order, pipe redis.Pipeliner) answer {
 
 // watch answers two orders: the one that watches, and the one that ends the watch.
 func watch(first order, orders <-chan order) {
+	ctx, cancel := callContext()
+	defer cancel()
 	hasRun := false
 	err := cluster.Watch(ctx, func(tx *redis.Tx) error {
 		hasRun = true

@@ -116,6 +116,18 @@ fn a_stopping_node_redirects_for_as_long_as_a_client_has_the_old_map_up_to_a_lim
 }
 
 #[test]
+fn a_stopping_node_stays_for_go_redis_though_it_is_idle() {
+    let mut world = loaded_cluster(7);
+    let (node, key) = (world.holder(0), world.key_at(0));
+    let client = super::resends::connect(&mut world, "go-redis");
+    world.terminate(node);
+    world.wait(5500);
+    let reply = client.ask_briefly(&mut world, &["GET", &key], millis(50));
+    assert!(reply.starts_with("-MOVED"), "{reply:?}");
+    world.await_end(node);
+}
+
+#[test]
 fn the_heirs_of_a_node_that_stays_away_rebuild_as_soon_as_after_a_crash() {
     let mut world = loaded_cluster(7);
     let node = world.holder(0);

@@ -14,13 +14,13 @@ use crate::program::{small_plan, stripewell};
 use crate::stock_clients::{installed, python};
 use crate::tls::TestCertificates;
 
-struct TestGateway {
+pub struct TestGateway {
     process: ChildProcess,
-    port: ReservedPort,
+    pub port: ReservedPort,
 }
 
 impl TestGateway {
-    fn start(cluster: &TestCluster, flags: &str) -> Result<Self> {
+    pub fn start(cluster: &TestCluster, flags: &str) -> Result<Self> {
         Self::at(&cluster.addresses().join(","), cluster.dir(), flags)
     }
 

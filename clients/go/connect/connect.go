@@ -1,0 +1,54 @@
+// Package connect has the settings of docs/develop.md for go-redis. With them it recovers quickly, and sends no
+// write twice.
+package connect
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// CallTimeout is for the context of each call to a cluster. Without one, go-redis tries a silent node for 7 s.
+const CallTimeout = time.Second
+
+func ToCluster(addresses []string) *redis.ClusterClient {
+	return redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs:                      addresses,
+		Dialer:                     dialSendOnce,
+		ContextTimeoutEnabled:      true,
+		DialTimeout:                time.Second,
+		ReadTimeout:                time.Second,
+		MaxRedirects:               8,
+		ClusterStateReloadInterval: time.Second,
+	})
+}
+
+func ToGateway(address string) *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: address, ReadTimeout: 5 * time.Second, MaxRetries: -1})
+}
+
+// sendOnce hides the kind of a connection's errors. After a timeout or an EOF the cluster client would send the
+// request again, and its only limit on that also limits redirections.
+type sendOnce struct{ *net.TCPConn }
+
+// For TLS, wrap the result in tls.Client.
+func dialSendOnce(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return sendOnce{conn.(*net.TCPConn)}, nil
+}
+
+func (c sendOnce) Read(bytes []byte) (int, error)  { return uncertain(c.TCPConn.Read(bytes)) }
+func (c sendOnce) Write(bytes []byte) (int, error) { return uncertain(c.TCPConn.Write(bytes)) }
+
+func uncertain(count int, err error) (int, error) {
+	if err != nil {
+		err = fmt.Errorf("UNCERTAIN %v", err)
+	}
+	return count, err
+}

@@ -1,0 +1,16 @@
+// The settings of docs/develop.md for ioredis. With them it recovers quickly, and sends no write twice.
+
+const { Cluster, Redis } = require("ioredis");
+
+/** @type {(addresses: string[]) => Cluster} */
+exports.toCluster = (addresses) =>
+  new Cluster(addresses, {
+    retryDelayOnFailover: 0,
+    slotsRefreshInterval: 1000,
+    slotsRefreshTimeout: 500,
+    commandTimeoutIncludesOfflineQueue: true,
+    redisOptions: { connectTimeout: 1000, commandTimeout: 1000 },
+  });
+
+/** @type {(address: string) => Redis} */
+exports.toGateway = (address) => new Redis(address, { autoResendUnfulfilledCommands: false, commandTimeout: 5000 });

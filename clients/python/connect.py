@@ -1,0 +1,72 @@
+"""The settings of docs/develop.md for redis-py. With them it recovers quickly, and sends no write twice."""
+
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import redis
+from redis.backoff import ConstantBackoff
+from redis.cluster import ClusterNode, RedisCluster
+from redis.retry import Retry
+
+failures_by_node: Counter[tuple[str, int]] = Counter()
+
+
+class UncertainError(redis.RedisError):
+    """A request was sent and got no reply, so it may or may not have run."""
+
+
+class SendOnce(redis.Connection):
+    """Hides a lost reply from redis-py, which would send the request again. For TLS, derive from SSLConnection."""
+
+    known_failures = 0
+
+    def connect(self) -> None:
+        # After a failure, each of the node's connections greets it anew. If that fails too, redis-py has sent
+        # nothing, and may safely look for the next owner.
+        if self.known_failures != (failures := failures_by_node[self.host, self.port]):
+            self.known_failures = failures
+            self.disconnect()
+        try:
+            super().connect()
+        except UncertainError as error:
+            raise redis.ConnectionError(str(error)) from error
+
+    def send_packed_command(self, *args: Any, **kwargs: Any) -> None:
+        with self.hiding_failures():
+            super().send_packed_command(*args, **kwargs)
+
+    def read_response(self, *args: Any, **kwargs: Any) -> Any:
+        with self.hiding_failures():
+            return super().read_response(*args, **kwargs)
+
+    @contextmanager
+    def hiding_failures(self) -> Iterator[None]:
+        try:
+            yield
+        except redis.RedisError as error:
+            # Their subclasses are replies, such as LOADING.
+            if type(error) not in (redis.ConnectionError, redis.TimeoutError):
+                raise
+            failures_by_node[self.host, self.port] += 1
+            raise UncertainError(f"UNCERTAIN {error}") from error
+
+
+def to_cluster(addresses: list[str]) -> RedisCluster:
+    seeds = [address.rsplit(":", 1) for address in addresses]
+    return RedisCluster(
+        startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
+        connection_class=SendOnce,
+        socket_timeout=1,
+        socket_connect_timeout=1,
+        retry=Retry(ConstantBackoff(0.1), 10),
+        require_full_coverage=False,
+        decode_responses=True,
+    )
+
+
+def to_gateway(address: str) -> redis.Redis:
+    return redis.Redis.from_url(
+        f"redis://{address}", connection_class=SendOnce, socket_timeout=5, decode_responses=True
+    )

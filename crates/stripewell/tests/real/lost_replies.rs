@@ -1,0 +1,134 @@
+//! With the guide's settings, no library sends a write again whose reply is lost, at a node or at a gateway.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use testkit::{ReservedPort, TestCluster};
+
+use crate::gateway::TestGateway;
+use crate::program::small_plan;
+use crate::stock_clients::StockClient;
+
+/// A request with this value reaches its server, and then its connection ends.
+const BREAKING_VALUE: &str = "breaks-its-connection";
+/// A request with this value is the last that its connection carries in either direction.
+const SILENCING_VALUE: &str = "silences-its-connection";
+
+macro_rules! through_lost_replies {
+    ($($client:ident),*) => {$(
+        mod $client {
+            use super::*;
+
+            #[test]
+            fn sends_no_write_twice_to_a_node() -> Result<()> {
+                at_nodes(crate::stock_clients::$client()?)
+            }
+
+            #[test]
+            fn sends_no_write_twice_to_a_gateway() -> Result<()> {
+                at_a_gateway(crate::stock_clients::$client()?)
+            }
+        }
+    )*};
+}
+
+through_lost_replies!(redis_py, go_redis, ioredis, jedis, lettuce, lettuce_6);
+through_lost_replies!(redis_rs, node_redis, valkey_go);
+
+/// Proxies in front of some servers, whose replies name the proxies in their place.
+struct LossyProxies {
+    /// Each server's address, and its proxy's port.
+    routes: Vec<(String, ReservedPort)>,
+    /// The value of each request so far that has had one of the two. Only the first of each loses its reply.
+    sightings: Mutex<Vec<&'static str>>,
+}
+
+impl LossyProxies {
+    fn start(servers: Vec<String>) -> Result<Arc<Self>> {
+        let routes = servers.into_iter().map(|server| Ok((server, ReservedPort::reserve()?)));
+        let routes = routes.collect::<Result<_>>()?;
+        let proxies = Arc::new(Self { routes, sightings: Mutex::default() });
+        for (server, port) in &proxies.routes {
+            let listener = TcpListener::bind(port.address())?;
+            let (proxies, server) = (proxies.clone(), server.clone());
+            thread::spawn(move || proxies.accept(&listener, &server));
+        }
+        Ok(proxies)
+    }
+
+    fn addresses(&self) -> impl Iterator<Item = String> {
+        self.routes.iter().map(|(_, port)| port.address().to_string())
+    }
+
+    fn accept(self: Arc<Self>, listener: &TcpListener, server: &str) -> Result<()> {
+        loop {
+            let client = Arc::new(listener.accept()?.0);
+            let server = Arc::new(TcpStream::connect(server)?);
+            for (from, to) in [(client.clone(), server.clone()), (server, client)] {
+                let proxies = self.clone();
+                thread::spawn(move || {
+                    _ = proxies.relay(&from, &to);
+                    [from, to].map(|it| it.shutdown(Shutdown::Both))
+                });
+            }
+        }
+    }
+
+    fn relay(&self, mut from: &TcpStream, mut to: &TcpStream) -> Result<()> {
+        let mut buffer = vec![0; 1 << 20];
+        while let count @ 1.. = from.read(&mut buffer)? {
+            let text = self.with_own_ports(str::from_utf8(&buffer[..count])?);
+            match self.note_first_sighting(&text) {
+                None => {}
+                Some(BREAKING_VALUE) => from.shutdown(Shutdown::Both)?,
+                Some(_) => return Ok(std::io::copy(&mut from, &mut std::io::sink()).map(drop)?),
+            }
+            to.write_all(text.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    /// A port follows a colon both in an address and as an integer. Reserved ports all have as many digits.
+    fn with_own_ports(&self, text: &str) -> String {
+        self.routes.iter().fold(text.to_owned(), |text, (server, port)| {
+            let colon = server.rfind(':').expect("an address has a port");
+            text.replace(&server[colon..], &format!(":{}", port.number()))
+        })
+    }
+
+    fn note_first_sighting(&self, text: &str) -> Option<&'static str> {
+        let value = [BREAKING_VALUE, SILENCING_VALUE].into_iter().find(|it| text.contains(it))?;
+        let mut sightings = self.sightings.lock().unwrap();
+        let is_first = !sightings.contains(&value);
+        sightings.push(value);
+        is_first.then_some(value)
+    }
+}
+
+fn at_nodes(command: Command) -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    sends_no_write_twice(command, cluster.addresses())
+}
+
+fn at_a_gateway(mut command: Command) -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    command.arg("--gateway");
+    sends_no_write_twice(command, vec![gateway.port.address().to_string()])
+}
+
+fn sends_no_write_twice(mut command: Command, servers: Vec<String>) -> Result<()> {
+    let proxies = LossyProxies::start(servers)?;
+    let mut client = StockClient::start(command.args(proxies.addresses()))?;
+    for value in [BREAKING_VALUE, SILENCING_VALUE] {
+        assert_eq!(client.ask_until_ok("key between")?, "OK");
+        let reply = client.ask(&format!("key {value}"))?;
+        ensure!(reply.starts_with("ERROR"), "a write that {value} got {reply}");
+    }
+    assert_eq!(*proxies.sightings.lock().unwrap(), [BREAKING_VALUE, SILENCING_VALUE]);
+    Ok(())
+}
