@@ -52,6 +52,8 @@ pub(crate) struct Finding {
     pub is_whole_host: bool,
     /// How long they have been silent, at least.
     pub silence: Duration,
+    /// The usual wait by which the call was timed.
+    pub usual_wait: Duration,
 }
 
 #[derive(Debug)]
@@ -246,6 +248,7 @@ impl RollCalls {
             is_whole_host: call.is_whole_host(),
             nodes: call.unheard,
             silence: now - call.began,
+            usual_wait: call.usual_wait,
         })
     }
 

@@ -68,6 +68,13 @@ impl Stops {
             || self.recent.contains_key(host)
     }
 
+    /// Each stop of a host lengthens the usual wait that witnesses report for it. A host that keeps stopping is
+    /// therefore timed as at its first stop, or it would soon raise its own bar and never count as starved.
+    pub fn usual_wait_for(&self, host: &str, reported: Duration) -> Duration {
+        let findings = self.recent.get(host).into_iter().flatten();
+        findings.fold(reported, |wait, (_, finding)| wait.min(finding.usual_wait))
+    }
+
     /// Returns whether the finding has stopped its nodes.
     pub fn handle_finding(&mut self, finding: Finding, map: &ClusterMap, now: MonoTime) -> bool {
         let keeps_stopping = self.recent.contains_key(&finding.host);
