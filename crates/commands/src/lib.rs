@@ -18,7 +18,7 @@
 //!    `sweep_guard`, `scan_progress`, `cluster_cursor`, `blocked`, `watch`, `lost_watches`, `slowlog`, `cost`, `topology`, `glob`,
 //!    `hot_keys`, `slot_traffic`, `score` and `long_double`: state and algorithms that know of no command.
 //! 6. `meter`: the time and memory of the running request.
-//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `slot` and
+//! 7. `unsupported`, `arg`, `failure`, `host`, `settings`, `category`, `client_id`, `gateway_link`, `slot` and
 //!    `random`: the basic types.
 
 mod acl;
@@ -35,6 +35,7 @@ mod dry_run;
 mod engine;
 mod entry_reply;
 mod failure;
+mod gateway_link;
 mod glob;
 mod groups;
 mod host;
@@ -81,6 +82,7 @@ pub use cluster_cursor::plain_cursor;
 pub use dispatch::StepResult;
 pub use dry_run::{DryRunCursor, DryRunFn};
 pub use engine::CommandEngine;
+pub use gateway_link::{OWN_PING_PREFIX, Refusal, SCRIPT_ERROR_PREFIX};
 pub use groups::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use host::{
     CommandHost, Fingerprint, HostCounters, HostError, LaneMoves, RequestNote, TxnBody,

@@ -48,6 +48,7 @@ impl CommandEngine {
         let is_plain_client = session.queue.is_none()
             && session.reply_mode == ReplyMode::On
             && session.retries == 0
+            && session.gateway_link.as_ref().is_none_or(|link| link.batch_left == 0)
             && session.scan.is_none()
             && !observers.pubsub.subscriptions.is_subscriber(client);
         let is_observed = observers.tracker.is_active()

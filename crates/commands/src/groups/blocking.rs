@@ -68,7 +68,7 @@ fn attempt(
         return Ok(());
     };
     context.reply.rewind(start);
-    if is_last {
+    if is_last || context.session().gateway_link.as_ref().is_some_and(|link| link.batch_left > 0) {
         context.reply.null_array();
         return Ok(());
     }

@@ -12,6 +12,7 @@ mod connection;
 mod counters;
 mod dump;
 mod expiry;
+mod gateway;
 mod hyperloglog;
 mod import;
 mod info;
@@ -40,6 +41,7 @@ use std::sync::LazyLock;
 
 pub use blocking::run_blocking;
 pub use client::withhold_reply;
+pub use gateway::{handle_outcome_for_gateway, is_gateways_own, must_skip};
 pub use import::{CLEARED_POSITION, PIECE_WORD, has_command, slot_of_write};
 pub use pause::is_held_by_pause;
 pub use pubsub::intercept_while_subscribed;

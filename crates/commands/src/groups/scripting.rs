@@ -4,7 +4,8 @@ use resp::RequestArgs;
 
 use super::introspection::help;
 use crate::arg::ArgExt;
-use crate::failure::{CommandResult, fail};
+use crate::failure::{CommandFailure, CommandResult, exceed, fail};
+use crate::gateway_link::SCRIPT_ERROR_PREFIX;
 use crate::request::CommandFlag::{NoMulti, NoScript, Read};
 use crate::request::{CommandSpec, CommandTxn, KeySpec, RequestContext, container, data, node};
 use crate::script_runner::{self, ScriptCall};
@@ -69,12 +70,35 @@ const SUBCOMMANDS: &[CommandSpec] = &[
 fn eval(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
     let call = parse_call(args, access)?;
     let digest = script_runner::load(&args[1], txn)?;
-    script_runner::run(digest, call, txn)
+    run(digest, call, txn)
 }
 
 fn evalsha(txn: &mut CommandTxn, args: RequestArgs, access: ScriptAccess) -> CommandResult {
     let digest = ScriptDigest::parse(&args[1])?;
-    script_runner::run(digest, parse_call(args, access)?, txn)
+    run(digest, parse_call(args, access)?, txn)
+}
+
+/// A script can write, and then fail in the very words of a node's refusal. So a gateway is told whose words they are.
+fn run(digest: ScriptDigest, call: ScriptCall<'_>, txn: &mut CommandTxn) -> CommandResult {
+    if !txn.marks_script_errors || !txn.scripts.borrow().has(digest) {
+        return script_runner::run(digest, call, txn);
+    }
+    let start = txn.reply.mark();
+    match script_runner::run(digest, call, txn) {
+        Ok(()) => {
+            if let [b'-', error @ ..] = txn.reply.written_since(start) {
+                let marked = [b"-", SCRIPT_ERROR_PREFIX.as_bytes(), error].concat();
+                txn.reply.rewind(start);
+                txn.reply.raw(&marked);
+            }
+            Ok(())
+        }
+        Err(CommandFailure::Reply(error)) => fail(format!("{SCRIPT_ERROR_PREFIX}{error}")),
+        Err(CommandFailure::LimitExceeded(error)) => {
+            exceed(format!("{SCRIPT_ERROR_PREFIX}{error}"))
+        }
+        Err(failure) => Err(failure),
+    }
 }
 
 fn parse_call(args: RequestArgs<'_>, access: ScriptAccess) -> CommandResult<ScriptCall<'_>> {

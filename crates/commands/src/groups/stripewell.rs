@@ -3,10 +3,11 @@
 use resp::RequestArgs;
 use status::ClusterStatus;
 
+use super::gateway::gateway;
 use super::import::import;
 use super::introspection::help;
 use crate::failure::{CommandResult, NOT_FORMED};
-use crate::request::CommandFlag::{NoAuth, NoMulti};
+use crate::request::CommandFlag::{NoAuth, NoMulti, Unrestricted};
 use crate::request::{CommandSpec, RequestContext, container, node};
 
 pub const COMMANDS: &[CommandSpec] = &[
@@ -61,6 +62,14 @@ const SUBCOMMANDS: &[CommandSpec] = &[
         "Carries a live import. No client may send it.",
     )
     .admin()
+    .with_difference(OWN_COMMAND_NOTE),
+    node(
+        "stripewell|gateway",
+        -3,
+        &[NoMulti, Unrestricted],
+        gateway,
+        "Lets a gateway learn exactly what has run. It is of no use to other clients.",
+    )
     .with_difference(OWN_COMMAND_NOTE),
     node("stripewell|help", 2, &[], help, "Lists the subcommands.")
         .with_difference(OWN_COMMAND_NOTE),

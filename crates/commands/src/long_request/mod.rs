@@ -31,6 +31,7 @@ use self::slice::{Interruption, Progress, Slice, SliceResult};
 use self::streams::{EntryJob, StreamPayloadJob};
 use crate::acl::IMPORT_USER;
 use crate::failure::{CommandFailure, CommandResult, fail};
+use crate::gateway_link::LONG_REQUEST;
 use crate::host::RequestNote;
 use crate::key_locks::LOCK_RETRY_INTERVAL;
 use crate::long_plan::{Finding, LongPlan, StagedString};
@@ -86,6 +87,10 @@ pub fn handle_yield(
         .plan
         .take()
         .filter(|plan| context.meter.may_slice() || matches!(plan.1, LongPlan::String(_)));
+    let link = &context.shared.sessions[&client].gateway_link;
+    if (has_met_lock || plan.is_some()) && link.as_ref().is_some_and(|link| link.is_shared) {
+        return fail(LONG_REQUEST);
+    }
     if has_met_lock {
         return await_lock(context);
     }

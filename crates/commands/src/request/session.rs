@@ -9,6 +9,7 @@ use resp::{OwnedArgs, ParseProgress, RequestArgs, RespVersion};
 use super::CommandSpec;
 use crate::acl::{AclUser, DEFAULT_USER};
 use crate::cost::RecentRuns;
+use crate::gateway_link::GatewayLink;
 use crate::host::Fingerprint;
 use crate::lost_watches::LossStamp;
 use crate::scan_progress::ScanProgress;
@@ -27,6 +28,7 @@ pub struct ClientSession {
     /// Who the client has authenticated as.
     pub user: Option<Arc<AclUser>>,
     pub wrong_passwords: u8,
+    pub gateway_link: Option<Box<GatewayLink>>,
     /// Whether the client has closed its side of the connection.
     pub has_hung_up: bool,
     /// The queue, from `MULTI` until `EXEC` or `DISCARD`.

@@ -1,0 +1,68 @@
+//! What a node and a gateway agree on, so that the gateway never has to guess what has run (journal/1300).
+//!
+//! A gateway declares each of its links with `STRIPEWELL GATEWAY`. On such a link:
+//!
+//! - An error that comes from a script begins with [`SCRIPT_ERROR_PREFIX`]. So every other code is the node's own.
+//! - A `MULTI` that is refused still queues what follows, and its `EXEC` runs nothing.
+//! - A *batch* is some requests of one client. Once one of them gets a [`Refusal`], the later ones for its slot are
+//!   skipped, so that all can be sent again in their order. No request of a batch waits for an element.
+//! - If the link is shared, a request that would hold it up for long is refused, and comes again on another link.
+//! - Every user may read the map, and send the gateway's own pings.
+
+use std::collections::BTreeSet;
+
+use cluster::HashSlot;
+
+/// What a gateway takes off a script's error before it passes that on.
+pub const SCRIPT_ERROR_PREFIX: &str = "SCRIPTERROR ";
+/// What the argument of a gateway's own `PING` begins with.
+pub const OWN_PING_PREFIX: &str = "gateway:";
+
+pub(crate) const SKIPPED: &str = "SKIPPED an earlier request for this slot was refused";
+pub(crate) const LONG_REQUEST: &str = "LONGREQUEST send this request on a link of its own";
+pub(crate) const LEAVING: &str = "LEAVING this node is stopping, and has sent its last message";
+
+/// An error of a node after which nothing has changed, and another try may succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The slot has another owner.
+    Moved,
+    /// The request must come again after `ASKING`.
+    Ask,
+    /// The slot cannot be served just now.
+    Unavailable,
+    /// The node lacks the script.
+    NoScript,
+    /// An earlier request of the batch was refused.
+    Skipped,
+    /// The request would hold up the others on a shared link.
+    LongRequest,
+    /// The node takes no more messages, and none that it has taken can still be overtaken.
+    Leaving,
+}
+
+impl Refusal {
+    /// The refusal that the code of `error` names, if any.
+    pub fn of(error: &[u8]) -> Option<Self> {
+        Some(match error.split(|byte| matches!(byte, b' ' | b':')).next()? {
+            b"MOVED" => Self::Moved,
+            b"ASK" => Self::Ask,
+            b"TRYAGAIN" | b"CLUSTERDOWN" | b"NOREPLICAS" => Self::Unavailable,
+            b"NOSCRIPT" => Self::NoScript,
+            b"SKIPPED" => Self::Skipped,
+            b"LONGREQUEST" => Self::LongRequest,
+            b"LEAVING" => Self::Leaving,
+            _ => return None,
+        })
+    }
+}
+
+/// What a node remembers of a connection that is a gateway's link.
+pub struct GatewayLink {
+    /// Whether it carries the requests of several clients.
+    pub is_shared: bool,
+    /// How many requests of the batch have yet to be answered.
+    pub batch_left: u32,
+    /// The slots in which a request of the batch has been refused. `None` stands for the requests with no keys.
+    pub refused_slots: BTreeSet<Option<HashSlot>>,
+}

@@ -1,0 +1,93 @@
+//! `STRIPEWELL GATEWAY`, and a node's part in what [`crate::gateway_link`] describes.
+
+use std::collections::BTreeSet;
+
+use resp::RequestArgs;
+
+use super::COMMAND_TABLE;
+use crate::acl::DenialContext;
+use crate::arg::ArgExt;
+use crate::failure::{CommandFailure, CommandResult, SYNTAX, fail};
+use crate::gateway_link::{GatewayLink, OWN_PING_PREFIX, Refusal};
+use crate::request::{ClientSession, CommandSpec, MultiQueue, RequestContext, authorize};
+
+pub fn gateway(context: &mut RequestContext, args: RequestArgs) -> CommandResult {
+    let (verb, session) = (&args[2], context.session());
+    match (&mut session.gateway_link, args.len()) {
+        // A gateway of 0.2.0 names its links first, and would pass this on for any of the clients that share one.
+        (None, 3) if session.name.is_empty() => {
+            let is_shared = verb.is_keyword("shared");
+            if !is_shared && !verb.is_keyword("own") {
+                return fail(SYNTAX);
+            }
+            let link = GatewayLink { is_shared, batch_left: 0, refused_slots: BTreeSet::new() };
+            session.gateway_link = Some(link.into());
+        }
+        (Some(link), 4) if verb.is_keyword("batch") => {
+            let count = u32::try_from(args[3].integer()?).ok();
+            // This request is counted too, once it has been answered.
+            link.batch_left = count.and_then(|count| count.checked_add(1)).ok_or(SYNTAX)?;
+            link.refused_slots.clear();
+        }
+        // The gateway answers some commands by means of others, and the user's rules must still decide.
+        (Some(_), 4..) if verb.is_keyword("check") => {
+            let (request, RequestContext { shared, meter, now_us, .. }) = (args.skip(3), &*context);
+            let command = shared.table.resolve(request)?;
+            authorize(&shared.access, command, request, DenialContext::TopLevel, meter, *now_us)?;
+        }
+        (Some(_), 3) if verb.is_keyword("nopass") => {
+            let is_open = session.user.as_ref().is_some_and(|user| user.accepts_any_password);
+            context.reply.integer(is_open.into());
+            return Ok(());
+        }
+        _ => return fail("ERR only a gateway may send this, on its own links"),
+    }
+    context.reply.ok();
+    Ok(())
+}
+
+/// Whether this is a request that a gateway makes for itself, with whatever login it has.
+pub fn is_gateways_own(session: &ClientSession, command: &CommandSpec, args: RequestArgs) -> bool {
+    let is_own_ping = || args.get(1).is_some_and(|it| it.starts_with(OWN_PING_PREFIX.as_bytes()));
+    session.gateway_link.is_some()
+        && (command.name == "cluster|slots" || (command.name == "ping" && is_own_ping()))
+}
+
+/// Whether the request would overtake an earlier one of its batch, which has been refused.
+#[cold]
+pub fn must_skip(session: &ClientSession, command: &CommandSpec, args: RequestArgs) -> bool {
+    session.gateway_link.as_ref().is_some_and(|link| {
+        !link.refused_slots.is_empty()
+            && command.name != "asking"
+            && command.slot(args).is_ok_and(|slot| link.refused_slots.contains(&slot))
+    })
+}
+
+/// Call this with the outcome of each attempt at a request on a gateway's link.
+#[inline(never)]
+pub fn handle_outcome_for_gateway(
+    session: &mut ClientSession,
+    args: RequestArgs,
+    outcome: &CommandResult,
+) {
+    let Some(link) = &mut session.gateway_link else { return };
+    let error = match outcome {
+        Err(CommandFailure::Wait | CommandFailure::Yield) => return,
+        Err(CommandFailure::Reply(error) | CommandFailure::LimitExceeded(error)) => Some(error),
+        _ => None,
+    };
+    // The transaction's commands are already behind it, and would each run alone.
+    if error.is_some() && args[0].is_keyword("multi") {
+        session.queue.get_or_insert_with(MultiQueue::default).dirty = true;
+    }
+    link.batch_left = link.batch_left.saturating_sub(1);
+    if link.batch_left == 0 {
+        link.refused_slots.clear();
+    } else if error
+        .and_then(|it| Refusal::of(it.as_bytes()))
+        .is_some_and(|it| it != Refusal::Skipped)
+        && let Ok(slot) = COMMAND_TABLE.resolve(args).and_then(|command| command.slot(args))
+    {
+        link.refused_slots.insert(slot);
+    }
+}
