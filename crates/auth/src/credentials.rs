@@ -217,6 +217,12 @@ impl Credentials {
         Ok(())
     }
 
+    /// Whether a client port at `address` may admit the user of a live import. With no secret, that user's password is
+    /// the same in every cluster.
+    pub fn admits_import_at(&self, address: SocketAddr) -> bool {
+        self.has_secret() || !self.exposes(address)
+    }
+
     fn exposes(&self, address: SocketAddr) -> bool {
         !address.ip().is_loopback() && !self.insecure
     }

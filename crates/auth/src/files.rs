@@ -8,6 +8,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory};
+use icu_properties::{CodePointMapData, CodePointSetData};
 use runtime::text_file::TextFile;
 
 const QUOTES: &[char] = &['"', '\'', '`', '‘', '’', '“', '”', '„'];
@@ -47,8 +49,22 @@ pub(crate) fn read_users(path: &Path) -> anyhow::Result<String> {
     read_private(path, "--acl-file", |file| {
         let text = file.text()?;
         ensure!(!text.is_empty(), "it is empty: fill it, or leave it out");
+        if let Some((number, _)) = filled_lines(&text).find(|(_, line)| hides_rule(line)) {
+            bail!(
+                "line {number} has an invisible character: remove that, or if it is part of a \
+                 password, give the password's SHA-256 after `#`"
+            );
+        }
         Ok(text)
     })
+}
+
+/// Whether a line of an ACL file has a password that is not what it seems, or would be shown as two lines.
+fn hides_rule(line: &str) -> bool {
+    let is_comment = line.trim_start().starts_with('#');
+    let mut passwords = line.split_whitespace().filter(|word| word.starts_with(['>', '<']));
+    line.contains(['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'])
+        || (!is_comment && passwords.any(|word| word.contains(is_invisible)))
 }
 
 /// The text of a PEM file, in the strict form that parsers expect.
@@ -122,14 +138,8 @@ fn secrets_in(text: &str) -> anyhow::Result<Vec<String>> {
 fn doubt_about(line: &str) -> Option<&'static str> {
     // Base64 can begin with `//`, so that begins a comment only as a word of its own.
     let begins_comment = |word: &str| word.starts_with('#') || matches!(word, "//" | ";");
-    let is_invisible = |it: char| {
-        it.is_control()
-            || matches!(
-                it,
-                '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}'
-            )
-    };
-    if line.split_whitespace().any(begins_comment) {
+    let is_remark = line.starts_with(';') || line.starts_with("//");
+    if line.split_whitespace().any(begins_comment) || (is_remark && line.contains(' ')) {
         Some("seems to have a comment")
     } else if line.trim() != line {
         Some("begins or ends with white space")
@@ -137,12 +147,38 @@ fn doubt_about(line: &str) -> Option<&'static str> {
         Some("has an invisible character")
     } else if line.strip_prefix(QUOTES).is_some_and(|rest| rest.ends_with(QUOTES)) {
         Some("has a pair of quotes around it")
-    } else if line.starts_with("requirepass ")
-        || (line.starts_with("STRIPEWELL_") && line.contains('='))
-    {
+    } else if begins_with_setting(line) {
         Some("begins with the name of a setting")
     } else {
         None
+    }
+}
+
+/// Whether an editor may show nothing for a character, or else a line's end or a plain space.
+fn is_invisible(character: char) -> bool {
+    let category = CodePointMapData::<GeneralCategory>::new().get(character);
+    category == GeneralCategory::Format
+        || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+        || character.is_control()
+        || (character.is_whitespace() && character != ' ')
+}
+
+/// Whether the line seems to come from a shell's script or a file of settings.
+fn begins_with_setting(line: &str) -> bool {
+    let rest = line.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "_-.".contains(it));
+    let name = line[..line.len() - rest.len()].to_ascii_lowercase();
+    let names_secret = name.starts_with("stripewell_")
+        || ["password", "secret", "requirepass"].iter().any(|it| name.ends_with(it));
+    match &*name {
+        "" => false,
+        "requirepass" | "masterauth" if rest.starts_with(' ') => true,
+        "export" | "set" if rest.starts_with(' ') && rest.contains('=') => true,
+        _ => {
+            (names_secret && rest.starts_with(['=', ':']))
+                || rest.starts_with(" =")
+                || rest.starts_with(": ")
+                || rest.strip_prefix('=').is_some_and(|value| value.starts_with(QUOTES))
+        }
     }
 }
 

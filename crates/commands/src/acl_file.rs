@@ -312,6 +312,10 @@ fn set_commands(rights: &mut AclRights, rule: &str) -> Result<(), &'static str> 
             None => return Err("there is no such category"),
         },
         None => match COMMAND_TABLE.find_by_full_name(name.as_bytes()) {
+            // `CLUSTERSCAN` shows the same keys, and a file from Redis cannot name it.
+            Some(scan) if rule == "-scan" => {
+                COMMAND_TABLE.find(b"clusterscan").into_iter().chain([scan]).collect()
+            }
             Some(command) => command.subcommands.iter().chain([command]).collect(),
             None if is_foreign_command(name) || rule.starts_with("+select|") => Vec::new(),
             None => return Err("there is no such command or subcommand"),

@@ -42,33 +42,65 @@ pub struct ClusterCursor {
     layout: u32,
 }
 
-/// Plain cursors as numbers: the layout and the slot in the high half, and the position in the low. A scan begins at zero.
+/// Plain cursors as numbers. A scan begins at zero. From the top, a number has a layout, a slot and a position.
+///
+/// Some clients keep the number in a double, which is exact only below 2^53. A position is the number of a bucket, so
+/// a cursor with a layout leaves the position only the bits that buckets need.
 pub mod plain_cursor {
     use super::{ClusterCursor, ClusterId, HashSlot};
 
-    const LAYOUT_SHIFT: u32 = 32 + HashSlot::COUNT.ilog2();
+    const SLOT_BITS: u32 = HashSlot::COUNT.ilog2();
 
-    /// Whether some cursor could have this number.
-    pub fn is_valid(number: u64) -> bool {
-        number >> LAYOUT_SHIFT <= if number as u32 == 0 { 0 } else { HashSlot::COUNT.into() }
+    /// A way to fit a cursor in a number. The `mark` stands in the bits above the layout.
+    struct Form {
+        mark: u64,
+        layout_bits: u32,
+        position_bits: u32,
     }
 
-    /// The cursor for `CLUSTERSCAN`.
-    pub fn encode(number: u64) -> String {
-        let start = ClusterCursor::at(HashSlot((number >> 32) as u16 % HashSlot::COUNT));
-        let layout = (number >> LAYOUT_SHIFT) as u32;
-        ClusterCursor { position: number as u32, is_plain: true, layout, ..start }
-            .encode(ClusterId(0))
+    /// The first form that a cursor fits is taken.
+    const FORMS: [Form; 3] = [
+        Form { mark: 0, layout_bits: 0, position_bits: 32 },
+        Form { mark: 1, layout_bits: SLOT_BITS, position_bits: 24 },
+        Form { mark: 1, layout_bits: SLOT_BITS, position_bits: 32 },
+    ];
+
+    /// The cursor for `CLUSTERSCAN`, if some cursor has this number.
+    pub fn encode(number: u64) -> Option<String> {
+        let form = FORMS
+            .iter()
+            .find(|it| number >> (it.layout_bits + SLOT_BITS + it.position_bits) == it.mark)?;
+        let field = |shift: u32, bits: u32| (number >> shift) & ((1 << bits) - 1);
+        let start = ClusterCursor::at(HashSlot(field(form.position_bits, SLOT_BITS) as u16));
+        let position = field(0, form.position_bits) as u32;
+        // A layout counts from one, and only a position has one.
+        let layout = (field(form.position_bits + SLOT_BITS, form.layout_bits) + form.mark) as u32;
+        let cursor = ClusterCursor { position, is_plain: true, layout, ..start };
+        (layout == 0 || position != 0).then(|| cursor.encode(ClusterId(0)))
     }
 
     /// The number of a cursor that `CLUSTERSCAN` has returned.
     pub fn decode(word: &[u8]) -> Option<u64> {
-        let cursor = ClusterCursor::parse(word, ClusterId(0))?;
-        Some(
-            (u64::from(cursor.layout) << LAYOUT_SHIFT)
-                | (u64::from(cursor.slot.0) << 32)
-                | u64::from(cursor.position),
-        )
+        let ClusterCursor { slot, position, layout, .. } =
+            ClusterCursor::parse(word, ClusterId(0))?;
+        let (position, layout) = (u64::from(position), u64::from(layout));
+        let fits = |it: &&Form| it.mark == layout.min(1) && position >> it.position_bits == 0;
+        let form = FORMS.iter().find(fits)?;
+        let top = (form.mark << form.layout_bits) | (layout - form.mark);
+        Some((((top << SLOT_BITS) | u64::from(slot.0)) << form.position_bits) | position)
+    }
+
+    #[test]
+    fn a_cursor_of_a_reshaped_cluster_is_exact_in_a_double() {
+        let last = HashSlot(HashSlot::COUNT - 1);
+        for (layout, position) in [(0, u32::MAX), (1, 1), (16384, (1 << 24) - 1), (77, 1 << 24)] {
+            let cursor =
+                ClusterCursor { position, layout, is_plain: true, ..ClusterCursor::at(last) };
+            let word = cursor.encode(ClusterId(0));
+            let number = decode(word.as_bytes()).unwrap();
+            assert!(number < 1 << 53 || (layout, position) == (77, 1 << 24));
+            assert_eq!(encode(number), Some(word));
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use crate::hot_keys::HotKeys;
 use crate::lookahead::{Lookahead, PeekedKey};
 use crate::lost_watches::LostWatches;
 use crate::meter::RequestMeter;
-use crate::pubsub::{PubSubAction, Subscriptions, TopicKind};
+use crate::pubsub::{Message, PubSubAction, Subscriptions};
 use crate::random::SplitMix64;
 use crate::request::{ClientId, ClientSession, SharedState};
 use crate::settings::CommandSettings;
@@ -49,11 +49,7 @@ impl CommandEngine {
             session.user =
                 users.for_login(old.name.as_bytes()).filter(|new| new.is_enabled).cloned();
             let subscriptions = &shared.observers.pubsub.subscriptions;
-            session.user.take_if(|user| {
-                !TopicKind::ALL.into_iter().all(|kind| {
-                    subscriptions.topics_of(client, kind).all(|it| user.may_listen_to(kind, it))
-                })
-            });
+            session.user.take_if(|user| !user.may_keep_topics(subscriptions, client));
             shared.killed.extend(session.user.is_none().then_some(client));
         }
         shared.access.users = users;
@@ -240,10 +236,11 @@ impl CommandEngine {
         &mut self.shared.observers.pubsub.actions
     }
 
-    /// The protocol in which a client gets messages, unless it has been logged out or closed.
+    /// The protocol in which a client gets `message`, unless its user may not, or it has been logged out or closed.
     #[inline]
-    pub fn protocol_of(&self, client: ClientId) -> Option<resp::RespVersion> {
-        self.shared.sessions.get(&client).filter(|it| it.user.is_some()).map(|it| it.protocol)
+    pub fn protocol_for(&self, client: ClientId, message: &Message) -> Option<resp::RespVersion> {
+        let session = self.shared.sessions.get(&client)?;
+        session.user.as_ref()?.may_receive(message).then_some(session.protocol)
     }
 
     /// Logs a client out, and has [`Self::poll_killed`] name it.

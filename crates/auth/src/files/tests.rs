@@ -52,6 +52,14 @@ fn an_ambiguous_line_is_refused_by_its_number_and_never_quoted() {
         ("sesame\u{a0}".into(), "line 1 begins or ends with white space"),
         ("sesame\rword".into(), "line 1 has an invisible character"),
         ("word\n\u{feff}sesame".into(), "line 2 has an invisible character"),
+        ("\u{202a}sesame".into(), "line 1 has an invisible character"),
+        ("sesame\u{200d}".into(), "line 1 has an invisible character"),
+        ("open\u{2066}sesame".into(), "line 1 has an invisible character"),
+        (";old sesame\nword".into(), "line 1 seems to have a comment"),
+        ("export STRIPEWELL_PASSWORD=sesame".into(), "line 1 begins with the name of a setting"),
+        ("password = \"sesame\"".into(), "line 1 begins with the name of a setting"),
+        ("password: sesame".into(), "line 1 begins with the name of a setting"),
+        ("REDIS_PASSWORD=sesame".into(), "line 1 begins with the name of a setting"),
         ("\"sesame\"".into(), "line 1 has a pair of quotes"),
         ("“sesame”".into(), "line 1 has a pair of quotes"),
         ("requirepass sesame".into(), "line 1 begins with the name of a setting"),
@@ -98,5 +106,13 @@ fn no_certificate_of_a_bundle_is_skipped_however_it_was_saved() {
         utf16(&format!("\u{feff}{pem}{pem}"), u16::to_le_bytes),
     ] {
         assert_eq!(crate::authorities(file_of(bytes).path(), "--flag").unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn no_invisible_character_changes_a_user_s_password_or_hides_a_user() {
+    for text in ["user a on >sesame\u{202c}", "# old\u{2028}user a on >sesame"] {
+        let error = format!("{:#}", read_users(file_of(text).path()).unwrap_err());
+        assert!(error.contains("line 1 has an invisible") && !error.contains("sesame"), "{error}");
     }
 }

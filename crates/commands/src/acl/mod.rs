@@ -44,6 +44,11 @@ impl UserTable {
         self.iter().any(|user| user.is_enabled && user.accepts_any_password)
     }
 
+    /// Whether a live import can log in.
+    pub fn has_import_user(&self) -> bool {
+        self.import.is_some()
+    }
+
     /// The user that a new connection starts as, if any.
     pub(crate) fn anonymous(&self) -> Option<&Arc<AclUser>> {
         Some(&self.listed[DEFAULT_USER]).filter(|user| user.is_enabled && user.accepts_any_password)

@@ -58,6 +58,15 @@ impl AclRights {
         Ok(false)
     }
 
+    /// Whether `key` may be read, asked outside any request.
+    pub fn may_read(&self, key: &[u8]) -> bool {
+        let covers = |it: &KeyPattern| -> CommandResult<bool> {
+            GlobPattern::new(it.glob.as_bytes())?.matches_within(key, |_| Ok(()))
+        };
+        let mut readable = self.key_patterns.iter().filter(|it| it.access != KeyAccess::Write);
+        readable.any(|it| matches!(covers(it), Ok(true)))
+    }
+
     fn has_all_channels(&self) -> bool {
         self.channel_patterns.iter().any(|glob| glob == "*")
     }

@@ -4,7 +4,8 @@ use sha2::{Digest, Sha256};
 use subtle::{Choice, ConstantTimeEq};
 
 use super::AclRights;
-use crate::pubsub::TopicKind;
+use crate::client_id::ClientId;
+use crate::pubsub::{Message, Subscriptions, TopicKind};
 
 pub const DEFAULT_USER: &str = "default";
 /// No longer password fits in the request of a client that has yet to authenticate.
@@ -41,10 +42,26 @@ impl AclUser {
             && self.is_enabled
     }
 
-    /// Whether any of the user's sets of rights covers a topic.
-    pub fn may_listen_to(&self, kind: TopicKind, name: &[u8]) -> bool {
-        let mut all_rights = [&self.rights].into_iter().chain(&self.selectors);
-        all_rights.any(|rights| matches!(rights.may_use_topic(kind, name, |_| Ok(())), Ok(true)))
+    /// Whether the user's rights cover all of a client's subscriptions.
+    pub fn may_keep_topics(&self, subscriptions: &Subscriptions, client: ClientId) -> bool {
+        let may_listen_to = |kind, name: &[u8]| {
+            self.all_rights().any(|it| matches!(it.may_use_topic(kind, name, |_| Ok(())), Ok(true)))
+        };
+        TopicKind::ALL
+            .into_iter()
+            .all(|kind| subscriptions.topics_of(client, kind).all(|it| may_listen_to(kind, it)))
+    }
+
+    /// Whether the user may get a message of one of its subscriptions. An event shows the name of its key.
+    pub fn may_receive(&self, message: &Message) -> bool {
+        self.is_unrestricted
+            || message
+                .announced_key()
+                .is_none_or(|key| self.all_rights().any(|it| it.may_read(key)))
+    }
+
+    fn all_rights(&self) -> impl Iterator<Item = &AclRights> {
+        [&self.rights].into_iter().chain(&self.selectors)
     }
 
     pub fn flags(&self) -> Vec<&'static str> {

@@ -62,7 +62,11 @@ fn log_in(context: &mut RequestContext, name: &[u8], password: &[u8]) -> Command
     let session = context.session();
     // One `EXEC` could make thousands of guesses before its connection is closed.
     if user.is_some() && !is_locked_out(session) {
-        session.user = user;
+        session.user = user.clone();
+        // As when its rules change, a subscriber is closed if it may no longer listen.
+        let subscriptions = &context.shared.observers.pubsub.subscriptions;
+        context.closing |=
+            user.is_some_and(|it| !it.may_keep_topics(subscriptions, context.client));
         return Ok(());
     }
     session.wrong_passwords = session.wrong_passwords.saturating_add(1);

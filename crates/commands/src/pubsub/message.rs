@@ -87,6 +87,13 @@ impl Message {
         self.origin == MessageOrigin::KeyEvent
     }
 
+    /// The key that the message names, if it is on a channel of events.
+    pub fn announced_key(&self) -> Option<&[u8]> {
+        let channel = self.channel();
+        (channel.strip_prefix(KEYSPACE_PREFIX))
+            .or_else(|| channel.starts_with(KEYEVENT_PREFIX).then(|| self.payload()))
+    }
+
     /// The kind of the message's channel, which is never a pattern.
     pub fn kind(&self) -> TopicKind {
         match self.origin {

@@ -305,3 +305,9 @@ fn every_user_may_answer_an_ask() {
     // Some libraries can answer only if the node knows them.
     assert_eq!(clients.ask("client setinfo lib-name go-redis"), "OK");
 }
+
+#[test]
+fn a_user_that_may_not_scan_may_not_scan_the_cluster_either() {
+    let mut clients = with_users("user default on nopass ~* +@all -scan");
+    assert_contains(clients.ask("clusterscan 0"), "NOPERM");
+}

@@ -155,7 +155,8 @@ impl ClientConns {
                 None => (message.kind(), message.channel()),
             };
             let has_left = is_list_old && !runner.engine.subscriptions().has(client, kind, name);
-            let Some(protocol) = runner.engine.protocol_of(client).filter(|_| !has_left) else {
+            let Some(protocol) = runner.engine.protocol_for(client, message).filter(|_| !has_left)
+            else {
                 continue;
             };
             let conn = conn_ids[&client];

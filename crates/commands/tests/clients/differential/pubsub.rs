@@ -30,7 +30,7 @@ impl Listener {
         let engine = &mut pair.ours.clients;
         for action in std::mem::take(engine.pubsub_actions()) {
             let PubSubAction::Publish(_, message) = action else { continue };
-            let protocol = engine.protocol_of(self.ours).unwrap();
+            let protocol = engine.protocol_for(self.ours, &message).unwrap();
             engine.subscriptions().match_channel(message.kind(), message.channel(), |reason, _| {
                 let pattern = match reason {
                     TopicMatch::Pattern(name) => Some(&**name),
