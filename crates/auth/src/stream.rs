@@ -164,11 +164,29 @@ pub async fn secure_as_client(
     Ok(secured.with_context(|| format!("cannot talk to the node at {address}"))?.1)
 }
 
+/// A client's connection, with or without TLS. Flush it after writing.
+pub trait ClientStream: DuplexIo {
+    /// The socket beneath any TLS.
+    fn socket(&self) -> &TcpStream;
+}
+
+impl ClientStream for TcpStream {
+    fn socket(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl ClientStream for tokio_rustls::server::TlsStream<TcpStream> {
+    fn socket(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
+
 /// Speaks TLS to a client as a node's client port does, if there is a certificate.
 pub async fn accept_client(
     socket: TcpStream,
     credentials: &Credentials,
-) -> io::Result<BoxedStream> {
+) -> io::Result<Box<dyn ClientStream>> {
     let Some(tls) = credentials.tls() else { return Ok(Box::new(socket)) };
     Ok(Box::new(TlsAcceptor::from(tls.server_for_clients()).accept(socket).await?))
 }

@@ -8,13 +8,16 @@ use resp::{RequestArgs, RespReply};
 use tokio::time::{Instant, sleep};
 
 use crate::budget::Holding;
-use crate::caller::{Caller, Part, Via};
+use crate::caller::{Caller, Via};
 use crate::frames;
+use crate::part::{Part, PartKind};
 use crate::split::Dividing;
 
 /// Keys of several slots are polled, first at the one interval and at last at the other.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const LAST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The timeout of each poll. Only a node of 0.2.0 waits for it.
+const SHORTEST_TIMEOUT: &[u8] = b"0.001";
 
 pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> Bytes {
     let is_pop = matches!(route.name, "blpop" | "brpop" | "bzpopmin" | "bzpopmax");
@@ -28,7 +31,7 @@ pub async fn run(caller: &mut Caller, route: &Route, args: RequestArgs<'_>) -> B
         },
         _ => frames::request_of(args),
     };
-    caller.call(Part::new(route.slot, request, route.is_repeatable), Via::Own).await
+    caller.call(Part::new(route.slot, request, route.is_repeatable), Via::Blocking).await
 }
 
 /// An `XREAD` in which each `$` is replaced by the id of its stream's last entry. The request may have to be sent
@@ -60,20 +63,25 @@ fn first_id<'r>(reply: &RespReply<'r>) -> Option<&'r [u8]> {
 }
 
 /// To block at several nodes at once could take an element from each, where only one can be returned. So the keys
-/// are tried in their order, one at a time. In a transaction, a pop does not block.
+/// are tried in their order, one at a time. In a batch, a pop does not wait.
 async fn poll(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let (keys, timeout) = (args.slice(1..args.len() - 1), &args[args.len() - 1]);
-    // The first node refuses a timeout that is no number.
     let seconds = str::from_utf8(timeout).ok().and_then(|text| text.parse().ok());
-    let patience =
-        seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).filter(|it| !it.is_zero());
+    let patience = seconds.and_then(|it| Duration::try_from_secs_f64(it).ok());
+    // The first node refuses a timeout that is no number.
+    let timeout = if patience.is_some() { SHORTEST_TIMEOUT } else { timeout };
+    let patience = patience.filter(|it| !it.is_zero());
     let (start, mut interval) = (Instant::now(), FIRST_POLL_INTERVAL);
     loop {
         for key in keys.iter() {
+            // As at a node, a client that has hung up takes only what was there when it asked.
+            if interval > FIRST_POLL_INTERVAL && caller.may_not_wait() {
+                return caller.abandon_wait();
+            }
+            let request = frames::request(&[&args[0], key, timeout]);
             let pop =
-                Part::new(Some(slot_of(key)), frames::request(&[&args[0], key, timeout]), false);
-            let reply = caller.call(Part::transaction(pop.slot, &[&pop]), Via::Shared).await;
-            let reply = frames::items(&reply).and_then(|mut items| items.pop()).unwrap_or(reply);
+                Part { kind: PartKind::Poll, ..Part::new(Some(slot_of(key)), request, false) };
+            let reply = caller.call(pop, Via::Shared).await;
             if frames::parse(&reply) != RespReply::Null {
                 return reply;
             }

@@ -1,9 +1,10 @@
 //! Counts the bytes of requests and replies that the gateway holds, and decides who must go when they are too many.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::Waker;
 
 /// An account is charged in steps of this much, so that threads seldom touch the total that they share.
 const STEP_BYTES: usize = 8 << 10;
@@ -46,26 +47,41 @@ pub enum Holding {
     Replies,
     /// A reply of which a part has arrived.
     PartialReply,
+    /// What a subscriber's link has read, whole and in part.
+    Messages,
+    PartialMessage,
+    /// The bodies that are being sent for some `EVALSHA`s.
+    ScriptBodies,
 }
 
 /// What one client holds.
 pub struct Account {
     budget: Arc<Budget>,
-    held_bytes: [Cell<usize>; 5],
+    held_bytes: [Cell<usize>; Holding::ScriptBodies as usize + 1],
     charged_bytes: Cell<usize>,
     is_evicted: Cell<bool>,
+    /// The client's session. A link may evict the client while that waits for a socket that takes nothing.
+    session: OnceCell<Waker>,
 }
 
 impl Account {
     pub fn open(budget: &Arc<Budget>) -> Self {
         budget.clients.fetch_add(1, Relaxed);
-        let (held_bytes, charged_bytes, is_evicted) = Default::default();
-        Self { budget: budget.clone(), held_bytes, charged_bytes, is_evicted }
+        let (held_bytes, charged_bytes, is_evicted, session) = Default::default();
+        Self { budget: budget.clone(), held_bytes, charged_bytes, is_evicted, session }
     }
 
     /// Whether the client must be closed. Its replies are then dropped as they arrive.
     pub fn is_evicted(&self) -> bool {
         self.is_evicted.get()
+    }
+
+    pub fn wake_at_eviction(&self, session: &Waker) {
+        self.session.get_or_init(|| session.clone());
+    }
+
+    pub fn remove(&self, holding: Holding, bytes: usize) {
+        self.set(holding, self.held_bytes[holding as usize].get() - bytes);
     }
 
     pub fn add(&self, holding: Holding, bytes: usize) {
@@ -92,6 +108,7 @@ impl Account {
             let is_over = budget.used_bytes() > budget.limit_bytes && due_bytes > share_bytes;
             if is_over && !self.is_evicted.replace(true) {
                 budget.evictions.fetch_add(1, Relaxed);
+                self.session.get().into_iter().for_each(Waker::wake_by_ref);
                 tracing::warn!("closed a client with large buffers, to stay within --buffers");
             }
         }

@@ -1,100 +1,38 @@
-//! Sends one client's requests to their nodes, and follows redirections and failovers for it.
-//!
-//! A request is sent again only if that can change no answer:
-//!
-//! - It was refused, or never left, or else it changes nothing. A write whose fate is unknown gets `UNCERTAIN`.
-//! - No later request of the client has run in its slot meanwhile, unless both only read.
-//! - Its client is still there. One that has given up may have gone on over another connection.
+//! Sends one client's requests to their nodes, and follows redirections and failovers for it. `part` and `retries`
+//! decide what is sent again, and when.
 
 use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::HashSlot;
-use resp::{ParseLimits, ParseProgress, RequestParser};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
-use crate::budget::Account;
-use crate::frames::{self, error_in};
-use crate::link::{Link, LinkFailure, Replies};
-use crate::nodes::{Address, LinkPool, NO_NODE, Nodes, is_about_login, join_address};
+use crate::budget::{Account, Holding};
+use crate::frames;
+use crate::link::{Link, LinkFailure, LinkUse, PendingReplies, Replies};
+use crate::nodes::{Address, LinkPool, Nodes};
+use crate::part::{Lesson, NextTry, Part, PartKind, plan_next_try};
+use crate::resends::ForwardedWrites;
+use crate::retries::{Retry, RetrySchedule, TryReport};
 
-/// For how long a request that is refused is tried again. That outlasts a failover.
-pub const RETRY_TIME: Duration = Duration::from_secs(3);
-/// So many redirections are followed with no pause.
-const PROMPT_TRIES: u32 = 3;
 const MAP_AGE_AFTER_MOVE: Duration = Duration::from_millis(100);
-
-pub const UNCERTAIN: &str = "UNCERTAIN the gateway lost its connection to the key's node; the write may or may not be applied";
-const OVERTAKEN: &str =
-    "TRYAGAIN a later request for this slot ran while its node changed; nothing was changed";
-const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
+/// One try carries no more bodies of scripts once they take this much. The next try brings others.
+const MAX_BODY_BYTES_PER_TRY: usize = 1 << 20;
 const ASKING: &[u8] = b"*1\r\n$6\r\nASKING\r\n";
-
-/// One request for one node. A transaction is one part, with many replies.
-pub struct Part {
-    /// With none, any node will do.
-    pub slot: Option<HashSlot>,
-    request: Bytes,
-    reply_count: usize,
-    /// Whether it changes nothing, and so may run twice.
-    pub is_repeatable: bool,
-    next: NextTry,
-    /// The last reply of the last try.
-    pub reply: Bytes,
-}
-
-#[derive(Clone, PartialEq, Eq)]
-enum NextTry {
-    AtOwner,
-    At(Address),
-    Asking(Address),
-    /// The same, once the map has been read again.
-    Later,
-    /// The part may have run, and has its reply.
-    None,
-    /// It has not run, and is not to be tried again.
-    GivenUp,
-}
-
-impl Part {
-    pub fn new(slot: Option<HashSlot>, request: Bytes, is_repeatable: bool) -> Self {
-        Self {
-            slot,
-            request,
-            reply_count: 1,
-            is_repeatable,
-            next: NextTry::AtOwner,
-            reply: Bytes::new(),
-        }
-    }
-
-    /// Runs `commands` as one transaction.
-    pub fn transaction(slot: Option<HashSlot>, commands: &[&Self]) -> Self {
-        let mut request = frames::request(&["MULTI"]).to_vec();
-        commands.iter().for_each(|command| request.extend(&command.request));
-        request.extend(frames::request(&["EXEC"]));
-        let is_repeatable = commands.iter().all(|command| command.is_repeatable);
-        Self { reply_count: commands.len() + 2, ..Self::new(slot, request.into(), is_repeatable) }
-    }
-
-    fn is_open(&self) -> bool {
-        !matches!(self.next, NextTry::None | NextTry::GivenUp)
-    }
-
-    fn is_asking(&self) -> bool {
-        matches!(self.next, NextTry::Asking(_))
-    }
-}
 
 /// Which links a call uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Via {
     Shared,
-    /// The client's own, which a watch or a blocking command needs.
+    /// The client's own, which a watch needs.
     Own,
+    /// The same, for a command that may wait for ever.
+    Blocking,
 }
 
 /// The cluster, as one client that has logged in calls it.
@@ -103,11 +41,21 @@ pub struct Caller {
     pub pool: Rc<LinkPool>,
     pub account: Rc<Account>,
     has_hung_up: Rc<Cell<bool>>,
-    /// The node that takes the requests with no keys. Keeping to one keeps the order of the client's messages.
+    forwarded: Rc<ForwardedWrites>,
+    /// The node that takes the requests with no keys.
     home: Option<Address>,
+    /// The node that has taken the client's messages. Messages of two nodes have no order, and a node that is silent
+    /// or cut off may still deliver some. So this changes only once that node has stopped (journal/1308).
+    publishing_node: Option<Address>,
     own_link: Option<(Address, Rc<Link>)>,
-    /// Whether the nodes no longer take the client's password.
-    is_logged_out: bool,
+    must_close: bool,
+}
+
+/// The parts that one try sends over one link.
+struct Shipment {
+    node: Address,
+    is_long: bool,
+    indexes: Vec<usize>,
 }
 
 impl Caller {
@@ -116,16 +64,48 @@ impl Caller {
         pool: Rc<LinkPool>,
         account: Rc<Account>,
         has_hung_up: Rc<Cell<bool>>,
+        forwarded: Rc<ForwardedWrites>,
     ) -> Self {
-        Self { nodes, pool, account, has_hung_up, home: None, own_link: None, is_logged_out: false }
+        let (home, publishing_node, own_link) = Default::default();
+        Self {
+            nodes,
+            pool,
+            account,
+            has_hung_up,
+            forwarded,
+            home,
+            publishing_node,
+            own_link,
+            must_close: false,
+        }
     }
 
-    pub fn is_logged_out(&self) -> bool {
-        self.is_logged_out
+    /// The client has logged in again, as the identity of `pool`.
+    pub fn change_pool(&mut self, pool: Rc<LinkPool>) {
+        if !Rc::ptr_eq(&self.pool, &pool) {
+            self.own_link = None;
+            self.pool = pool;
+        }
     }
 
-    pub fn is_client_gone(&self) -> bool {
+    /// Whether the client must be closed once it has the replies so far.
+    pub fn must_close(&self) -> bool {
+        self.must_close
+    }
+
+    /// Ends a wait as a node does, by closing the connection with no reply.
+    pub fn abandon_wait(&mut self) -> Bytes {
+        self.must_close = true;
+        Bytes::new()
+    }
+
+    pub fn has_hung_up(&self) -> bool {
         self.has_hung_up.get() || self.account.is_evicted()
+    }
+
+    /// Whether a blocking command may take only an element that is there already.
+    pub fn may_not_wait(&self) -> bool {
+        self.has_hung_up() || self.nodes.stop.began().is_some()
     }
 
     pub fn home(&mut self) -> Address {
@@ -149,203 +129,227 @@ impl Caller {
         part.reply
     }
 
-    /// Sends `part` over `link` and no other, once.
-    pub async fn call_over(&mut self, link: &Link, mut part: Part) -> Bytes {
-        let pending =
-            link.send([&part.request[..]].into_iter(), part.reply_count, Some(&self.account));
-        let Replies { replies, failure } = pending.receive().await;
-        match failure {
-            Some(failure) => self.handle_failure(&mut part, failure),
-            None => self.handle_replies(&mut part, &replies),
-        }
-        part.reply
+    /// Sends `part` over one link and no other, once. It stays open if it has not run, and could elsewhere.
+    pub async fn call_over(&mut self, (node, link): &(Address, Rc<Link>), part: Part) -> Part {
+        let mut parts = [part];
+        let shipment = Shipment { node: node.clone(), is_long: false, indexes: vec![0] };
+        let replies = self.send(link, &parts, &shipment.indexes, false, &mut 0).receive().await;
+        self.handle_replies(&mut parts, &shipment, link, replies);
+        let [part] = parts;
+        part
     }
 
     /// Gives each of `parts` its reply. Those of one slot run in their order.
     pub async fn call_all(&mut self, parts: &mut [Part], via: Via) {
-        let mut deadline = None;
-        for tries in 1.. {
-            self.try_once(parts, via).await;
-            if !parts.iter().any(Part::is_open) {
-                return;
-            }
-            give_up_overtaken(parts);
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + RETRY_TIME);
-            if tries >= PROMPT_TRIES || parts.iter().any(|part| part.next == NextTry::Later) {
+        // A worker that has timed out in a wait asks for its next job in the same words.
+        if via == Via::Shared && parts.iter().all(|part| part.kind != PartKind::Poll) {
+            self.forwarded.screen(parts);
+        }
+        let mut schedule = RetrySchedule::new(parts.len(), via == Via::Blocking);
+        let mut retry = Retry::Now;
+        while retry != Retry::Never {
+            if retry == Retry::AfterRefresh {
                 self.nodes.refresh(&self.pool).await;
             }
-            // A blocking command may be redirected again and again, with long waits in between.
-            let is_only_moved =
-                via == Via::Own && parts.iter().all(|part| part.next != NextTry::Later);
-            if self.is_client_gone() || (Instant::now() > deadline && !is_only_moved) {
+            let began = Instant::now();
+            self.try_once(parts, via, retry != Retry::Unordered, began).await;
+            if !parts.iter().any(Part::is_open) || self.account.is_evicted() {
                 return;
             }
+            let scripts = &self.nodes.gateway.scripts;
+            let has_skipped = plan_next_try(parts, |part| scripts.has_body_for(&part.request));
+            let has_hung_up = self.has_hung_up();
+            let report = TryReport { began, ended: Instant::now(), has_skipped, has_hung_up };
+            retry = schedule.next(parts, &report);
         }
+        // On a new connection the client's messages can go to another node.
+        self.must_close |= self.publishing_node.is_some()
+            && parts.iter().any(|part| part.is_message && part.is_open());
     }
 
-    async fn try_once(&mut self, parts: &mut [Part], via: Via) {
-        let (mut by_node, now) = (Vec::<(Address, Vec<usize>)>::new(), Instant::now());
+    async fn try_once(&mut self, parts: &mut [Part], via: Via, keeps_order: bool, now: Instant) {
+        let mut body_bytes = 0;
+        let sent = Vec::from_iter(self.plan_shipments(parts).into_iter().map(|shipment| {
+            let link = self.link_for(&shipment, via, now);
+            let pending = self.send(&link, parts, &shipment.indexes, keeps_order, &mut body_bytes);
+            (shipment, link, pending)
+        }));
+        self.account.set(Holding::ScriptBodies, body_bytes);
+        for (shipment, link, pending) in sent {
+            let replies = match via {
+                Via::Blocking => self.await_blocked(&link, pending).await,
+                Via::Shared | Via::Own => pending.receive().await,
+            };
+            // The node has closed the link, as it does for any waiter that hangs up.
+            if link.is_shut_down() && matches!(replies.failure, Some(LinkFailure::Lost)) {
+                parts[0].reply = self.abandon_wait();
+                parts[0].next = NextTry::None;
+                return;
+            }
+            self.handle_replies(parts, &shipment, &link, replies);
+            if shipment.is_long {
+                self.pool.keep_spare(&shipment.node, link);
+            }
+        }
+        self.account.set(Holding::ScriptBodies, 0);
+    }
+
+    /// Only the node knows whether it has popped an element. So a wait is ended by passing the hangup on, and
+    /// whatever the node then answers goes to the client.
+    async fn await_blocked(&self, link: &Link, pending: PendingReplies) -> Replies {
+        let (mut replies, mut stop) = (pin!(pending.receive()), pin!(self.nodes.stop.wait()));
+        // The session notices a hangup, and then polls this again.
+        poll_fn(|context| -> Poll<Replies> {
+            if self.may_not_wait() || stop.as_mut().poll(context).is_ready() {
+                link.shut_down();
+            }
+            replies.as_mut().poll(context)
+        })
+        .await
+    }
+
+    fn plan_shipments(&mut self, parts: &[Part]) -> Vec<Shipment> {
         // The parts of a slot must go over one link, even if they were not all sent to the same place.
-        let mut detours = FxHashMap::default();
-        for part in parts.iter() {
+        let (mut detours, mut long_slots) = (FxHashMap::default(), FxHashSet::default());
+        for part in parts.iter().filter(|part| part.is_open()) {
             if let NextTry::At(node) | NextTry::Asking(node) = &part.next {
                 detours.insert(part.slot, node.clone());
             }
+            long_slots.extend(part.is_long.then_some(part.slot));
         }
+        let mut shipments = Vec::<Shipment>::new();
         for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.is_open()) {
-            let node = detours.get(&part.slot).cloned().or_else(|| self.nodes.owner(part.slot?));
-            let node = node.unwrap_or_else(|| self.home());
-            match by_node.iter_mut().find(|(other, _)| *other == node) {
-                Some((_, indexes)) => indexes.push(index),
-                None => by_node.push((node, vec![index])),
+            let node = (detours.get(&part.slot).cloned())
+                .or_else(|| self.nodes.owner(part.slot?))
+                .or_else(|| self.publishing_node.clone().filter(|_| part.is_message))
+                .unwrap_or_else(|| self.home());
+            let is_long = long_slots.contains(&part.slot);
+            match shipments.iter_mut().find(|it| it.node == node && it.is_long == is_long) {
+                Some(shipment) => shipment.indexes.push(index),
+                None => shipments.push(Shipment { node, is_long, indexes: vec![index] }),
             }
         }
+        shipments
+    }
 
-        let mut sent = Vec::with_capacity(by_node.len());
-        for (node, indexes) in by_node {
-            let link = self.link_to(&node, via, now);
-            let own_parts = || indexes.iter().map(|&index| &parts[index]);
-            let requests = own_parts()
-                .flat_map(|part| [if part.is_asking() { ASKING } else { &[] }, &part.request]);
-            let reply_count =
-                own_parts().map(|part| part.reply_count + usize::from(part.is_asking())).sum();
-            let pending = link.send(requests, reply_count, Some(&self.account));
-            sent.push((pending, indexes, link));
+    fn link_for(
+        &mut self,
+        Shipment { node, is_long, .. }: &Shipment,
+        via: Via,
+        now: Instant,
+    ) -> Rc<Link> {
+        match via {
+            Via::Shared if *is_long => self.nodes.unshared_link(node, &self.pool),
+            Via::Shared => self.nodes.shared_link(node, &self.pool, now),
+            Via::Own | Via::Blocking => {
+                self.own_link.take_if(|(other, link)| other != node || !link.is_usable());
+                let open = || (node.clone(), self.nodes.open_link(node, &self.pool, LinkUse::Own));
+                self.own_link.get_or_insert_with(open).1.clone()
+            }
         }
-        for (pending, indexes, _link) in sent {
-            let Replies { replies, failure } = pending.receive().await;
-            let mut replies = &replies[..];
-            for index in indexes {
-                let part = &mut parts[index];
-                match replies.split_off(..part.reply_count + usize::from(part.is_asking())) {
-                    Some(own) => self.handle_replies(part, own),
-                    None => {
-                        replies = &[];
-                        self.handle_failure(
-                            part,
-                            failure.clone().expect("a reply is missing for a reason"),
-                        );
+    }
+
+    /// Sends the parts at `indexes`, and adds the bodies of scripts that go with them to `body_bytes`.
+    fn send(
+        &self,
+        link: &Link,
+        parts: &[Part],
+        indexes: &[usize],
+        keeps_order: bool,
+        body_bytes: &mut usize,
+    ) -> PendingReplies {
+        let own_parts = || indexes.iter().map(|&index| &parts[index]);
+        let has_write = own_parts().any(|part| !part.is_repeatable);
+        let reply_count = own_parts().map(Part::reply_count).sum::<usize>();
+        let shares_slot = || {
+            let mut slots = FxHashSet::default();
+            indexes.len() > 1 && own_parts().any(|part| !slots.insert(part.slot))
+        };
+        let is_batch =
+            parts[indexes[0]].kind == PartKind::Poll || (keeps_order && has_write && shares_slot());
+        let header = is_batch.then(|| {
+            frames::request(&["STRIPEWELL", "GATEWAY", "BATCH", &reply_count.to_string()])
+        });
+
+        // A node keeps the script of an `EVAL`, so it needs each body only once.
+        let (mut sent_digests, mut evals) = (FxHashSet::default(), FxHashMap::default());
+        for &index in indexes {
+            let part = &parts[index];
+            if part.kind == (PartKind::EvalSha { needs_body: true })
+                && *body_bytes < MAX_BODY_BYTES_PER_TRY
+                && let Some(eval) =
+                    self.nodes.gateway.scripts.eval_for(&part.request, &mut sent_digests)
+            {
+                *body_bytes += eval.len();
+                evals.insert(index, eval);
+            }
+        }
+        let requests = indexes.iter().flat_map(|index| {
+            let part = &parts[*index];
+            [if part.is_asking() { ASKING } else { &[] }, evals.get(index).unwrap_or(&part.request)]
+        });
+        let requests = header.as_deref().into_iter().chain(requests);
+        let pending = link.send(requests, reply_count + usize::from(is_batch), Some(&self.account));
+        pending.without_first(usize::from(is_batch)).closing_if_dropped(has_write)
+    }
+
+    fn handle_replies(
+        &mut self,
+        parts: &mut [Part],
+        Shipment { node, indexes, .. }: &Shipment,
+        link: &Link,
+        Replies { replies, failure }: Replies,
+    ) {
+        if let Some(failure) = &failure {
+            self.handle_unavailable(node, matches!(failure, LinkFailure::NodeGone));
+        }
+        let mut replies = &replies[..];
+        for &index in indexes {
+            let part = &mut parts[index];
+            let lesson = match replies.split_off(..part.reply_count()) {
+                Some(own) => part.handle_replies(own, link.node_release()),
+                None => {
+                    replies = &[];
+                    part.handle_failure(failure.clone().expect("a reply is missing for a reason"))
+                }
+            };
+            if part.is_message && part.next == NextTry::None {
+                self.publishing_node = Some(node.clone());
+            }
+            match lesson {
+                None => {}
+                Some(Lesson::ScriptAccepted) => {
+                    self.nodes.gateway.scripts.remember_eval(&part.request)
+                }
+                Some(Lesson::Redirected { slot, node, is_move }) => {
+                    if !self.nodes.is_known(&node) {
+                        // No address but the map's may be given the client's password.
+                        part.next = NextTry::Later;
+                    } else if is_move {
+                        self.nodes.handle_move(slot, node);
                     }
+                    self.nodes.refresh_in_background(&self.pool, MAP_AGE_AFTER_MOVE);
                 }
-            }
-        }
-    }
-
-    fn link_to(&mut self, node: &Address, via: Via, now: Instant) -> Rc<Link> {
-        if via == Via::Shared {
-            return self.nodes.shared_link(node, &self.pool, now);
-        }
-        self.own_link.take_if(|(other, link)| other != node || link.is_closed());
-        let open = || (node.clone(), self.nodes.open_link(node, &self.pool, None).into());
-        self.own_link.get_or_insert_with(open).1.clone()
-    }
-
-    fn handle_replies(&mut self, part: &mut Part, replies: &[Bytes]) {
-        part.reply = replies.last().expect("a part has a reply").clone();
-        part.next = NextTry::None;
-        if !frames::is_error(&part.reply) {
-            return;
-        }
-        // A transaction is discarded for the first error of a command that was being queued.
-        let cause = replies.iter().find_map(|reply| error_in(reply)).expect("the last is one");
-        let cause = String::from_utf8_lossy(cause);
-        let words = Vec::from_iter(cause.splitn(3, ' '));
-        match words[..] {
-            [code @ ("MOVED" | "ASK"), slot, node] => {
-                let slot = slot.parse().ok().filter(|slot| *slot < HashSlot::COUNT).map(HashSlot);
-                let Some((slot, (host, port))) = slot.zip(node.rsplit_once(':')) else { return };
-                let node = join_address(host, port);
-                if !self.nodes.is_known(&node) {
-                    // A script can return any error. No address but the map's may be given the client's password.
-                    part.next = NextTry::Later;
-                } else if code == "ASK" {
-                    part.next = NextTry::Asking(node);
-                } else {
-                    self.nodes.handle_move(slot, node.clone());
-                    part.next = NextTry::At(node);
+                Some(Lesson::Unavailable { is_leaving }) if part.slot.is_none() => {
+                    self.handle_unavailable(node, is_leaving);
                 }
-                self.nodes.refresh_in_background(&self.pool, MAP_AGE_AFTER_MOVE);
-                part.reply = frames::error(UNSETTLED);
+                Some(Lesson::Unavailable { .. }) => {}
+                Some(Lesson::LinkInDoubt) => link.retire(),
+                Some(Lesson::LoggedOut) => self.must_close = true,
             }
-            // A script may write, and then give its caller this advice in words of its own.
-            ["TRYAGAIN", ..] if !part.is_repeatable && !cause.ends_with("nothing was changed") => {}
-            ["TRYAGAIN" | "CLUSTERDOWN" | "NOREPLICAS", ..] => {
-                self.home = self.home.take().filter(|_| part.slot.is_some());
-                part.next = NextTry::Later;
-            }
-            ["NOSCRIPT", ..] => {
-                let with_body = self.with_script_body(&part.request);
-                part.next = if with_body.is_some() { NextTry::AtOwner } else { NextTry::GivenUp };
-                part.request = with_body.unwrap_or_default();
-            }
-            _ => {}
         }
     }
 
-    fn handle_failure(&mut self, part: &mut Part, failure: LinkFailure) {
-        self.home = None;
-        (part.reply, part.next) = match failure {
-            LinkFailure::Lost if !part.is_repeatable => (frames::error(UNCERTAIN), NextTry::None),
-            LinkFailure::LoginRefused(error) if is_about_login(&error) => {
-                self.is_logged_out = true;
-                (error, NextTry::GivenUp)
-            }
-            _ => (frames::error(NO_NODE), NextTry::Later),
-        };
+    fn handle_unavailable(&mut self, node: &Address, has_stopped: bool) {
+        self.home.take_if(|home| home == node);
+        self.publishing_node.take_if(|publisher| has_stopped && publisher == node);
     }
 
-    /// The `EVAL` that does what an `EVALSHA` asks for, if the gateway has seen the script.
-    pub fn with_script_body(&self, request: &[u8]) -> Option<Bytes> {
-        let (mut parser, limits) =
-            (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
-        let args = parser.parse(request, &mut ParseProgress::default(), limits).ok()??.args;
-        let name: &[u8] = match &*args[0].to_ascii_lowercase() {
-            b"evalsha" => b"EVAL",
-            b"evalsha_ro" => b"EVAL_RO",
-            _ => return None,
-        };
-        let body = self.nodes.gateway.scripts.get(&args[1])?;
-        Some(frames::request(&Vec::from_iter([name, &body].into_iter().chain(args.skip(2).iter()))))
-    }
-}
-
-/// Ends the tries of each part that would otherwise run after a later one, unless both only read.
-fn give_up_overtaken(parts: &mut [Part]) {
-    // For each slot in which a later part has run, whether all of those only read.
-    let mut later_only_read = FxHashMap::default();
-    for part in parts.iter_mut().rev() {
-        if part.next == NextTry::None {
-            *later_only_read.entry(part.slot).or_insert(true) &= part.is_repeatable;
-        } else if part.is_open()
-            && later_only_read.get(&part.slot).is_some_and(|&reads| !(reads && part.is_repeatable))
-        {
-            part.next = NextTry::GivenUp;
-            part.reply = frames::error(OVERTAKEN);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
-        let part = |slot, is_read, next| Part {
-            next,
-            ..Part::new(Some(HashSlot(slot)), Bytes::new(), is_read)
-        };
-        let cases = [
-            (true, true, 1, true),
-            (false, true, 1, false),
-            (true, false, 1, false),
-            (false, false, 2, true),
-        ];
-        for (is_read, is_later_read, later_slot, is_tried_again) in cases {
-            let mut parts =
-                [part(1, is_read, NextTry::Later), part(later_slot, is_later_read, NextTry::None)];
-            give_up_overtaken(&mut parts);
-            assert_eq!(parts[0].is_open(), is_tried_again);
-        }
+    /// The error that the user's rules give a request, if they forbid it. It does not run.
+    pub async fn denial_of(&mut self, words: &[&[u8]]) -> Option<Bytes> {
+        let check = frames::request(&[&[&b"STRIPEWELL"[..], b"GATEWAY", b"CHECK"], words].concat());
+        let reply = self.call(Part::new(None, check, true), Via::Shared).await;
+        // A node of 0.2.0 does not know the question.
+        Some(reply).filter(|reply| frames::is_error(reply) && !reply.starts_with(b"-ERR"))
     }
 }

@@ -7,12 +7,17 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use auth::BoxedStream;
+use auth::ClientStream;
 use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::budget::{Account, Holding};
+use crate::hangup::Hangup;
+use crate::process::Pauses;
+use crate::resends::ForwardedWrites;
 
 const READ_BYTES: usize = 4 << 10;
 /// A shorter reply is copied, so that many go out in one write. No larger buffer is kept once it is empty.
@@ -23,9 +28,13 @@ const MAX_OUTPUT_BYTES: usize = 256 << 10;
 const READ_AHEAD_BYTES: usize = 256 << 10;
 /// Some clients send a whole pipeline before they read, and would wait for ever if it were not taken.
 const MAX_PIPELINE_BYTES: usize = 64 << 20;
+/// How often a socket that has been probed is asked whether it has been reset.
+const RESET_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a client that is still sending gets to read its last replies.
+const LINGER_TIME: Duration = Duration::from_secs(2);
 
 pub struct ClientIo {
-    stream: BoxedStream,
+    stream: Box<dyn ClientStream>,
     input: BytesMut,
     /// The most that `input` has held since it was last allocated.
     peak_input_bytes: usize,
@@ -38,6 +47,11 @@ pub struct ClientIo {
     account: Rc<Account>,
     /// Whether the client has closed its sending side. It may still read.
     has_hung_up: Rc<Cell<bool>>,
+    hangup: Hangup,
+    /// Whether the client reads no more. What it has sent still runs, unless it has given up on that.
+    is_reset: bool,
+    pauses: Rc<Pauses>,
+    forwarded: Rc<ForwardedWrites>,
 }
 
 /// Why more input is read.
@@ -49,7 +63,13 @@ pub enum Reading {
 }
 
 impl ClientIo {
-    pub fn new(stream: BoxedStream, account: Rc<Account>, has_hung_up: Rc<Cell<bool>>) -> Self {
+    pub fn new(
+        stream: Box<dyn ClientStream>,
+        account: Rc<Account>,
+        has_hung_up: Rc<Cell<bool>>,
+        pauses: Rc<Pauses>,
+        forwarded: Rc<ForwardedWrites>,
+    ) -> Self {
         let (input, output, tail) = Default::default();
         Self {
             stream,
@@ -62,6 +82,10 @@ impl ClientIo {
             is_logged_in: false,
             account,
             has_hung_up,
+            hangup: Hangup::new(Instant::now()),
+            is_reset: false,
+            pauses,
+            forwarded,
         }
     }
 
@@ -94,6 +118,9 @@ impl ClientIo {
     }
 
     pub fn push(&mut self, reply: Bytes) {
+        if self.is_reset {
+            return;
+        }
         self.output_bytes += reply.len();
         if reply.len() < COPIED_BYTES {
             self.tail.extend_from_slice(&reply);
@@ -106,19 +133,112 @@ impl ClientIo {
         }
     }
 
-    /// Writes and reads what it can, and returns once it has done some of either. It fails if the client must be closed.
+    /// Writes and reads what it can, and returns once it has done some of either. It fails if the client has given up
+    /// or holds too much, and then nothing more of it may run.
     pub async fn transfer(&mut self, reading: Reading) -> io::Result<()> {
-        poll_fn(|context| {
-            let has_written = self.poll_write(context)?;
-            let has_read = self.poll_read(context, reading)?;
-            self.account.set(Holding::Input, self.peak_input_bytes);
-            self.account.set(Holding::Output, self.output_bytes);
-            if self.account.is_evicted() {
-                return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        if self.hangup.is_late() {
+            return self.transfer_and_probe(reading).await;
+        }
+        poll_fn(|context| self.poll_transfer(context, reading)).await
+    }
+
+    /// A closed socket answers a byte of urgent data with a reset. One that has only shut down its sending side skips it.
+    async fn transfer_and_probe(&mut self, reading: Reading) -> io::Result<()> {
+        if self.hangup.take_probe(Instant::now()) {
+            match socket2::SockRef::from(self.stream.socket()).send_out_of_band(b"\n") {
+                // A full socket has replies on their way, which a closed one answers in the same way.
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => {}
             }
-            if has_written || has_read { Poll::Ready(Ok(())) } else { Poll::Pending }
-        })
-        .await
+        }
+        let awaits_reset = self.hangup.awaits_reset(Instant::now());
+        tokio::select! {
+            biased;
+            outcome = poll_fn(|context| self.poll_transfer(context, reading)) => outcome?,
+            () = sleep(RESET_CHECK_INTERVAL), if awaits_reset => {}
+        }
+        self.stream.socket().take_error()?.map_or(Ok(()), Err)
+    }
+
+    /// Returns once the input may run, and fails if its client has given up on it.
+    #[inline]
+    pub async fn settle_doubt(&mut self) -> io::Result<()> {
+        if self.account.is_evicted() {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        while !self.input.is_empty() && self.hangup.is_in_doubt() {
+            if self.hangup.is_late() {
+                self.transfer_and_probe(Reading::Ahead).await?;
+            } else if timeout(RESET_CHECK_INTERVAL, self.transfer(Reading::Ahead))
+                .await
+                .ok()
+                .transpose()?
+                .is_none()
+            {
+                self.hangup.handle_input_drained();
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the last replies. To close on unread input would reset the connection, and could take them back.
+    pub async fn close(&mut self) -> io::Result<()> {
+        while self.has_output() {
+            self.transfer(Reading::Ahead).await?;
+        }
+        let may_be_sending = !self.input.is_empty() || self.hangup.is_talking(Instant::now());
+        if self.is_logged_in && may_be_sending && !self.has_hung_up() {
+            self.stream.shutdown().await?;
+            let mut discarded = tokio::io::sink();
+            timeout(LINGER_TIME, tokio::io::copy(&mut self.stream, &mut discarded)).await??;
+        }
+        Ok(())
+    }
+
+    fn poll_transfer(
+        &mut self,
+        context: &mut Context<'_>,
+        reading: Reading,
+    ) -> Poll<io::Result<()>> {
+        let has_written = self.poll_write(context).or_else(|error| self.handle_reset(error))?;
+        let has_read = self.poll_read(context, reading).or_else(|error| {
+            self.has_hung_up.set(true);
+            // TLS reports this for a client that shuts its sending side down without a word.
+            if error.kind() == io::ErrorKind::UnexpectedEof {
+                self.handle_hangup();
+                return Ok(true);
+            }
+            self.handle_reset(error)
+        })?;
+        self.account.set(Holding::Input, self.peak_input_bytes);
+        self.account.set(Holding::Output, self.output_bytes);
+        self.account.wake_at_eviction(context.waker());
+        if self.account.is_evicted() {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
+        if has_written || has_read { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// This cannot wait for a probe, since the client's library may already be connecting again.
+    fn handle_hangup(&mut self) {
+        self.hangup.handle_hangup(Instant::now());
+        if self.hangup.is_late() {
+            self.forwarded.abandon();
+        }
+    }
+
+    /// A client may write and close without reading, and its first reply then brings a reset.
+    fn handle_reset(&mut self, error: io::Error) -> io::Result<bool> {
+        self.handle_hangup();
+        if self.hangup.is_late() {
+            return Err(error);
+        }
+        self.is_reset = true;
+        self.output.clear();
+        self.tail.clear();
+        self.output_bytes = 0;
+        self.needs_flush = false;
+        Ok(true)
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
@@ -160,7 +280,13 @@ impl ClientIo {
             return Ok(false);
         };
         self.peak_input_bytes = self.peak_input_bytes.max(self.input.len());
-        self.has_hung_up.set(count == 0);
+        if count == 0 {
+            self.has_hung_up.set(true);
+            self.handle_hangup();
+        } else {
+            let now = Instant::now();
+            self.hangup.handle_input(now, self.pauses.aftermath(now).is_some());
+        }
         Ok(true)
     }
 }

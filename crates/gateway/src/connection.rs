@@ -1,6 +1,7 @@
 //! Commands about the client's own connection. A node cannot answer them, since it sees only the gateway's links.
 
 use std::cell::Cell;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
@@ -8,14 +9,22 @@ use bytes::Bytes;
 use resp::{RequestArgs, RespVersion};
 
 use crate::budget::Account;
-use crate::caller::{Caller, Part, Via};
+use crate::caller::{Caller, Via};
 use crate::frames;
 use crate::link::{Identity, LinkFailure};
 use crate::nodes::{NO_NODE, Nodes};
+use crate::part::Part;
+use crate::resends::ForwardedWrites;
 
 pub const NO_AUTH: &str = "NOAUTH Authentication required.";
 const EXPOSED: &str = "DENIED this gateway listens beyond loopback, and its cluster needs no password. Give the \
                        cluster a password, or the gateway --tls-client-ca or --insecure";
+const EXPOSED_USER: &str = "DENIED this gateway listens beyond loopback, and that user takes any password. Give the \
+                            user a password, or the gateway --tls-client-ca or --insecure";
+/// go-redis sends a whole pipeline again if its first reply begins with one of these, and redis-py after the last.
+const RESENDING_CODES: [&[u8]; 4] =
+    [b"-TRYAGAIN ", b"-CLUSTERDOWN ", b"-NOREPLICAS ", b"-LOADING "];
+const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
 const BAD_NAME: &str = "ERR Client names cannot contain spaces, newlines or special characters.";
 
 /// Who a client is.
@@ -23,19 +32,40 @@ pub struct Connection {
     nodes: Rc<Nodes>,
     account: Rc<Account>,
     has_hung_up: Rc<Cell<bool>>,
+    pub forwarded: Rc<ForwardedWrites>,
+    /// The address of the client's machine.
+    host: Option<IpAddr>,
     id: u64,
     name: Option<Vec<u8>>,
+    /// The codes after which the client's library sends a whole pipeline again.
+    resending_codes: &'static [&'static [u8]],
     /// There is none until the client has logged in, or has been found not to need to.
     pub caller: Option<Caller>,
 }
 
 impl Connection {
-    pub fn new(nodes: Rc<Nodes>, account: Rc<Account>, has_hung_up: Rc<Cell<bool>>) -> Self {
+    pub fn new(
+        nodes: Rc<Nodes>,
+        account: Rc<Account>,
+        has_hung_up: Rc<Cell<bool>>,
+        host: Option<IpAddr>,
+    ) -> Self {
+        let forwarded = Rc::new(ForwardedWrites::new(nodes.gateway.abandoned.clone()));
         let id = nodes.gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
-        Self { nodes, account, has_hung_up, id, name: None, caller: None }
+        Self {
+            nodes,
+            account,
+            has_hung_up,
+            forwarded,
+            host,
+            id,
+            name: None,
+            resending_codes: &[],
+            caller: None,
+        }
     }
 
-    fn identity(&self) -> Identity {
+    pub fn identity(&self) -> Identity {
         self.caller.as_ref().map(|caller| caller.pool.identity.clone()).unwrap_or_default()
     }
 
@@ -61,8 +91,14 @@ impl Connection {
     async fn log_in(&mut self, identity: Identity) -> Result<(), Bytes> {
         let explain = |failure| match failure {
             LinkFailure::LoginRefused(error) => error,
-            LinkFailure::NotSent | LinkFailure::Lost => frames::error(NO_NODE),
+            LinkFailure::NotSent | LinkFailure::NodeGone | LinkFailure::Lost => {
+                frames::error(NO_NODE)
+            }
         };
+        // An import goes straight to the nodes, which on loopback may give its user a password that everybody knows.
+        if matches!(&identity.login[..], [user, _] if user == commands::IMPORT_USER.as_bytes()) {
+            return Err(frames::error(WRONG_PASSWORD));
+        }
         let pool = self.nodes.log_in(identity).await.map_err(explain)?;
         // The cluster may rely on being out of reach, or on certificates. The gateway must not be a way around either.
         let gateway = &self.nodes.gateway;
@@ -71,13 +107,33 @@ impl Connection {
         if is_exposed && self.nodes.admits_anyone().await.map_err(explain)? {
             return Err(frames::error(EXPOSED));
         }
-        self.caller = Some(Caller::new(
-            self.nodes.clone(),
-            pool,
-            self.account.clone(),
-            self.has_hung_up.clone(),
-        ));
+        if is_exposed && pool.is_open_user() {
+            return Err(frames::error(EXPOSED_USER));
+        }
+        match &mut self.caller {
+            Some(caller) => caller.change_pool(pool),
+            None => {
+                let (nodes, account) = (self.nodes.clone(), self.account.clone());
+                self.caller = Some(Caller::new(
+                    nodes,
+                    pool,
+                    account,
+                    self.has_hung_up.clone(),
+                    self.forwarded.clone(),
+                ));
+            }
+        }
         Ok(())
+    }
+
+    /// A refusal covers one request here, and the others of its pipeline may be applied. A colon after the code hides
+    /// it from a library that would send them all again, but not from the application (journal/734).
+    #[inline]
+    pub fn prevent_resend(&self, reply: Bytes) -> Bytes {
+        match self.resending_codes.iter().find(|code| reply.starts_with(code)) {
+            Some(code) => [&reply[..code.len() - 1], b": ", &reply[code.len()..]].concat().into(),
+            None => reply,
+        }
     }
 
     pub async fn auth(&mut self, args: RequestArgs<'_>) -> Bytes {
@@ -153,6 +209,18 @@ impl Connection {
             }
             "client|setname" => {
                 parse_name(&args[2]).map(|name| self.name = name).err().unwrap_or(frames::OK)
+            }
+            "client|setinfo" if args[2].eq_ignore_ascii_case(b"lib-name") => {
+                self.forwarded.handle_library(&args[3], (self.host, self.identity(), &self.name));
+                let is_named = |name: &str| args[3].starts_with(name.as_bytes());
+                self.resending_codes = if is_named("go-redis") {
+                    &RESENDING_CODES
+                } else if is_named("redis-py") || is_named("valkey-py") {
+                    &RESENDING_CODES[3..]
+                } else {
+                    &[]
+                };
+                frames::OK
             }
             "client|setinfo" | "client|no-evict" => frames::OK,
             "client|info" => {

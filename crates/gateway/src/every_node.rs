@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use commands::{plain_cursor, slot_of};
+use commands::{Refusal, plain_cursor, slot_of};
 use resp::{RequestArgs, RespReply};
 use tokio::time::{Instant, sleep};
 
-use crate::caller::{Caller, Part, RETRY_TIME, UNCERTAIN, Via};
-use crate::frames;
+use crate::caller::{Caller, Via};
+use crate::frames::{self, error_in};
 use crate::link::{LinkFailure, Replies};
 use crate::nodes::NO_NODE;
+use crate::part::{Part, UNCERTAIN};
+use crate::retries::RETRY_TIME;
 
 /// A `SCAN` that has found nothing goes on through further lanes for this long.
 const EMPTY_SCAN_TIME: Duration = Duration::from_millis(5);
@@ -18,29 +20,35 @@ const ROUND_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PARTLY_FLUSHED: &str =
     "UNCERTAIN some nodes have deleted their keys, and others have not: see `stripewell status`";
 
-/// Sends `request` to every master once. A missing reply is a refusal, unless the request may have run.
-async fn ask_masters(caller: &Caller, request: &[u8]) -> Vec<Bytes> {
-    let links = Vec::from_iter(
-        caller
-            .nodes
-            .masters()
-            .iter()
-            .map(|node| caller.nodes.shared_link(node, &caller.pool, Instant::now())),
-    );
-    let pending = Vec::from_iter(
-        links.iter().map(|link| link.send([request].into_iter(), 1, Some(&caller.account))),
-    );
-    let mut all = Vec::from_iter(links.is_empty().then(|| frames::error(NO_NODE)));
-    for pending in pending {
+/// What every master has answered to one request.
+struct Round {
+    replies: Vec<Bytes>,
+    /// Whether some node has not answered, and so may yet run the request.
+    is_any_lost: bool,
+}
+
+/// Sends `request` to every master once. It may go over all of a node's keys, and so takes no shared link.
+async fn ask_masters(caller: &Caller, request: &[u8], is_write: bool) -> Round {
+    let sent = Vec::from_iter(caller.nodes.masters().into_iter().map(|node| {
+        let link = caller.nodes.unshared_link(&node, &caller.pool);
+        let pending = link.send([request].into_iter(), 1, Some(&caller.account));
+        (node, link, pending.closing_if_dropped(is_write))
+    }));
+    let replies = Vec::from_iter(sent.is_empty().then(|| frames::error(NO_NODE)));
+    let mut round = Round { replies, is_any_lost: false };
+    for (node, link, pending) in sent {
         let Replies { mut replies, failure } = pending.receive().await;
-        let error = if let Some(LinkFailure::Lost) = failure { UNCERTAIN } else { NO_NODE };
-        all.push(replies.pop().unwrap_or_else(|| frames::error(error)));
+        let is_lost = matches!(failure, Some(LinkFailure::Lost));
+        let error = if is_lost && is_write { UNCERTAIN } else { NO_NODE };
+        round.replies.push(replies.pop().unwrap_or_else(|| frames::error(error)));
+        round.is_any_lost |= is_lost;
+        caller.pool.keep_spare(&node, link);
     }
-    all
+    round
 }
 
 /// Repeats a round of every master until all have answered and no slot has moved meanwhile. If it `is_write`, it is
-/// never repeated once a part of it may yet be applied.
+/// never repeated while a node may yet run it. A node that has answered, even with `UNCERTAIN`, will not.
 async fn complete_round(
     caller: &Caller,
     request: &[u8],
@@ -50,19 +58,18 @@ async fn complete_round(
     caller.nodes.refresh(&caller.pool).await;
     loop {
         let moves = caller.nodes.moves();
-        let replies = ask_masters(caller, request).await;
+        let Round { replies, is_any_lost } = ask_masters(caller, request, is_write).await;
         caller.nodes.refresh(&caller.pool).await;
         let error = replies.iter().find(|reply| frames::is_error(reply)).cloned();
         if error.is_none() && caller.nodes.moves() == moves {
             return Ok(replies);
         }
-        let has_code =
-            |code: &str| replies.iter().any(|reply| reply[1..].starts_with(code.as_bytes()));
-        let is_in_doubt = is_write && has_code("UNCERTAIN");
-        has_written |= is_in_doubt || (is_write && !replies.iter().all(frames::is_error));
+        let is_uncertain = |error: &[u8]| error.starts_with(b"UNCERTAIN");
+        has_written |= is_write && replies.iter().any(|it| error_in(it).is_none_or(is_uncertain));
+        let is_final = |error: &[u8]| Refusal::of(error).is_none() && !is_uncertain(error);
         let is_hopeless =
-            is_in_doubt || has_code("NOPERM") || has_code("ERR syntax") || has_code("LOADING");
-        if is_hopeless || Instant::now() > deadline || caller.is_client_gone() {
+            (is_write && is_any_lost) || replies.iter().filter_map(|it| error_in(it)).any(is_final);
+        if is_hopeless || Instant::now() > deadline || caller.account.is_evicted() {
             return Err(if has_written {
                 frames::error(PARTLY_FLUSHED)
             } else {
@@ -86,12 +93,21 @@ pub async fn flush(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 
 /// A node that misses the script gets its body when it needs it, so one answer is enough.
 pub async fn load_script(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    let mut replies = ask_masters(caller, &frames::request_of(args)).await;
+    let mut replies = ask_masters(caller, &frames::request_of(args), false).await.replies;
     replies.sort_by_key(frames::is_error);
     if !frames::is_error(&replies[0]) {
         caller.nodes.gateway.scripts.remember(&args[2]);
     }
     replies.swap_remove(0)
+}
+
+pub async fn find_scripts(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
+    if let Some(denial) = caller.denial_of(&[b"SCRIPT", b"EXISTS", b""]).await {
+        return denial;
+    }
+    let exists =
+        |digest| frames::integer(caller.nodes.gateway.scripts.get(digest).is_some().into());
+    frames::array(&Vec::from_iter(args.skip(2).iter().map(exists)))
 }
 
 pub async fn flush_scripts(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
@@ -100,7 +116,7 @@ pub async fn flush_scripts(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn random_key(caller: &Caller, args: RequestArgs<'_>) -> Bytes {
-    let mut replies = ask_masters(caller, &frames::request_of(args)).await;
+    let mut replies = ask_masters(caller, &frames::request_of(args), false).await.replies;
     let first = runtime::process::seed() as usize % replies.len();
     replies.rotate_left(first);
     // A key is the best answer, and the cluster is empty only if no node has failed.
@@ -129,17 +145,16 @@ async fn scan_step(
 /// any gateway.
 pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
     let number = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    let Some(mut number) = number.filter(|&number| plain_cursor::is_valid(number)) else {
-        return frames::error("ERR invalid cursor");
-    };
+    let mut cursor = number.and_then(plain_cursor::encode);
     let (options, start) = (Vec::from_iter(args.skip(2).iter()), Instant::now());
     loop {
-        let (next, keys) =
-            match scan_step(caller, plain_cursor::encode(number).as_bytes(), &options).await {
-                Ok(step) => step,
-                Err(error) => return error,
-            };
-        number = next.and_then(|next| plain_cursor::decode(&next)).unwrap_or(0);
+        let Some(word) = cursor else { return frames::error("ERR invalid cursor") };
+        let (next, keys) = match scan_step(caller, word.as_bytes(), &options).await {
+            Ok(step) => step,
+            Err(error) => return error,
+        };
+        let number = next.and_then(|next| plain_cursor::decode(&next)).unwrap_or(0);
+        cursor = plain_cursor::encode(number);
         if number == 0 || !keys.is_empty() || start.elapsed() > EMPTY_SCAN_TIME {
             let cursor = frames::reply(caller.pool.identity.protocol(), |reply| {
                 reply.bulk(number.to_string())
@@ -150,6 +165,9 @@ pub async fn scan(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
 }
 
 pub async fn list_keys(caller: &mut Caller, args: RequestArgs<'_>) -> Bytes {
+    if let Some(denial) = caller.denial_of(&[b"KEYS", b"*"]).await {
+        return denial;
+    }
     let (mut cursor, mut all) = (Some(b"0".to_vec()), Vec::new());
     while let Some(start) = cursor {
         match scan_step(caller, &start, &[b"MATCH", &args[1], b"COUNT", b"10000"]).await {

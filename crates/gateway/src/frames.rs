@@ -1,11 +1,30 @@
 //! Requests and replies as bytes. Most replies are passed on unread, so only their ends need to be found.
 
 use bytes::Bytes;
+use commands::OWN_PING_PREFIX;
 use resp::{
     BadReply, ReplyWriter, RequestArgs, RespReply, RespVersion, encode_request, parse_integer,
 };
 
 pub const OK: Bytes = Bytes::from_static(b"+OK\r\n");
+pub const QUEUED: Bytes = Bytes::from_static(b"+QUEUED\r\n");
+
+/// A `PING` that every user may send, with a word that no publisher knows.
+pub struct OwnPing(String);
+
+impl OwnPing {
+    pub fn new() -> Self {
+        Self(format!("{OWN_PING_PREFIX}{:032x}", u128::from_le_bytes(runtime::process::random())))
+    }
+
+    pub fn request(&self) -> Bytes {
+        request(&["PING", &self.0])
+    }
+
+    pub fn is_answered_by(&self, frame: &[u8]) -> bool {
+        frame.strip_suffix(b"\r\n").is_some_and(|frame| frame.ends_with(self.0.as_bytes()))
+    }
+}
 
 /// Finds the end of a reply that arrives in parts, and looks at each byte once at most.
 #[derive(Default)]

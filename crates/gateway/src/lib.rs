@@ -3,12 +3,14 @@
 //!
 //! Each thread has its own clients, its own map, and its own links to the nodes. The modules form layers:
 //!
-//! 1. `worker` accepts clients, and gives each a `session`, which reads it through `client_io`.
+//! 1. `worker` accepts clients, and gives each a `session`, which reads it through `client_io`. `hangup` tells
+//!    whether a client has given up.
 //! 2. `connection`, `transaction`, `blocking`, `subscriber` and `every_node` run the commands that need more than
 //!    forwarding. `split` divides a command whose keys are in several slots.
-//! 3. `caller` sends requests to their nodes, and decides which may be sent again.
+//! 3. `caller` sends requests to their nodes. `part` decides which may be sent again, and `retries` when.
+//!    `resends` finds the writes that a client's library sends again.
 //! 4. `nodes` has the map and the pools of `link`s, and `scripts` the bodies of scripts.
-//! 5. `frames` and `budget`: replies as bytes, and the memory that they take.
+//! 5. `frames` and `budget`: replies as bytes, and the memory that they take. `process` notices a pause or a stop.
 
 mod blocking;
 mod budget;
@@ -17,8 +19,13 @@ mod client_io;
 mod connection;
 mod every_node;
 mod frames;
+mod hangup;
 mod link;
 mod nodes;
+mod part;
+mod process;
+mod resends;
+mod retries;
 mod scripts;
 mod session;
 mod split;
@@ -34,9 +41,10 @@ use std::sync::atomic::AtomicU64;
 use auth::{AuthArgs, CallerArgs, Credentials, Reloaded};
 use runtime::settings::values;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use self::budget::Budget;
+use self::resends::AbandonedWrites;
 use self::scripts::ScriptBodies;
 use self::split::Dividing;
 
@@ -59,7 +67,7 @@ pub struct GatewayArgs {
     #[arg(long, value_name = "N", value_parser = values::count)]
     threads: Option<usize>,
     /// What to run slot by slot if its keys are in several slots. That is not all or nothing. The rest gets CROSSSLOT
-    #[arg(long, value_name = "WHAT", default_value = "cache")]
+    #[arg(long, value_name = "WHAT", default_value = "commands")]
     divide: Dividing,
     /// Speak TLS to clients and nodes, and trust the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE", requires = "tls_cert", help_heading = "Security")]
@@ -84,9 +92,8 @@ struct Gateway {
     credentials: Reloaded<Credentials>,
     budget: Arc<Budget>,
     scripts: ScriptBodies,
+    abandoned: Arc<AbandonedWrites>,
     connections: AtomicU64,
-    /// Becomes true when the process is told to stop.
-    stopping: watch::Receiver<bool>,
 }
 
 /// Runs a gateway until it is told to stop. `build` is the program's release and commit.
@@ -96,14 +103,13 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
     tracing::info!(clients = %listener.local_addr()?, %build, "gateway started");
-    let (stop, stopping) = watch::channel(false);
     let gateway = Arc::new(Gateway {
         budget: Arc::new(Budget::new(args.buffers as usize)),
         scripts: ScriptBodies::default(),
+        abandoned: Arc::default(),
         connections: AtomicU64::default(),
         args,
         credentials,
-        stopping,
     });
 
     let (mut inboxes, mut threads) = (Vec::new(), Vec::new());
@@ -122,7 +128,7 @@ pub fn run(args: GatewayArgs, build: &'static str) -> anyhow::Result<()> {
             _ = terminate.recv() => Ok(()),
         }
     })?;
-    stop.send_replace(true);
+    // Each thread begins to stop, since its inbox has been closed.
     threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
 }
 

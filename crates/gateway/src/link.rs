@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,13 +15,15 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::budget::{Account, Holding};
-use crate::frames::{self, ReplyFramer};
+use crate::frames::{self, OwnPing, ReplyFramer};
+use crate::process::Pauses;
 
 const READ_BYTES: usize = 16 << 10;
 /// A larger buffer for requests is not kept once it is empty.
 const KEPT_OUTPUT_BYTES: usize = 64 << 10;
 /// How often a link looks at how long its node has been silent.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const SUBSCRIBER_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A link ends if the node's kernel acknowledges nothing for this long.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,8 +40,8 @@ impl Identity {
         if self.uses_resp3 { RespVersion::Resp3 } else { RespVersion::Resp2 }
     }
 
-    /// The requests with which a link begins. `HELLO` fails unless the link is logged in.
-    fn greeting(&self) -> Vec<Bytes> {
+    /// The requests that log a link in. `HELLO` fails unless it is logged in.
+    pub fn login_requests(&self) -> Vec<Bytes> {
         let auth = frames::request(&[&[b"AUTH".to_vec()], &self.login[..]].concat());
         let hello = frames::request(&[
             "HELLO",
@@ -50,11 +53,22 @@ impl Identity {
     }
 }
 
+/// Whether a link's node keeps to `commands/src/gateway_link.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum NodeRelease {
+    #[default]
+    Current,
+    /// It is of 0.2.0, as during an upgrade.
+    Old,
+}
+
 /// Why some requests have no replies.
 #[derive(Clone)]
 pub enum LinkFailure {
     /// No byte of them has left.
     NotSent,
+    /// The same, since nothing listens at the node's address.
+    NodeGone,
     /// The node may have run them, or may yet.
     Lost,
     /// The node gave this error to the login, and nothing else was sent.
@@ -78,10 +92,33 @@ pub struct LinkPlan {
     pub address: Rc<str>,
     pub identity: Identity,
     pub credentials: Credentials,
-    /// Takes all that the node sends, in place of those who wait.
-    pub subscriber: Option<mpsc::Sender<Bytes>>,
+    pub purpose: LinkUse,
+    pub pauses: Rc<Pauses>,
     /// Is told for how long the node has left requests unanswered, and returns whether to give up on it.
     pub on_silence: Box<dyn Fn(Duration) -> bool>,
+}
+
+pub enum LinkUse {
+    Shared,
+    /// It serves one client at a time, and so may be held up.
+    Own,
+    Subscriber(Subscription),
+}
+
+/// Takes all that the node sends, in place of those who wait.
+pub struct Subscription {
+    pub frames: mpsc::Sender<Bytes>,
+    pub account: Rc<Account>,
+}
+
+/// How far a link is from its end. It only moves down this list.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    #[default]
+    Open,
+    /// It is given to nobody else, and closes once its present users have let it go.
+    Retired,
+    Closed,
 }
 
 #[derive(Default)]
@@ -94,7 +131,13 @@ struct LinkState {
     /// Since when somebody has waited without the node sending a byte.
     silent_since: Cell<Option<Instant>>,
     has_waiters: Notify,
-    is_closed: Cell<bool>,
+    phase: Cell<Phase>,
+    /// Whether it shuts down its sending side, once its requests have left.
+    is_shut_down: Cell<bool>,
+    must_close: Notify,
+    node_release: Cell<NodeRelease>,
+    /// Whether a subscriber's link is not being read, since its client is behind.
+    is_backed_up: Cell<bool>,
 }
 
 struct Waiter {
@@ -112,8 +155,30 @@ impl Link {
         Self { state, task }
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.state.is_closed.get()
+    /// Whether it may be given further requests.
+    pub fn is_usable(&self) -> bool {
+        self.state.phase.get() == Phase::Open
+    }
+
+    pub fn retire(&self) {
+        self.state.advance_to(Phase::Retired);
+    }
+
+    /// Tells the node that no more will be sent, which ends a wait for an element.
+    pub fn shut_down(&self) {
+        if self.state.phase.get() != Phase::Closed && !self.state.is_shut_down.replace(true) {
+            self.retire();
+            self.state.has_unsent.notify_one();
+        }
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        self.state.is_shut_down.get()
+    }
+
+    /// It is known once the link has brought a reply.
+    pub fn node_release(&self) -> NodeRelease {
+        self.state.node_release.get()
     }
 
     /// For how long the node has left requests unanswered.
@@ -132,9 +197,11 @@ impl Link {
         account: Option<&Rc<Account>>,
     ) -> PendingReplies {
         let ((done, replies), state) = (oneshot::channel(), &self.state);
-        if self.is_closed() {
+        let pending =
+            PendingReplies { replies, link: state.clone(), unwanted: 0, closes_if_dropped: false };
+        if !self.is_usable() {
             _ = done.send(Replies { replies: Vec::new(), failure: Some(LinkFailure::NotSent) });
-            return PendingReplies(replies);
+            return pending;
         }
         self.send_unawaited(requests);
         let waiter = Waiter {
@@ -145,18 +212,13 @@ impl Link {
         };
         state.waiting.borrow_mut().push_back(waiter);
         state.unsent_waiters.update(|count| count + 1);
-        if state.silent_since.get().is_none() {
-            state.silent_since.set(Some(Instant::now()));
-            state.has_waiters.notify_one();
-        }
-        PendingReplies(replies)
+        state.expect_reply();
+        pending
     }
 
     /// Sends a subscriber's requests.
     pub fn send_unawaited<'r>(&self, requests: impl Iterator<Item = &'r [u8]>) {
-        let mut unsent = self.state.unsent.borrow_mut();
-        requests.for_each(|request| unsent.extend_from_slice(request));
-        self.state.has_unsent.notify_one();
+        self.state.queue(requests);
     }
 }
 
@@ -167,37 +229,93 @@ impl Drop for Link {
 }
 
 /// Replies that are on their way.
-pub struct PendingReplies(oneshot::Receiver<Replies>);
+pub struct PendingReplies {
+    replies: oneshot::Receiver<Replies>,
+    link: Rc<LinkState>,
+    unwanted: usize,
+    closes_if_dropped: bool,
+}
 
 impl PendingReplies {
-    pub async fn receive(self) -> Replies {
-        self.0.await.unwrap_or(Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) })
+    /// Leaves out so many of the first replies.
+    pub fn without_first(mut self, count: usize) -> Self {
+        self.unwanted = count;
+        self
+    }
+
+    /// Has the link reset if these replies are given up. Only that keeps the kernel from sending a write again, and the
+    /// node from running it, long after its client has gone on (journal/1302).
+    pub fn closing_if_dropped(mut self, closes: bool) -> Self {
+        self.closes_if_dropped = closes;
+        self
+    }
+
+    pub async fn receive(mut self) -> Replies {
+        let lost = Replies { replies: Vec::new(), failure: Some(LinkFailure::Lost) };
+        let mut outcome = (&mut self.replies).await.unwrap_or(lost);
+        self.closes_if_dropped = false;
+        outcome.replies.drain(..self.unwanted.min(outcome.replies.len()));
+        outcome
+    }
+}
+
+impl Drop for PendingReplies {
+    fn drop(&mut self) {
+        if self.closes_if_dropped && self.replies.try_recv().is_err() {
+            self.link.advance_to(Phase::Retired);
+            self.link.must_close.notify_one();
+        }
     }
 }
 
 impl LinkState {
+    fn advance_to(&self, phase: Phase) {
+        self.phase.update(|present| present.max(phase));
+    }
+
+    fn queue<'r>(&self, requests: impl Iterator<Item = &'r [u8]>) {
+        let mut unsent = self.unsent.borrow_mut();
+        requests.for_each(|request| unsent.extend_from_slice(request));
+        self.has_unsent.notify_one();
+    }
+
+    fn expect_reply(&self) {
+        if self.silent_since.get().is_none() {
+            self.silent_since.set(Some(Instant::now()));
+            self.has_waiters.notify_one();
+        }
+    }
+
     async fn run(self: Rc<Self>, plan: LinkPlan) {
         let refusal = tokio::select! {
+            biased;
+            () = self.must_close.notified() => None,
             refusal = self.converse(&plan) => refusal,
             () = self.watch_silence(&plan) => None,
         };
-        self.is_closed.set(true);
+        self.advance_to(Phase::Closed);
         let waiting = self.waiting.take();
         let sent_waiters = waiting.len() - self.unsent_waiters.get();
         for (index, Waiter { replies, done, .. }) in waiting.into_iter().enumerate() {
-            let failure = match &refusal {
-                _ if index < sent_waiters => LinkFailure::Lost,
-                Some(error) => LinkFailure::LoginRefused(error.clone()),
-                None => LinkFailure::NotSent,
+            let failure = if index < sent_waiters {
+                LinkFailure::Lost
+            } else {
+                refusal.clone().unwrap_or(LinkFailure::NotSent)
             };
             _ = done.send(Replies { replies, failure: Some(failure) });
         }
     }
 
-    /// Runs until the connection fails. Returns the node's error, if it has refused the login.
-    async fn converse(&self, plan: &LinkPlan) -> Option<Bytes> {
+    /// Runs until the connection fails. Returns why, if the node has refused it or its login.
+    async fn converse(&self, plan: &LinkPlan) -> Option<LinkFailure> {
         let socket = tokio::net::TcpStream::connect(&*plan.address);
-        let socket = tokio::time::timeout(auth::HANDSHAKE_TIMEOUT, socket).await.ok()?.ok()?;
+        let socket = match tokio::time::timeout(auth::HANDSHAKE_TIMEOUT, socket).await.ok()? {
+            Ok(socket) => socket,
+            Err(error) => {
+                return (error.kind() == ErrorKind::ConnectionRefused)
+                    .then_some(LinkFailure::NodeGone);
+            }
+        };
         let options = socket2::SockRef::from(&socket);
         // With a reset, the kernel stops sending what the gateway has given up on.
         options.set_linger(Some(Duration::ZERO)).ok()?;
@@ -212,22 +330,39 @@ impl LinkState {
         let (reader, mut writer) = tokio::io::split(stream);
         let mut reader =
             ReplyReader { stream: reader, input: BytesMut::new(), framer: ReplyFramer::default() };
-        let greeting = plan.identity.greeting();
+        // The link is declared once it is logged in, and before it has a name.
+        let mut greeting = plan.identity.login_requests();
+        let declaration_index = greeting.len() - 1;
+        let sharing = if let LinkUse::Shared = plan.purpose { "SHARED" } else { "OWN" };
+        greeting.insert(declaration_index, frames::request(&["STRIPEWELL", "GATEWAY", sharing]));
         write(&mut writer, &greeting.concat()).await?;
-        for _ in &greeting {
+        for index in 0..greeting.len() {
             let reply = reader.next(|_| true).await?;
             if frames::is_error(&reply) {
-                return Some(reply);
+                if index != declaration_index || !reply.starts_with(b"-ERR unknown subcommand") {
+                    return Some(LinkFailure::LoginRefused(reply));
+                }
+                self.node_release.set(NodeRelease::Old);
             }
         }
+        let read = async {
+            match &plan.purpose {
+                LinkUse::Subscriber(subscription) => self.serve(subscription, reader).await,
+                LinkUse::Shared | LinkUse::Own => self.read_replies(reader).await,
+            }
+        };
         tokio::select! {
             biased;
-            _ = self.write_requests(writer) => None,
-            _ = self.read_replies(reader, plan.subscriber.as_ref()) => None,
+            _ = self.write_requests(writer, &plan.pauses) => None,
+            _ = read => None,
         }
     }
 
-    async fn write_requests(&self, mut writer: WriteHalf<BoxedStream>) -> Option<()> {
+    async fn write_requests(
+        &self,
+        mut writer: WriteHalf<BoxedStream>,
+        pauses: &Pauses,
+    ) -> Option<()> {
         let mut output = Vec::new();
         loop {
             self.has_unsent.notified().await;
@@ -236,25 +371,67 @@ impl LinkState {
             if self.waiting.borrow().len() > self.unsent_waiters.get() {
                 tokio::task::yield_now().await;
             }
+            // The clients of these requests may have given up meanwhile, and their sessions then close this link.
+            while let Some(until) = pauses.aftermath(Instant::now()) {
+                tokio::time::sleep_until(until).await;
+            }
             std::mem::swap(&mut output, &mut *self.unsent.borrow_mut());
             self.unsent_waiters.set(0);
             write(&mut writer, &output).await?;
             output.clear();
             output.shrink_to(KEPT_OUTPUT_BYTES);
+            if self.is_shut_down.get() && self.unsent.borrow().is_empty() {
+                writer.shutdown().await.ok()?;
+                return std::future::pending().await;
+            }
         }
     }
 
-    async fn read_replies(
-        &self,
-        mut reader: ReplyReader,
-        subscriber: Option<&mpsc::Sender<Bytes>>,
-    ) -> Option<()> {
+    async fn read_replies(&self, mut reader: ReplyReader) -> Option<()> {
         loop {
             let reply = reader.next(|partial_bytes| self.handle_progress(partial_bytes)).await?;
-            match subscriber {
-                Some(subscriber) => subscriber.send(reply).await.ok()?,
-                None => self.handle_reply(reply)?,
+            self.handle_reply(reply)?;
+        }
+    }
+
+    /// Passes on all that a subscriber's node sends. A node that hangs says nothing, like one with no messages, so
+    /// it is pinged.
+    async fn serve(&self, subscription: &Subscription, mut reader: ReplyReader) -> Option<()> {
+        let (Subscription { frames, account }, ping) = (subscription, OwnPing::new());
+        let on_read = |partial_bytes| {
+            self.silent_since.set(None);
+            account.set(Holding::PartialMessage, partial_bytes);
+            !account.is_evicted()
+        };
+        let read = async {
+            loop {
+                let frame = reader.next(on_read).await?;
+                account.set(Holding::PartialMessage, reader.input.len());
+                if ping.is_answered_by(&frame) {
+                    continue;
+                }
+                // A long message must have been taken before another is read.
+                let awaited_room = if frame.len() < READ_BYTES { 1 } else { frames.max_capacity() };
+                account.add(Holding::Messages, frame.len());
+                frames.try_send(frame).ok()?;
+                self.is_backed_up.set(true);
+                drop(frames.reserve_many(awaited_room).await.ok()?);
+                self.is_backed_up.set(false);
             }
+        };
+        let keep_pinging = async {
+            loop {
+                tokio::time::sleep(SUBSCRIBER_PING_INTERVAL).await;
+                if self.silent_since.get().is_none() && !self.is_backed_up.get() {
+                    self.queue([&ping.request()[..]].into_iter());
+                    self.expect_reply();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = read => outcome,
+            outcome = keep_pinging => outcome,
         }
     }
 

@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::HashSlot;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Gateway;
 use crate::frames;
-use crate::link::{Identity, Link, LinkFailure, LinkPlan, Replies};
+use crate::link::{Identity, Link, LinkFailure, LinkPlan, LinkUse, Replies};
+use crate::process::{Pauses, Stop};
 
 pub const NO_NODE: &str = "CLUSTERDOWN the gateway cannot reach the cluster; nothing was changed";
 
@@ -42,6 +43,8 @@ pub type Address = Rc<str>;
 
 pub struct Nodes {
     pub gateway: Arc<Gateway>,
+    pub pauses: Rc<Pauses>,
+    pub stop: Stop,
     owners: RefCell<Vec<Option<Address>>>,
     /// The nodes that had slots when the map was last read.
     masters: RefCell<Vec<Address>>,
@@ -59,14 +62,33 @@ pub struct Nodes {
 pub struct LinkPool {
     pub identity: Identity,
     links: RefCell<FxHashMap<Address, Vec<Rc<Link>>>>,
+    /// For some nodes, an idle link that is not shared.
+    spares: RefCell<FxHashMap<Address, Rc<Link>>>,
+    /// Whether the identity's user takes any password, as of the last check.
+    is_open_user: Cell<bool>,
     /// When a node last accepted the identity on a new link. It is locked while one is asked.
     checked_at: Mutex<Option<Instant>>,
+}
+
+impl LinkPool {
+    pub fn is_open_user(&self) -> bool {
+        self.is_open_user.get()
+    }
+
+    /// Takes back what [`Nodes::unshared_link`] has given, once all its requests have been answered.
+    pub fn keep_spare(&self, address: &Address, link: Rc<Link>) {
+        let mut spares = self.spares.borrow_mut();
+        spares.insert(address.clone(), link);
+        spares.retain(|_, link| link.is_usable());
+    }
 }
 
 impl Nodes {
     pub fn new(gateway: Arc<Gateway>) -> Self {
         Self {
             gateway,
+            pauses: Pauses::new().into(),
+            stop: Stop::default(),
             owners: RefCell::new(vec![None; HashSlot::COUNT.into()]),
             masters: RefCell::default(),
             moves: Cell::default(),
@@ -116,7 +138,9 @@ impl Nodes {
         let mut checked_at = pool.checked_at.lock().await;
         if checked_at.is_none_or(|at| at.elapsed() > LOGIN_LIFETIME) {
             // An open link stays logged in whatever becomes of its password, so this takes a new one.
-            self.ask_any(&["PING"], |address| self.open_link(address, &pool, None).into()).await?;
+            let open = |address: &Address| self.open_link(address, &pool, LinkUse::Own);
+            let reply = self.ask_any(&["STRIPEWELL", "GATEWAY", "NOPASS"], open).await?;
+            pool.is_open_user.set(frames::parse(&reply).as_integer() == Some(1));
             *checked_at = Some(Instant::now());
         }
         drop(checked_at);
@@ -152,6 +176,8 @@ impl Nodes {
             Rc::new(LinkPool {
                 identity: identity.clone(),
                 links: RefCell::default(),
+                spares: RefCell::default(),
+                is_open_user: Cell::default(),
                 checked_at: Mutex::default(),
             })
         });
@@ -167,7 +193,7 @@ impl Nodes {
     ) -> Rc<Link> {
         let mut all_links = pool.links.borrow_mut();
         let links = all_links.entry(address.clone()).or_default();
-        links.retain(|link| !link.is_closed());
+        links.retain(|link| link.is_usable());
         let free = links.iter().find(|link| link.silence(now) < HELD_LINK_TIME);
         let least_held = || {
             links
@@ -177,49 +203,52 @@ impl Nodes {
         };
         match free.or_else(least_held).cloned() {
             Some(link) => link,
-            None => links.push_mut(self.open_link(address, pool, None).into()).clone(),
+            None => links.push_mut(self.open_link(address, pool, LinkUse::Shared)).clone(),
         }
     }
 
-    /// A link that is the caller's alone.
+    /// A link for a request that may take long. Give it back with [`LinkPool::keep_spare`].
+    pub fn unshared_link(self: &Rc<Self>, address: &Address, pool: &Rc<LinkPool>) -> Rc<Link> {
+        let spare = pool.spares.borrow_mut().remove(address).filter(|link| link.is_usable());
+        spare.unwrap_or_else(|| self.open_link(address, pool, LinkUse::Own))
+    }
+
+    /// A request may rightly take any time. So the link gives up on a silent node only once the cluster has.
     pub fn open_link(
         self: &Rc<Self>,
         address: &Address,
         pool: &Rc<LinkPool>,
-        subscriber: Option<mpsc::Sender<Bytes>>,
-    ) -> Link {
+        purpose: LinkUse,
+    ) -> Rc<Link> {
         let (nodes, own_pool, node) = (Rc::downgrade(self), Rc::downgrade(pool), address.clone());
-        Link::open(LinkPlan {
+        // A node may go by another address in the map than the one that the gateway was started with.
+        let is_seed = self.gateway.args.at.iter().any(|seed| **seed == **address);
+        let patience = if is_seed { ANY_NODE_TIMEOUT } else { FORMER_OWNERS_SILENCE };
+        let missed_at = Cell::new(None);
+        let on_silence = move |silence: Duration| {
+            let (Some(nodes), Some(pool)) = (Weak::upgrade(&nodes), own_pool.upgrade()) else {
+                return true;
+            };
+            if nodes.masters.borrow().is_empty() || silence < SUSPICIOUS_SILENCE {
+                missed_at.set(None);
+                return false;
+            }
+            // A blocked client's node is silent for as long as it waits, so the suspicion fades.
+            nodes.refresh_in_background(&pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
+            // Nor does that wait count against a node that has only just given its slots away.
+            let since = missed_at.get().unwrap_or_else(Instant::now);
+            missed_at.set(Some(since).filter(|_| !nodes.is_known(&node)));
+            missed_at.get().is_some_and(|since| since.elapsed() > FORMER_OWNERS_SILENCE)
+                && silence > patience
+        };
+        Rc::new(Link::open(LinkPlan {
             address: address.clone(),
             identity: pool.identity.clone(),
             credentials: self.gateway.credentials.borrow().clone(),
-            subscriber,
-            on_silence: Box::new(move |silence| {
-                let (Some(nodes), Some(pool)) = (Weak::upgrade(&nodes), own_pool.upgrade()) else {
-                    return true;
-                };
-                nodes.handle_silence(&node, silence, &pool)
-            }),
-        })
-    }
-
-    /// A request may rightly take any time. So the gateway gives up on a silent node only once the cluster has.
-    fn handle_silence(
-        self: &Rc<Self>,
-        node: &Address,
-        silence: Duration,
-        pool: &Rc<LinkPool>,
-    ) -> bool {
-        let masters = self.masters.borrow();
-        // A node may go by another address in the map than the one that the gateway was started with.
-        let is_seed = self.gateway.args.at.iter().any(|seed| **seed == **node);
-        if masters.is_empty() || silence < SUSPICIOUS_SILENCE {
-            return false;
-        }
-        // A blocked client's node is silent for as long as it waits, so the suspicion fades.
-        self.refresh_in_background(pool, SUSPICIOUS_REFRESH_INTERVAL.max(silence / 4));
-        let patience = if is_seed { ANY_NODE_TIMEOUT } else { FORMER_OWNERS_SILENCE };
-        silence > patience && !self.is_known(node)
+            purpose,
+            pauses: self.pauses.clone(),
+            on_silence: Box::new(on_silence),
+        }))
     }
 
     /// Reads the map, unless that is being done, or has been within `interval`.

@@ -1,10 +1,14 @@
-//! The bodies of the scripts that clients have loaded or run. A client of one server expects `EVALSHA` to work
+//! The bodies of the scripts that the nodes have accepted. A client of one server expects `EVALSHA` to work
 //! for any key from then on, so the gateway sends the body to a node that lacks it.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
+use resp::{ParseLimits, ParseProgress, RequestArgs, RequestParser};
+use rustc_hash::FxHashSet;
+
+use crate::frames;
 
 /// Beyond this, the oldest are forgotten. Their clients get `NOSCRIPT`, as after a restart of Redis.
 const MAX_BYTES: usize = 16 << 20;
@@ -24,6 +28,26 @@ struct ScriptTable {
 impl ScriptBodies {
     pub fn get(&self, digest: &[u8]) -> Option<Bytes> {
         self.table().by_digest.get(&digest.to_ascii_lowercase()).cloned()
+    }
+
+    pub fn has_body_for(&self, evalsha: &[u8]) -> bool {
+        with_args(evalsha, |args| self.get(&args[1]).is_some())
+    }
+
+    /// The `EVAL` that does what an `EVALSHA` asks for, unless the gateway lacks the script or its digest is among
+    /// those that have been `sent`.
+    pub fn eval_for(&self, evalsha: &[u8], sent: &mut FxHashSet<Vec<u8>>) -> Option<Bytes> {
+        with_args(evalsha, |args| {
+            let name: &[u8] =
+                if args[0].eq_ignore_ascii_case(b"evalsha") { b"EVAL" } else { b"EVAL_RO" };
+            let body = self.get(&args[1]).filter(|_| sent.insert(args[1].to_vec()))?;
+            let words = [name, &body].into_iter().chain(args.skip(2).iter());
+            Some(frames::request(&Vec::from_iter(words)))
+        })
+    }
+
+    pub fn remember_eval(&self, eval: &[u8]) {
+        with_args(eval, |args| self.remember(&args[1]));
     }
 
     pub fn remember(&self, body: &[u8]) {
@@ -50,4 +74,12 @@ impl ScriptBodies {
     fn table(&self) -> MutexGuard<'_, ScriptTable> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+/// Reads a client's request once more.
+fn with_args<T>(request: &[u8], read: impl FnOnce(RequestArgs<'_>) -> T) -> T {
+    let (mut parser, limits) =
+        (RequestParser::default(), ParseLimits { bytes: u32::MAX, words: u32::MAX });
+    let parsed = parser.parse(request, &mut ParseProgress::default(), limits).ok().flatten();
+    read(parsed.expect("it has been parsed before").args)
 }

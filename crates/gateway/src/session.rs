@@ -8,16 +8,18 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use auth::BoxedStream;
+use auth::ClientStream;
 use bytes::Bytes;
 use commands::{MAX_REQUEST_BYTES, Route};
 use resp::{OwnedArgs, ParseLimits, ParseProgress, ParsedRequest, RequestArgs, RequestParser};
+use tokio::time::{Instant, sleep_until};
 
 use crate::budget::{Account, Holding};
-use crate::caller::{Part, Via};
+use crate::caller::{Caller, Via};
 use crate::client_io::{ClientIo, Reading};
 use crate::connection::{self, Connection};
 use crate::nodes::Nodes;
+use crate::part::Part;
 use crate::split::{Joining, split};
 use crate::subscriber::{Delivery, Subscriber};
 use crate::transaction::Transaction;
@@ -30,11 +32,15 @@ const LIMITS_BEFORE_LOGIN: ParseLimits = ParseLimits { bytes: 16 << 10, words: 1
 const WAVE_BYTES: usize = 1 << 20;
 const FIRST_WAVE_REQUESTS: usize = 16;
 const MAX_WAVE_REQUESTS: usize = 1024;
+/// A gateway that is told to stop lets a pipeline or a transaction go on for this long. A library would send all of
+/// a pipeline again that was cut, or a transaction without its watch.
+const STOP_GRACE: Duration = Duration::from_secs(1);
 
 const NO_CLUSTER: &str = "ERR This instance has cluster support disabled";
 const NOT_IN_TRANSACTION: &str = "ERR Command not allowed inside a transaction";
 
 pub struct Session {
+    nodes: Rc<Nodes>,
     io: ClientIo,
     parser: RequestParser,
     progress: ParseProgress,
@@ -42,6 +48,8 @@ pub struct Session {
     commands: SessionCommands,
     subscriber: Option<Subscriber>,
     wave: Wave,
+    /// How many requests have been taken since the session last waited for one.
+    pipeline_requests: usize,
     is_closing: bool,
 }
 
@@ -57,26 +65,32 @@ struct Wave {
     requests: Vec<(Joining, usize)>,
     parts: Vec<Part>,
     most_requests: usize,
-    /// Whether one has run since the input was last found to have no complete request.
-    has_run: bool,
 }
 
-/// What comes after a wave.
+/// What the start of the input calls for.
 enum NextStep {
-    /// More requests may be complete.
-    AnotherWave,
+    RunWave,
     Read,
     Refuse(String),
     RunAlone(Route, OwnedArgs),
 }
 
 impl Session {
-    pub fn new(stream: BoxedStream, nodes: Rc<Nodes>) -> Self {
+    pub fn new(stream: Box<dyn ClientStream>, nodes: Rc<Nodes>) -> Self {
         let (account, has_hung_up) =
             (Rc::new(Account::open(&nodes.gateway.budget)), Rc::<Cell<_>>::default());
-        let connection = Connection::new(nodes, account.clone(), has_hung_up.clone());
+        let host = stream.socket().peer_addr().ok().map(|address| address.ip());
+        let connection = Connection::new(nodes.clone(), account.clone(), has_hung_up.clone(), host);
         Self {
-            io: ClientIo::new(stream, account.clone(), has_hung_up),
+            io: ClientIo::new(
+                stream,
+                account.clone(),
+                has_hung_up,
+                nodes.pauses.clone(),
+                connection.forwarded.clone(),
+            ),
+            nodes,
+            pipeline_requests: 0,
             parser: RequestParser::default(),
             progress: ParseProgress::default(),
             account,
@@ -98,32 +112,42 @@ impl Session {
             while self.commands.connection.caller.is_none() && !self.is_closing {
                 self.step().await?;
             }
-            self.flush_if_closing().await
+            if self.is_closing { self.io.close().await } else { Ok(()) }
         };
         matches!(tokio::time::timeout(time, log_in).await, Ok(Ok(()))) && !self.is_closing
     }
 
-    /// A gateway that is told to stop answers what it has forwarded, and runs no more.
+    /// Serves the client to the end. Whatever has been forwarded is answered, unless the client has given up on it.
     pub async fn run(mut self) {
         self.io.handle_login();
-        let caller = self.commands.connection.caller.as_ref().expect("the client has logged in");
-        let mut stopping = caller.nodes.gateway.stopping.clone();
-        let mut stop = std::pin::pin!(stopping.wait_for(|is_stopping| *is_stopping));
-        while !self.is_closing {
-            let outcome = match self.run_requests().await {
-                Ok(Some(reading)) => tokio::select! {
+        if self.serve().await.is_ok() {
+            // The node must not go on counting a subscriber that is only being read to its end.
+            self.subscriber = None;
+            _ = self.io.close().await;
+        }
+    }
+
+    async fn serve(&mut self) -> io::Result<()> {
+        let nodes = self.nodes.clone();
+        let mut stop = std::pin::pin!(nodes.stop.wait());
+        let stop_deadline = || nodes.stop.began().map(|began| began + STOP_GRACE);
+        while !self.is_closing && stop_deadline().is_none_or(|deadline| Instant::now() < deadline) {
+            let Some(reading) = self.run_requests().await? else { continue };
+            let is_idle = self.io.input().is_empty() && !self.commands.transaction.is_under_way();
+            match stop_deadline() {
+                None => tokio::select! {
                     biased;
-                    _ = &mut stop => break,
-                    outcome = self.await_event(reading) => outcome,
+                    () = &mut stop => {}
+                    outcome = self.await_event(reading) => outcome?,
                 },
-                outcome => outcome.map(drop),
-            };
-            if outcome.is_err() {
-                return;
+                Some(_) if is_idle => break,
+                Some(deadline) => tokio::select! {
+                    () = sleep_until(deadline) => {}
+                    outcome = self.await_event(reading) => outcome?,
+                },
             }
         }
-        self.is_closing = true;
-        _ = self.flush_if_closing().await;
+        Ok(())
     }
 
     async fn step(&mut self) -> io::Result<()> {
@@ -133,32 +157,22 @@ impl Session {
         }
     }
 
-    async fn flush_if_closing(&mut self) -> io::Result<()> {
-        while self.is_closing && self.io.has_output() {
-            self.io.transfer(Reading::Ahead).await?;
-        }
-        Ok(())
-    }
-
-    /// Runs a wave, and the request after it. Returns what to wait for, unless more can be run at once.
+    /// Runs a wave, or else one request by itself. Returns what to wait for, unless more can be run at once.
     async fn run_requests(&mut self) -> io::Result<Option<Reading>> {
+        self.io.settle_doubt().await?;
         if self.io.is_output_full() {
             return Ok(Some(Reading::Ahead));
         }
-        let next = self.gather_wave();
-        if !self.wave.parts.is_empty() {
-            self.run_wave().await?;
-        }
-        self.account.set(Holding::Replies, 0);
-        self.is_closing |=
-            self.commands.connection.caller.as_ref().is_some_and(|caller| caller.is_logged_out());
-        match next {
-            NextStep::AnotherWave => {}
-            NextStep::Read if self.io.has_hung_up() || self.is_closing => self.is_closing = true,
-            // More may have arrived during the wave.
-            NextStep::Read
-                if std::mem::take(&mut self.wave.has_run) && !self.io.input().is_empty() => {}
-            NextStep::Read => return Ok(Some(Reading::ForRequest)),
+        match self.gather_wave() {
+            NextStep::RunWave => self.run_wave().await?,
+            NextStep::Read if self.io.has_hung_up() => self.is_closing = true,
+            NextStep::Read => {
+                if self.io.input().is_empty() {
+                    self.pipeline_requests = 0;
+                    self.commands.connection.forwarded.handle_pipeline_end();
+                }
+                return Ok(Some(Reading::ForRequest));
+            }
             NextStep::Refuse(error) => {
                 self.commands.transaction.mark_dirty();
                 self.io.push(frames::error(&error));
@@ -167,7 +181,14 @@ impl Session {
                 Box::pin(self.run_alone(&route, args.as_args())).await?
             }
         }
+        self.account.set(Holding::Replies, 0);
+        self.is_closing |= self.commands.connection.caller.as_ref().is_some_and(Caller::must_close);
         Ok(None)
+    }
+
+    /// Whether the latest request came by itself, so that a library that tries it again repeats nothing else.
+    fn is_lone_request(&self) -> bool {
+        self.pipeline_requests == 1 && self.io.input().is_empty()
     }
 
     /// Waits for the client, or for a message to it.
@@ -192,6 +213,7 @@ impl Session {
         Ok(())
     }
 
+    /// Takes the first request from the input, along with those that can be in one wave with it.
     fn gather_wave(&mut self) -> NextStep {
         let Self { io, parser, progress, commands, wave, .. } = self;
         let caller = commands.connection.caller.as_ref();
@@ -200,25 +222,43 @@ impl Session {
             && !self.subscriber.as_ref().is_some_and(Subscriber::is_restricted);
         let (input, mut used) = (io.input(), 0);
         let next = loop {
-            if wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES {
-                break NextStep::AnotherWave;
+            let is_first = wave.parts.is_empty();
+            if !is_first && (wave.requests.len() >= wave.most_requests || used >= WAVE_BYTES) {
+                break NextStep::RunWave;
             }
             let ParsedRequest { args, length } =
                 match parser.parse(&input[used..], progress, limits) {
                     Ok(Some(request)) => request,
-                    Ok(None) => break NextStep::Read,
+                    Ok(None) if is_first => break NextStep::Read,
+                    Ok(None) => break NextStep::RunWave,
+                    Err(_) if !is_first => {
+                        *progress = ParseProgress::default();
+                        break NextStep::RunWave;
+                    }
                     Err(bad) => {
                         self.is_closing = true;
                         break NextStep::Refuse(format!("ERR Protocol error: {bad}"));
                     }
                 };
-            let request = &input[used..used + length];
-            used += length;
             if args.is_empty() {
+                used += length;
                 continue;
             }
-            let route = match commands::route(args) {
-                Ok(route) => route,
+            let route = commands::route(args);
+            let is_forwarded = |route: &Route| caller.is_some() && is_plain && !runs_alone(route);
+            if !is_first && !route.as_ref().is_ok_and(|it| is_forwarded(it) && wave.admits(it)) {
+                break NextStep::RunWave;
+            }
+            let request = &input[used..used + length];
+            used += length;
+            self.pipeline_requests += 1;
+            let route = match route {
+                Ok(route) if is_forwarded(&route) => route,
+                Ok(route) => {
+                    let mut owned = OwnedArgs::default();
+                    args.iter().for_each(|word| owned.push(word));
+                    break NextStep::RunAlone(route, owned);
+                }
                 Err(error) => {
                     // A web page can make a browser send HTTP to loopback, with commands in its body.
                     self.is_closing = args[0].eq_ignore_ascii_case(b"post")
@@ -226,28 +266,9 @@ impl Session {
                     break NextStep::Refuse(error);
                 }
             };
-            let Some(caller) = caller.filter(|_| is_plain && !runs_alone(&route)) else {
-                let mut owned = OwnedArgs::default();
-                args.iter().for_each(|word| owned.push(word));
-                break NextStep::RunAlone(route, owned);
-            };
-            // A message must follow the writes before it, and a script with no declared key may use any.
-            if wave.parts.last().is_some_and(|last| last.slot.is_some() != route.slot.is_some()) {
-                used -= length;
-                break NextStep::AnotherWave;
-            }
-            let gateway = &caller.nodes.gateway;
-            if matches!(route.name, "eval" | "eval_ro") {
-                gateway.scripts.remember(&args[1]);
-            }
-            let part_count = wave.parts.len();
-            let joining = split(
-                &route,
-                args,
-                Bytes::copy_from_slice(request),
-                gateway.args.divide,
-                &mut wave.parts,
-            );
+            let (part_count, request) = (wave.parts.len(), Bytes::copy_from_slice(request));
+            let joining =
+                split(&route, args, request, self.nodes.gateway.args.divide, &mut wave.parts);
             wave.requests.push((joining, wave.parts.len() - part_count));
         };
         io.consume(used);
@@ -256,19 +277,19 @@ impl Session {
     }
 
     async fn run_wave(&mut self) -> io::Result<()> {
+        let caller = self.commands.connection.caller.as_mut().expect("the client has logged in");
+        beside_transfers(&mut self.io, caller.call_all(&mut self.wave.parts, Via::Shared)).await?;
+        let is_lone = self.is_lone_request();
         let Self { io, commands, wave, .. } = self;
-        let caller = commands.connection.caller.as_mut().expect("the client has logged in");
-        beside_transfers(io, false, caller.call_all(&mut wave.parts, Via::Shared)).await?;
         let (mut parts, count, mut reply_bytes) = (&mut wave.parts[..], wave.requests.len(), 1);
         for (joining, part_count) in wave.requests.drain(..) {
             let reply = joining
                 .join(parts.split_off_mut(..part_count).expect("each request has its parts"));
             reply_bytes += reply.len();
-            io.push(reply);
+            io.push(if is_lone { reply } else { commands.connection.prevent_resend(reply) });
         }
         wave.most_requests = (count * WAVE_BYTES / reply_bytes)
             .clamp(1, MAX_WAVE_REQUESTS.min(FIRST_WAVE_REQUESTS * count));
-        wave.has_run = true;
         wave.parts.clear();
         wave.parts.shrink_to(FIRST_WAVE_REQUESTS);
         wave.requests.shrink_to(FIRST_WAVE_REQUESTS);
@@ -303,12 +324,22 @@ impl Session {
             _ if is_restricted || (subscribes && !self.commands.transaction.is_open()) => {
                 return self.run_as_subscriber(args).await;
             }
-            _ => {
-                beside_transfers(&mut self.io, route.may_block, self.commands.run(route, args))
-                    .await?
-            }
+            _ => beside_transfers(&mut self.io, self.commands.run(route, args)).await?,
         };
-        self.io.push(reply);
+        if let Some((subscriber, caller)) =
+            self.subscriber.as_mut().zip(self.commands.connection.caller.as_ref())
+            && subscriber.follow_login(&caller.pool)
+        {
+            self.await_end_of_command().await?;
+        }
+        if !self.is_lone_request() {
+            self.io.push(self.commands.connection.prevent_resend(reply));
+        } else if route.may_block && reply.starts_with(b"-UNCERTAIN") {
+            // A close means the same, and is what a worker for a single Redis recovers from (journal/1312).
+            self.is_closing = true;
+        } else {
+            self.io.push(reply);
+        }
         Ok(())
     }
 
@@ -318,17 +349,37 @@ impl Session {
             Some(subscriber) => subscriber,
             None => Subscriber::open(caller).await,
         };
-        let subscriber = self.subscriber.insert(subscriber);
-        subscriber.send(&frames::request_of(args));
+        self.subscriber.insert(subscriber).send(&frames::request_of(args));
+        self.await_end_of_command().await
+    }
+
+    async fn await_end_of_command(&mut self) -> io::Result<()> {
+        let subscriber = self.subscriber.as_mut().expect("it has been sent a command");
         loop {
             while self.io.is_output_full() {
                 self.io.transfer(Reading::Ahead).await?;
             }
-            match beside_transfers(&mut self.io, true, subscriber.receive()).await? {
+            match beside_transfers(&mut self.io, subscriber.receive()).await? {
                 Some(Delivery::ForClient(frame)) => self.io.push(frame),
                 Some(Delivery::EndOfCommand) => return Ok(()),
-                None => return Err(io::ErrorKind::ConnectionAborted.into()),
+                None => {
+                    self.is_closing = true;
+                    return Ok(());
+                }
             }
+        }
+    }
+}
+
+impl Wave {
+    /// Whether a request that only needs forwarding may go out together with those that the wave has.
+    fn admits(&self, route: &Route) -> bool {
+        let Some(last) = self.parts.last() else { return true };
+        // A message must follow the writes before it, and a script with no declared key may use any.
+        match (last.slot, route.slot) {
+            (Some(_), Some(_)) => true,
+            (None, None) => !last.is_script() && !route.name.starts_with("eval"),
+            _ => false,
         }
     }
 }
@@ -340,47 +391,50 @@ fn runs_alone(route: &Route) -> bool {
     }
     // A command that changes its connection must never reach a shared link, so this lists those that do not.
     let command = route.name.split('|').next().unwrap_or(route.name);
-    !matches!(
-        command,
-        "ping"
-            | "echo"
-            | "time"
-            | "select"
-            | "publish"
-            | "pubsub"
-            | "eval"
-            | "evalsha"
-            | "eval_ro"
-            | "evalsha_ro"
-            | "wait"
-            | "role"
-            | "command"
-            | "config"
-            | "memory"
-            | "object"
-            | "slowlog"
-            | "acl"
-            | "stripewell"
-            | "clusterscan"
-            | "spublish"
-    )
+    route.name == "stripewell|gateway"
+        || !matches!(
+            command,
+            "ping"
+                | "echo"
+                | "time"
+                | "select"
+                | "publish"
+                | "pubsub"
+                | "eval"
+                | "evalsha"
+                | "eval_ro"
+                | "evalsha_ro"
+                | "wait"
+                | "role"
+                | "command"
+                | "config"
+                | "memory"
+                | "object"
+                | "slowlog"
+                | "acl"
+                | "stripewell"
+                | "clusterscan"
+                | "spublish"
+        )
 }
 
-/// Runs `work`, and meanwhile writes to the client and reads ahead. Work that `ends_at_hangup` may wait for ever.
-async fn beside_transfers<T>(
-    io: &mut ClientIo,
-    ends_at_hangup: bool,
-    work: impl Future<Output = T>,
-) -> io::Result<T> {
+/// Runs `work`, and meanwhile writes to the client and reads ahead. It is dropped only if the client has given up.
+async fn beside_transfers<T>(io: &mut ClientIo, work: impl Future<Output = T>) -> io::Result<T> {
     let mut work = std::pin::pin!(work);
-    while !(ends_at_hangup && io.has_hung_up()) {
+    loop {
         tokio::select! {
             biased;
             outcome = &mut work => return Ok(outcome),
-            outcome = io.transfer(Reading::Ahead) => outcome?,
+            outcome = io.transfer(Reading::Ahead) => match outcome {
+                // To drop the work would reset links that others share, for a client that is only too large.
+                Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
+                    work.await;
+                    return Err(error);
+                }
+                outcome => outcome?,
+            },
         }
     }
-    Err(io::ErrorKind::ConnectionAborted.into())
 }
 
 impl SessionCommands {
@@ -389,15 +443,21 @@ impl SessionCommands {
         let command = route.name.split('|').next().unwrap_or(route.name);
         match command {
             _ if transaction.is_open() => {}
-            "auth" => return connection.auth(args).await,
-            "hello" => return connection.hello(args).await,
+            "auth" | "hello" => {
+                let before = connection.identity();
+                let reply = match command {
+                    "auth" => connection.auth(args).await,
+                    _ => connection.hello(args).await,
+                };
+                if connection.identity() != before {
+                    transaction.handle_new_login();
+                }
+                return reply;
+            }
             "client" => return connection.client(route.name, args),
             _ => {}
         }
         let caller = connection.caller.as_mut().expect("the client has logged in");
-        if matches!(route.name, "eval" | "eval_ro") {
-            caller.nodes.gateway.scripts.remember(&args[1]);
-        }
         match route.name {
             "multi" => transaction.begin(),
             "exec" => transaction.execute(caller).await,
@@ -419,12 +479,7 @@ impl SessionCommands {
             "flushall" | "flushdb" => every_node::flush(caller, args).await,
             "script|load" => every_node::load_script(caller, args).await,
             "script|flush" => every_node::flush_scripts(caller, args).await,
-            "script|exists" => {
-                let exists = |digest| {
-                    frames::integer(caller.nodes.gateway.scripts.get(digest).is_some().into())
-                };
-                frames::array(&Vec::from_iter(args.skip(2).iter().map(exists)))
-            }
+            "script|exists" => every_node::find_scripts(caller, args).await,
             _ if matches!(command, "cluster" | "asking" | "readonly" | "readwrite") => {
                 frames::error(NO_CLUSTER)
             }

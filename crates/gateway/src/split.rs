@@ -6,15 +6,18 @@ use commands::{Route, slot_of};
 use resp::RequestArgs;
 use rustc_hash::FxHashMap;
 
-use crate::caller::Part;
 use crate::frames::{self, error_in};
+use crate::part::Part;
 
 /// Which requests on several slots a gateway divides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Dividing {
     /// Every request keeps to one slot
     Nothing,
-    /// What caches send: requests that only read keys, or only set, expire and delete them
+    /// MGET, MSET, DEL, UNLINK, EXISTS, TOUCH and the blocking pops. A transaction stays all or nothing
+    Commands,
+    // Django's `set_many` needs this. It is off because a reader can then see half of a transaction (journal/1307).
+    /// Also the transactions that caches send, which only read keys, or only set, expire and delete them
     Cache,
     // This lets redis-py's default pipelines hold any command. It is off because a failure could then leave half
     // of a transfer between two keys. Turn it on only where `MULTI` is mere batching (journal/1092).
@@ -77,8 +80,11 @@ pub fn split(
         "mset" if args.len() % 2 == 1 => (2, Joining::AllOk),
         _ => (0, Joining::Whole),
     };
+    let is_harmless_twice = route.is_repeatable
+        || (matches!(route.name, "set" | "setex" | "psetex" | "mset")
+            && Effect::of(route, args) == Effect::Overwrites);
     if let Joining::Whole = joining {
-        parts.push(Part::new(route.slot, request, route.is_repeatable));
+        parts.push(Part { is_harmless_twice, ..Part::of(route, request) });
         return joining;
     }
     let (mut commands, mut index_of_slot, mut order) =
@@ -91,11 +97,10 @@ pub fn split(
         commands[index].1.extend(args.slice(first..first + words_per_key).iter());
         order.push(index);
     }
-    parts.extend(
-        commands.iter().map(|(slot, words)| {
-            Part::new(Some(*slot), frames::request(words), route.is_repeatable)
-        }),
-    );
+    parts.extend(commands.iter().map(|(slot, words)| Part {
+        is_harmless_twice,
+        ..Part::new(Some(*slot), frames::request(words), route.is_repeatable)
+    }));
     if let Joining::Values(_) = joining { Joining::Values(order) } else { joining }
 }
 

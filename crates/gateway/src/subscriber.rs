@@ -2,22 +2,33 @@
 //!
 //! If that link fails, messages may have been missed. The client is then closed, as a node would close it.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
-use crate::caller::{Caller, Part, Via};
-use crate::frames;
-use crate::link::Link;
+use crate::budget::{Account, Holding};
+use crate::caller::{Caller, Via};
+use crate::frames::{self, OwnPing};
+use crate::link::{Link, LinkUse, Subscription};
+use crate::nodes::LinkPool;
+use crate::part::Part;
 
 /// The link is not read while so many messages wait. The node then buffers them, within its own bound.
 const QUEUED_MESSAGES: usize = 16;
 
 pub struct Subscriber {
-    link: Link,
+    link: Rc<Link>,
+    /// The pool that the link was opened with, by which it reads the map, and that of its present login.
+    _first_pool: Rc<LinkPool>,
+    pool: Rc<LinkPool>,
+    account: Rc<Account>,
     frames: mpsc::Receiver<Bytes>,
-    /// A command may have any number of replies, and messages come among them. So a `PING` with this word
-    /// follows each, and its answer ends the command. No publisher knows the word.
-    marker: String,
+    /// A command may have any number of replies, and messages come among them. So this follows each, and its
+    /// answer ends the command.
+    marker: OwnPing,
+    /// How many replies to a change of the login have yet to come.
+    login_replies: usize,
     /// Whether the link is in RESP2's mode for subscribers, which allows few commands.
     is_restricted: bool,
 }
@@ -30,12 +41,22 @@ pub enum Delivery {
 
 impl Subscriber {
     pub async fn open(caller: &mut Caller) -> Self {
+        let marker = OwnPing::new();
         // This leaves the caller with a home that answers.
-        caller.call(Part::new(None, frames::request(&["PING"]), true), Via::Shared).await;
+        caller.call(Part::new(None, marker.request(), true), Via::Shared).await;
         let ((sender, frames), home) = (mpsc::channel(QUEUED_MESSAGES), caller.home());
-        let link = caller.nodes.open_link(&home, &caller.pool, Some(sender));
-        let marker = format!("{:032x}", u128::from_le_bytes(runtime::process::random()));
-        Self { link, frames, marker, is_restricted: false }
+        let (pool, account) = (caller.pool.clone(), caller.account.clone());
+        let subscription = Subscription { frames: sender, account: account.clone() };
+        Self {
+            link: caller.nodes.open_link(&home, &pool, LinkUse::Subscriber(subscription)),
+            _first_pool: pool.clone(),
+            pool,
+            account,
+            frames,
+            marker,
+            login_replies: 0,
+            is_restricted: false,
+        }
     }
 
     pub fn is_restricted(&self) -> bool {
@@ -43,21 +64,50 @@ impl Subscriber {
     }
 
     pub fn send(&self, request: &[u8]) {
-        self.link.send_unawaited([request, &frames::request(&["PING", &self.marker])].into_iter());
+        self.link.send_unawaited([request, &self.marker.request()].into_iter());
+    }
+
+    /// Gives the link the client's present user and protocol, if they have changed. Returns whether they have. That
+    /// counts as a command, with no reply for the client.
+    pub fn follow_login(&mut self, pool: &Rc<LinkPool>) -> bool {
+        let has_changed = !Rc::ptr_eq(&self.pool, pool);
+        if has_changed {
+            let requests = pool.identity.login_requests();
+            self.login_replies = requests.len();
+            self.pool = pool.clone();
+            self.send(&requests.concat());
+        }
+        has_changed
     }
 
     /// Returns `None` once the link has failed.
     pub async fn receive(&mut self) -> Option<Delivery> {
-        let frame = self.frames.recv().await?;
-        if !frame.strip_suffix(b"\r\n").is_some_and(|frame| frame.ends_with(self.marker.as_bytes()))
-        {
-            return Some(Delivery::ForClient(frame));
+        loop {
+            let frame = self.frames.recv().await?;
+            self.account.remove(Holding::Messages, frame.len());
+            if self.marker.is_answered_by(&frame) {
+                self.is_restricted = frame.starts_with(b"*");
+                return Some(Delivery::EndOfCommand);
+            }
+            // No subscriber can log in again in RESP2, so any message meanwhile is a push.
+            if self.login_replies == 0 || frame.starts_with(b">") {
+                return Some(Delivery::ForClient(frame));
+            }
+            if frames::is_error(&frame) {
+                return None;
+            }
+            self.login_replies -= 1;
         }
-        self.is_restricted = frame.starts_with(b"*");
-        Some(Delivery::EndOfCommand)
     }
 
     pub fn has_more(&self) -> bool {
         !self.frames.is_empty()
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.account.set(Holding::Messages, 0);
+        self.account.set(Holding::PartialMessage, 0);
     }
 }

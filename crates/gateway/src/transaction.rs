@@ -1,8 +1,8 @@
 //! `MULTI`, `EXEC` and `WATCH`.
 //!
 //! Commands are queued here, since their node is not known before their keys are. A transaction on one slot then
-//! goes to its owner whole. One on several slots cannot be all or nothing, and is refused, unless it is what a
-//! cache sends through a library that wraps every pipeline in `MULTI`. That becomes a transaction for each slot.
+//! goes to its owner whole. One on several slots cannot be all or nothing, and is refused, unless `--divide` makes it a
+//! transaction for each slot. That is for libraries that wrap every pipeline in `MULTI`.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,17 +11,18 @@ use bytes::Bytes;
 use cluster::HashSlot;
 use commands::Route;
 use resp::RequestArgs;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::budget::Holding;
-use crate::caller::{Caller, Part, Via};
+use crate::caller::{Caller, Via};
 use crate::frames;
 use crate::link::Link;
 use crate::nodes::Address;
+use crate::part::{Part, PartKind};
 use crate::split::{Dividing, Effect, Joining, first_error, split};
 
 const CROSS_SLOT: &str = "CROSSSLOT a transaction is all or nothing only within one slot: give its keys one hash tag, \
-                          or send them in a pipeline with no MULTI";
+                          send them in a pipeline with no MULTI, or see the gateway's --divide";
 const WATCHED_CROSS_SLOT: &str =
     "CROSSSLOT a transaction that uses WATCH must keep to one slot: give its keys one hash tag";
 const ABORTED: &str = "EXECABORT Transaction discarded because of previous errors.";
@@ -48,9 +49,8 @@ struct Queue {
 /// The watches are the node's, on a link that only this client uses.
 struct Watch {
     slot: Option<HashSlot>,
-    link: (Address, Rc<Link>),
-    /// Whether a later `WATCH` could not be added to them, as when their slot has moved.
-    is_broken: bool,
+    /// There is none once the watch is broken, as when its slot has moved before a later `WATCH`.
+    link: Option<(Address, Rc<Link>)>,
 }
 
 impl Transaction {
@@ -66,6 +66,16 @@ impl Transaction {
         frames::OK
     }
 
+    /// Whether a close would cost the client a watch or a queue.
+    pub fn is_under_way(&self) -> bool {
+        self.queue.is_some() || self.watch.is_some()
+    }
+
+    /// The watch's link has the rights and the protocol of the client's former login, so no transaction may run on it.
+    pub fn handle_new_login(&mut self) {
+        self.watch.iter_mut().for_each(|watch| watch.link = None);
+    }
+
     pub fn mark_dirty(&mut self) {
         if let Some(queue) = &mut self.queue {
             queue.is_dirty = true;
@@ -78,7 +88,12 @@ impl Transaction {
         queue.effect = Some(queue.effect.map_or(effect, |earlier| earlier.and(effect)));
         // A missing script would fail after the commands before it have run, when it is too late to send its body.
         let request = frames::request_of(args);
-        let request = caller.with_script_body(&request).unwrap_or(request);
+        let scripts = &caller.nodes.gateway.scripts;
+        let eval = route
+            .name
+            .starts_with("evalsha")
+            .then(|| scripts.eval_for(&request, &mut FxHashSet::default()));
+        let request = eval.flatten().unwrap_or(request);
         let (first, length) = (queue.parts.len(), request.len());
         let joining =
             split(route, args, request, caller.nodes.gateway.args.divide, &mut queue.parts);
@@ -86,7 +101,7 @@ impl Transaction {
         caller
             .account
             .add(Holding::Queue, length + (queue.parts.len() - first) * COMMAND_OVERHEAD_BYTES);
-        Bytes::from_static(b"+QUEUED\r\n")
+        frames::QUEUED
     }
 
     pub async fn watch(
@@ -98,25 +113,32 @@ impl Transaction {
         if self.is_open() {
             return frames::error("ERR WATCH inside MULTI is not allowed");
         }
-        let part = Part::new(route.slot, frames::request_of(args), true);
+        // A node takes a `watch` in lower case for that of a library that can lose it.
+        let words = Vec::from_iter([&b"WATCH"[..]].into_iter().chain(args.skip(1).iter()));
+        let part = Part::new(route.slot, frames::request(&words), true);
         let Some(watch) = &mut self.watch else {
             let reply = caller.call(part, Via::Own).await;
             let link = caller.take_own_link().filter(|_| !frames::is_error(&reply));
-            self.watch = link.map(|link| Watch { slot: route.slot, link, is_broken: false });
+            self.watch = link.map(|link| Watch { slot: route.slot, link: Some(link) });
             return reply;
         };
         if route.crosses_slots || route.slot != watch.slot {
-            watch.is_broken = true;
+            watch.link = None;
             return frames::error(WATCHED_CROSS_SLOT);
         }
-        watch.is_broken |= frames::is_error(&caller.call_over(&watch.link.1, part).await);
+        let Some(link) = &watch.link else { return frames::OK };
+        let part = caller.call_over(link, part).await;
+        if !part.is_open() {
+            return part.reply;
+        }
+        watch.link = None;
         frames::OK
     }
 
     pub async fn unwatch(&mut self, caller: &mut Caller) -> Bytes {
-        if let Some(Watch { link, .. }) = self.watch.take() {
+        if let Some(link) = self.watch.take().and_then(|watch| watch.link) {
             let unwatch = Part::new(None, frames::request(&["UNWATCH"]), true);
-            if !frames::is_error(&caller.call_over(&link.1, unwatch).await) {
+            if !frames::is_error(&caller.call_over(&link, unwatch).await.reply) {
                 caller.restore_own_link(link);
             }
         }
@@ -132,15 +154,18 @@ impl Transaction {
     }
 
     pub async fn execute(&mut self, caller: &mut Caller) -> Bytes {
-        let Some(queue) = self.queue.take() else { return frames::error("ERR EXEC without MULTI") };
+        let Some(mut queue) = self.queue.take() else {
+            return frames::error("ERR EXEC without MULTI");
+        };
         let reply = queue.execute(caller, self.watch.take()).await;
+        queue.remember_scripts(caller, &reply);
         caller.account.set(Holding::Queue, 0);
         reply
     }
 }
 
 impl Queue {
-    async fn execute(mut self, caller: &mut Caller, watch: Option<Watch>) -> Bytes {
+    async fn execute(&mut self, caller: &mut Caller, watch: Option<Watch>) -> Bytes {
         if self.is_dirty {
             return frames::error(ABORTED);
         }
@@ -184,9 +209,23 @@ impl Queue {
         frames::array(&Vec::from_iter(replies))
     }
 
+    /// Remembers the script of each `EVAL` that has run, by the `reply` to the transaction.
+    fn remember_scripts(&self, caller: &Caller, reply: &Bytes) {
+        if !self.parts.iter().any(|part| part.kind == PartKind::Eval) {
+            return;
+        }
+        for ((_, range), item) in self.commands.iter().zip(frames::items(reply).unwrap_or_default())
+        {
+            let part = &self.parts[range.start];
+            if part.kind == PartKind::Eval && !frames::is_error(&item) {
+                caller.nodes.gateway.scripts.remember_eval(&part.request);
+            }
+        }
+    }
+
     fn may_be_divided(&self, dividing: Dividing) -> bool {
         match dividing {
-            Dividing::Nothing => false,
+            Dividing::Nothing | Dividing::Commands => false,
             Dividing::Cache => self.effect != Some(Effect::Other),
             Dividing::Transactions => true,
         }
@@ -215,14 +254,11 @@ impl Watch {
     /// had changed, and its client starts again from `WATCH`.
     async fn execute(self, caller: &mut Caller, transaction: Part) -> Bytes {
         let broken = frames::reply(caller.pool.identity.protocol(), |reply| reply.null_array());
-        if self.is_broken {
-            return broken;
+        let Some(link) = self.link else { return broken };
+        let transaction = caller.call_over(&link, transaction).await;
+        if !frames::is_error(&transaction.reply) {
+            caller.restore_own_link(link);
         }
-        let reply = caller.call_over(&self.link.1, transaction).await;
-        if !frames::is_error(&reply) {
-            caller.restore_own_link(self.link);
-        }
-        let is_refusal = reply.starts_with(b"-TRYAGAIN") || reply.starts_with(b"-CLUSTERDOWN");
-        if is_refusal { broken } else { reply }
+        if transaction.is_open() { broken } else { transaction.reply }
     }
 }

@@ -19,8 +19,9 @@ use crate::session::Session;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of a thread's clients may be waiting to log in. A newer one displaces the oldest.
 const MAX_PENDING_CLIENTS: usize = 2048;
-/// How long a gateway that is told to stop waits for the answers to what it has forwarded.
-const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a gateway that is told to stop waits for the answers to what it has forwarded. That outlasts
+/// the last pipelines, their retries, and the longest that a node takes over the last try.
+const STOP_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// Gives each new connection to the next thread.
 pub async fn deal_clients(
@@ -45,6 +46,8 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         let (nodes, mut sessions) = (Rc::new(Nodes::new(gateway)), JoinSet::new());
+        let pauses = nodes.pauses.clone();
+        tokio::task::spawn_local(async move { pauses.watch().await });
         // Dropping one of these ends its client, unless that has logged in.
         let mut pending = VecDeque::<oneshot::Sender<()>>::new();
         while let Some(socket) = arrivals.recv().await {
@@ -58,6 +61,7 @@ pub fn run(gateway: Arc<Gateway>, mut arrivals: mpsc::Receiver<TcpStream>) -> an
             sessions.spawn_local(serve(socket, nodes.clone(), displaced));
         }
         drop(pending);
+        nodes.stop.begin();
         _ = timeout(STOP_TIMEOUT, sessions.join_all()).await;
     });
     Ok(())

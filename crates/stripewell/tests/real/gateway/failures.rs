@@ -112,6 +112,7 @@ fn no_increment_through_a_gateway_is_lost_or_doubled_while_nodes_die_pause_and_r
 
 /// A node that owns every slot, and hangs up on each `INCR` and on the first `GET`. It counts the increments.
 /// Its streams end at 7-1. It hangs up on the first blocking read, and tells the next which id that has asked for.
+/// It hangs up on `BRPOP`, queues `SET`, and is overtaken by a move in its first flush.
 fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 2]) -> Result<()> {
     let (port, mut requests) = (socket.local_addr()?.port(), RawClient::over(socket.try_clone()?));
     loop {
@@ -124,6 +125,11 @@ fn serve_as_unreliable_node(mut socket: std::net::TcpStream, seen: &[AtomicU64; 
             }
             Some("XREAD") if seen[1].fetch_add(1, Relaxed) == 0 => bail!("this is the first wait"),
             Some("XREAD") => format!("+{}\r\n", request.lines().last().unwrap_or_default()),
+            Some("BRPOP") => bail!("this is a pop"),
+            Some("SET") => "+QUEUED\r\n".to_owned(),
+            Some("FLUSHALL") if seen[0].fetch_add(1, Relaxed) == 0 => {
+                "-UNCERTAIN slots have moved\r\n".to_owned()
+            }
             Some("CLUSTER") => {
                 format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{port}\r\n")
             }
@@ -162,5 +168,32 @@ fn a_gateway_repeats_a_read_that_got_no_answer_and_never_a_write() -> Result<()>
     assert_eq!(client.call(&["GET", "key"])?, "OK");
     ensure!(client.call(&["INCR", "key"])?.starts_with("-UNCERTAIN"));
     assert_eq!(SEEN.each_ref().map(|count| count.load(Relaxed)), [1, 2]);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_never_answers_queued_outside_a_transaction() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
+    ensure!(gateway.client()?.call(&["SET", "key", "1"])?.starts_with("-UNCERTAIN"));
+    Ok(())
+}
+
+#[test]
+fn a_worker_whose_node_fails_in_its_wait_is_closed_as_by_a_single_redis() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
+    let mut worker = gateway.client()?;
+    worker.send(&["BRPOP", "jobs", "1"], 1)?;
+    ensure!(worker.reply().is_err_and(|error| error.to_string().contains("hung up")));
+    Ok(())
+}
+
+#[test]
+fn a_gateway_repeats_a_flush_that_a_move_has_overtaken() -> Result<()> {
+    static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+    let (gateway, _dir) = gateway_to_unreliable_node(&SEEN)?;
+    assert_eq!(gateway.client()?.call(&["FLUSHALL"])?, "OK");
+    assert_eq!(SEEN[0].load(Relaxed), 2);
     Ok(())
 }

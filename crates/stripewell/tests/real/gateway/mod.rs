@@ -1,6 +1,11 @@
 //! One address for clients that have no cluster mode.
 
 mod failures;
+mod hangups;
+mod messages;
+mod neighbours;
+mod rights;
+mod scripts;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -84,11 +89,14 @@ fn a_gateway_answers_as_a_single_redis_does() -> Result<()> {
 
     let strict = TestGateway::start(&cluster, "--divide nothing")?;
     let usual = TestGateway::start(&cluster, "")?;
+    let for_caches = TestGateway::start(&cluster, "--divide cache")?;
     for (gateway, commands) in [
         (&gateway, "WATCH a, MULTI, SET a 1, SET b 1, EXEC"),
-        (&usual, "MULTI, DECRBY a 5, INCRBY b 5, EXEC"),
-        (&usual, "MULTI, SET a 1 NX, SET b 1 NX, EXEC"),
-        (&usual, "MULTI, GET b, SET a 1, EXEC"),
+        (&for_caches, "MULTI, DECRBY a 5, INCRBY b 5, EXEC"),
+        (&for_caches, "MULTI, SET a 1 NX, SET b 1 NX, EXEC"),
+        (&for_caches, "MULTI, GET b, SET a 1, EXEC"),
+        (&usual, "MULTI, SET a 1, SET b 1, EXEC"),
+        (&usual, "MULTI, GET a, GET b, EXEC"),
         (&strict, "MULTI, SET a 1, SET b 1, EXEC"),
         (&strict, "MSET a 1 b 1"),
     ] {
@@ -165,7 +173,7 @@ fn a_blocked_client_of_a_gateway_holds_nobody_up_and_gets_one_element() -> Resul
 #[test]
 fn django_s_caches_and_flask_s_sessions_work_through_a_gateway() -> Result<()> {
     let cluster = TestCluster::start(small_plan())?;
-    let gateway = TestGateway::start(&cluster, "")?;
+    let gateway = TestGateway::start(&cluster, "--divide cache")?;
     let mut program = python("clients/web/frameworks.py")?;
     let output = program
         .env("PYTHONPATH", installed("web")?)

@@ -1,0 +1,343 @@
+//! One request for one node, and what becomes of it after each try. Nothing here has a socket or a clock.
+//!
+//! A request is sent again only if that can change no answer:
+//!
+//! - A node has said that it did not run, or it never left, or it changes nothing. A write whose fate is unknown gets
+//!   `UNCERTAIN`.
+//! - No later request of the client has run in its slot meanwhile, unless both only read.
+//!
+//! `commands/src/gateway_link.rs` tells how a node says so in words that no script can forge.
+
+use bytes::Bytes;
+use cluster::HashSlot;
+use commands::{Refusal, Route, SCRIPT_ERROR_PREFIX};
+use rustc_hash::FxHashMap;
+
+use crate::frames::{self, error_in};
+use crate::link::{LinkFailure, NodeRelease};
+use crate::nodes::{Address, NO_NODE, is_about_login, join_address};
+
+pub const UNCERTAIN: &str = "UNCERTAIN the gateway lost its connection to the key's node; the write may or may not be applied";
+const OUT_OF_STEP: &str =
+    "UNCERTAIN the key's node did not run this as it was sent; the write may or may not be applied";
+const OVERTAKEN: &str =
+    "TRYAGAIN a later request for this slot ran while its node changed; nothing was changed";
+const UNSETTLED: &str = "TRYAGAIN this key's slot keeps moving; nothing was changed";
+const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+
+/// One request for one node. A transaction is one part, with many replies.
+pub struct Part {
+    /// With none, any node will do.
+    pub slot: Option<HashSlot>,
+    pub request: Bytes,
+    pub kind: PartKind,
+    /// Whether it changes nothing, and so may run twice.
+    pub is_repeatable: bool,
+    /// Whether a second run would leave the same keys, and give the same reply.
+    pub is_harmless_twice: bool,
+    /// Whether it publishes with no key, and so must go where its client's earlier messages went.
+    pub is_message: bool,
+    /// Whether a node has found it too long for a shared link.
+    pub is_long: bool,
+    pub next: NextTry,
+    /// What the client gets if the part is not tried again.
+    pub reply: Bytes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PartKind {
+    Plain,
+    /// A blocking pop that must not wait.
+    Poll,
+    Eval,
+    EvalSha {
+        needs_body: bool,
+    },
+    /// `MULTI`, so many commands, and `EXEC`.
+    Transaction {
+        commands: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NextTry {
+    AtOwner,
+    At(Address),
+    Asking(Address),
+    /// At the owner, once the map has been read again.
+    Later,
+    /// Wherever the refused part goes that it has been skipped for.
+    Behind,
+    /// With the script's body, if the gateway has that.
+    WithScript,
+    /// The part may have run, and has its reply.
+    None,
+    /// It has not run, and is not to be tried again.
+    GivenUp,
+}
+
+/// What a part's replies tell beyond its own fate.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lesson {
+    /// The node has compiled the script of this `EVAL`.
+    ScriptAccepted,
+    /// The node has named another for a slot, for good if `is_move`.
+    Redirected {
+        slot: HashSlot,
+        node: Address,
+        is_move: bool,
+    },
+    /// The node serves nobody just now. If it `is_leaving`, all its messages have been sent.
+    Unavailable {
+        is_leaving: bool,
+    },
+    /// The link may be inside a transaction, and must carry nothing more.
+    LinkInDoubt,
+    LoggedOut,
+}
+
+impl Part {
+    pub fn new(slot: Option<HashSlot>, request: Bytes, is_repeatable: bool) -> Self {
+        Self {
+            slot,
+            request,
+            kind: PartKind::Plain,
+            is_repeatable,
+            is_harmless_twice: is_repeatable,
+            is_message: false,
+            is_long: false,
+            next: NextTry::AtOwner,
+            reply: Bytes::new(),
+        }
+    }
+
+    /// A client's request, as it came.
+    pub fn of(route: &Route, request: Bytes) -> Self {
+        let kind = match route.name {
+            "eval" | "eval_ro" => PartKind::Eval,
+            "evalsha" | "evalsha_ro" => PartKind::EvalSha { needs_body: false },
+            _ => PartKind::Plain,
+        };
+        let is_message = route.name == "publish";
+        Self { kind, is_message, ..Self::new(route.slot, request, route.is_repeatable) }
+    }
+
+    /// Runs `commands` as one transaction.
+    pub fn transaction(slot: Option<HashSlot>, commands: &[&Self]) -> Self {
+        let mut request = frames::request(&["MULTI"]).to_vec();
+        commands.iter().for_each(|command| request.extend(&command.request));
+        request.extend(frames::request(&["EXEC"]));
+        let is_repeatable = commands.iter().all(|command| command.is_repeatable);
+        Self {
+            kind: PartKind::Transaction { commands: commands.len() },
+            is_harmless_twice: commands.iter().all(|command| command.is_harmless_twice),
+            is_message: slot.is_none() && commands.iter().any(|command| command.is_message),
+            ..Self::new(slot, request.into(), is_repeatable)
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !matches!(self.next, NextTry::None | NextTry::GivenUp)
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.next, NextTry::Asking(_))
+    }
+
+    pub fn is_script(&self) -> bool {
+        matches!(self.kind, PartKind::Eval | PartKind::EvalSha { .. })
+    }
+
+    /// Whether it must keep its place among the parts with the same `slot`.
+    pub fn is_ordered(&self) -> bool {
+        self.slot.is_some() || self.is_message
+    }
+
+    /// How many replies its next try gets.
+    pub fn reply_count(&self) -> usize {
+        let own = if let PartKind::Transaction { commands } = self.kind { commands + 2 } else { 1 };
+        own + usize::from(self.is_asking())
+    }
+
+    /// Takes all the replies to one try.
+    pub fn handle_replies(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
+        let replies = &replies[usize::from(self.is_asking())..];
+        self.reply = replies.last().expect("a part has a reply").clone();
+        self.next = NextTry::None;
+        match self.kind {
+            PartKind::Transaction { .. } => self.handle_transaction(replies, release),
+            // On a sound link only a script can say this, as its own result.
+            _ if self.reply == frames::QUEUED
+                && !(self.is_script() && release == NodeRelease::Current) =>
+            {
+                self.handle_lost_step()
+            }
+            PartKind::Eval | PartKind::EvalSha { .. } => self.handle_script(release),
+            PartKind::Plain | PartKind::Poll if frames::is_error(&self.reply) => {
+                self.handle_error(&self.reply.clone(), release)
+            }
+            PartKind::Plain | PartKind::Poll => None,
+        }
+    }
+
+    /// A try has no reply, or not all of them.
+    pub fn handle_failure(&mut self, failure: LinkFailure) -> Option<Lesson> {
+        match failure {
+            LinkFailure::Lost if !self.is_repeatable => self.end(UNCERTAIN, NextTry::None),
+            LinkFailure::LoginRefused(error) if is_about_login(&error) => {
+                self.reply = error;
+                self.next = NextTry::GivenUp;
+                return Some(Lesson::LoggedOut);
+            }
+            _ => self.end(NO_NODE, NextTry::Later),
+        }
+        None
+    }
+
+    fn end(&mut self, error: &str, next: NextTry) {
+        self.reply = frames::error(error);
+        self.next = next;
+    }
+
+    /// The node has taken the part for something else than it is, so nothing can be said of what has run.
+    fn handle_lost_step(&mut self) -> Option<Lesson> {
+        if self.is_repeatable {
+            self.end(NO_NODE, NextTry::Later);
+        } else {
+            self.end(OUT_OF_STEP, NextTry::None);
+        }
+        Some(Lesson::LinkInDoubt)
+    }
+
+    fn handle_transaction(&mut self, replies: &[Bytes], release: NodeRelease) -> Option<Lesson> {
+        if let Some(error) = error_in(&replies[0]) {
+            if release == NodeRelease::Old || !error.starts_with(b"NOPERM") {
+                return self.handle_lost_step();
+            }
+            let cause = String::from_utf8_lossy(error);
+            self.end(
+                &format!("EXECABORT Transaction discarded because of: {cause}"),
+                NextTry::None,
+            );
+            return None;
+        }
+        let is_discarded = error_in(&self.reply)?.starts_with(b"EXECABORT");
+        // A transaction is discarded for the first error of a command that was being queued.
+        let cause = replies.iter().find(|reply| frames::is_error(reply)).expect("the last is one");
+        let lesson = self.handle_error(cause, release);
+        // A node of 0.2.0 can refuse an `EXEC`, and yet stay in its transaction.
+        if release == NodeRelease::Old && !is_discarded {
+            Some(Lesson::LinkInDoubt)
+        } else {
+            lesson
+        }
+    }
+
+    fn handle_script(&mut self, release: NodeRelease) -> Option<Lesson> {
+        let (reply, is_eval) = (self.reply.clone(), self.kind == PartKind::Eval);
+        let accepted = is_eval.then_some(Lesson::ScriptAccepted);
+        let Some(error) = error_in(&reply) else { return accepted };
+        match release {
+            NodeRelease::Current => {
+                if let Some(own) = error.strip_prefix(SCRIPT_ERROR_PREFIX.as_bytes()) {
+                    self.reply = [b"-", own, b"\r\n"].concat().into();
+                    return accepted;
+                }
+            }
+            // The words may be the script's, after it has written.
+            NodeRelease::Old if Refusal::of(error) == Some(Refusal::Unavailable) => return None,
+            NodeRelease::Old => {}
+        }
+        // The user may run only the scripts that others have loaded, and the node has lost this one.
+        if self.kind == (PartKind::EvalSha { needs_body: true }) && error.starts_with(b"NOPERM") {
+            self.end(NO_SCRIPT, NextTry::GivenUp);
+            return None;
+        }
+        self.handle_error(&reply, release)
+    }
+
+    /// Takes an error that is the node's own.
+    fn handle_error(&mut self, reply: &[u8], release: NodeRelease) -> Option<Lesson> {
+        let error = error_in(reply)?;
+        match Refusal::of(error)? {
+            refusal @ (Refusal::Moved | Refusal::Ask) => {
+                let ((slot, node), is_move) = (parse_redirect(error)?, refusal == Refusal::Moved);
+                let next = if is_move { NextTry::At } else { NextTry::Asking };
+                self.end(UNSETTLED, next(node.clone()));
+                return Some(Lesson::Redirected { slot, node, is_move });
+            }
+            Refusal::Unavailable => {
+                self.next = NextTry::Later;
+                // A node of 0.2.0 has the same words for a planned stop as for a cut.
+                return Some(Lesson::Unavailable { is_leaving: release == NodeRelease::Old });
+            }
+            Refusal::Leaving => {
+                self.end(NO_NODE, NextTry::Later);
+                return Some(Lesson::Unavailable { is_leaving: true });
+            }
+            Refusal::NoScript if self.kind == PartKind::Eval => {}
+            Refusal::NoScript => self.next = NextTry::WithScript,
+            Refusal::Skipped => self.end(UNSETTLED, NextTry::Behind),
+            Refusal::LongRequest => {
+                self.is_long = true;
+                self.end(UNSETTLED, NextTry::AtOwner);
+            }
+        }
+        None
+    }
+}
+
+/// The slot and the node of a `MOVED` or an `ASK`.
+fn parse_redirect(error: &[u8]) -> Option<(HashSlot, Address)> {
+    let mut words = str::from_utf8(error).ok()?.splitn(3, ' ').skip(1);
+    let slot = words.next()?.parse().ok().filter(|slot| *slot < HashSlot::COUNT)?;
+    let (host, port) = words.next()?.rsplit_once(':')?;
+    Some((HashSlot(slot), join_address(host, port)))
+}
+
+/// Decides how the parts that have not run are tried next. `has_body` tells whether the gateway has the script of an
+/// `EVALSHA`. Returns whether any part had been skipped.
+pub fn plan_next_try(parts: &mut [Part], has_body: impl Fn(&Part) -> bool) -> bool {
+    // An earlier `EVAL` of the same pipeline may yet bring the body.
+    let mut follows_open_eval = false;
+    for part in parts.iter_mut() {
+        follows_open_eval |= part.kind == PartKind::Eval && part.is_open();
+        if part.next == NextTry::WithScript {
+            part.kind = PartKind::EvalSha { needs_body: true };
+            part.next = if follows_open_eval || has_body(part) {
+                NextTry::AtOwner
+            } else {
+                NextTry::GivenUp
+            };
+        }
+    }
+    give_up_overtaken(parts);
+    let (mut next_in_slot, mut has_skipped) = (FxHashMap::default(), false);
+    for part in parts.iter_mut().filter(|part| part.is_open()) {
+        if part.next == NextTry::Behind {
+            part.next = next_in_slot.get(&part.slot).cloned().unwrap_or(NextTry::AtOwner);
+            has_skipped = true;
+        }
+        next_in_slot.insert(part.slot, part.next.clone());
+    }
+    has_skipped
+}
+
+/// Ends the tries of each part that would otherwise run after a later one, unless both only read. A batch prevents
+/// most of that, but not for a read whose reply is lost or fails once later requests have run.
+fn give_up_overtaken(parts: &mut [Part]) {
+    // For each slot in which a later part has run, whether all of those only read.
+    let mut later_only_read = FxHashMap::default();
+    for part in parts.iter_mut().rev().filter(|part| part.is_ordered()) {
+        if part.next == NextTry::None {
+            *later_only_read.entry(part.slot).or_insert(true) &= part.is_repeatable;
+        } else if part.is_open()
+            && later_only_read.get(&part.slot).is_some_and(|&reads| !(reads && part.is_repeatable))
+        {
+            part.end(OVERTAKEN, NextTry::GivenUp);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,134 @@
+//! Plays pipelines against a model of a node that refuses, fails and forgets scripts by a seed.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+const SLOTS: u64 = 3;
+
+struct Dice(u64);
+
+impl Dice {
+    fn roll(&mut self, sides: u64) -> u64 {
+        self.0 =
+            self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.0 >> 33) % sides
+    }
+}
+
+fn random_part(dice: &mut Dice) -> Part {
+    let part = Part::new(Some(HashSlot(dice.roll(SLOTS) as u16)), Bytes::new(), dice.roll(3) == 0);
+    let is_script = !part.is_repeatable && dice.roll(2) == 0;
+    if is_script { Part { kind: PartKind::EvalSha { needs_body: false }, ..part } } else { part }
+}
+
+/// Sends the open parts as one batch, and adds the index of each that runs to `runs`.
+fn try_once(parts: &mut [Part], runs: &mut Vec<usize>, may_fail: bool, dice: &mut Dice) {
+    const REFUSALS: [&str; 5] =
+        ["MOVED 1 a:1", "ASK 1 a:1", "TRYAGAIN x", "NOREPLICAS x", "LONGREQUEST x"];
+    let (mut refused_slots, mut is_lost) = (BTreeSet::new(), false);
+    for (index, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_open()) {
+        let words = REFUSALS[dice.roll(5) as usize];
+        let refusal = match dice.roll(4) {
+            _ if refused_slots.contains(&part.slot) => Some("SKIPPED x"),
+            0 => Some(words),
+            1 if part.kind == (PartKind::EvalSha { needs_body: false }) => Some("NOSCRIPT x"),
+            _ => None,
+        };
+        let reply = match refusal {
+            Some(refusal) => {
+                refused_slots.insert(part.slot);
+                frames::error(refusal)
+            }
+            None if part.is_script() => frames::error(&format!("{SCRIPT_ERROR_PREFIX}{words}")),
+            None => frames::OK,
+        };
+        runs.extend(refusal.is_none().then_some(index));
+        is_lost |= may_fail && dice.roll(10) == 0;
+        if is_lost {
+            part.handle_failure(LinkFailure::Lost);
+        } else {
+            let replies = [frames::OK, reply];
+            part.handle_replies(&replies[2 - part.reply_count()..], NodeRelease::Current);
+        }
+    }
+}
+
+#[test]
+fn no_write_runs_twice_or_out_of_order_and_every_refusal_is_true() {
+    for seed in 0..5000 {
+        let (dice, may_fail) = (&mut Dice(seed), seed % 2 == 0);
+        let (mut parts, mut runs) =
+            (Vec::from_iter((0..12).map(|_| random_part(dice))), Vec::new());
+        while parts.iter().any(Part::is_open) {
+            try_once(&mut parts, &mut runs, may_fail, dice);
+            plan_next_try(&mut parts, |_| true);
+        }
+        let last_run = |index| runs.iter().rposition(|&run| run == index);
+        for (index, part) in parts.iter().enumerate() {
+            let count = runs.iter().filter(|&&run| run == index).count();
+            let is_uncertain = part.reply.starts_with(b"-UNCERTAIN");
+            assert!(may_fail || (part.next == NextTry::None && count == 1), "seed {seed}");
+            match part.next {
+                NextTry::GivenUp => assert!(part.is_repeatable || count == 0, "seed {seed}"),
+                _ if is_uncertain => assert!(count <= 1, "seed {seed}"),
+                _ => assert!(count == 1 || (count > 1 && part.is_repeatable), "seed {seed}"),
+            }
+            let conflicts = |later: &Part| {
+                later.slot == part.slot && !(later.is_repeatable && part.is_repeatable)
+            };
+            for later in (index + 1..parts.len()).filter(|&later| conflicts(&parts[later])) {
+                let both_stand = [part, &parts[later]].iter().all(|it| it.next == NextTry::None);
+                let order = last_run(index).zip(last_run(later)).filter(|_| both_stand);
+                assert!(order.is_none_or(|(first, second)| first < second), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_link_that_may_be_inside_a_transaction_is_given_up_and_its_writes_are_uncertain() {
+    let write = || Part::new(None, Bytes::new(), false);
+    let (nested, stopping) =
+        (frames::error("ERR MULTI calls can not be nested"), frames::error("TRYAGAIN x"));
+    let cases = [
+        (write(), vec![frames::QUEUED], NodeRelease::Current),
+        (
+            Part::transaction(None, &[&write()]),
+            vec![nested, frames::QUEUED, frames::OK],
+            NodeRelease::Current,
+        ),
+        (
+            Part::transaction(None, &[&write()]),
+            vec![frames::error("NOPERM x"), frames::OK, frames::error("EXECABORT x")],
+            NodeRelease::Old,
+        ),
+    ];
+    for (mut part, replies, release) in cases {
+        assert_eq!(part.handle_replies(&replies, release), Some(Lesson::LinkInDoubt));
+        assert!(part.reply.starts_with(b"-UNCERTAIN") && !part.is_open());
+    }
+    let mut refused = Part::transaction(None, &[&write()]);
+    let lesson = refused.handle_replies(&[frames::OK, frames::QUEUED, stopping], NodeRelease::Old);
+    assert_eq!((lesson, refused.next), (Some(Lesson::LinkInDoubt), NextTry::Later));
+}
+
+#[test]
+fn a_refused_request_is_not_sent_again_behind_a_later_one_unless_both_read() {
+    let part = |slot, is_read, next| Part {
+        next,
+        ..Part::new(Some(HashSlot(slot)), Bytes::new(), is_read)
+    };
+    let cases = [
+        (true, true, 1, true),
+        (false, true, 1, false),
+        (true, false, 1, false),
+        (false, false, 2, true),
+    ];
+    for (is_read, is_later_read, later_slot, is_tried_again) in cases {
+        let mut parts =
+            [part(1, is_read, NextTry::Later), part(later_slot, is_later_read, NextTry::None)];
+        give_up_overtaken(&mut parts);
+        assert_eq!(parts[0].is_open(), is_tried_again);
+    }
+}

@@ -1,0 +1,65 @@
+//! What happens to the gateway's own process, as one thread sees it: it may be paused, or told to stop.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use cluster::timeouts::{HEARTBEAT_INTERVAL, REPLACEMENT_TIMEOUT};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+/// A thread that has not run for this long has failed, as a node would have. Its clients may have given up on it.
+const MIN_PAUSE: Duration = REPLACEMENT_TIMEOUT;
+/// After a pause, the sessions get this long to find which of their clients have gone.
+const AFTERMATH: Duration = Duration::from_millis(150);
+
+/// Notices that the thread has not run for a while. Whatever it reads next may have been sent long ago.
+pub struct Pauses {
+    ran_at: Cell<Instant>,
+    aftermath_until: Cell<Instant>,
+}
+
+impl Pauses {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self { ran_at: now.into(), aftermath_until: now.into() }
+    }
+
+    /// When the aftermath ends, if a pause has just ended.
+    pub fn aftermath(&self, now: Instant) -> Option<Instant> {
+        if now - self.ran_at.replace(now) > MIN_PAUSE {
+            self.aftermath_until.set(now + AFTERMATH);
+        }
+        Some(self.aftermath_until.get()).filter(|until| now < *until)
+    }
+
+    /// Keeps an idle thread from being taken for a paused one.
+    pub async fn watch(&self) {
+        loop {
+            self.aftermath(Instant::now());
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Stop {
+    began: Cell<Option<Instant>>,
+    has_begun: Notify,
+}
+
+impl Stop {
+    pub fn begin(&self) {
+        self.began.set(Some(Instant::now()));
+        self.has_begun.notify_waiters();
+    }
+
+    pub fn began(&self) -> Option<Instant> {
+        self.began.get()
+    }
+
+    pub async fn wait(&self) {
+        if self.began().is_none() {
+            self.has_begun.notified().await;
+        }
+    }
+}

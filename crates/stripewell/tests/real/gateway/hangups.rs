@@ -1,0 +1,164 @@
+//! What becomes of the requests of a client that hangs up, or of a gateway that stops.
+
+use std::io::Read;
+use std::net::Shutdown;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use super::*;
+
+/// A client that hangs up after this long has timed out.
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(700);
+
+fn tell_nodes(cluster: &TestCluster, words: &[&str]) -> Result<()> {
+    for address in cluster.addresses() {
+        assert_eq!(RawClient::connect(address)?.call(words)?, "OK");
+    }
+    Ok(())
+}
+
+/// Sends `requests` in as many segments, shuts the sending side down, and reads to the end, as `nc -N` does.
+fn send_and_half_close(gateway: &TestGateway, requests: &[&str]) -> Result<String> {
+    let mut socket = connect(gateway.port.address())?;
+    socket.set_nodelay(true)?;
+    for request in requests {
+        socket.write_all(format!("{request}\r\n").as_bytes())?;
+        sleep(Duration::from_micros(50));
+    }
+    socket.shutdown(Shutdown::Write)?;
+    Ok(String::from_utf8(read_until_closed(socket)?)?.replace("\r\n", " "))
+}
+
+#[test]
+fn a_gateway_runs_and_answers_all_that_a_half_closed_client_has_sent() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut other = gateway.client()?;
+    for _ in 0..50 {
+        assert_eq!(send_and_half_close(&gateway, &["SET a 1", "SET b 1"])?, "+OK +OK ");
+    }
+    for pop in ["BLPOP jobs 0", "BLPOP urgent jobs 0"] {
+        assert_eq!(other.call(&["RPUSH", "jobs", "one"])?, "1");
+        let replies = send_and_half_close(&gateway, &["SET a 1", pop, "SET b 1"])?;
+        assert_eq!(replies, "+OK *2 $4 jobs $3 one +OK ");
+        // A wait ends with the connection, and takes nothing later.
+        assert_eq!(send_and_half_close(&gateway, &["SET a 1", pop])?, "+OK ");
+        assert_eq!(other.call(&["RPUSH", "jobs", "two"])?, "1");
+        assert_eq!(other.call(&["LPOP", "jobs"])?, "two");
+    }
+
+    // To wait long for its reply does not make a half-closed client one that has given up.
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
+    let mut patient = gateway.client()?;
+    patient.send(&["INCR", "count"], 1)?;
+    sleep(CLIENT_TIMEOUT);
+    patient.stream.shutdown(Shutdown::Write)?;
+    sleep(CLIENT_TIMEOUT);
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    assert_eq!(patient.reply()?, "1");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_runs_a_pipeline_whose_client_closes_without_reading() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let (mut writer, mut reader) = (gateway.client()?, gateway.client()?);
+    assert_eq!(writer.call(&["PING"])?, "PONG");
+    writer.send(&["INCR", "count"], 500)?;
+    drop(writer);
+    wait_for("every increment to run", TEST_TIMEOUT, || {
+        ensure!(reader.call(&["GET", "count"])? == "500");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_write_whose_client_has_given_up_on_a_gateway_is_not_applied_later() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut gateway, second) =
+        (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let mut reader = second.client()?;
+    let give_up = |mut client: RawClient| -> Result<()> {
+        client.send(&["SET", "key", "late"], 1)?;
+        sleep(CLIENT_TIMEOUT);
+        drop(client);
+        sleep(CLIENT_TIMEOUT);
+        Ok(())
+    };
+    let mut clients = [gateway.client()?, gateway.client()?];
+    for client in &mut clients {
+        assert_eq!(client.call(&["SET", "key", "saved"])?, "OK");
+    }
+    let [at_slow_node, at_paused_gateway] = clients;
+
+    tell_nodes(&cluster, &["CLIENT", "PAUSE", "60000", "WRITE"])?;
+    give_up(at_slow_node)?;
+    tell_nodes(&cluster, &["CLIENT", "UNPAUSE"])?;
+    sleep(CLIENT_TIMEOUT);
+    assert_eq!(reader.call(&["GET", "key"])?, "saved");
+
+    gateway.process.pause();
+    give_up(at_paused_gateway)?;
+    give_up(gateway.client()?)?;
+    gateway.process.resume();
+    sleep(CLIENT_TIMEOUT);
+    assert_eq!(gateway.client()?.call(&["GET", "key"])?, "saved");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_keeps_a_library_from_applying_a_pipeline_again() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let connect_as = |library| -> Result<RawClient> {
+        let mut client = gateway.client()?;
+        assert_eq!(client.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, "OK");
+        Ok(client)
+    };
+    let refused_first = r#"EVAL "return {err = 'TRYAGAIN later'}" 1 a, INCR b"#;
+    let replies = pipeline(&mut connect_as("go-redis(,go1.24)")?, refused_first)?;
+    ensure!(replies[0].contains("-> -TRYAGAIN: later"), "{replies:?}");
+
+    // The client times out in its wait, after its increment has been applied.
+    let mut first = connect_as("redis-py")?;
+    first.stream.write_all(b"*2\r\n$4\r\nINCR\r\n$5\r\ncount\r\nBLPOP nothing 0\r\n")?;
+    assert_eq!(first.reply()?, "1");
+    sleep(CLIENT_TIMEOUT);
+    drop(first);
+    sleep(CLIENT_TIMEOUT);
+    let mut second = connect_as("redis-py")?;
+    ensure!(second.call(&["INCR", "count"])?.starts_with("-UNCERTAIN"));
+    assert_eq!(second.call(&["INCR", "count"])?, "2");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_stops_answers_all_that_it_has_forwarded() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let (mut gateway, second) =
+        (TestGateway::start(&cluster, "")?, TestGateway::start(&cluster, "")?);
+    let (mut observer, mut waiter) = (second.client()?, gateway.client()?);
+    assert_eq!(waiter.call(&["PING"])?, "PONG");
+    waiter.send(&["BLPOP", "jobs", "0"], 1)?;
+    let mut socket = connect(gateway.port.address())?;
+    let mut sender = RawClient::over(socket.try_clone()?);
+    thread::spawn(move || while sender.send(&["INCR", "count"], 1000).is_ok() {});
+    let reader = thread::spawn(move || {
+        let mut replies = Vec::new();
+        _ = socket.read_to_end(&mut replies);
+        replies.iter().filter(|&&byte| byte == b':').count()
+    });
+    wait_for("the load to run", TEST_TIMEOUT, || {
+        Ok(observer.call(&["GET", "count"])?.parse::<u64>()?)
+    })?;
+
+    gateway.process.signal(Signal::TERM);
+    let answered = reader.join().expect("the reader does not panic");
+    assert_eq!(read_until_closed(waiter.stream)?, b"");
+    wait_for("the gateway to exit", TEST_TIMEOUT, || gateway.process.ended().context("it runs"))?;
+    assert_eq!(observer.call(&["GET", "count"])?, answered.to_string());
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! Messages through a gateway keep their order, and a subscriber that could miss some is closed.
+
+use testkit::ProcessId;
+
+use super::*;
+use crate::fixture::await_repair;
+
+/// The only node of which `is_it` holds.
+fn find_node(
+    cluster: &TestCluster,
+    question: &[&str],
+    is_it: impl Fn(&str) -> bool,
+) -> Result<usize> {
+    for node in cluster.running_nodes() {
+        if is_it(&RawClient::connect(cluster.address(node))?.call(question)?) {
+            return Ok(node);
+        }
+    }
+    anyhow::bail!("no node has given the answer")
+}
+
+#[test]
+fn a_client_s_messages_go_to_no_other_node_while_its_first_may_still_deliver_some() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut publisher = gateway.client()?;
+    publisher.call(&["PUBLISH", "news", "0"])?.parse::<u64>()?;
+    let has_published = |stats: &str| stats.contains("cmdstat_publish");
+    let first = find_node(&cluster, &["INFO", "commandstats"], has_published)?;
+    cluster.pause(ProcessId::Node(first));
+    ensure!(publisher.call(&["PUBLISH", "news", "1"])?.starts_with("-UNCERTAIN"));
+    ensure!(publisher.call(&["PUBLISH", "news", "2"])?.starts_with("-CLUSTERDOWN"));
+    assert_eq!(read_until_closed(publisher.stream)?, b"");
+
+    // A node whose process has ended delivers nothing more, so its publishers simply move on.
+    cluster.kill(ProcessId::Node(first));
+    await_repair(&cluster, first)?;
+    let mut publisher = gateway.client()?;
+    publisher.call(&["PUBLISH", "news", "3"])?.parse::<u64>()?;
+    let second = find_node(&cluster, &["INFO", "commandstats"], has_published)?;
+    cluster.terminate(ProcessId::Node(second))?;
+    publisher.call(&["PUBLISH", "news", "4"])?.parse::<u64>()?;
+    Ok(())
+}
+
+#[test]
+fn a_gateway_closes_a_subscriber_whose_node_hangs() -> Result<()> {
+    let mut cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut subscriber = gateway.client()?;
+    ensure!(subscriber.call(&["PSUBSCRIBE", "news*"])?.starts_with("Array"));
+    let node = find_node(&cluster, &["PUBSUB", "NUMPAT"], |count| count == "1")?;
+    cluster.pause(ProcessId::Node(node));
+    assert_eq!(read_until_closed(subscriber.stream)?, b"");
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! One client of a gateway does not hurt the others.
+
+use super::*;
+
+#[test]
+fn subscribers_that_do_not_read_stay_within_a_gateway_s_buffers() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "--buffers 64MiB")?;
+    let mut subscribers = (0..20).map(|_| gateway.client()).collect::<Result<Vec<_>>>()?;
+    for subscriber in &mut subscribers {
+        ensure!(subscriber.call(&["SUBSCRIBE", "news"])?.starts_with("Array"));
+    }
+    let (mut publisher, message) = (gateway.client()?, "m".repeat(1 << 20));
+    for _ in 0..24 {
+        publisher.call(&["PUBLISH", "news", &message])?.parse::<u64>()?;
+    }
+    let peak_bytes = gateway.process.peak_resident_bytes()?;
+    ensure!(peak_bytes < (3 * 64) << 20, "the gateway has taken {peak_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn a_command_that_runs_in_slices_leaves_a_gateway_s_shared_links() -> Result<()> {
+    let cluster = TestCluster::start(small_plan())?;
+    let gateway = TestGateway::start(&cluster, "")?;
+    let mut client = gateway.stock_client()?;
+    for first in (0..200_000).step_by(500) {
+        client.sadd::<_, _, ()>(
+            "{tag}set",
+            Vec::from_iter((first..first + 500).map(|it| format!("member:{it}"))),
+        )?;
+    }
+    let mut commands = redis::pipe();
+    commands.sunionstore("{tag}copy", "{tag}set").del("{tag}set").scard("{tag}copy");
+    assert_eq!(commands.query::<[u64; 3]>(&mut client)?, [200_000, 1, 200_000]);
+    let mut is_sent_away = false;
+    for address in cluster.addresses() {
+        is_sent_away |=
+            RawClient::connect(address)?.call(&["INFO", "errorstats"])?.contains("LONGREQUEST");
+    }
+    ensure!(is_sent_away, "the copy has run on a shared link");
+    Ok(())
+}
