@@ -123,6 +123,10 @@ fn subscribe(context: &mut RequestContext, args: RequestArgs, kind: TopicKind) -
         slot @ Some(_) => context.transact(slot, |_| Ok(()))?,
         None => context.await_map()?,
     }
+    // A node that takes no messages cannot be sure of getting any. One that has stopped closes its clients anyway.
+    if let Some(error) = context.host.publish_refusal().filter(|_| !context.host.has_stopped()) {
+        return fail(error);
+    }
     let pubsub = &mut context.shared.observers.pubsub;
     for name in names.iter().map(TopicName::from) {
         pubsub.subscriptions.subscribe(context.client, kind, &name);

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
-use cluster::{LaneId, MonoTime, NodeId};
+use cluster::{LaneId, MapVersion, MonoTime, NodeId};
 use commands::Message;
 use probes::{RarePath, Rule, follows_rule, reach};
 use rustc_hash::FxHashMap;
@@ -36,6 +36,8 @@ pub struct Publication {
     pub messages: Vec<Message>,
     /// The lane of the transaction. A lane's messages are sent in the order of its writes.
     pub lane: Option<LaneId>,
+    /// The version of the map at that transaction.
+    pub written_at: Option<MapVersion>,
     /// The connection whose reply waits for the batch. Its messages are sent in the order of its requests.
     pub conn: Option<ConnId>,
     /// What the transaction made or saw. If this is not saved, the messages are dropped.
@@ -66,7 +68,10 @@ struct Batch {
     messages: Vec<(Message, Vec<NodeId>)>,
     bytes: usize,
     lane: Option<LaneId>,
+    written_at: Option<MapVersion>,
     conn: Option<ConnId>,
+    /// Whether it has no messages, and is for the reply to a subscription.
+    is_confirmation: bool,
     /// Whether the connection's reply still waits.
     holds_reply: bool,
     unsent_predecessors: u8,
@@ -113,7 +118,8 @@ impl Batches {
     }
 
     pub fn add(&mut self, publication: Publication, now: MonoTime) -> BatchId {
-        let Publication { messages, lane, conn, mut own_gates, mut earlier_gates } = publication;
+        let Publication { messages, lane, written_at, conn, mut own_gates, mut earlier_gates } =
+            publication;
         if !follows_rule(Rule::PublishOnceSaved) {
             own_gates.clear();
             earlier_gates.clear();
@@ -123,6 +129,8 @@ impl Batches {
         let bytes = messages.iter().map(|it| OVERHEAD_BYTES + it.size_bytes()).sum();
         let mut batch = Batch {
             stage: Stage::Saving,
+            written_at,
+            is_confirmation: messages.is_empty(),
             awaited: 1 + own_gates.len() + earlier_gates.len(),
             messages: messages.into_iter().map(|message| (message, Vec::new())).collect(),
             bytes,
@@ -201,6 +209,15 @@ impl Batches {
         (std::mem::take(&mut batch.messages), batch.conn.is_some())
     }
 
+    pub fn written_at(&self, id: BatchId) -> Option<MapVersion> {
+        self.batches[&id].written_at
+    }
+
+    /// The connection whose request has made a batch.
+    pub fn conn_of(&self, id: BatchId) -> Option<ConnId> {
+        self.batches[&id].conn
+    }
+
     /// The batch's present stage has one more thing to wait for.
     pub fn expect(&mut self, id: BatchId) {
         self.batch_mut(id).awaited += 1;
@@ -262,10 +279,16 @@ impl Batches {
         self.batches.values().filter(|it| it.holds_reply).filter_map(|it| it.conn)
     }
 
-    /// Lets the replies go that have waited too long, and frees what a burst has left behind.
-    pub fn tick(&mut self, now: MonoTime) {
+    /// Lets the replies go that have waited too long, and frees what a burst has left behind. A subscription that
+    /// the homes may not know of is not answered: its connection is added to `unconfirmed` instead.
+    pub fn tick(&mut self, now: MonoTime, unconfirmed: &mut Vec<ConnId>) {
         for (&id, batch) in &mut self.batches {
-            if now - batch.since >= TICKET_TIMEOUT && std::mem::take(&mut batch.holds_reply) {
+            if now - batch.since < TICKET_TIMEOUT || !std::mem::take(&mut batch.holds_reply) {
+                continue;
+            }
+            if batch.is_confirmation && batch.stage < Stage::Routed {
+                unconfirmed.extend(batch.conn);
+            } else {
                 self.opened_tickets.extend(batch.conn.map(|conn| (conn, id)));
             }
         }

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cluster::{MemberState, NodeId};
+use cluster::{MapVersion, MemberState, NodeId};
 use commands::{Message, TopicKind};
 use probes::{RarePath, Rule, follows_rule, reach};
 
 use super::BatchId;
 use super::peers::Peers;
+use super::witnesses::Witnesses;
 use crate::transport::PubSubMessage;
 
 /// About what a message takes here and in its link, beside its bytes.
@@ -25,6 +26,7 @@ struct Feed {
     /// Whether the peer was not responsive when last looked at. No batch then waits for it.
     is_stalled: bool,
     has_gap: bool,
+    witnesses: Witnesses,
 }
 
 #[derive(Default)]
@@ -47,7 +49,7 @@ impl Feeds {
     pub fn send(
         &mut self,
         to: NodeId,
-        message: &Message,
+        (message, written_at): (&Message, Option<MapVersion>),
         (batch, is_unpaced): (BatchId, bool),
         most_bytes: usize,
         peers: &mut Peers<'_>,
@@ -71,7 +73,11 @@ impl Feeds {
         self.bytes[usize::from(feed.is_stalled)] += bytes;
         let is_sharded = message.kind() == TopicKind::ShardChannel;
         let (channel, payload) = (message.channel(), message.payload());
-        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload });
+        peers.send(to, PubSubMessage::Deliver { is_sharded, channel, payload, written_at });
+        // The publisher is answered at once. Each tick looks after the witnesses from then on.
+        if feed.is_stalled && feed.undelivered.len() == 1 {
+            feed.witnesses.appoint(to, peers);
+        }
         !feed.is_stalled
     }
 
@@ -95,10 +101,13 @@ impl Feeds {
         if is_gap_over && follows_rule(Rule::TellOfGap) {
             peers.send(peer, PubSubMessage::Gap);
         }
+        if feed.undelivered.is_empty() {
+            feed.witnesses.dismiss(peer, peers);
+        }
     }
 
     /// Notes which peers have stalled or gone, and adds the batches that waited for them to `released`.
-    pub fn review(&mut self, released: &mut Vec<BatchId>, peers: &Peers<'_>) {
+    pub fn review(&mut self, released: &mut Vec<BatchId>, peers: &mut Peers<'_>) {
         self.bytes = [0; 2];
         self.feeds.retain(|&peer, feed| {
             let was_stalled = std::mem::replace(&mut feed.is_stalled, !peers.is_responsive(peer));
@@ -108,6 +117,11 @@ impl Feeds {
             let is_kept = !feed.undelivered.is_empty() && peers.state_of(peer).is_some();
             if is_kept {
                 self.bytes[usize::from(feed.is_stalled)] += feed.bytes;
+            }
+            if !is_kept {
+                feed.witnesses.dismiss(peer, peers);
+            } else if feed.is_stalled {
+                feed.witnesses.appoint(peer, peers);
             }
             is_kept
         });

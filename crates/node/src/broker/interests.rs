@@ -1,6 +1,6 @@
 //! The part of a node with subscribers: telling the homes which topics it wants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::{LaneId, NodeId};
 use commands::{InterestChange, Subscriptions, TopicKind};
@@ -15,11 +15,32 @@ pub struct Interests {
     /// The callers that were out of reach when there was a change for them. To queue the changes instead would
     /// take memory without bound.
     stale_callers: BTreeSet<NodeId>,
+    /// The nodes that have called for each lane, and that are not known to have heard of losing it.
+    listers: BTreeMap<LaneId, BTreeSet<NodeId>>,
 }
 
 impl Interests {
     pub fn callers(&self) -> impl Iterator<Item = NodeId> {
         self.callers.iter().copied()
+    }
+
+    /// The former owners of a lane that may still answer lookups, by an older map.
+    pub fn former_homes(
+        &self,
+        lane: LaneId,
+        peers: &Peers<'_>,
+    ) -> impl Iterator<Item = NodeId> + use<'_> {
+        let owner = peers.map.owner(lane).node;
+        self.listers.get(&lane).into_iter().flatten().copied().filter(move |&node| node != owner)
+    }
+
+    /// A node has shown that it has the present map.
+    pub fn handle_caught_up(&mut self, node: NodeId, peers: &Peers<'_>) {
+        for (&lane, listers) in &mut self.listers {
+            if peers.map.holder(lane).is_none_or(|holder| holder.node != node) {
+                listers.remove(&node);
+            }
+        }
     }
 
     pub fn announce(&mut self, change: &InterestChange, peers: &mut Peers<'_>) {
@@ -48,6 +69,7 @@ impl Interests {
         peers: &mut Peers<'_>,
     ) {
         self.callers.insert(home);
+        lanes.iter().for_each(|&lane| _ = self.listers.entry(lane).or_default().insert(home));
         let lanes = BTreeSet::from_iter(lanes);
         for kind in TopicKind::ALL {
             for (name, slot) in subscriptions.table().names(kind, b"") {
@@ -72,7 +94,11 @@ impl Interests {
     }
 
     pub fn handle_map(&mut self, peers: &Peers<'_>) {
+        let caller_count = self.callers.len();
         self.callers.retain(|node| peers.map.members.contains_key(node));
+        if self.callers.len() < caller_count {
+            self.listers.values_mut().for_each(|it| it.retain(|node| self.callers.contains(node)));
+        }
         self.stale_callers.retain(|node| peers.map.members.contains_key(node));
     }
 }

@@ -9,6 +9,7 @@ use probes::{RarePath, reach};
 
 use super::batches::{BatchId, Batches};
 use super::directory::{Directory, Listing};
+use super::doubts::Doubts;
 use super::peers::Peers;
 use super::timers::LOOKUP_TIMEOUT;
 use crate::transport::PubSubMessage;
@@ -49,6 +50,7 @@ pub struct Lookups {
     latest_number: u64,
     /// The first version of the map that this node has had as a member.
     joined_at: Option<MapVersion>,
+    pub doubts: Doubts,
 }
 
 impl Lookups {
@@ -69,7 +71,7 @@ impl Lookups {
             since: asker.peers.now,
         };
         asker.batches.expect(batch);
-        match question.put(self.latest_number, asker) {
+        match question.put(self.latest_number, asker, &mut self.doubts) {
             Some(nodes) => question.close(nodes, asker.batches),
             None => _ = self.open.insert(self.latest_number, question),
         }
@@ -82,10 +84,16 @@ impl Lookups {
         }
     }
 
+    /// The node that a question is meant to reach, if it was asked by the present map.
+    pub fn reached_by(&self, number: u64, peers: &Peers<'_>) -> Option<NodeId> {
+        let question = self.open.get(&number).filter(|it| it.asked_in == peers.map.version())?;
+        if let Subject::Reached(node) = question.subject { Some(node) } else { None }
+    }
+
     pub fn handle_not_home(&mut self, peer: NodeId, number: u64, asker: &mut Asker<'_, '_>) {
         let Some(question) = self.open.get_mut(&number) else { return };
         if question.sent_to.take_if(|node| *node == peer).is_some()
-            && let Some(nodes) = question.put(number, asker)
+            && let Some(nodes) = question.put(number, asker, &mut self.doubts)
         {
             self.handle_answer(number, nodes, asker.batches);
         }
@@ -94,7 +102,7 @@ impl Lookups {
     /// Puts each question to whoever should have it now, or gives it up.
     pub fn review(&mut self, asker: &mut Asker<'_, '_>) {
         self.open.retain(|&number, question| {
-            let Some(nodes) = question.put(number, asker) else { return true };
+            let Some(nodes) = question.put(number, asker, &mut self.doubts) else { return true };
             question.close(nodes, asker.batches);
             false
         });
@@ -103,8 +111,14 @@ impl Lookups {
 
 impl Question {
     /// Sends the question, unless the right node has it already. Returns the answer if there is one at once.
-    fn put(&mut self, number: u64, asker: &mut Asker<'_, '_>) -> Option<Vec<NodeId>> {
+    fn put(
+        &mut self,
+        number: u64,
+        asker: &mut Asker<'_, '_>,
+        doubts: &mut Doubts,
+    ) -> Option<Vec<NodeId>> {
         let Asker { batches, directory, peers } = asker;
+        let conn = batches.conn_of(self.batch);
         let is_overdue = peers.now - self.since >= LOOKUP_TIMEOUT;
         let (lane, kind, channel) = match self.subject {
             Subject::Route(lane, index) => {
@@ -113,6 +127,7 @@ impl Question {
             }
             Subject::Listed(lane) => (lane, TopicKind::ShardChannel, &b""[..]),
             Subject::Reached(node) if is_overdue || !peers.is_responsive(node) => {
+                doubts.add(node, conn);
                 return Some(Vec::new());
             }
             Subject::Reached(node) => {
@@ -141,6 +156,9 @@ impl Question {
         }
         if is_overdue || peers.map.route(lane) == LaneRoute::Lost {
             reach(RarePath::HomeGivenUp);
+            if let Subject::Listed(_) = self.subject {
+                doubts.add(home, conn);
+            }
             return Some(peers.others());
         }
         // Questions would pile up in the link to a home that is away.

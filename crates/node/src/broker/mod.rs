@@ -18,24 +18,29 @@
 
 mod batches;
 mod directory;
+mod doubts;
+mod event_order;
 mod feeds;
 mod interests;
 mod lookups;
 mod peers;
 mod timers;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cluster::{KeyEventScope, LaneId, MonoTime, NodeId};
+use cluster::{KeyEventScope, LaneId, MapVersion, MonoTime, NodeId};
 use commands::{Message, MessageOrigin, Subscriptions, TopicKind, TopicName};
 
 pub use self::batches::{BatchId, Publication};
 use self::batches::{Batches, Step};
 use self::directory::{Directory, Listing};
+use self::event_order::EventOrder;
 use self::feeds::Feeds;
 use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
+use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
 
@@ -50,6 +55,14 @@ const INBOX_OVERHEAD_BYTES: usize = 64;
 enum Sender {
     Batch(BatchId),
     Peer(NodeId),
+}
+
+/// A message for this node's subscribers.
+struct Arrival {
+    message: Message,
+    sender: Sender,
+    /// Whether it is an event that a later one of its key has overtaken.
+    is_late: bool,
 }
 
 /// A peer's lookup, without its channel.
@@ -75,7 +88,11 @@ pub struct Broker {
     /// Those subscriptions that wait only for the changes of interest to have been sent.
     confirmable: Vec<BatchId>,
     /// The messages for this node's subscribers, in order.
-    inbox: VecDeque<(Message, Sender)>,
+    inbox: VecDeque<Arrival>,
+    event_order: EventOrder,
+    witnessed: WitnessedBacklogs,
+    /// The connections whose subscriptions may have missed a message.
+    in_doubt: Vec<ConnId>,
     inbox_bytes: usize,
     /// How many of each peer's messages have been delivered since it was last told.
     unacknowledged: BTreeMap<NodeId, u64>,
@@ -91,6 +108,7 @@ impl Broker {
             && self.inbox.is_empty()
             && !self.directory.is_calling()
             && !self.has_gap
+            && self.in_doubt.is_empty()
     }
 
     pub fn inbox_bytes(&self) -> usize {
@@ -114,7 +132,7 @@ impl Broker {
     }
 
     pub fn directory_bytes(&self) -> usize {
-        self.directory.held_bytes()
+        self.directory.held_bytes() + self.event_order.held_bytes()
     }
 
     /// Returns the ticket that the connection's reply waits for, if the publication names one.
@@ -170,11 +188,17 @@ impl Broker {
     /// The next message for this node's subscribers. It stays until [`Self::handle_delivered`].
     #[inline]
     pub fn next_message(&self) -> Option<&Message> {
-        self.inbox.front().map(|(message, _)| message)
+        self.inbox.front().map(|arrival| &arrival.message)
+    }
+
+    /// Whether that message would be out of order. Its subscribers must then be closed instead.
+    pub fn is_next_late(&self) -> bool {
+        self.inbox.front().is_some_and(|arrival| arrival.is_late)
     }
 
     pub fn handle_delivered(&mut self) {
-        let (message, sender) = self.inbox.pop_front().expect("there was a next message");
+        let Arrival { message, sender, .. } =
+            self.inbox.pop_front().expect("there was a next message");
         self.inbox_bytes -= INBOX_OVERHEAD_BYTES + message.size_bytes();
         match sender {
             Sender::Batch(id) => self.batches.complete(id),
@@ -194,6 +218,11 @@ impl Broker {
         std::mem::take(&mut self.has_gap)
     }
 
+    /// The connections whose subscriptions may have missed a message, since the last call.
+    pub fn take_in_doubt(&mut self) -> Vec<ConnId> {
+        std::mem::take(&mut self.in_doubt)
+    }
+
     /// The replies that need wait no longer.
     pub fn take_opened_tickets(&mut self) -> Vec<(ConnId, BatchId)> {
         self.batches.take_opened_tickets()
@@ -211,6 +240,7 @@ impl Broker {
         subscriptions: &Subscriptions,
         peers: &mut Peers<'_>,
     ) {
+        self.in_doubt.extend(self.lookups.doubts.take_for(peer));
         let Self { batches, directory, .. } = self;
         match message {
             PubSubMessage::Interest { epoch, kind, name, is_wanted } => {
@@ -246,15 +276,22 @@ impl Broker {
                 );
             }
             PubSubMessage::Answer { question, nodes, .. } => {
+                if let Some(node) = self.lookups.reached_by(question, peers) {
+                    self.interests.handle_caught_up(node, peers);
+                }
                 self.lookups.handle_answer(question, nodes, batches);
             }
             PubSubMessage::NotHome { question, .. } => {
                 let asker = &mut Asker { batches, directory, peers };
                 self.lookups.handle_not_home(peer, question, asker);
             }
-            PubSubMessage::Deliver { is_sharded, channel, payload } => {
+            PubSubMessage::Deliver { is_sharded, channel, payload, written_at } => {
                 let origin = if is_sharded { MessageOrigin::Sharded } else { MessageOrigin::Plain };
-                self.enqueue(Message::new(origin, channel, payload), Sender::Peer(peer));
+                self.enqueue(
+                    Message::new(origin, channel, payload),
+                    Sender::Peer(peer),
+                    written_at.map(|version| (peer, version)),
+                );
             }
             PubSubMessage::Delivered { count } => {
                 let mut released = Vec::new();
@@ -262,6 +299,7 @@ impl Broker {
                 released.into_iter().for_each(|id| batches.complete(id));
             }
             PubSubMessage::Gap => self.has_gap = true,
+            PubSubMessage::Backlog(backlog) => self.witnessed.handle_backlog(peer, backlog),
         }
     }
 
@@ -274,7 +312,7 @@ impl Broker {
 
     /// Call this at each tick, even while the node is no member.
     pub fn tick(&mut self, now: MonoTime) {
-        self.batches.tick(now);
+        self.batches.tick(now, &mut self.in_doubt);
         self.inbox.shrink_to(1024);
     }
 
@@ -284,6 +322,8 @@ impl Broker {
         self.feeds.review(&mut released, peers);
         released.into_iter().for_each(|id| self.batches.complete(id));
         self.review_questions(subscriptions, peers);
+        self.lookups.doubts.review(&mut self.in_doubt, peers);
+        self.witnessed.review(peers);
     }
 
     fn review_questions(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
@@ -321,13 +361,15 @@ impl Broker {
         let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
         let lanes = BTreeSet::from_iter(topics.iter().map(|it| peers.home_lane(it.0, &it.1)));
         let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
+        // A former owner may still be answering, by an older map.
+        let former_homes =
+            lanes.iter().flatten().flat_map(|&it| self.interests.former_homes(it, peers));
+        let mut homes = BTreeSet::from_iter(former_homes);
         if lanes.contains(&None) {
-            // A former owner may still be answering, by an older map.
             let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
-            let homes = BTreeSet::from_iter(owners.chain(self.interests.callers()));
-            subjects
-                .extend(homes.into_iter().filter(|&it| it != peers.local).map(Subject::Reached));
+            homes.extend(owners.chain(self.interests.callers()));
         }
+        subjects.extend(homes.into_iter().filter(|&it| it != peers.local).map(Subject::Reached));
         let Self { batches, directory, lookups, .. } = self;
         let asker = &mut Asker { batches, directory, peers };
         subjects.into_iter().for_each(|subject| lookups.ask(id, subject, asker));
@@ -344,7 +386,12 @@ impl Broker {
             } else {
                 message.kind().home_slot(message.channel()).map(|slot| peers.map.lane_of(slot))
             };
-            if let Some(lane) = lane {
+            let has_left =
+                |lane| peers.map.serving_owner(lane).is_none_or(|it| it.node != peers.local);
+            if message.is_key_event() && lane.is_some_and(has_left) {
+                // While the lane's new owner was being asked, its own events would overtake this one.
+                messages[index].1 = peers.others();
+            } else if let Some(lane) = lane {
                 let asker = &mut Asker { batches, directory, peers };
                 lookups.ask(id, Subject::Route(lane, index), asker);
             }
@@ -355,20 +402,32 @@ impl Broker {
     fn send(&mut self, id: BatchId, backlog_bytes: usize, peers: &mut Peers<'_>) {
         let (messages, is_paced) = self.batches.take_messages(id);
         for (message, nodes) in messages {
-            let local = peers.local;
+            let (local, scope) = (peers.local, peers.map.settings.key_events.scope);
+            let is_shared_event = message.is_key_event() && scope == KeyEventScope::Cluster;
+            let written_at = self.batches.written_at(id).filter(|_| is_shared_event);
             for node in nodes.into_iter().filter(|&node| node != local) {
-                if self.feeds.send(node, &message, (id, !is_paced), backlog_bytes, peers) {
+                if self.feeds.send(
+                    node,
+                    (&message, written_at),
+                    (id, !is_paced),
+                    backlog_bytes,
+                    peers,
+                ) {
                     self.batches.expect(id);
                 }
             }
             self.batches.expect(id);
-            self.enqueue(message, Sender::Batch(id));
+            self.enqueue(message, Sender::Batch(id), written_at.map(|version| (local, version)));
         }
         self.batches.handle_sent(id);
     }
 
-    fn enqueue(&mut self, message: Message, sender: Sender) {
+    /// An event of a key comes with the node that has written it, and the version of that node's map.
+    fn enqueue(&mut self, message: Message, sender: Sender, write: Option<(NodeId, MapVersion)>) {
+        let is_late = (message.announced_key().zip(write)).is_some_and(|(key, (node, version))| {
+            self.event_order.check_is_late(key, node, version)
+        });
         self.inbox_bytes += INBOX_OVERHEAD_BYTES + message.size_bytes();
-        self.inbox.push_back((message, sender));
+        self.inbox.push_back(Arrival { message, sender, is_late });
     }
 }

@@ -1,7 +1,7 @@
 //! Joins the clients to the broker: hands it what requests and expiry publish, and releases the replies that
 //! wait for it.
 
-use cluster::{FromNode, KeyEventFlags, KeyEventFlagsChange, MonoTime, NodeId};
+use cluster::{FromNode, KeyEventFlags, KeyEventFlagsChange, MapVersion, MonoTime, NodeId};
 use commands::{Message, PubSubAction, TopicKind};
 use keyspace::ExpiredItem;
 
@@ -17,6 +17,8 @@ pub struct Messaging {
     pub(super) broker: Broker,
     /// The broker's part of the clients' buffers, as last counted.
     counted_bytes: usize,
+    /// The version of the map by which requests run.
+    map_version: Option<MapVersion>,
     /// The map's flags for events of keys.
     key_event_flags: KeyEventFlags,
     /// The flags that a `CONFIG SET` has waited for in this turn.
@@ -29,6 +31,11 @@ impl RequestRunner {
     /// What the tables of subscribers take: this node's own, and those that it keeps as a home.
     pub(super) fn subscription_bytes(&self) -> usize {
         self.engine.subscriptions().held_bytes() + self.messaging.broker.directory_bytes()
+    }
+
+    /// The clients' buffers without the broker's part. No client is closed for that, since no close would free it.
+    pub(super) fn freeable_bytes(&self) -> usize {
+        self.stats.buffer_bytes - self.messaging.counted_bytes
     }
 
     /// The messages that wait in the broker count among the clients' buffers.
@@ -88,6 +95,7 @@ impl RequestRunner {
         // A write's reply waits for its events only to slow its client down.
         let is_full = self.messaging.broker.unfinished_bytes() > self.budget.client_bytes / 2;
         let has_published = publication.messages.iter().any(|it| !it.is_key_event());
+        publication.written_at = self.messaging.map_version;
         publication.own_gates = replies.current_gates();
         if has_published || is_full {
             publication.conn = Some(conn);
@@ -116,6 +124,7 @@ impl RequestRunner {
             let publication = Publication {
                 messages: messages.collect(),
                 lane: Some(expiries.gate.lane),
+                written_at: self.messaging.map_version,
                 own_gates: vec![expiries.gate],
                 ..Publication::default()
             };
@@ -192,6 +201,7 @@ impl Node {
         if clients.runner.messaging.broker.take_gap() {
             clients.close_subscribers("another node could not reach this one for too long");
         }
+        clients.close_subscribers_in_doubt();
         clients.deliver_messages(&context, actions);
         let mut opened = clients.runner.messaging.broker.take_opened_tickets();
         for &(conn, ticket) in &opened {
@@ -217,7 +227,14 @@ impl Node {
 
     /// Call this for each new map that has this node as a member.
     pub(crate) fn follow_map_for_messages(&mut self) {
+        let phase = self.membership.map().and_then(|map| map.import_phase());
+        if phase.is_some_and(|it| it.refuses_clients()) {
+            self.clients.close_subscribers("the source of the import serves the clients");
+        }
         self.with_peers(|runner, peers| {
+            // These keys have expired under the former map.
+            runner.publish_expiries(peers.lanes, peers.now);
+            runner.messaging.map_version = Some(peers.map.version());
             // The source of an import has announced the writes that are replayed here.
             let is_replaying = peers.map.import_phase().is_some_and(|it| it.refuses_clients());
             let flags = if is_replaying {

@@ -120,6 +120,17 @@ impl ClientConns {
         subscribers.into_iter().for_each(|client| self.runner.engine.kill(client));
     }
 
+    /// Closes the connections that have subscribed while some home could not be told.
+    pub(super) fn close_subscribers_in_doubt(&mut self) {
+        let in_doubt = self.runner.messaging.broker.take_in_doubt();
+        for conn in in_doubt.iter().filter_map(|conn| self.conns.get(conn)) {
+            self.runner.engine.kill(conn.pipeline.client);
+        }
+        if !in_doubt.is_empty() {
+            tracing::warn!("closed subscribers that have subscribed while a node was out of reach");
+        }
+    }
+
     /// Lists who is to get the broker's next message. Returns the work that this took.
     fn list_recipients(&mut self) -> usize {
         let message = self.runner.messaging.broker.next_message().expect("there is a message");
@@ -159,6 +170,11 @@ impl ClientConns {
             else {
                 continue;
             };
+            if runner.messaging.broker.is_next_late() {
+                tracing::warn!("closed a subscriber, since an event has come behind a later one");
+                runner.engine.kill(client);
+                continue;
+            }
             let conn = conn_ids[&client];
             let client_conn = conns.get_mut(&conn).expect("an open client has a connection");
             if client_conn.pipeline.replies.len() > MAX_BACKLOG_BYTES {

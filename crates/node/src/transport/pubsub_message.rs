@@ -1,6 +1,6 @@
 //! What nodes say to each other for publish and subscribe. `broker` has the protocol.
 
-use cluster::{LaneId, MapVersion, NodeId};
+use cluster::{LaneId, MapVersion, NodeId, wire};
 use commands::TopicKind;
 use serde::{Deserialize, Serialize};
 
@@ -59,13 +59,26 @@ pub enum PubSubMessage<'a> {
         channel: &'a [u8],
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
+        /// For an event of a key, the version of the sender's map at the write.
+        #[serde(with = "wire::AddedField::<3>")]
+        written_at: Option<MapVersion>,
     },
     /// So many more of the receiver's messages are in their subscribers' buffers.
     Delivered {
         count: u64,
     },
-    /// The sender has dropped messages that the receiver's subscribers may have wanted.
+    /// Messages have been dropped or lost that the receiver's subscribers may have wanted.
     Gap,
+    /// To a witness.
+    #[serde(with = "wire::AddedVariant::<3>")]
+    Backlog(Backlog),
+}
+
+/// Whether the sender has messages for a node that it cannot reach.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Backlog {
+    pub to: NodeId,
+    pub is_owed: bool,
 }
 
 impl PubSubMessage<'_> {
@@ -86,7 +99,8 @@ impl PubSubMessage<'_> {
             | Self::CensusDone { .. }
             | Self::Deliver { .. }
             | Self::Delivered { .. }
-            | Self::Gap => None,
+            | Self::Gap
+            | Self::Backlog(_) => None,
         }
     }
 }

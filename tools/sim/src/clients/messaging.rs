@@ -2,8 +2,7 @@
 //!
 //! At all times, a subscription gets each message at most once and in its publisher's order, and a script's
 //! message tells only of a write that was saved. After each storm, every subscription that is still connected
-//! must have every message whose publisher was answered, unless that publisher's node has ended. A subscription
-//! that was made in a storm is held to that only from the calm after it.
+//! must have every message whose publisher was answered, unless that publisher's node has ended.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -39,7 +38,6 @@ pub struct MessagingClient {
     counter: usize,
     /// The message that has told of each value of that counter.
     counter_values: BTreeMap<String, usize>,
-    is_calm: bool,
     next_round: TrueTime,
 }
 
@@ -54,14 +52,14 @@ struct MessagingConn {
 enum Pending {
     Ignored,
     Publish(usize),
-    Subscribe { topic: String, is_calm: bool },
+    Subscribe(String),
     Unsubscribe(String),
 }
 
 #[derive(Default)]
 struct Subscription {
     /// The first message that it must get, by number.
-    owed_from: Option<usize>,
+    owed_from: usize,
     received: BTreeSet<usize>,
     /// The last message from each publishing connection.
     latest: BTreeMap<usize, usize>,
@@ -85,7 +83,6 @@ impl MessagingClient {
             messages: Vec::new(),
             counter: 0,
             counter_values: BTreeMap::new(),
-            is_calm: false,
             next_round: TrueTime::ZERO,
         }
     }
@@ -93,15 +90,6 @@ impl MessagingClient {
     pub fn handle_forfeit(&mut self) {
         self.counter += 1;
         self.counter_values.clear();
-    }
-
-    /// From a calm on, every subscription is owed every message.
-    pub fn set_calm(&mut self, is_calm: bool) {
-        self.is_calm = is_calm;
-        let subscriptions = self.conns.iter_mut().flat_map(|it| it.subscriptions.values_mut());
-        for subscription in subscriptions.filter(|_| is_calm) {
-            subscription.owed_from.get_or_insert(self.messages.len());
-        }
     }
 
     /// Says what is still missing, if anything is.
@@ -114,7 +102,7 @@ impl MessagingClient {
                 return Err(format!("{:?} does not answer a publisher or a subscriber", conn.node));
             }
             for (topic, subscription) in &conn.subscriptions {
-                let owed = subscription.owed_from.unwrap_or(usize::MAX)..self.messages.len();
+                let owed = subscription.owed_from..self.messages.len();
                 let mut lacking = owed.filter(|number| !subscription.received.contains(number));
                 let is_missed = |&it: &usize| {
                     covers(topic, self.messages[it].channel) && is_owed(&self.messages[it])
@@ -241,7 +229,7 @@ impl MessagingClient {
     fn toggle(&mut self, index: usize, prefix: &str, topic: &str) {
         let conn = &mut self.conns[index];
         if !conn.subscriptions.contains_key(topic) {
-            let pending = Pending::Subscribe { topic: topic.to_owned(), is_calm: self.is_calm };
+            let pending = Pending::Subscribe(topic.to_owned());
             conn.send(&[&format!("{prefix}SUBSCRIBE"), topic], pending);
         } else if self.rng.chance(0.1) {
             let pending = Pending::Unsubscribe(topic.to_owned());
@@ -269,8 +257,8 @@ impl MessagingClient {
                 (Pending::Publish(number), RespReply::Integer(_)) => {
                     self.messages[number].is_answered = true;
                 }
-                (Pending::Subscribe { topic, is_calm }, RespReply::Push(_)) => {
-                    let owed_from = (is_calm && self.is_calm).then_some(self.messages.len());
+                (Pending::Subscribe(topic), RespReply::Push(_)) => {
+                    let owed_from = self.messages.len();
                     let subscription = Subscription { owed_from, ..Subscription::default() };
                     conn.subscriptions.entry(topic).or_insert(subscription);
                 }

@@ -1,8 +1,13 @@
 //! Subscriptions that are made while nodes fail.
 
-use super::cluster;
+use cluster::KeyEventScope;
+use controller::AdminRequest;
+
+use super::{CONTROLLERS, cluster};
 use crate::direct_client::DirectClient;
+use crate::network::MachineState;
 use crate::time::millis;
+use crate::world::World;
 
 #[test]
 fn a_shard_subscription_that_has_taken_effect_is_not_refused_when_its_lane_fails() {
@@ -19,4 +24,87 @@ fn a_shard_subscription_that_has_taken_effect_is_not_refused_when_its_lane_fails
     world.wait(5000);
     let reply = client.take_replies(&mut world);
     assert!(reply.starts_with("-UNCERTAIN") && reply.contains("ssubscribe"), "{reply}");
+}
+
+fn quiet_cluster() -> World {
+    let mut world = cluster("3+2", 8, |_| {});
+    world.stop_clients().unwrap();
+    world
+}
+
+#[track_caller]
+fn assert_has_message_or_is_closed(subscriber: DirectClient, world: &mut World, payload: &str) {
+    let heard = subscriber.take_replies_if_open(world);
+    assert!(heard.as_ref().is_none_or(|it| it.contains(payload)), "it is open, with {heard:?}");
+}
+
+#[test]
+fn a_node_that_has_not_joined_takes_no_subscription() {
+    let mut world = quiet_cluster();
+    let spare = world.spares()[0];
+    world.end_all(&CONTROLLERS, MachineState::Stopped);
+    world.restart_all(&[spare]);
+    world.wait(100);
+    let client = DirectClient::connect_to(&mut world, spare);
+    let reply = client.ask_briefly(&mut world, &["SUBSCRIBE", "news"], millis(4000));
+    assert!(reply.starts_with("-CLUSTERDOWN"), "{reply}");
+}
+
+#[test]
+fn a_subscriber_that_a_former_home_could_not_be_told_of_is_closed_when_that_is_back() {
+    let mut world = quiet_cluster();
+    let (channel, former, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
+    let publisher = DirectClient::connect_to(&mut world, former);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "census"]), ":0\r\n");
+    // The home loses its lane, but still reaches enough holders to take messages.
+    let unreached = [&CONTROLLERS[..], &world.holders([3, 4]), &world.spares()].concat();
+    world.cut(&[former], &unreached, 4000);
+    world.wait(100);
+    let subscriber = DirectClient::connect_to(&mut world, spare);
+    let reply = subscriber.ask_briefly(&mut world, &["SUBSCRIBE", &channel], millis(2000));
+    assert!(reply.contains("subscribe"), "{reply}");
+    let reply = publisher.ask_briefly(&mut world, &["PUBLISH", &channel, "late"], millis(1700));
+    assert_eq!(reply, ":0\r\n");
+    world.wait(5000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "late");
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_node_ends_with_a_message_that_it_could_not_pass_on() {
+    let mut world = quiet_cluster();
+    let (channel, spares) = (world.key_at(0), world.spares());
+    let [publisher, subscriber] = [0, 1].map(|it| DirectClient::connect_to(&mut world, spares[it]));
+    assert!(subscriber.ask(&mut world, &["SUBSCRIBE", &channel]).contains("subscribe"));
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "first"]), ":0\r\n");
+    world.cut(&spares[..1], &spares[1..2], 2000);
+    assert_eq!(publisher.ask(&mut world, &["PUBLISH", &channel, "second"]), ":0\r\n");
+    world.end_all(&spares[..1], MachineState::PoweredOff);
+    world.start_all(&spares[..1]);
+    world.wait(8000);
+    assert_has_message_or_is_closed(subscriber, &mut world, "second");
+}
+
+#[test]
+fn no_event_of_a_former_owner_is_delivered_behind_a_later_one_of_its_key() {
+    let mut world = quiet_cluster();
+    world.repeat_admin_request(&AdminRequest::SetKeyEventScope(KeyEventScope::Cluster)).unwrap();
+    let (key, former, spare) = (world.key_at(0), world.holder(0), world.spares()[2]);
+    let [writer, subscriber] = [former, spare].map(|it| DirectClient::connect_to(&mut world, it));
+    assert_eq!(
+        writer.ask(&mut world, &["CONFIG", "SET", "notify-keyspace-events", "KA"]),
+        "+OK\r\n"
+    );
+    subscriber.ask(&mut world, &["SUBSCRIBE", &format!("__keyspace@0__:{key}")]);
+    assert_eq!(writer.ask(&mut world, &["SET", &key, "1"]), "+OK\r\n");
+    assert!(subscriber.take_replies(&mut world).contains("set"));
+
+    world.cut(&[former], &[spare], 4000);
+    assert_eq!(writer.ask_briefly(&mut world, &["INCR", &key], millis(50)), ":2\r\n");
+    world.cut(&[former], &[&CONTROLLERS[..], &world.nodes_except(&[former])].concat(), 3500);
+    world.wait(2500);
+    let at_heir = DirectClient::connect(&mut world, &key);
+    assert_eq!(at_heir.ask(&mut world, &["DEL", &key]), ":1\r\n");
+    world.wait(6000);
+    let heard = subscriber.take_replies(&mut world);
+    assert!(heard.ends_with("del\r\n"), "{heard}");
 }
