@@ -24,14 +24,9 @@ impl Interests {
         self.callers.iter().copied()
     }
 
-    /// The former owners of a lane that may still answer lookups, by an older map.
-    pub fn former_homes(
-        &self,
-        lane: LaneId,
-        peers: &Peers<'_>,
-    ) -> impl Iterator<Item = NodeId> + use<'_> {
-        let owner = peers.map.owner(lane).node;
-        self.listers.get(&lane).into_iter().flatten().copied().filter(move |&node| node != owner)
+    /// The nodes that may answer lookups for a lane: its owner, and former owners that go by an older map.
+    pub fn listers_of(&self, lane: LaneId) -> impl Iterator<Item = NodeId> {
+        self.listers.get(&lane).into_iter().flatten().copied()
     }
 
     /// A node has shown that it has the present map.

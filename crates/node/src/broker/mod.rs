@@ -361,10 +361,9 @@ impl Broker {
         let topics = self.unconfirmed.remove(&id).expect("only subscriptions are confirmable");
         let lanes = BTreeSet::from_iter(topics.iter().map(|it| peers.home_lane(it.0, &it.1)));
         let mut subjects = Vec::from_iter(lanes.iter().flatten().map(|&it| Subject::Listed(it)));
-        // A former owner may still be answering, by an older map.
-        let former_homes =
-            lanes.iter().flatten().flat_map(|&it| self.interests.former_homes(it, peers));
-        let mut homes = BTreeSet::from_iter(former_homes);
+        // A former owner may still be answering, by an older map. The present one may become that during the wait.
+        let listers = lanes.iter().flatten().flat_map(|&lane| self.interests.listers_of(lane));
+        let mut homes = BTreeSet::from_iter(listers);
         if lanes.contains(&None) {
             let owners = peers.map.slots.iter().map(|range| peers.map.owner(range.lane).node);
             homes.extend(owners.chain(self.interests.callers()));
