@@ -123,6 +123,7 @@ What was decided.
 - [1062 Two findings of the ten hosts](1062-two-findings-of-the-ten-hosts.md). An heir took its new clients for a surge, and a pause tipped a noisy node into probation; both causes are read from the logs and the code, and shown only in models.
 - [1063 A restart with no ASK](1063-a-restart-with-no-ask.md). A restarted node gets its data lanes in one version, and is shown to clients only once it has read that, so a rolling restart refuses no write; with eight cores a pod then meets nearly every goal.
 - [1076 A node that was set back filled new parities](1076-a-snapshot-that-filled-new-parities.md). While a node waits to learn whether it has been set back to a snapshot, it now helps no new holder to become whole.
+- [1201 A panic costs one request](1201-a-panic-costs-one-request.md). A panic in a command or in maintenance rolls back one transaction, where it used to end the owner and then each heir.
 
 ## State directories
 
@@ -389,6 +390,7 @@ What was decided.
 - [1091 `XREAD $` after a move, and drafts in `DBSIZE`](1091-a-dollar-after-a-move.md). A gateway turns `$` into an id before it waits, a node goes on answering `MOVED` as Redis does, and a lane's header counts its drafts.
 - [1092 A gateway divides only what caches send](1092-a-gateway-divides-only-what-caches-send.md). A transaction on several slots is refused unless it only reads, or only sets, expires and deletes keys.
 - [1093 Two million members](1093-two-million-members.md). Searches of lists, reads of streams and payloads of up to 200 MiB now run in slices, while `SORT`, and pops or samples of very many members at once, are still refused. *Open.*
+- [1200 A cursor that survives packing](1200-a-cursor-that-survives-packing.md). A cursor means "the members whose names hash to at least this" in both forms of a collection, and a draft refuses members that come out of order.
 
 ## Credentials and hostile input
 
@@ -408,6 +410,7 @@ What was decided.
 - [361 A huge object was read whole](361-a-huge-object-was-read-whole.md). Manifests, parts and headers have a bound, and logs are read in pieces.
 - [467 A dry run with no rights](467-a-dry-run-with-no-rights.md). A forbidden write only has its keys looked up.
 - [752 Typed files are read as they were meant, or refused](752-typed-files-are-read-as-meant.md). One reader decodes every typed file, a secret is never tidied, and an ambiguous line is refused by its number.
+- [1254 No rewrite of a configuration with secrets](1254-no-rewrite-of-a-configuration-with-secrets.md). `cut-over` put the source's password into a file that everybody could read, so it now refuses such a rewrite unless the operator allows it.
 
 ## Backups, and moving in
 
@@ -461,12 +464,32 @@ What was decided.
 - [1000 A fence that outlasts a restart](1000-a-fence-that-outlasts-a-restart.md). Each server of the source saves its fence, `cut-over` refuses a server that cannot, and a write that gets through all the same is reported and kept.
 - [1001 A beacon in the bucket](1001-a-beacon-in-the-bucket.md). One owner rewrites an object that all read, so a swapped bucket is noticed in half a minute, and each survey lists only one lane.
 - [1090 The source is usable at any moment](1090-the-source-is-usable-at-any-moment.md). The fence also takes away the commands that name no key, and a long list, stream or string is locked while it is read for the way back.
+- [1202 Sets that were saved out of order](1202-sets-that-were-saved-out-of-order.md). A collection that release 0.2.0 saved with members twice is found by an audit, refused by name, reported by `backup verify`, and repaired by a restore.
+- [1250 No server of a source is believed alone](1250-no-server-of-a-source-is-believed-alone.md). Both switches ran against a master that Sentinel had replaced, so they now ask every server that the map remembers, and refuse unless all agree.
+- [1251 A saved fence and the append-only file](1251-a-saved-fence-and-the-append-only-file.md). A fenced source dropped the transactions of its append-only file at a restart, so the file is now rewritten before the fence is saved.
+- [1252 `go-back` checks as much when it is run again](1252-go-back-checks-as-much-when-it-is-run-again.md). A second `go-back` opened a source that had crashed since the comparison, so the map now records which masters were compared.
+- [1253 Stray writes are recorded in the map](1253-stray-writes-are-recorded-in-the-map.md). Writes that had passed the fence were forgotten in a restart or overwritten between two patrols, so the map now records them, and the sender looks before each batch.
+- [1255 An eviction voids the way back](1255-an-eviction-voids-the-way-back.md). `go-back --compare` succeeded though the source had evicted keys, so an eviction now has every key sent again.
+- [1256 An error is no death of a cluster](1256-an-error-is-no-death-of-a-cluster.md). `go-back --from` opened the source whenever it could not ask a controller, so it now looks for living nodes.
+- [1257 A fence names its job](1257-a-fence-names-its-job.md). Cancelling a rehearsal opened a source that the real move had closed, so only the job that raised a fence now lowers it.
+- [1258 An unsaved fence is not saved](1258-an-unsaved-fence-is-not-saved.md). `--unsaved-fence` saved the fence all the same, so the choice is now in the map, where the nodes read it too.
+- [1259 A fence ends waiting clients](1259-a-fence-ends-waiting-clients.md). Redis 7.0 served clients that were blocked before the fence, so raising a fence now closes their connections.
+- [1260 Replicas of replicas are fenced](1260-replicas-of-replicas-are-fenced.md). A replica of a replica was never fenced, so a survey now follows every server's master and replicas.
+- [1261 The pause of a switch has one deadline](1261-the-pause-of-a-switch-has-one-deadline.md). A frozen replica kept both sides closed for 3.1 s, so every wait between closing one side and deciding the move now ends at one deadline.
+- [1262 A fence covers channels and listings](1262-a-fence-covers-channels-and-listings.md). The fenced source still served subscribers, `KEYS` and `SCAN`, so the fence now takes those away too.
+- [1263 A failed save of the opened source is reported](1263-a-failed-save-of-the-opened-source-is-reported.md). `go-back` hid that the source could not save its users, so it now fails and names the server.
+- [1264 A new user is no breach](1264-a-new-user-is-no-breach.md). Adding a user to the source was reported as stray writes, so writes are now counted from the last patrol.
+- [1265 A replayed consumer is seen now](1265-a-replayed-consumer-is-seen-now.md). A consumer that was made during an import had been idle since 1970, so `XGROUP` is now replayed with the real time.
+- [1266 A switch outlasts the source's timeout](1266-a-switch-outlasts-the-sources-timeout.md). `cut-over` always failed if its comparison outlasted the source's `timeout`, so it now connects again.
+- [1267 Keys are copied in place of a command](1267-keys-are-copied-in-place-of-a-command.md). One command on a large value stopped an import, so a command that a lane refuses now has its keys copied from the master.
+- [1268 A range of names among different scores](1268-a-range-of-names-among-different-scores.md). `ZREMRANGEBYLEX` removed other members than at the source, so a name is now sought over the ranks, and an import copies such a set.
 
 ## Stored formats and upgrades
 
 - [740 The upgrade from the first release](740-the-upgrade-from-the-first-release.md). The protocol breaks once, and each process converts the map that release 0.1.0 stored as it reads it, so the upgrade is to stop everything and start the new build on the same directories.
 - [741 Everything stored has a version](741-everything-stored-has-a-version.md). Bytes whose checksum is right and which cannot be read are another build's, so a process says that and stops before it changes anything.
 - [890 The versions of RDB](890-the-versions-of-rdb.md). Read every version of RDB that is current, and refuse an unknown type by its name rather than a file by its number.
+- [1203 A list counts its elements](1203-a-list-counts-its-elements.md). A packed list's length is counted from its elements, and no longer worked out from a statistic that a far expiry drops.
 
 ## Operating
 

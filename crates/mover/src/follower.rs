@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use cluster::{ImportPhase, ShardState};
 use import::{
-    FeedError, FeedRequest, ShardFeed, SnapshotError, SnapshotReader, StreamReader, StreamStep,
+    FeedError, FeedRequest, KeyCopies, ShardFeed, SnapshotError, SnapshotReader, StreamReader,
+    StreamStep,
 };
 
 use crate::connection::Connection;
@@ -44,15 +45,18 @@ const MAX_LAG_SAMPLES: usize = 1024;
 struct Attempts {
     /// Whether the marks must not be resumed from.
     must_copy: bool,
+    /// Whether the operator has asked for a new copy, whatever the master has become.
+    is_copy_wanted: bool,
     copy_delay: Duration,
     /// When the lanes last had every write, as far as this worker knows.
     caught_up_at: Instant,
 }
 
 /// Follows the shard until the node stops the worker, or the shard has something that cannot be applied.
-pub fn run(mut worker: Worker, must_copy: bool) {
+pub fn run(mut worker: Worker, is_copy_wanted: bool) {
     let mut attempts = Attempts {
-        must_copy,
+        must_copy: is_copy_wanted,
+        is_copy_wanted,
         copy_delay: Duration::ZERO,
         caught_up_at: Instant::now().checked_sub(UNKNOWN_LAG).unwrap_or_else(Instant::now),
     };
@@ -75,9 +79,13 @@ pub fn run(mut worker: Worker, must_copy: bool) {
 fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
     let Attempt { table, mut lanes, source, mut master, info } = worker.connect()?;
     let marks = lanes.inspect(table.parts(), FAILOVER_PATIENCE)?.into_iter().map(|it| it.mark);
-    let mut feed = ShardFeed::new(table, marks);
+    let mut feed = ShardFeed::new(table, marks, random_name());
     let lineage = info.lineage();
-    let offset = feed.resume(&lineage).filter(|_| !attempts.must_copy);
+    let offset = feed.resume(&lineage);
+    if offset.is_none() && !attempts.is_copy_wanted {
+        feed.check_replaceable(&lineage, &worker.record()?.histories)?;
+    }
+    let offset = offset.filter(|_| !attempts.must_copy);
     let mut follower = Follower { worker, lanes, feed, blocked_since: None };
     if offset.is_none() {
         follower.await_turn_to_copy(attempts)?;
@@ -103,6 +111,7 @@ fn attempt(worker: &mut Worker, attempts: &mut Attempts) -> anyhow::Result<()> {
             follower.feed.begin_streaming(id, offset);
             follower.settle()?;
             attempts.must_copy = false;
+            attempts.is_copy_wanted = false;
             id
         }
         _ => bail!("it answered PSYNC with {answer:.200?}"),
@@ -144,10 +153,9 @@ impl Follower<'_> {
             progress.total_keys = total_keys;
             progress.seconds_left = None;
         });
-        let name = random_name();
-        self.feed.begin_clearing(&name);
+        self.feed.begin_clearing();
         self.settle()?;
-        self.feed.begin_copying(&name);
+        self.feed.begin_copying();
 
         let header = read_line(master)?;
         ensure!(header.starts_with('$'), "it sent {header:.200?} in place of a snapshot");
@@ -229,6 +237,7 @@ impl Follower<'_> {
                 master.consume(master.unread().len());
             }
             self.receive(round, stream.held_bytes() + master.held_bytes())?;
+            self.copy_stale_keys(&mut observer, id)?;
 
             let saved = self.feed.saved_position();
             if acks.is_due() {
@@ -246,11 +255,30 @@ impl Follower<'_> {
                     .state
                     .update(|progress| (progress.lag_ms, progress.lag_bytes) = lag.behind(saved));
             }
-            self.worker.check_master(source, &master.address)?;
+            self.worker.check_master(info.run_id())?;
             if start.elapsed() > STEADY_TIME {
                 attempts.copy_delay = Duration::ZERO;
             }
         }
+    }
+
+    /// Asks the master, whose replication id must still be `id`, for the keys of commands that cannot be replayed.
+    fn copy_stale_keys(&mut self, master: &mut Connection, id: &str) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while let Some(keys) = self.feed.wanted_keys()
+            && (self.feed.queued_bytes() < self.worker.budget_bytes())
+            && (began.elapsed() < ACK_INTERVAL)
+        {
+            let (info, values) = source::dump_at_once(master, keys)?;
+            let is_same = info.is_master() && (info.lineage().id == id);
+            let offset = info.offset();
+            ensure!(
+                is_same && (offset >= self.feed.position()),
+                "it has been replaced as the master"
+            );
+            self.feed.handle_copies(KeyCopies { offset, values })?;
+        }
+        Ok(())
     }
 
     /// Sends rounds until every mark shows all that has been read.

@@ -8,7 +8,7 @@ use super::SEARCH_NS;
 use crate::block::RecordKind;
 use crate::entry::ValueKind;
 use crate::key::LookupKey;
-use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS};
+use crate::large::{FoundMember, LargeCollection, READ_AHEAD_MEMBERS, name_order};
 use crate::member::{Direction, Member, packed_members, weight_of};
 use crate::memory::{TxnAbort, TxnMemory};
 use crate::meter::{ValueError, WorkMeter};
@@ -27,6 +27,7 @@ pub struct CollectionView<'a, M> {
     pub(super) content: Content<'a>,
     pub(super) key_expires_at_ms: Option<u64>,
     pub(super) is_compressed: bool,
+    seed: u64,
     meter: &'a M,
     /// The number of a packed collection's members, once a search has passed them all.
     counted: Cell<Option<usize>>,
@@ -50,17 +51,20 @@ impl Keyspace<'_> {
         kind: ValueKind,
         meter: &'a M,
     ) -> Result<CollectionView<'a, M>, M::Error> {
-        let record = self.find_record(key.into())?;
+        let (key, seed) = (key.into(), self.hash_seed());
+        let record = self.find_record(key)?;
         let content = match record {
             None => Content::Packed(RecordKind::packed(kind), &[]),
             Some(record) if record.meta.kind.value_kind() != kind => {
                 return Err(ValueError::WrongKind.into());
             }
-            Some(record) if record.meta.kind.is_large() => Content::Large(
-                self.open()?.heap.large_collection(record)?.into(),
-                &*self.memory,
-                self.compressor.get().empty_scratch(),
-            ),
+            Some(record) if record.meta.kind.is_large() => {
+                let large = self.open()?.heap.large_collection(record)?;
+                if large.anchor.is_damaged() {
+                    return Err(meter.refuse_damaged(key.bytes()));
+                }
+                Content::Large(large.into(), &*self.memory, self.compressor.get().empty_scratch())
+            }
             Some(record) => {
                 let run = self.value_of(record)?;
                 meter.charge(run.len())?;
@@ -74,6 +78,7 @@ impl Keyspace<'_> {
             content,
             key_expires_at_ms,
             is_compressed,
+            seed,
             meter,
             counted,
             searches,
@@ -201,8 +206,11 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
     }
 
     /// Shows about `count` members from `cursor`, which starts at 0, and returns the next cursor,
-    /// or 0 at the end. A member that is there throughout is shown. A packed collection is shown
-    /// whole. A scan returns early rather than show much over `max_bytes`.
+    /// or 0 at the end. A scan returns early rather than show much over `max_bytes`.
+    ///
+    /// A cursor stands for the members whose [`name_order`] is at least that number, in either form of a
+    /// collection. So a member that is there throughout is shown exactly once, although maintenance may pack
+    /// the collection between two calls. A packed collection shows all of those at once, in its own order.
     pub fn scan(
         &self,
         cursor: u64,
@@ -210,10 +218,12 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
         max_bytes: usize,
         mut visit: impl FnMut(Member<'a>) -> Result<(), M::Error>,
     ) -> Result<u64, M::Error> {
-        let Content::Large(large, memory, scratch) = &self.content else {
-            return self.for_each(visit).map(|()| 0);
-        };
         let Ok(from) = u32::try_from(cursor) else { return Ok(0) };
+        let Content::Large(large, memory, scratch) = &self.content else {
+            let is_ahead = |name| from == 0 || name_order(name, self.seed) >= from;
+            self.for_each(|member| if is_ahead(member.name) { visit(member) } else { Ok(()) })?;
+            return Ok(0);
+        };
         let tree = &large.anchor.by_name;
         let first = tree.rank_of(*memory, &from.to_be_bytes(), &large.names)?;
         let (mut rank, mut bytes, mut last_entry) = (first, 0, None);
@@ -228,7 +238,9 @@ impl<'a, M: WorkMeter> CollectionView<'a, M> {
                     && let hash = large.names.hash_in(entry)
                     && hash != large.names.hash_in(last)
                 {
-                    return Ok(u32::from_be_bytes(hash).into());
+                    // Its reader would go round for ever in a collection that no audit has reached yet.
+                    let next = Some(u32::from_be_bytes(hash)).filter(|&next| next > from);
+                    return Ok(next.ok_or(TxnAbort::DamagedValue)?.into());
                 }
                 self.meter.charge(VISIT_NS + entry.key.len() + entry.value.len())?;
                 (rank, bytes) = (rank + 1, bytes + entry.key.len() + entry.value.len());

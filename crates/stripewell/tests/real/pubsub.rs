@@ -191,8 +191,9 @@ fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
         let mut client = RawClient::connect(cluster.address(node))?;
         let Ok(tag) = client.own_key() else { continue };
         let keys = Vec::from_iter((0..4000).map(|number| format!("{{{tag}}}{number:01000}")));
-        for key in &keys {
-            assert_eq!(client.call(&["SET", key, "1"])?, "OK");
+        for some in keys.chunks(200) {
+            let pairs = some.iter().flat_map(|key| [key, "1"]);
+            assert_eq!(client.call(&Vec::from_iter(["MSET"].into_iter().chain(pairs)))?, "OK");
         }
         owners.push((client, keys));
     }

@@ -8,7 +8,7 @@ use testkit::ReservedPort;
 use super::*;
 use crate::tls::TestCertificates;
 
-fn expect_refusal(cluster: &TestCluster, words: &[&str], phrases: &[&str]) -> Result<()> {
+pub fn expect_refusal(cluster: &TestCluster, words: &[&str], phrases: &[&str]) -> Result<()> {
     let error =
         format!("{:#}", cluster.run(words).err().context(format!("{words:?} has succeeded"))?);
     ensure!(phrases.iter().all(|phrase| error.contains(phrase)), "{error}");
@@ -153,7 +153,9 @@ fn a_source_is_reached_with_tls_and_a_password_that_shows_nowhere() -> Result<()
     let mut shown = cluster.run(&words)?;
     fs::remove_file(file)?;
     kill_worker(&mut cluster, 0)?;
-    shown += &switch(&cluster, "cut-over")?;
+    expect_refusal(&cluster, &["cut-over"], &["`mover`", "--rewrite-config"])?;
+    shown +=
+        &wait_for("cut-over", TEST_TIMEOUT, || cluster.run(&["cut-over", "--rewrite-config"]))?;
     shown += &cluster.status()?.to_string();
     shown += &switch(&cluster, "go-back")?;
     ensure!(shown.contains("3,807 keys matched"), "{shown}");
@@ -176,5 +178,27 @@ fn no_client_can_send_an_imports_requests() -> Result<()> {
             .starts_with("-NOPERM")
     );
     ensure!(client.call(&["AUTH", "stripewell import", ""])?.starts_with("-WRONGPASS"));
+    Ok(())
+}
+
+#[test]
+fn the_key_at_which_an_import_stops_is_in_no_page_and_no_log() -> Result<()> {
+    const KEY: &str = "session:9f8e7d6c";
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, &format!("SET {KEY} token"))?;
+    source.call(0, &format!("COPY {KEY} elsewhere"))?;
+    source_faults::await_problem(&cluster, KEY)?;
+    let page = crate::fixture::await_response(
+        &cluster,
+        ProcessId::Controller(0),
+        "/view.json",
+        "has stopped",
+    )?;
+    ensure!(!page.contains(KEY), "{page}");
+    for node in cluster.nodes() {
+        ensure!(!cluster.supervised(ProcessId::Node(node)).process().log().contains(KEY));
+    }
     Ok(())
 }

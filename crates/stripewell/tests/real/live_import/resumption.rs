@@ -70,6 +70,7 @@ fn a_promoted_replica_that_has_every_write_is_followed_with_no_copy() -> Result<
     source.kill_without_loss(0, replica)?;
     source.call(replica, "REPLICAOF NO ONE")?;
     source.call(replica, "INCR counter:1")?;
+    cluster.run(&["import", "--without", &source.address(0)])?;
     cut_over_and_compare(&cluster, &source, replica)?;
     ensure!(source.figure(replica, "sync_full")? == 0);
     Ok(())
@@ -94,6 +95,7 @@ fn writes_that_a_failover_of_the_source_has_lost_are_taken_back() -> Result<()> 
     source.process(0).kill();
     // The new master's stream grows past the lanes' marks, so that only its history tells the two apart.
     source.call(replica, &format!("SET kept {}", "x".repeat(1000)))?;
+    cluster.run(&["import", "--without", &source.address(0)])?;
     cut_over_and_compare(&cluster, &source, replica)
 }
 
@@ -149,5 +151,22 @@ fn an_import_stays_within_the_bound_on_memory() -> Result<()> {
         let index = cluster.node_at(&node.address).context("no such node")?;
         check_peak(&cluster, index, promised_bytes(lane_bytes, 4))?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_consumer_that_is_made_during_an_import_has_just_been_seen() -> Result<()> {
+    let source = SourceServers::single(redis_server::valkey_program(), "")?;
+    let cluster = TestCluster::start(small_plan())?;
+    cluster.run(&["import", "--from", &source.address(0)])?;
+    source.call(0, "XGROUP CREATE jobs workers $ MKSTREAM")?;
+    source.call(0, "XGROUP CREATECONSUMER jobs workers fresh")?;
+    switch(&cluster, "cut-over")?;
+    let mut client = ClusterClient::new(&cluster.target(), TEST_TIMEOUT);
+    let (slot, mut question) = (Slot(commands::slot_of(b"jobs").0), redis::cmd("XINFO"));
+    question.arg("CONSUMERS").arg("jobs").arg("workers");
+    let consumers = wait_for("the consumers", TEST_TIMEOUT, || Ok(client.ask(slot, &question)?))?;
+    let consumers: Vec<BTreeMap<String, Value>> = redis::from_redis_value(consumers)?;
+    ensure!(matches!(consumers[0]["idle"], Value::Int(..3_600_000)), "{consumers:?}");
     Ok(())
 }
