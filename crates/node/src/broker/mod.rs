@@ -24,6 +24,7 @@ mod feeds;
 mod interests;
 mod lookups;
 mod peers;
+mod strangers;
 mod timers;
 mod witnesses;
 
@@ -40,6 +41,7 @@ use self::feeds::Feeds;
 use self::interests::Interests;
 use self::lookups::{Asker, Lookups, Subject};
 pub use self::peers::Peers;
+use self::strangers::Strangers;
 use self::witnesses::WitnessedBacklogs;
 use crate::ConnId;
 use crate::transport::PubSubMessage;
@@ -91,6 +93,7 @@ pub struct Broker {
     inbox: VecDeque<Arrival>,
     event_order: EventOrder,
     witnessed: WitnessedBacklogs,
+    strangers: Strangers,
     /// The connections whose subscriptions may have missed a message.
     in_doubt: Vec<ConnId>,
     inbox_bytes: usize,
@@ -324,6 +327,7 @@ impl Broker {
         self.review_questions(subscriptions, peers);
         self.lookups.doubts.review(&mut self.in_doubt, peers);
         self.witnessed.review(peers);
+        self.has_gap |= self.strangers.review(&self.interests, peers);
     }
 
     fn review_questions(&mut self, subscriptions: &Subscriptions, peers: &mut Peers<'_>) {
