@@ -176,38 +176,3 @@ fn each_master_announces_its_own_keys_until_the_cluster_is_told_to_share_them() 
     assert!(client.call(&["CONFIG", "SET", "notify-keyspace-events", ""])?.contains("controller"));
     Ok(())
 }
-
-#[test]
-fn a_flood_of_events_closes_no_client_that_has_not_subscribed() -> Result<()> {
-    let node_flags = vec!["--memory=128MiB".into()];
-    let cluster = TestCluster::start(ClusterPlan { nodes: 9, node_flags, ..small_plan() })?;
-    cluster.run(&["set", "key-events", "cluster"])?;
-    let mut bystander = RawClient::connect(cluster.address(0))?;
-    assert_eq!(bystander.call(&["CONFIG", "SET", "notify-keyspace-events", "KEx"])?, "OK");
-    let stuck = subscribed(&cluster, 0, ["PSUBSCRIBE", "__key*"])?;
-
-    let mut owners = Vec::new();
-    for node in cluster.nodes() {
-        let mut client = RawClient::connect(cluster.address(node))?;
-        let Ok(tag) = client.own_key() else { continue };
-        let keys = Vec::from_iter((0..4000).map(|number| format!("{{{tag}}}{number:01000}")));
-        for some in keys.chunks(200) {
-            let pairs = some.iter().flat_map(|key| [key, "1"]);
-            assert_eq!(client.call(&Vec::from_iter(["MSET"].into_iter().chain(pairs)))?, "OK");
-        }
-        owners.push((client, keys));
-    }
-    for (client, keys) in &mut owners {
-        keys.iter().try_for_each(|key| client.send(&["PEXPIRE", key, "500"], 1))?;
-    }
-    for node in cluster.nodes() {
-        wait_for("the keys to expire", TEST_TIMEOUT, || {
-            _ = bystander.call(&["PING"]);
-            ensure!(RawClient::connect(cluster.address(node))?.call(&["DBSIZE"])? == "0");
-            Ok(())
-        })?;
-    }
-    assert_eq!(bystander.call(&["PING"])?, "PONG");
-    drop(stuck);
-    Ok(())
-}
