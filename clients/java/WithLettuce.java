@@ -1,3 +1,5 @@
+import static io.lettuce.core.ClientOptions.DisconnectedBehavior.REJECT_COMMANDS;
+
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -21,19 +23,19 @@ public class WithLettuce {
             .dynamicRefreshSources(false)
             // To close the connection to a replaced node would send its unanswered commands to the next.
             .closeStaleConnections(false);
-    client.setOptions(
+    var options =
         ClusterClientOptions.builder()
             .socketOptions(SocketOptions.builder().connectTimeout(Duration.ofSeconds(1)).build())
-            // No command that a broken connection left unanswered is sent again.
-            .replayFilter(command -> true)
-            .topologyRefreshOptions(refresh.build())
-            .build());
+            .topologyRefreshOptions(refresh.build());
+    // No command that a broken connection left unanswered is sent again.
+    options.disconnectedBehavior(REJECT_COMMANDS);
+    client.setOptions(options.build());
     return client;
   }
 
   static RedisClient toGateway(String address) {
     var client = RedisClient.create("redis://" + address + "?timeout=5s");
-    client.setOptions(ClientOptions.builder().replayFilter(command -> true).build());
+    client.setOptions(ClientOptions.builder().disconnectedBehavior(REJECT_COMMANDS).build());
     return client;
   }
 

@@ -1,6 +1,5 @@
 """The settings of docs/develop.md for redis-py. With them it recovers quickly, and sends no write twice."""
 
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -10,7 +9,7 @@ from redis.backoff import ConstantBackoff
 from redis.cluster import ClusterNode, RedisCluster
 from redis.retry import Retry
 
-failures_by_node: Counter[tuple[str, int]] = Counter()
+failed_nodes: set[tuple[str, int]] = set()
 
 
 class UncertainError(redis.RedisError):
@@ -20,14 +19,8 @@ class UncertainError(redis.RedisError):
 class SendOnce(redis.Connection):
     """Hides a lost reply from redis-py, which would send the request again. For TLS, derive from SSLConnection."""
 
-    known_failures = 0
-
     def connect(self) -> None:
-        # After a failure, each of the node's connections greets it anew. If that fails too, redis-py has sent
-        # nothing, and may safely look for the next owner.
-        if self.known_failures != (failures := failures_by_node[self.host, self.port]):
-            self.known_failures = failures
-            self.disconnect()
+        # No request has been sent yet, so redis-py may try again.
         try:
             super().connect()
         except UncertainError as error:
@@ -49,15 +42,24 @@ class SendOnce(redis.Connection):
             # Their subclasses are replies, such as LOADING.
             if type(error) not in (redis.ConnectionError, redis.TimeoutError):
                 raise
-            failures_by_node[self.host, self.port] += 1
+            failed_nodes.add((self.host, self.port))
             raise UncertainError(f"UNCERTAIN {error}") from error
+
+
+class SendOnceInCluster(SendOnce):
+    def connect(self) -> None:
+        # redis-py refreshes its map only after an error. So it hears of the failure before the next request is sent.
+        if (self.host, self.port) in failed_nodes:
+            failed_nodes.discard((self.host, self.port))
+            raise redis.ConnectionError("this node has just lost a reply")
+        super().connect()
 
 
 def to_cluster(addresses: list[str]) -> RedisCluster:
     seeds = [address.rsplit(":", 1) for address in addresses]
     return RedisCluster(
         startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
-        connection_class=SendOnce,
+        connection_class=SendOnceInCluster,
         socket_timeout=1,
         socket_connect_timeout=1,
         retry=Retry(ConstantBackoff(0.1), 10),

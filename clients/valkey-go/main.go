@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,9 +15,11 @@ import (
 
 func main() {
 	ctx := context.Background()
-	// The library finds out by itself that a gateway has no cluster mode.
-	addresses := slices.DeleteFunc(os.Args[1:], func(word string) bool { return word == "--gateway" })
-	cluster, err := valkey.NewClient(valkey.ClientOption{InitAddress: addresses})
+	option := valkey.ClientOption{InitAddress: os.Args[1:]}
+	if os.Args[1] == "--gateway" {
+		option = valkey.ClientOption{InitAddress: os.Args[2:], DisableCache: true}
+	}
+	cluster, err := valkey.NewClient(option)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -87,7 +87,7 @@ pub struct MultiQueue {
     /// A command was refused, so `EXEC` must run none. Redis calls this state dirty too.
     pub dirty: bool,
     /// What [`admit_transaction`](crate::CommandHost::admit_transaction) has said, if it has been asked.
-    pub admission: Option<Result<(), crate::HostError>>,
+    pub admission: Option<Result<(), crate::host::HostError>>,
 }
 
 #[derive(Default)]
