@@ -22,18 +22,23 @@ impl NodeSizes {
 
     /// The sizes of `map`'s members.
     pub fn of(map: &ClusterMap) -> Self {
-        let rooms = map.members.values().filter_map(|member| room_bytes(&member.profile));
+        let rooms = map.members.values().filter_map(|it| it.profile.memory_bytes).map(room_bytes);
         Self { largest_bytes: rooms.max().unwrap_or(1) }
     }
 
     /// A member's room for lanes, from 1 to [`Self::FULL`].
     pub fn size(self, member: &NodeProfile) -> u32 {
-        let share = room_bytes(member).map_or(1.0, |it| it as f64 / self.largest_bytes as f64);
+        member.memory_bytes.map_or(Self::FULL, |bytes| self.size_of_memory(bytes))
+    }
+
+    /// The size of a node with this much memory.
+    pub fn size_of_memory(self, memory_bytes: u64) -> u32 {
+        let share = room_bytes(memory_bytes) as f64 / self.largest_bytes as f64;
         ((share * f64::from(Self::FULL)).round() as u32).clamp(1, Self::FULL)
     }
 }
 
-fn room_bytes(profile: &NodeProfile) -> Option<u64> {
+fn room_bytes(memory_bytes: u64) -> u64 {
     // Simulated nodes have less memory than a real program takes.
-    profile.memory_bytes.map(|bytes| lane_share(bytes).max(bytes / 8).max(1))
+    lane_share(memory_bytes).max(memory_bytes / 8).max(1)
 }

@@ -1,6 +1,6 @@
 //! When a controller leaves decisions to another, which has contradicted it.
 //!
-//! It defers until it hears most nodes itself, or for [`DEPARTURE_TIMEOUT`]. After that a controller on the
+//! It defers until it hears most of the cluster itself, or for [`DEPARTURE_TIMEOUT`]. After that a controller on the
 //! lesser side of a partition still changes nothing, since it has no quorum. But an operator may then ask it
 //! to accept the loss of the other side.
 

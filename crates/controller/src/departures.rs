@@ -21,8 +21,13 @@ pub(crate) fn record_departures(old: &ClusterMap, next: &mut ClusterMap, unix_s:
     for (node, member) in &next.members {
         if !is_up(member) && old.members.get(node).is_some_and(is_up) && !is_succeeded(*node, old) {
             let Member { profile, pod, .. } = member.clone();
-            let departure =
-                Departure { host: profile.host, rack: profile.rack, pod, since_unix_s: unix_s };
+            let departure = Departure {
+                host: profile.host,
+                rack: profile.rack,
+                pod,
+                since_unix_s: unix_s,
+                memory_bytes: profile.memory_bytes,
+            };
             departures.insert(profile.client_address, departure);
         }
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use cluster::{ClusterMap, NodeId, NodeProfile, ToNode, VoteAnswer};
 use probes::{RarePath, reach};
 
-use crate::sessions::{MapRelation, NodeRecord};
+use crate::sessions::NodeRecord;
 use crate::{Controller, ControllerOutput};
 
 /// A vote that has been open for this long has been left unfinished by its controller.
@@ -32,13 +32,12 @@ impl Controller {
         self.turnout != Turnout::NoQuorum
     }
 
-    /// The nodes that are heard, directly or through their peers, and could vote on a successor of `map`.
+    /// See [`NodeSessions::electorate`](crate::sessions::NodeSessions::electorate).
     pub(crate) fn electorate<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = &'a NodeProfile> {
-        let heard = self.nodes.heard(self.now).map(|(_, record)| record);
-        heard.filter(|it| it.map_relation(Some(map)) != MapRelation::Forked).map(|it| &it.profile)
+        self.nodes.electorate(map, self.now)
     }
 
     /// The members that must be heard, or be known to have stopped, for a quorum. There are none if the

@@ -30,6 +30,22 @@ pub struct ClusterLayout {
     pub racks: Option<usize>,
     /// How many hosts are absent at first, and may join later.
     pub late_hosts: usize,
+    pub imbalance: Imbalance,
+}
+
+/// How the first hosts differ from the others. They can have most of the nodes, though never most of a stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Imbalance {
+    None,
+    /// Each of these hosts has so many more nodes.
+    LargeHosts {
+        hosts: usize,
+        extra_nodes: usize,
+    },
+    /// These hosts are all in the first rack, and the others are spread over the racks evenly.
+    LargeRack {
+        hosts: usize,
+    },
 }
 
 impl ClusterLayout {
@@ -55,24 +71,57 @@ impl ClusterLayout {
             nodes_per_host,
             racks: rng.chance(0.35).then(|| rng.pick(&[fewest_racks, fewest_racks + 1, any_racks])),
             late_hosts: rng.pick(&[0, 1, 2]),
+            imbalance: Imbalance::None,
+        }
+    }
+
+    /// Enlarges a rack, or else up to m hosts, until they have about half of the nodes or more.
+    pub fn unbalance(&mut self, rng: &mut SimRng) {
+        self.nodes_per_host = 1;
+        if self.racks.is_some() {
+            let hosts = rng.between(self.pod_hosts / 3, self.pod_hosts * 2 / 3);
+            self.pod_hosts += hosts;
+            self.imbalance = Imbalance::LargeRack { hosts };
+        } else {
+            let hosts = rng.between(1, self.code.m.into());
+            let extra_nodes = self.pod_hosts / hosts - rng.between(0, 1);
+            self.imbalance = Imbalance::LargeHosts { hosts, extra_nodes };
         }
     }
 
     pub fn of_one_stripe(code: ErasureCode, pod_hosts: usize) -> Self {
-        Self { code, stripes: 1, pods: 1, pod_hosts, nodes_per_host: 1, racks: None, late_hosts: 1 }
+        Self {
+            code,
+            stripes: 1,
+            pods: 1,
+            pod_hosts,
+            nodes_per_host: 1,
+            racks: None,
+            late_hosts: 1,
+            imbalance: Imbalance::None,
+        }
     }
 
     /// The addresses of the nodes that form the cluster.
     pub fn initial_nodes(self) -> impl Iterator<Item = NodeAddress> {
-        (0..self.pods * self.pod_hosts * self.nodes_per_host).map(NodeAddress)
+        (0..self.nodes_on_first(self.pods * self.pod_hosts)).map(NodeAddress)
     }
 
     pub fn node_addresses(self) -> impl Iterator<Item = NodeAddress> {
-        (0..(self.pods * self.pod_hosts + self.late_hosts) * self.nodes_per_host).map(NodeAddress)
+        (0..self.nodes_on_first(self.pods * self.pod_hosts + self.late_hosts)).map(NodeAddress)
+    }
+
+    fn nodes_on_first(self, host_count: usize) -> usize {
+        let extra_nodes = match self.imbalance {
+            Imbalance::LargeHosts { hosts, extra_nodes } => hosts.min(host_count) * extra_nodes,
+            Imbalance::None | Imbalance::LargeRack { .. } => 0,
+        };
+        host_count * self.nodes_per_host + extra_nodes
     }
 
     pub fn host(self, node_address: NodeAddress) -> usize {
-        node_address.0 / self.nodes_per_host
+        let is_on = |host: &usize| node_address.0 < self.nodes_on_first(host + 1);
+        (0..=node_address.0).find(is_on).expect("every host has a node")
     }
 
     /// The nodes that share a host with this one, and it among them.
@@ -81,7 +130,11 @@ impl ClusterLayout {
     }
 
     pub fn rack(self, node_address: NodeAddress) -> Option<usize> {
-        self.racks.map(|racks| self.host(node_address) % racks)
+        let in_first_rack = match self.imbalance {
+            Imbalance::LargeRack { hosts } => hosts,
+            Imbalance::None | Imbalance::LargeHosts { .. } => 0,
+        };
+        self.racks.map(|racks| self.host(node_address).saturating_sub(in_first_rack) % racks)
     }
 }
 

@@ -167,7 +167,7 @@ fn nodes_replaced_in_a_congestion_of(hosts: usize) -> usize {
         let stalled = links.iter().filter(|&&(one, other)| (one + other) % hosts == round % hosts);
         let stalled = stalled.filter(|&&link| link != (1, 0));
         if round == 10 {
-            assert_eq!(cluster.ever_away(), []);
+            assert_eq!(cluster.ever_away(), [0_u64; 0]);
             cluster.cut(0, 1);
         }
         stalled.clone().for_each(|&(one, other)| cluster.cut(one, other));
@@ -194,7 +194,7 @@ fn congested_at(hosts: usize, factor: u64) -> TestCluster {
     for peer in (2..8).cycle().take(20) {
         stall_briefly(&mut cluster, hosts, peer);
     }
-    assert_eq!(cluster.ever_away(), []);
+    assert_eq!(cluster.ever_away(), [0_u64; 0]);
     cluster
 }
 
@@ -213,14 +213,14 @@ fn congestion_at_one_or_two_busy_hosts_is_not_taken_for_their_failure() {
         cluster.cut(0, 2);
         cluster.nodes.iter_mut().for_each(|node| node.slow_peers.push((NodeId(0), ms(300))));
         cluster.run(ms(5000));
-        assert_eq!(cluster.ever_away(), [], "a living node was replaced");
+        assert_eq!(cluster.ever_away(), [0_u64; 0], "a living node was replaced");
         assert_eq!(cluster.map(), before);
 
         // A full link holds up heartbeats too.
         let mut cluster = congested_at(hosts, 3);
         cluster.set([0], Paused);
         cluster.run(ms(2500));
-        assert_eq!(cluster.ever_away(), []);
+        assert_eq!(cluster.ever_away(), [0_u64; 0]);
     }
 }
 
@@ -247,7 +247,7 @@ fn known_bug_a_queue_that_forms_at_once_is_taken_for_silence() {
     cluster.nodes[0].client_bytes_per_s = 9_000_000;
     cluster.set([0], Paused);
     cluster.run(ms(700));
-    assert_eq!(cluster.ever_away(), [], "a living node was replaced");
+    assert_eq!(cluster.ever_away(), [0_u64; 0], "a living node was replaced");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod backups;
 mod congestion;
 mod detection;
 mod formation;
+mod full_clusters;
 mod groups;
 mod growth;
 mod hiccups;

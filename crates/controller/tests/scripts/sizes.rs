@@ -90,3 +90,28 @@ fn the_moves_end_where_lanes_are_few_and_nodes_are_of_different_sizes() {
         cluster.settle();
     }
 }
+
+/// The hosts that fall silent have most of the nodes, but a stripe has only one lane on each, or m in their rack.
+#[test]
+fn large_hosts_and_zones_that_fall_silent_are_replaced() {
+    let three_two = ErasureCode { k: 3, m: 2 };
+    for (code, nodes_by_host, racks, silent_nodes) in [
+        (three_two, &[4, 4, 2, 2, 2][..], &[][..], 8),
+        (SIX_TWO, &[7, 7, 1, 1, 1, 1, 1, 1, 1, 1], &[], 14),
+        (FOUR_TWO, &[1; 9], &[0, 0, 0, 0, 0, 1, 1, 2, 2], 5),
+    ] {
+        let hosts = nodes_by_host.iter().enumerate().flat_map(|(host, &nodes)| vec![host; nodes]);
+        let profiles = Vec::from_iter(hosts.enumerate().map(|(node, host)| NodeProfile {
+            host: format!("h{host}"),
+            rack: racks.get(host).map(|rack| format!("r{rack}")),
+            ..profile(node, 1, None)
+        }));
+        let mut cluster = TestCluster::formed(code, profiles.into_iter());
+        cluster.set(0..silent_nodes, ProcessState::Paused);
+        cluster.run(ms(5000));
+
+        let kept_lanes: usize = (0..silent_nodes).map(|node| cluster.lanes(node)).sum();
+        assert_eq!(kept_lanes, 0, "{nodes_by_host:?}: {}", cluster.status().summary);
+        assert_eq!(cluster.status().suspended_reason, None);
+    }
+}

@@ -1,14 +1,16 @@
 //! How a node divides its memory, and the other bounds that follow from its settings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::{
-    COVERED_LANES, ClusterMap, LANE_OVERHEAD_BYTES, MemberState, NodeId, NodeProfile, NodeSizes,
-    PodId, SPARE_HOSTS, Stripe, lane_share, nodes_after_losses,
+    COVERED_LANES, ClusterMap, ErasureCode, LANE_OVERHEAD_BYTES, NodeId, NodeSizes, SPARE_HOSTS,
+    Stripe, lane_share, nodes_after_losses,
 };
 use stripe::Geometry;
 
+use crate::memory::pod_hosts::PodHosts;
+use crate::memory::pod_stripes::PodStripes;
 use crate::memory::rack_reserve::RackReserve;
 use crate::{NodeSettings, SizeProfile};
 
@@ -64,16 +66,18 @@ pub struct NodeLimits {
 /// How far a node's lanes may grow by writes.
 #[derive(Clone, Copy)]
 pub struct GrowthLimits {
+    /// The bound on all its lanes together.
     pub total_bytes: u64,
     /// The bound on one lane. A lost lane must fit into the spare memory of one other node, beside
     /// other lost lanes. So a lane may take the even share of its slots, and a quarter of that memory
     /// besides, for a few large keys.
     pub lane_bytes: u64,
-    /// The part of the total that parity lanes may take. See [`parity_share`].
+    /// The part of the total that parity lanes may take. See `parity_share`.
     pub parity_bytes: u64,
 }
 
 impl GrowthLimits {
+    /// The limits of a node whose memory has no bound.
     pub const UNBOUNDED: Self =
         Self { total_bytes: u64::MAX, lane_bytes: u64::MAX, parity_bytes: u64::MAX };
 }
@@ -175,58 +179,87 @@ impl NodeLimits {
         let (Some(lane_bytes), Some(me)) = (self.lane_bytes, map.members.get(&node)) else {
             return GrowthLimits::UNBOUNDED;
         };
-        let node_sizes = NodeSizes::of(map);
-        let own_size = u64::from(node_sizes.size(&me.profile));
-        // The map forgets the memory of a node that has departed, so that counts as one like this.
-        let sizes =
-            host_sizes(map, me.pod, |it| it.map_or(own_size, |it| node_sizes.size(it).into()));
+        let own_size = u64::from(NodeSizes::of(map).size(&me.profile));
+        // Slots seldom divide evenly: in a large cluster a few lanes have two where the others have one.
+        let weights = map.stripe_weights();
+        let stripes = PodStripes::of(map, me.pod, &weights);
+        let code = stripes.mean_code();
+        let hosts = PodHosts::of(map, me.pod, code);
+        let sizes = hosts.sizes();
         let survivors = &sizes[..sizes.len().saturating_sub(SPARE_HOSTS)];
         let surviving: u64 = survivors.iter().sum();
         let pod_size = sizes.iter().sum::<u64>().max(own_size);
         let lane_bytes = lane_bytes
             .saturating_sub(self.overhead_of(lanes_after_losses(map, node, own_size, &sizes)));
         let usable_bytes = fillable_share(lane_bytes);
-        let pod_bytes = usable_bytes * surviving.max(own_size) / pod_size;
-        let even_bytes = nodes_outside_a_group(map, me.pod, &sizes).map_or(pod_bytes, |outside| {
-            pod_bytes.min(
-                usable_bytes * outside
-                    / (outside + SPARE_HOSTS as u64 * u64::from(NodeSizes::FULL)),
-            )
-        });
+        let bytes_per_size = usable_bytes as f64 / own_size as f64;
 
-        // Slots seldom divide evenly: in a large cluster a few lanes have two where the others have one.
-        let weights = map.stripe_weights();
-        let stripes = || map.stripes.iter().zip(weights.iter().map(|&it| u64::from(it)));
-        let with_slots = |(it, slots): (&Stripe, u64)| {
-            let k = it.code.k;
-            places_in(it, node).map(move |place| (place >= k, slots))
-        };
-        let lanes = Vec::from_iter(stripes().filter(|it| is_in(it.0, node)).flat_map(with_slots));
-        let parity_slots: u64 =
-            lanes.iter().filter(|(is_parity, _)| *is_parity).map(|it| it.1).sum();
-        let held = || lanes.iter().map(|&(_, slots)| slots);
+        // What this node could hold if lost lanes were shared out in proportion to size.
+        let pod_bytes = usable_bytes * surviving.max(own_size) / pod_size;
+        let has_groups = map.stripes.iter().any(|it| it.pod == me.pod && it.group.is_some());
+        let even_bytes = stripes.mean(|code| {
+            let outside = nodes_outside_a_group(code, &sizes).filter(|_| has_groups);
+            let lost = SPARE_HOSTS as u64 * u64::from(NodeSizes::FULL);
+            outside.map_or(pod_bytes, |it| pod_bytes.min(usable_bytes * it / (it + lost)))
+        });
+        // Unequal hosts and racks may rule that out. Every node of the pod then cuts its limit by the same factor,
+        // or the lanes of the large ones would grow beyond what the small ones can inherit.
+        let wanted_size = even_bytes as f64 / bytes_per_size * pod_size as f64 / own_size as f64;
+        let wanted_size = wanted_size / code.width;
+        let place_size = hosts.place_limit(code, wanted_size);
+        let even_bytes = (even_bytes as f64 * (place_size / wanted_size)) as u64;
+        let slot_bytes = even_bytes * pod_size / own_size / stripes.lane_weight();
+        let sharing_size = hosts.size_per_place(&me.profile.host, code);
+        let own_part = sharing_size.map_or(1.0, |size| own_size as f64 / size);
+        let even_bytes = even_bytes.min((place_size * bytes_per_size * own_part).ceil() as u64);
+
+        let lanes = held_lanes(map, node, &weights);
+        let held = || lanes.iter().map(|lane| lane.weight);
         let (held_slots, most_slots) = (held().sum::<u64>().max(1), held().max().unwrap_or(1));
-        let in_pod = stripes().filter(|(stripe, _)| stripe.pod == me.pod);
-        let pod_weight = in_pod.clone().map(|(_, slots)| slots).sum::<u64>().max(1);
-        let pod_slots =
-            in_pod.map(|(it, slots)| slots * it.places.len() as u64).sum::<u64>().max(1);
-        let parities = parity_slots as f64 / pod_weight as f64;
-        let mut total_bytes = (even_bytes * pod_size / own_size / pod_slots * held_slots)
-            .clamp(even_bytes, lane_bytes);
+        let mut total_bytes = (slot_bytes * held_slots).clamp(even_bytes, lane_bytes);
         let inherited_slots = reserve.inherited_slots(map, node, &weights, SPARE_HOSTS);
         if inherited_slots > 0.0 {
             let own_part = held_slots as f64 / (held_slots as f64 + inherited_slots);
             total_bytes = total_bytes.min((usable_bytes as f64 * own_part) as u64);
         }
+
         let share_bytes = total_bytes * most_slots / held_slots;
-        let spare_bytes = lane_bytes - pod_bytes;
+        let heir_size = hosts.surest_heir(code.width.ceil() as usize).unwrap_or(own_size);
+        let spare_bytes = (lane_bytes - pod_bytes) * heir_size.min(own_size) / own_size;
+        let parity_size = lanes.iter().filter(|lane| lane.is_parity).map(|lane| {
+            let part = lane.weight as f64 / stripes.place_weight_at(lane.code);
+            part * parity_share(lane.code, survivors) as f64
+        });
         GrowthLimits {
             total_bytes,
             lane_bytes: (share_bytes + share_bytes.max(spare_bytes) / 4).min(spare_bytes),
-            parity_bytes: (usable_bytes as f64 * parity_share(map, parities, survivors)
-                / own_size as f64) as u64,
+            parity_bytes: (parity_size.sum::<f64>() * bytes_per_size) as u64,
         }
     }
+}
+
+/// The limits that a member of `map` sets itself.
+pub fn growth_limits(map: &ClusterMap, node: NodeId) -> GrowthLimits {
+    let limits = NodeLimits::real(map.members[&node].profile.memory_bytes);
+    limits.growth(map, node, &mut RackReserve::default())
+}
+
+/// A lane that takes up a node's memory.
+struct HeldLane {
+    code: ErasureCode,
+    is_parity: bool,
+    weight: u64,
+}
+
+fn held_lanes(map: &ClusterMap, node: NodeId, weights: &[u32]) -> Vec<HeldLane> {
+    let stripes = map.stripes.iter().zip(weights).filter(|(stripe, _)| is_in(stripe, node));
+    let lanes = stripes.flat_map(|(stripe, &weight)| {
+        let code = stripe.code;
+        let lane =
+            move |place| HeldLane { code, is_parity: place >= code.k, weight: weight.into() };
+        places_in(stripe, node).map(lane)
+    });
+    lanes.collect()
 }
 
 fn is_in(stripe: &Stripe, node: NodeId) -> bool {
@@ -256,31 +289,12 @@ fn lanes_after_losses(map: &ClusterMap, node: NodeId, own_size: u64, host_sizes:
         .max(held.count() as u64)
 }
 
-/// The [size](NodeSizes) of each host of a pod, the smallest first, counting the departed, which have no profile.
-fn host_sizes(
-    map: &ClusterMap,
-    pod: PodId,
-    size: impl Fn(Option<&NodeProfile>) -> u64,
-) -> Vec<u64> {
-    let up = map.members.values().filter(|it| it.pod == pod && it.state == MemberState::Up);
-    let departed = map.settings.departures.values().filter(|it| it.pod == pod);
-    let mut hosts = BTreeMap::<&str, u64>::new();
-    let up = up.map(|it| (&it.profile.host, Some(&it.profile)));
-    for (host, profile) in up.chain(departed.map(|it| (&it.host, None))) {
-        *hosts.entry(host).or_default() += size(profile);
-    }
-    let mut sizes: Vec<u64> = hosts.into_values().collect();
-    sizes.sort_unstable();
-    sizes
-}
-
 /// The size of the nodes that could take the lanes of two lost nodes of one group. The hosts of that group cannot, since
-/// each has a lane of every one of those stripes. It is `None` without groups, or if there is so
-/// little choice that [`parity_share`] applies.
-fn nodes_outside_a_group(map: &ClusterMap, pod: PodId, host_sizes: &[u64]) -> Option<u64> {
-    let has_groups = map.stripes.iter().any(|stripe| stripe.pod == pod && stripe.group.is_some());
-    let hosts = host_sizes.len().saturating_sub(map.code.width());
-    (has_groups && hosts > SPARE_HOSTS).then(|| host_sizes[..hosts].iter().sum())
+/// each has a lane of every one of those stripes. It is `None` if there is so little choice that [`parity_share`]
+/// applies.
+fn nodes_outside_a_group(code: ErasureCode, host_sizes: &[u64]) -> Option<u64> {
+    let hosts = host_sizes.len().saturating_sub(code.width());
+    (hosts > SPARE_HOSTS).then(|| host_sizes[..hosts].iter().sum())
 }
 
 fn fillable_share(lane_bytes: u64) -> u64 {
@@ -293,18 +307,17 @@ pub fn room_for_lanes(memory_bytes: u64, pod_hosts: u64) -> u64 {
     fillable_share(lane_share(memory_bytes)) * survivors / pod_hosts
 }
 
-/// The [size](NodeSizes) that a node's parity lanes may take, given that of each of the hosts that
-/// its pod would be left with. Their stripes have the share `parities` of the pod's weight.
+/// The [size](NodeSizes) that one parity of each of a pod's stripes may take together, given that of each of the hosts
+/// that the pod would be left with, the smallest first.
 ///
 /// With just k+m hosts left there is no choice of placement. Each host must hold one lane of every
 /// stripe, and that may be the longest lane of each, however much room the other hosts have. A
 /// parity is as long as the longest lane. So every lost lane fits if no node's parities take more
-/// than their stripes' share of one host. Each further host is another choice, so a wide pod never
+/// than their stripes' share of the smallest host. Each further host is another choice, so a wide pod never
 /// meets this bound.
-fn parity_share(map: &ClusterMap, parities: f64, survivors: &[u64]) -> f64 {
-    let host_size = survivors.iter().sum::<u64>().max(1) as f64 / survivors.len().max(1) as f64;
-    let choices = 1 + survivors.len().saturating_sub(map.code.width());
-    parities * choices as f64 * host_size
+fn parity_share(code: ErasureCode, survivors: &[u64]) -> u64 {
+    let choices = 1 + survivors.len().saturating_sub(code.width());
+    survivors.iter().take(choices).sum::<u64>().max(1)
 }
 
 /// What a node may take however little data it has.
@@ -364,7 +377,9 @@ impl TrainingLimits {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use cluster::{CompressionMode, ErasureCode, MapVersion, NodeProfile};
+    use std::collections::BTreeMap;
+
+    use cluster::{CompressionMode, MapVersion, NodeProfile};
     use controller::BootstrapConfig;
     use testkit::samples;
 
@@ -518,5 +533,23 @@ pub(crate) mod tests {
 
         map.stripes.iter_mut().zip(held).for_each(|(stripe, held)| stripe.places = held.places);
         assert_eq!(room(&map), usual, "while all catch up");
+    }
+
+    #[test]
+    fn a_request_for_a_wider_code_lowers_no_limit_while_the_stripes_have_the_old_one() {
+        for (hosts, nodes_per_host) in [(10, 1), (11, 2), (14, 1)] {
+            let mut map = first_map(ErasureCode { k: 4, m: 2 }, &vec![1; hosts], nodes_per_host);
+            let limits = |map: &ClusterMap| {
+                let of_node = |&node| {
+                    let limits = NodeLimits::real(Some(NODE_BYTES));
+                    let growth = limits.growth(map, node, &mut RackReserve::default());
+                    (growth.total_bytes, growth.lane_bytes, growth.parity_bytes)
+                };
+                Vec::from_iter(map.members.keys().map(of_node))
+            };
+            let before = limits(&map);
+            map.code = SIX_TWO;
+            assert_eq!(limits(&map), before, "{hosts} hosts of {nodes_per_host}");
+        }
     }
 }

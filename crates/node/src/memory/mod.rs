@@ -2,6 +2,8 @@
 
 pub mod ledger;
 pub mod limits;
+mod pod_hosts;
+mod pod_stripes;
 pub mod rack_reserve;
 pub mod reservations;
 pub mod tmpfs;

@@ -113,7 +113,8 @@ impl<'a> Layout<'a> {
             hosts_by_rack[host.rack] += 1;
             nodes_by_rack[host.rack] += host.nodes;
         }
-        hosts_by_rack.into_iter().max().filter(|&most| most > map.code.m.into())?;
+        let least_m = map.stripes_with_ids().map(|(_, stripe)| stripe.code.m).min()?;
+        hosts_by_rack.into_iter().max().filter(|&most| most > least_m.into())?;
 
         let hosts_of = |stripe: &Stripe| {
             let proper = stripe.placed().filter(|(_, it)| !it.stand_in);

@@ -38,6 +38,7 @@ pub(crate) fn begin_reshape(
     if map.code == code && map.settings.reshape.is_some_and(|job| job.stripes == stripes) {
         return Ok(());
     }
+    check_room(code, map, input)?;
     let batches = batches_of(map).into_keys();
     cancel(builder, batches);
     builder.map.code = code;
@@ -65,6 +66,24 @@ fn check_code(code: ErasureCode, nodes: &BTreeMap<NodeId, NodeProfile>) -> Resul
         ),
         error => error.to_string(),
     })
+}
+
+/// A code with more parity would otherwise go on until the cluster was full, and then leave it so.
+fn check_room(code: ErasureCode, map: &ClusterMap, input: &PlanInput) -> Result<(), String> {
+    let coded_size = |code: ErasureCode| code.width() as f64 / f64::from(code.k);
+    let ranges = map.slots.iter().map(|it| (it.count() as f64, map.stripe(it.lane.stripe).code));
+    let present_size: f64 = ranges.map(|(slots, code)| slots * coded_size(code)).sum();
+    let growth = coded_size(code) * f64::from(HashSlot::COUNT) / present_size;
+
+    let stats = input.reports.values().filter_map(|report| report.stats);
+    let fill_percent = stats.filter_map(|it| it.memory.fill_percent).max().unwrap_or(0);
+    let future_percent = (f64::from(fill_percent) * growth).round();
+    if future_percent > 100.0 {
+        return Err(format!(
+            "at {code} the fullest node would be about {future_percent}% full: add nodes or delete keys first"
+        ));
+    }
+    Ok(())
 }
 
 fn choose_stripes(

@@ -36,6 +36,8 @@ pub struct FakeNode {
     pub standstill: Option<Standstill>,
     pub joined_in: Option<MapVersion>,
     pub stats: NodeStats,
+    /// The length of each lane, by stripe and place. If there are any, the node reports its lanes and its room.
+    pub lane_lengths: Vec<Vec<u64>>,
     /// Whether the node finishes its rebuilds.
     pub rebuilds: bool,
     /// The lanes whose pages the node has, each with its origin, for as long as the map names them.
@@ -77,6 +79,7 @@ impl FakeNode {
             standstill: None,
             joined_in: None,
             stats: NodeStats::default(),
+            lane_lengths: Vec::new(),
             rebuilds: true,
             pages: BTreeSet::new(),
             slow_peers: Vec::new(),
@@ -251,5 +254,30 @@ impl FakeNode {
                 self.unfinished.extend((!holder.whole).then_some((lane, holder.incarnation)));
             }
         }
+        self.count_memory();
+    }
+
+    /// Reports the lanes and the room that is left. A stand-in with no room stays an unfinished cache.
+    pub fn count_memory(&mut self) {
+        let Some(map) = self.log.map().filter(|_| !self.lane_lengths.is_empty()) else { return };
+        let held = map.stripes_with_ids().flat_map(|(id, stripe)| {
+            stripe.holders().map(move |(place, it)| (LaneId { stripe: id, place }, it))
+        });
+        let mut held = Vec::from_iter(held.filter(|(_, it)| it.node == self.id));
+        held.sort_by_key(|(_, it)| it.stand_in && !it.whole);
+
+        let mut room_bytes = cluster::lane_share(self.profile.memory_bytes.unwrap());
+        self.stats.lane_bytes.clear();
+        for (lane, holder) in held {
+            let bytes = self.lane_lengths[usize::from(lane.stripe.0)][usize::from(lane.place)];
+            if let Some(left_bytes) = room_bytes.checked_sub(bytes) {
+                room_bytes = left_bytes;
+                self.stats.lane_bytes.push((lane, bytes as u32));
+            } else {
+                assert!(holder.stand_in && !holder.whole, "{} has no room for {lane}", self.id);
+                self.unfinished.retain(|it| it.0 != lane);
+            }
+        }
+        self.stats.memory.room = Some(room_bytes);
     }
 }

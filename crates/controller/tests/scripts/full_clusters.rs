@@ -1,0 +1,208 @@
+//! A cluster that writes have filled to the nodes' own limits repairs any two hosts, however unequal its hosts are.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use cluster::{ClusterMap, ErasureCode, NodeId, NodeProfile};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use stripewell_controller::{AdminReply, AdminRequest};
+
+use crate::rig::*;
+
+const GIB: u64 = 1 << 30;
+/// Stripes are filled in turn, by this much for each slot of a lane.
+const SLOT_STEP_BYTES: u64 = 4 << 10;
+
+#[derive(Clone, Copy, Debug)]
+struct Host {
+    nodes: usize,
+    node_gib: u64,
+    rack: Option<usize>,
+}
+
+fn hosts(count: usize, nodes: usize, node_gib: u64) -> Vec<Host> {
+    vec![Host { nodes, node_gib, rack: None }; count]
+}
+
+fn formed(code: ErasureCode, hosts: &[Host]) -> TestCluster {
+    let nodes = hosts.iter().enumerate().flat_map(|(index, host)| vec![(index, host); host.nodes]);
+    let profiles = Vec::from_iter(nodes.enumerate().map(|(node, (index, host))| NodeProfile {
+        host: format!("h{index}"),
+        rack: host.rack.map(|rack| format!("r{rack}")),
+        memory_bytes: Some(host.node_gib * GIB),
+        ..profile(node, 1, None)
+    }));
+    TestCluster::formed(code, profiles.into_iter())
+}
+
+/// The length of each lane of each stripe, once writes have gone on until all are refused. A data lane grows until
+/// its owner or a parity refuses, and a parity is as long as the longest.
+fn lengths_when_full(map: &ClusterMap) -> Vec<Vec<u64>> {
+    let limits_of = |&node: &NodeId| (node, node::growth_limits(map, node));
+    let mut left = BTreeMap::from_iter(map.members.keys().map(limits_of));
+    let weights = map.stripe_weights();
+    let mut lengths = Vec::from_iter(map.stripes.iter().map(|it| vec![0; it.code.k.into()]));
+    let mut has_grown = true;
+    while std::mem::take(&mut has_grown) {
+        for ((stripe, lanes), &weight) in map.stripes.iter().zip(&mut lengths).zip(&weights) {
+            let holders = Vec::from_iter(stripe.placed().map(|(_, it)| it.node));
+            let (owners, parities) = holders.split_at(lanes.len());
+            let step = SLOT_STEP_BYTES * u64::from(weight);
+            for (place, owner) in owners.iter().enumerate() {
+                let length = lanes[place] + step;
+                let parity_step = length.saturating_sub(*lanes.iter().max().unwrap());
+                let parity_has_room = |it| {
+                    let room: &node::GrowthLimits = &left[it];
+                    room.total_bytes.min(room.parity_bytes) >= parity_step
+                        && room.lane_bytes >= length
+                };
+                if left[owner].total_bytes >= step
+                    && left[owner].lane_bytes >= length
+                    && parities.iter().all(parity_has_room)
+                {
+                    lanes[place] = length;
+                    left.get_mut(owner).unwrap().total_bytes -= step;
+                    for parity in parities {
+                        left.get_mut(parity).unwrap().total_bytes -= parity_step;
+                        left.get_mut(parity).unwrap().parity_bytes -= parity_step;
+                    }
+                    has_grown = true;
+                }
+            }
+        }
+    }
+    for lanes in &mut lengths {
+        lanes.resize(map.code.width(), *lanes.iter().max().unwrap());
+    }
+    lengths
+}
+
+/// Returns the part of the nodes' memory that the lanes take.
+fn fill(cluster: &mut TestCluster) -> f64 {
+    let map = cluster.map();
+    let lengths = lengths_when_full(&map);
+    for node in &mut cluster.nodes {
+        node.lane_lengths.clone_from(&lengths);
+        node.count_memory();
+    }
+    cluster.run(ms(1500));
+    let memory_bytes: u64 = map.members.values().filter_map(|it| it.profile.memory_bytes).sum();
+    lengths.iter().flatten().sum::<u64>() as f64 / memory_bytes as f64
+}
+
+fn kill_hosts(cluster: &mut TestCluster, hosts: &[usize]) {
+    let is_lost = |host: &String| hosts.iter().any(|index| *host == format!("h{index}"));
+    let nodes = (0..cluster.nodes.len()).filter(|&it| is_lost(&cluster.nodes[it].profile.host));
+    cluster.set(Vec::from_iter(nodes), ProcessState::Killed);
+}
+
+/// Loses two hosts of a full cluster, together and one after the other. Returns how full it was.
+fn check_repair(code: ErasureCode, hosts: &[Host], lost: [usize; 2]) -> f64 {
+    let mut fullness = 0.0;
+    for at_once in [2, 1] {
+        let mut cluster = formed(code, hosts);
+        fullness = fill(&mut cluster);
+        println!("{code} is {fullness:.2} full, and loses {lost:?} by {at_once} of {hosts:?}");
+        for lost in lost.chunks(at_once) {
+            kill_hosts(&mut cluster, lost);
+            cluster.settle();
+        }
+    }
+    fullness
+}
+
+#[test]
+fn a_full_cluster_of_two_sizes_repairs_its_two_largest_hosts() {
+    for (code, small, large, least_fullness) in [
+        (SIX_TWO, hosts(5, 1, 1), hosts(5, 1, 2), 0.40),
+        (SIX_TWO, hosts(5, 1, 3), hosts(5, 1, 4), 0.52),
+        (SIX_TWO, hosts(8, 1, 1), hosts(4, 1, 2), 0.48),
+        (FOUR_TWO, hosts(7, 1, 1), hosts(3, 1, 4), 0.32),
+        (SIX_TWO, hosts(8, 1, 1), hosts(2, 7, 1), 0.26),
+        (SIX_TWO, hosts(6, 2, 1), hosts(6, 4, 1), 0.48),
+    ] {
+        let hosts = [small, large].concat();
+        let fullness = check_repair(code, &hosts, [hosts.len() - 2, hosts.len() - 1]);
+        assert!(fullness >= least_fullness, "the cluster took too little data");
+    }
+}
+
+/// Some hosts of up to three kinds, perhaps in racks, and two of them to lose.
+fn random_fleet(rng: &mut SmallRng) -> (ErasureCode, Vec<Host>, [usize; 2]) {
+    let code = *[FOUR_TWO, SIX_TWO].choose(rng).unwrap();
+    let mut racks = Vec::new();
+    if rng.random_bool(0.4) {
+        // Any rack can lose two hosts, and still hold its lanes.
+        for rack in 0..code.width() / 2 + rng.random_range(0..2) {
+            racks.extend(vec![Some(rack); rng.random_range(4..7)]);
+        }
+    } else {
+        racks.resize(code.width() + rng.random_range(2..9), None);
+    }
+    let kinds = [(); 3].map(|()| (rng.random_range(1..4), rng.random_range(1..5)));
+    let hosts = Vec::from_iter(racks.into_iter().map(|rack| {
+        let &(nodes, node_gib) = kinds.choose(rng).unwrap();
+        Host { nodes, node_gib, rack }
+    }));
+    let mut candidates = Vec::from_iter(0..hosts.len());
+    if rng.random_bool(0.7) {
+        candidates.sort_by_key(|&it| Reverse(hosts[it].nodes as u64 * hosts[it].node_gib));
+        candidates.truncate(3);
+    }
+    let lost = candidates.choose_multiple_array(rng).unwrap();
+    (code, hosts, lost)
+}
+
+fn check_random_fleets(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        println!("seed {seed}");
+        let (code, hosts, lost) = random_fleet(&mut SmallRng::seed_from_u64(seed));
+        check_repair(code, &hosts, lost);
+    }
+}
+
+#[test]
+fn a_full_cluster_of_any_hosts_and_racks_repairs_any_two() {
+    check_random_fleets(0..8);
+}
+
+/// In these fleets the first heirs fill the only nodes that the last lost lanes may go to.
+#[test]
+fn whole_lanes_make_way_for_lost_ones_that_have_no_room() {
+    check_random_fleets([3, 24, 25, 50]);
+}
+
+#[test]
+#[ignore = "it takes a quarter of an hour"]
+fn many_full_clusters_repair_any_two_hosts() {
+    check_random_fleets(0..400);
+}
+
+#[test]
+fn the_limit_on_writes_neither_falls_nor_rises_while_a_host_is_missing() {
+    for lost in [0, 11] {
+        let mut cluster = formed(SIX_TWO, &[hosts(8, 1, 1), hosts(4, 1, 2)].concat());
+        let data_bytes = |cluster: &TestCluster| {
+            lengths_when_full(&cluster.map()).iter().flat_map(|it| &it[..6]).sum::<u64>() as f64
+        };
+        let before = data_bytes(&cluster);
+        kill_hosts(&mut cluster, &[lost]);
+        cluster.settle();
+        let change = data_bytes(&cluster) / before;
+        assert!((0.97..1.03).contains(&change), "without host {lost}: {change:.3}");
+    }
+}
+
+#[test]
+fn a_code_whose_parity_would_not_fit_is_refused() {
+    let mut cluster = formed(SIX_TWO, &hosts(10, 1, 1));
+    let mut request_at = |fill_percent| {
+        cluster.nodes[3].stats.memory.fill_percent = Some(fill_percent);
+        cluster.run(ms(1500));
+        cluster.admin_request(AdminRequest::Reshape { code: Some(FOUR_TWO), stripes: None })
+    };
+    assert!(matches!(request_at(90), AdminReply::Refused(why) if why.contains("101% full")));
+    assert!(!matches!(request_at(80), AdminReply::Refused(_)));
+}

@@ -1,0 +1,139 @@
+//! The hosts of a pod, and how much they could hold after losses.
+//!
+//! A host holds at most one lane of a stripe, and a rack at most m. So memory helps only up to a point: a
+//! host never holds more than one *place* of every stripe, however large it is. At 6+2, the eight survivors
+//! of ten hosts must each hold exactly that, and so the smallest of them sets the pod's limit (`journal/1401`).
+//!
+//! The limit follows from the sizes alone. It says that the lost lanes fit somewhere, and not that they fit
+//! beside the lanes as they lie now. If they do not, the controller moves other lanes out of their way.
+//!
+//! All amounts are [sizes](NodeSizes).
+
+use std::collections::BTreeMap;
+
+use cluster::{ClusterMap, MemberState, NodeSizes, PodId, SPARE_HOSTS};
+use itertools::Itertools;
+
+/// The search for a limit halves its range this many times.
+const BISECTIONS: usize = 20;
+/// Absorbs rounding, so that equal hosts are found to hold just what they add up to.
+const TOLERANCE: f64 = 1e-9;
+
+/// The hosts of one pod, the smallest first. Those that have failed lately still count.
+pub struct PodHosts<'a> {
+    hosts: Vec<Host<'a>>,
+    racks: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Host<'a> {
+    name: &'a str,
+    size: u64,
+    largest_node: u64,
+    /// `None` if the rack has too few hosts to matter, or if other pods have hosts that could take lanes.
+    rack: Option<usize>,
+}
+
+/// The code of a pod's stripes. In a reshape it is their mean.
+#[derive(Clone, Copy)]
+pub struct MeanCode {
+    pub width: f64,
+    pub m: f64,
+}
+
+impl<'a> PodHosts<'a> {
+    pub fn of(map: &'a ClusterMap, pod: PodId, code: MeanCode) -> Self {
+        let sizes = NodeSizes::of(map);
+        let up = map.members.values().filter(|it| it.pod == pod && it.state == MemberState::Up);
+        let up = up.map(|it| &it.profile).map(|it| (&it.host, &it.rack, sizes.size(it)));
+        let largest = up.clone().map(|(.., size)| size).max().unwrap_or(NodeSizes::FULL);
+        let departed = map.settings.departures.values().filter(|it| it.pod == pod);
+        let departed = departed.map(|it| {
+            let size = it.memory_bytes.map_or(largest, |bytes| sizes.size_of_memory(bytes));
+            (&it.host, &it.rack, size)
+        });
+
+        let mut by_name = BTreeMap::new();
+        for (name, rack, size) in up.chain(departed) {
+            let empty = Host { name, size: 0, largest_node: 0, rack: None };
+            let (host, _) = by_name.entry(name).or_insert((empty, rack));
+            host.size += u64::from(size);
+            host.largest_node = host.largest_node.max(size.into());
+        }
+
+        let is_only_pod = map.members.values().all(|it| it.pod == pod);
+        let mut by_rack = BTreeMap::<_, Vec<&mut Host>>::new();
+        for (host, rack) in by_name.values_mut().filter(|it| is_only_pod && it.1.is_some()) {
+            by_rack.entry(*rack).or_default().push(host);
+        }
+        by_rack.retain(|_, hosts| hosts.len() as f64 > code.m);
+        let racks = by_rack.len();
+        for (rack, hosts) in by_rack.into_values().enumerate() {
+            hosts.into_iter().for_each(|host| host.rack = Some(rack));
+        }
+
+        let hosts = by_name.into_values().map(|(host, _)| host).sorted_by_key(|it| it.size);
+        Self { hosts: hosts.collect(), racks }
+    }
+
+    /// The size of each host, the smallest first.
+    pub fn sizes(&self) -> Vec<u64> {
+        self.hosts.iter().map(|host| host.size).collect()
+    }
+
+    /// The size of the nodes among which this host's nodes share one place of every stripe, at the least.
+    pub fn size_per_place(&self, name: &str, code: MeanCode) -> Option<f64> {
+        let host = self.hosts.iter().find(|host| host.name == name)?;
+        let in_rack = self.hosts.iter().filter(|it| it.rack.is_some() && it.rack == host.rack);
+        let rack_size: u64 = in_rack.map(|it| it.size).sum();
+        Some((host.size as f64).max(rack_size as f64 / code.m))
+    }
+
+    /// The size of a node that a lost lane of a stripe of this `width` is sure to be offered. The stripe's other
+    /// lanes and the losses may rule out all larger hosts.
+    pub fn surest_heir(&self, width: usize) -> Option<u64> {
+        let largest_first = self.hosts.iter().rev().take(width + SPARE_HOSTS);
+        largest_first.map(|host| host.largest_node).min()
+    }
+
+    /// What one place of all the pod's stripes may take together, up to `wanted`, if the pod is to hold every
+    /// place after the loss of any [`SPARE_HOSTS`].
+    pub fn place_limit(&self, code: MeanCode, wanted: f64) -> f64 {
+        let mut limit = wanted;
+        for lost in (0..=SPARE_HOSTS).flat_map(|count| self.worst_losses().combinations(count)) {
+            // No memory helps the places that the hosts and racks leave no heir for.
+            let needed = code.width.min(self.places_held(code, &lost, f64::MIN_POSITIVE));
+            let fits = |size| self.places_held(code, &lost, size) >= needed - TOLERANCE;
+            if fits(limit) {
+                continue;
+            }
+            let mut too_much = std::mem::take(&mut limit);
+            for _ in 0..BISECTIONS {
+                let middle = f64::midpoint(limit, too_much);
+                if fits(middle) { limit = middle } else { too_much = middle }
+            }
+        }
+        limit
+    }
+
+    /// The indexes of the largest hosts of each rack. To lose any other in their place would cost less.
+    fn worst_losses(&self) -> impl Iterator<Item = usize> {
+        let mut taken = BTreeMap::new();
+        (0..self.hosts.len()).rev().filter(move |&index| {
+            let count = taken.entry(self.hosts[index].rack).or_insert(0);
+            *count += 1;
+            *count <= SPARE_HOSTS
+        })
+    }
+
+    /// How many places of this size the hosts that are not `lost` can hold between them.
+    fn places_held(&self, code: MeanCode, lost: &[usize], place_size: f64) -> f64 {
+        let mut by_rack = vec![0.0; self.racks];
+        let mut elsewhere = 0.0;
+        for (_, host) in self.hosts.iter().enumerate().filter(|(index, _)| !lost.contains(index)) {
+            let places = host.rack.map_or(&mut elsewhere, |rack| &mut by_rack[rack]);
+            *places += (host.size as f64 / place_size).min(1.0);
+        }
+        elsewhere + by_rack.into_iter().map(|places: f64| places.min(code.m)).sum::<f64>()
+    }
+}
