@@ -103,7 +103,8 @@ impl<'m> Leaf<'m> {
 
 fn decode(leaf: &[u8], ranks: Range<usize>) -> Vec<u8> {
     let (layout, buffer) = (RowLayout::read(leaf), &mut [0; _]);
-    let mut run = Vec::with_capacity(ranks.len() * layout.offset_of(0) / 2);
+    // A damaged count must not ask for more memory than there is, since that ends the process.
+    let mut run = Vec::with_capacity(ranks.len().min(MAX_LEAF_ENTRIES) * layout.offset_of(0) / 2);
     ranks.for_each(|rank| write_pair(layout.entry(leaf, rank, buffer), &mut run));
     run
 }
