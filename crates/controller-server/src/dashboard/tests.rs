@@ -32,9 +32,12 @@ fn browse(name: &str, status: ClusterStatus) -> String {
     }
     let output = browser.args(["--virtual-time-budget=2500", "--dump-dom", &url]).output();
     let output = output.expect("chromium is installed");
-    // Exceptions, and anything that the page's policy had to block, are reported here.
+    // Exceptions, and anything that the page's policy had to block, are reported here. So are the complaints of the
+    // browser's own pages, as about a slow network.
     let log = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && !log.contains(":CONSOLE"), "{log}");
+    let is_complaint =
+        |line: &str| line.contains(":CONSOLE") && !line.contains("source: chrome://");
+    assert!(output.status.success() && !log.lines().any(is_complaint), "{log}");
     String::from_utf8(output.stdout).unwrap()
 }
 

@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 
 use anyhow::Result;
+use cluster::VersionRange;
 use ring::{digest, hmac};
 use testkit::program::{CapturedRun, expect_failure, wait_to_print};
 use testkit::raw_client::{RawClient, connect, read_until_closed};
@@ -246,7 +247,10 @@ fn an_incompatible_caller_is_told_the_versions_and_logged() -> Result<()> {
         let mut socket = connect(port)?;
         socket.write_all(&hello(999, 1))?;
         let answer = read_until_closed(socket)?;
-        assert!(answer.len() == HELLO_BYTES && answer.starts_with(&hello(VERSION, 1)[..10]));
+        let VersionRange { oldest, newest } = VersionRange::SUPPORTED;
+        let versions = [oldest.0, newest.0].map(u16::to_le_bytes).concat();
+        assert_eq!(answer.len(), HELLO_BYTES);
+        assert_eq!(answer[..12], [&hello(VERSION, 1)[..8], &versions].concat());
         wait_to_print(cluster.supervised(part).process(), "protocol versions 999 to 999")?;
     }
     Ok(())
