@@ -5,14 +5,18 @@
 //! half written, or a certificate whose key has yet to arrive, is seldom tried. If the new files
 //! cannot be used, the process goes on with the old credentials.
 
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use runtime::text_file::TextFile;
 use tokio::sync::watch;
 
+use crate::tls::TlsConfig;
 use crate::{AuthArgs, Credentials};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// Files that were refused are tried again this often, since a certificate may have become valid meanwhile.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The latest of what a process has made from its credentials.
 pub type Reloaded<T> = watch::Receiver<T>;
@@ -24,31 +28,54 @@ impl AuthArgs {
         &self,
         prepare: impl Fn(Credentials) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<Reloaded<T>> {
-        let first = self.flags().any(|(_, file)| file.is_file()).then(|| self.file_contents());
-        let (sender, receiver) = watch::channel(prepare(self.load()?)?);
-        let (args, Some(mut tried)) = (self.clone(), first) else { return Ok(receiver) };
-        let mut previous = tried.clone();
-        let watch = move || {
-            while !sender.is_closed() {
-                std::thread::sleep(POLL_INTERVAL);
-                let contents = args.file_contents();
-                if contents == previous && contents != tried {
-                    let outcome = args.load().and_then(&prepare);
-                    if args.file_contents() == contents {
-                        publish(outcome, &sender);
-                        tried.clone_from(&contents);
-                    }
-                }
-                previous = contents;
+        let (args, files) = (self.clone(), self.flags().map(|(_, file)| file.to_owned()).collect());
+        let mut tls_in_force: Option<TlsConfig> = None;
+        load_and_watch(files, move || {
+            let credentials = args.load()?;
+            let tls = credentials.tls().cloned();
+            // If the certificate in force fails this check too, keeping it gains nothing.
+            if let Some((old, new)) = tls_in_force.as_ref().zip(tls.as_ref())
+                && old.check_own_certificate().is_ok()
+            {
+                new.check_own_certificate()?;
             }
-        };
-        std::thread::Builder::new().name("credentials".into()).spawn(watch)?;
-        Ok(receiver)
+            prepare(credentials).inspect(|_| tls_in_force = tls)
+        })
     }
+}
 
-    fn file_contents(&self) -> Vec<Option<Vec<u8>>> {
-        self.flags().map(|(_, file)| TextFile::read(file).ok().map(TextFile::into_bytes)).collect()
-    }
+/// Calls `load` now, and again whenever any of `files` has changed.
+pub fn load_and_watch<T: Send + Sync + 'static>(
+    files: Vec<PathBuf>,
+    mut load: impl FnMut() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<Reloaded<T>> {
+    let first = files.iter().any(|file| file.is_file()).then(|| contents_of(&files));
+    let (sender, receiver) = watch::channel(load()?);
+    let Some(mut tried) = first else { return Ok(receiver) };
+    let mut previous = tried.clone();
+    let mut refused_at: Option<Instant> = None;
+    let watch = move || {
+        while !sender.is_closed() {
+            std::thread::sleep(POLL_INTERVAL);
+            let contents = contents_of(&files);
+            let is_retry_due = refused_at.is_some_and(|at| at.elapsed() >= RETRY_INTERVAL);
+            if contents == previous && (contents != tried || is_retry_due) {
+                let outcome = load();
+                if contents_of(&files) == contents {
+                    refused_at = outcome.is_err().then(Instant::now);
+                    publish(outcome, &sender);
+                    tried.clone_from(&contents);
+                }
+            }
+            previous = contents;
+        }
+    };
+    std::thread::Builder::new().name("credentials".into()).spawn(watch)?;
+    Ok(receiver)
+}
+
+fn contents_of(files: &[PathBuf]) -> Vec<Option<Vec<u8>>> {
+    files.iter().map(|file| TextFile::read(file).ok().map(TextFile::into_bytes)).collect()
 }
 
 fn publish<T>(outcome: anyhow::Result<T>, sender: &watch::Sender<T>) {

@@ -4,14 +4,14 @@
 //! one's crash costs only its own lanes, and each has its own share of the cores and the memory.
 
 use std::ffi::OsString;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use runtime::process;
-use runtime::settings::values;
+use runtime::settings::{ChildSettings, values};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::process::{Child, Command};
@@ -19,8 +19,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::Cli;
 use crate::up::{kept_node_count, node_state_dir};
 
+const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7000);
 /// The other cores are for the node's I/O threads and the kernel's networking. It also keeps 250
 /// servers of 16 cores within the 1,000 nodes that have been tested (`journal/090`).
 const CORES_PER_NODE: usize = 4;
@@ -43,10 +45,9 @@ pub struct ServerArgs {
     /// Each node's threads for its clients' sockets, which work only while it is saturated [default: one for each of its other cores]
     #[arg(long, value_name = "N")]
     io_threads: Option<usize>,
-    /// Where the first node listens for clients; the others take the ports that follow
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7000")]
-    #[arg(value_parser = values::listen)]
-    listen: SocketAddr,
+    /// Where the first node listens for clients; the others take the ports that follow [default: 127.0.0.1:7000]
+    #[arg(long, value_name = "ADDR", value_parser = values::listen)]
+    listen: Option<SocketAddr>,
     /// The same for other nodes [default: free ports at --listen's IP]
     #[arg(long, value_name = "ADDR", value_parser = values::listen)]
     peer_listen: Option<SocketAddr>,
@@ -65,6 +66,16 @@ pub struct ServerArgs {
     /// More flags for every node, such as --controller: see `stripewell node --help`
     #[arg(last = true, value_name = "NODE FLAGS")]
     node_flags: Vec<OsString>,
+}
+
+/// What the server chooses for every node. It leaves out whatever the nodes have been given themselves, since its
+/// flags would override that.
+struct NodeChoices {
+    first_listen: SocketAddr,
+    client_host: Option<String>,
+    peer_host: Option<String>,
+    memory_bytes: Option<u64>,
+    io_threads: Option<usize>,
 }
 
 /// One node's process, and what is needed to start it again.
@@ -112,8 +123,7 @@ impl ServerArgs {
         let count = self.nodes.unwrap_or((cores.len() / CORES_PER_NODE).max(1));
         // Lanes that an earlier run has left may be the last copies.
         let count = count.max(self.state_dir.as_deref().map_or(0, kept_node_count));
-        let memory_bytes = self.total_memory.unwrap_or(machine_bytes / 8 * 7) / count as u64;
-        let other_cores = (usable_cores / count).saturating_sub(1).min(MAX_DEFAULT_IO_THREADS);
+        let choices = self.choose_for_nodes(count, usable_cores, machine_bytes)?;
         let node = |index: usize| {
             let mut own = CpuSet::new();
             let share = &cores[index * cores.len() / count..(index + 1) * cores.len() / count];
@@ -121,48 +131,98 @@ impl ServerArgs {
             Ok(SupervisedNode {
                 name: format!("node{index}"),
                 program: std::env::current_exe()?,
-                words: self.node_words(index, memory_bytes, other_cores)?,
+                words: self.node_words(index, &choices)?,
                 cores: if count <= cores.len() { own } else { *allowed },
             })
         };
         (0..count).map(node).collect()
     }
 
-    fn node_words(
+    fn choose_for_nodes(
         &self,
-        index: usize,
-        memory_bytes: u64,
-        other_cores: usize,
-    ) -> anyhow::Result<Vec<OsString>> {
+        count: usize,
+        usable_cores: usize,
+        machine_bytes: u64,
+    ) -> anyhow::Result<NodeChoices> {
+        let given = ChildSettings::read::<Cli>(&self.node_command([]))?;
+        let own_memory_bytes = given.get::<u64>("memory");
+        let share_bytes = self.total_memory.unwrap_or(machine_bytes / 8 * 7) / count as u64;
+        ensure!(
+            self.total_memory.is_none() || own_memory_bytes.is_none_or(|it| it <= share_bytes),
+            "{count} nodes with the `memory` that each is given would pass `total-memory`: remove one of the two settings"
+        );
+        let has_own_address = given.get::<String>("advertise").is_some();
+        let has_own_peer_address = given.get::<String>("peer_advertise").is_some();
+        ensure!(
+            count == 1
+                || !(has_own_peer_address || (has_own_address && self.advertise_host.is_none())),
+            "{count} nodes cannot share one `advertise` or `peer-advertise`: set the server's `advertise-host` instead"
+        );
+
+        let first_listen = self.listen.or(given.get("listen")).unwrap_or(DEFAULT_LISTEN);
+        let needs_name = first_listen.ip().is_unspecified() && !has_own_address;
+        let has_own_peer_host =
+            has_own_peer_address || given.get::<String>("peer_advertise_host").is_some();
+        let peer_ip = self.peer_listen.or(given.get("peer_listen")).unwrap_or(first_listen).ip();
+        // A node refuses a flag that is given twice.
+        let is_io_threads = |word: &OsString| word.as_encoded_bytes().starts_with(b"--io-threads");
+        let io_threads = self.io_threads.filter(|_| !self.node_flags.iter().any(is_io_threads));
+        let other_cores = (usable_cores / count).saturating_sub(1).min(MAX_DEFAULT_IO_THREADS);
+        Ok(NodeChoices {
+            first_listen,
+            client_host: self
+                .advertise_host
+                .clone()
+                .or_else(|| needs_name.then(process::host_name)),
+            peer_host: self.host_for_peers_at(peer_ip).filter(|_| !has_own_peer_host),
+            memory_bytes: own_memory_bytes.is_none().then_some(share_bytes),
+            io_threads: io_threads
+                .or(given.get::<usize>("io_threads").is_none().then_some(other_cores)),
+        })
+    }
+
+    /// The name that nodes must give their peers, if they listen for those at `ip`. Nodes that listen at every address
+    /// give their clients' name anyway.
+    fn host_for_peers_at(&self, ip: IpAddr) -> Option<String> {
+        let host = self.advertise_host.clone().filter(|_| !ip.is_unspecified())?;
+        let addresses =
+            format!("{host}:0").to_socket_addrs().into_iter().flatten().map(|it| it.ip());
+        // Debian maps a machine's own name to a loopback address, which says nothing of what others find.
+        let known = Vec::from_iter(addresses.filter(|it| ip.is_loopback() || !it.is_loopback()));
+        if !known.is_empty() && !known.contains(&ip) {
+            tracing::info!("other nodes will dial {ip}, since {host} stands for another address");
+            return None;
+        }
+        Some(host)
+    }
+
+    fn node_words(&self, index: usize, choices: &NodeChoices) -> anyhow::Result<Vec<OsString>> {
         let nth = |first: SocketAddr| match u16::try_from(usize::from(first.port()) + index) {
             _ if first.port() == 0 => bail!("{first} is no first port for the nodes: choose one"),
             Ok(port) => Ok(SocketAddr::new(first.ip(), port)),
             Err(_) => bail!("the nodes' ports from {first} on would pass 65535"),
         };
         let text = |it: SocketAddr| OsString::from(it.to_string());
-        let listen = nth(self.listen)?;
-        let machine_name = || listen.ip().is_unspecified().then(process::host_name);
-        let host = self.advertise_host.clone().or_else(machine_name);
-        // A node refuses a flag that is given twice.
-        let is_io_threads = |word: &OsString| word.as_encoded_bytes().starts_with(b"--io-threads");
-        let io_threads = (!self.node_flags.iter().any(is_io_threads))
-            .then(|| self.io_threads.unwrap_or(other_cores));
-        let flags = [
-            ("--config", self.config.clone().map(OsString::from)),
+        let listen = nth(choices.first_listen)?;
+        let at_client_port = |host| format!("{host}:{}", listen.port()).into();
+        Ok(self.node_command([
             ("--listen", Some(text(listen))),
-            ("--advertise", host.map(|host| format!("{host}:{}", listen.port()).into())),
+            ("--advertise", choices.client_host.as_ref().map(at_client_port)),
             ("--peer-listen", self.peer_listen.map(nth).transpose()?.map(text)),
+            ("--peer-advertise-host", choices.peer_host.as_ref().map(OsString::from)),
             ("--http", self.http.map(nth).transpose()?.map(text)),
-            ("--memory", Some(memory_bytes.to_string().into())),
-            ("--io-threads", io_threads.map(|count| count.to_string().into())),
+            ("--memory", choices.memory_bytes.map(|bytes| bytes.to_string().into())),
+            ("--io-threads", choices.io_threads.map(|count| count.to_string().into())),
             ("--state-dir", self.state_dir.as_deref().map(|it| node_state_dir(it, index).into())),
-        ];
-        let given = flags.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
-        Ok(["node".into()]
-            .into_iter()
-            .chain(given.flatten())
-            .chain(self.node_flags.clone())
-            .collect())
+        ]))
+    }
+
+    /// A node's command line, with those of `flags` that have a value.
+    fn node_command<const N: usize>(&self, flags: [(&str, Option<OsString>); N]) -> Vec<OsString> {
+        let flags =
+            [("--config", self.config.clone().map(OsString::from))].into_iter().chain(flags);
+        let given = flags.filter_map(|(flag, value)| Some([flag.into(), value?]));
+        ["node".into()].into_iter().chain(given.flatten()).chain(self.node_flags.clone()).collect()
     }
 }
 
@@ -240,7 +300,7 @@ mod tests {
     use clap::Parser;
 
     use super::*;
-    use crate::{Cli, CliCommand};
+    use crate::CliCommand;
 
     fn plan(flags: &str, core_count: usize) -> anyhow::Result<Vec<SupervisedNode>> {
         let words = ["stripewell", "server"].into_iter().chain(flags.split_whitespace());
@@ -279,6 +339,42 @@ mod tests {
         assert_eq!(count("--nodes 1", 32), ["7"]);
         assert_eq!(count("--io-threads 0", 16), ["0"]);
         assert_eq!(count("-- --io-threads 1", 16), ["1"]);
+    }
+
+    /// The first node's command line, if the file of settings has these lines for nodes.
+    fn words_with(node_table: &str, flags: &str) -> anyhow::Result<String> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, format!("[node]\n{node_table}"))?;
+        let nodes = plan(&format!("--config {} {flags}", file.path().display()), 16)?;
+        Ok(nodes[0].words.join(" ".as_ref()).display().to_string())
+    }
+
+    #[test]
+    fn no_default_of_a_server_overrides_a_setting_of_its_nodes() {
+        for (setting, flags, overriding) in [
+            ("memory = '1GiB'", "", "--memory"),
+            ("memory = '1GiB'", "--total-memory 4GiB", "--memory"),
+            ("io-threads = 1", "", "--io-threads"),
+            ("listen = '127.0.0.1:8000'", "", "127.0.0.1:7000"),
+            ("advertise = 'cache1:80'", "--nodes 1 --listen 0.0.0.0:7000", "--advertise"),
+        ] {
+            assert!(words_with("", flags).unwrap().contains(overriding));
+            assert!(!words_with(setting, flags).unwrap().contains(overriding), "{setting}");
+        }
+        assert!(words_with("memory = '2GiB'", "--total-memory 4GiB").is_err());
+        assert!(words_with("advertise = 'cache1:80'", "").is_err());
+    }
+
+    #[test]
+    fn peers_dial_the_advertised_host_unless_they_have_a_network_of_their_own() {
+        for (flags, is_named) in [
+            ("--advertise-host localhost", true),
+            ("--advertise-host localhost --peer-listen 127.0.0.1:7100", true),
+            ("--advertise-host localhost --peer-listen 127.0.0.2:7100", false),
+        ] {
+            let words = words_with("", flags).unwrap();
+            assert_eq!(words.contains("--peer-advertise-host localhost"), is_named, "{words}");
+        }
     }
 
     #[test]

@@ -19,25 +19,14 @@ pub struct FileSetting {
     pub words: Vec<OsString>,
 }
 
-/// The settings in a file for the command called `name`. `has_target` says whether the command line
-/// names a node to ask, which may be of another cluster than the file's controllers.
-pub fn read(
-    path: &Path,
-    program: &Command,
-    name: &str,
-    has_target: bool,
-) -> anyhow::Result<Vec<FileSetting>> {
+/// The settings in a file for the command called `name`.
+pub fn read(path: &Path, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
     let text = crate::text_file::read(path)
         .with_context(|| format!("cannot read the settings in {}", path.display()))?;
-    select(&text, program, name, has_target).with_context(|| format!("in {}", path.display()))
+    select(&text, program, name).with_context(|| format!("in {}", path.display()))
 }
 
-fn select(
-    text: &str,
-    program: &Command,
-    name: &str,
-    has_target: bool,
-) -> anyhow::Result<Vec<FileSetting>> {
+fn select(text: &str, program: &Command, name: &str) -> anyhow::Result<Vec<FileSetting>> {
     let command = program.find_subcommand(name).expect("the command was parsed");
     let (mut shared, mut own) = (Table::new(), Table::new());
     let file = parse(text)?;
@@ -56,7 +45,7 @@ fn select(
     let is_operator = find(command, "at").and(find(command, "controller")).is_some();
     if let Some(controllers) = nodes_controllers
         && is_operator
-        && !(has_target || shared.contains_key("at"))
+        && !shared.contains_key("at")
     {
         shared.entry("controller").or_insert(controllers);
     }

@@ -6,9 +6,11 @@
 mod file;
 pub mod values;
 
+use std::cmp::Ordering;
 use std::ffi::OsString;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command, Parser, value_parser};
@@ -28,19 +30,59 @@ pub fn command<Cli: Parser>() -> Command {
 
 /// The command to run. A bad flag, or a call for help, ends the process.
 pub fn parse<Cli: Parser>() -> anyhow::Result<Cli> {
-    let command = command::<Cli>();
-    let mut words: Vec<OsString> = std::env::args_os().collect();
+    let (command, words) = gather::<Cli>(std::env::args_os().collect())?;
+    Ok(Cli::from_arg_matches(&command.get_matches_from(words))?)
+}
+
+/// The settings that a child process would be given, by any source.
+pub struct ChildSettings(ArgMatches);
+
+impl ChildSettings {
+    /// Reads those of a child that has this process's environment, and `words` after the program's name.
+    pub fn read<Cli: Parser>(words: &[OsString]) -> anyhow::Result<Self> {
+        let (command, words) = gather::<Cli>([&[OsString::new()], words].concat())?;
+        let mut given = command.ignore_errors(true).try_get_matches_from(words)?;
+        Ok(Self(given.remove_subcommand().context("the child has no command")?.1))
+    }
+
+    /// A setting's value, unless it is left to its default.
+    pub fn get<T: Clone + Send + Sync + 'static>(&self, id: &str) -> Option<T> {
+        self.0.get_one(id).filter(|_| is_given(&self.0, id)).cloned()
+    }
+}
+
+/// The command line with the file's settings added, and the parser for it.
+fn gather<Cli: Parser>(mut words: Vec<OsString>) -> anyhow::Result<(Command, Vec<OsString>)> {
+    let mut command = command::<Cli>();
     if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words)
         && let Some((name, given)) = given.subcommand()
-        && let Ok(Some(path)) = given.try_get_one::<PathBuf>("config")
     {
-        let has_target = given.try_contains_id("at").unwrap_or(false);
-        let unset = file::read(path, &command, name, has_target)?.into_iter();
-        let unset = unset.filter(|setting| !is_given(given, &setting.id));
-        // The file's settings go straight after the command's name, ahead of any `--` or inner command.
-        words.splice(2..2, unset.flat_map(|setting| setting.words));
+        let outranked = outranked_target(&command, name, given);
+        if let Some(id) = outranked {
+            command = command.mut_subcommand(name, |it| it.mut_arg(id, |arg| arg.env(None)));
+        }
+        if let Ok(Some(path)) = given.try_get_one::<PathBuf>("config") {
+            let unset = file::read(path, &command, name)?.into_iter().filter(|setting| {
+                !is_given(given, setting.id.as_str()) && outranked != Some(setting.id.as_str())
+            });
+            // The file's settings go straight after the command's name, ahead of any `--` or inner command.
+            words.splice(2..2, unset.flat_map(|setting| setting.words));
+        }
     }
-    Ok(Cli::from_arg_matches(&command.get_matches_from(words))?)
+    Ok((command, words))
+}
+
+/// `at` and `controller` are two ways to name the cluster, and two sources may name two clusters. So they count as one
+/// setting: if one comes from a stronger source than the other, this returns the other, which must be left unset.
+fn outranked_target(program: &Command, name: &str, given: &ArgMatches) -> Option<&'static str> {
+    let command = program.find_subcommand(name)?;
+    let has = |id| command.get_arguments().any(|arg| arg.get_id() == id);
+    let source = |id| has(id).then(|| given.value_source(id));
+    match source("at")?.cmp(&source("controller")?) {
+        Ordering::Greater => Some("controller"),
+        Ordering::Less => Some("at"),
+        Ordering::Equal => None,
+    }
 }
 
 /// Whether `--name` is on this process's command line, and no file of settings is in use. A setting from any
@@ -57,8 +99,8 @@ pub fn is_typed_without_config(name: &str) -> bool {
     is_typed(name) && !has_config
 }
 
-fn is_given(given: &ArgMatches, id: &clap::Id) -> bool {
-    given.value_source(id.as_str()).is_some_and(|source| source != ValueSource::DefaultValue)
+fn is_given(given: &ArgMatches, id: &str) -> bool {
+    given.value_source(id).is_some_and(|source| source != ValueSource::DefaultValue)
 }
 
 fn with_other_sources(command: Command) -> Command {

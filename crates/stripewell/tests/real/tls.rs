@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tempfile::TempDir;
 use testkit::program::{CapturedRun, expect_failure, redis_cli, wait_to_print};
@@ -23,7 +22,7 @@ use crate::program::{small_plan, stripewell};
 /// An authority, and a certificate that it has signed.
 pub struct TestCertificates {
     dir: TempDir,
-    authority: CertificateDer<'static>,
+    authority: CertifiedIssuer<'static, KeyPair>,
 }
 
 impl TestCertificates {
@@ -39,7 +38,7 @@ impl TestCertificates {
         std::fs::write(dir.path().join("ca"), authority.pem())?;
         std::fs::write(dir.path().join("cert"), certificate.pem())?;
         std::fs::write(dir.path().join("key"), key.serialize_pem())?;
-        Ok(Self { dir, authority: authority.der().clone() })
+        Ok(Self { dir, authority })
     }
 
     pub fn path(&self, file: &str) -> String {
@@ -69,7 +68,7 @@ impl TestCertificates {
 
     pub fn session(&self) -> Result<ClientConnection> {
         let mut roots = RootCertStore::empty();
-        roots.add(self.authority.clone())?;
+        roots.add(self.authority.der().clone())?;
         #[allow(deprecated, reason = "it finds the provider that the program is built with")]
         let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
         Ok(ClientConnection::new(Arc::new(config), "127.0.0.1".try_into()?)?)
@@ -191,6 +190,37 @@ fn the_certificate_and_its_authority_are_changed_while_a_client_writes() -> Resu
     cluster.kill(ProcessId::Node(1));
     cluster.wait_until("protected")?;
     cluster.run(&["scrub"]).map(drop)
+}
+
+#[test]
+fn a_renewed_certificate_that_others_would_refuse_leaves_the_old_one_in_force() -> Result<()> {
+    let (own, strangers) =
+        (TestCertificates::naming("127.0.0.1")?, TestCertificates::naming("127.0.0.1")?);
+    let (cluster, key) = (own.cluster()?, KeyPair::from_pem(&own.read("key")?)?);
+    for (host, years, issuer, complaint) in [
+        ("127.0.0.1", (2000, 2001), &own, "expired"),
+        ("127.0.0.1", (3000, 3001), &own, "not valid yet"),
+        ("127.0.0.1", (2000, 3000), &strangers, "BadSignature"),
+        ("elsewhere.example", (2000, 3000), &own, "not valid for name"),
+    ] {
+        let mut params = CertificateParams::new([host.into()])?;
+        params.not_before = rcgen::date_time_ymd(years.0, 1, 1);
+        params.not_after = rcgen::date_time_ymd(years.1, 1, 1);
+        std::fs::write(own.path("cert"), params.signed_by(&key, &issuer.authority)?.pem())?;
+        wait_to_print(cluster.supervised(ProcessId::Node(0)).process(), complaint)?;
+        assert_eq!(own.client(&cluster.address(0))?.call(&["PING"])?, "PONG");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_does_not_start_with_a_certificate_that_lacks_the_address_for_its_peers() -> Result<()> {
+    let certificates = TestCertificates::naming("localhost")?;
+    let node = "node --listen 0 --advertise localhost:7000 --controller 127.0.0.1:1";
+    let words = format!("{node} {}", certificates.flags());
+    expect_failure(stripewell(&words), "must name the host of 127.0.0.1")?;
+    let named = stripewell(&format!("{words} --peer-advertise-host localhost"));
+    CapturedRun::start(named)?.wait_for("peers=localhost:").map(drop)
 }
 
 #[test]

@@ -40,14 +40,29 @@ pub struct EtcdArgs {
     pub etcd_password_file: Option<PathBuf>,
 }
 
+/// All that it takes to open a session with any member.
+pub(super) struct EtcdAccess {
+    /// Each member's URL, and how to dial it.
+    pub endpoints: Vec<(String, Endpoint)>,
+    pub login: Option<AuthenticateRequest>,
+}
+
 impl EtcdArgs {
-    pub(super) fn login(&self) -> anyhow::Result<Option<AuthenticateRequest>> {
+    /// Reads the credentials now, and again whenever their files change.
+    pub(super) fn load_and_watch(&self) -> anyhow::Result<auth::Reloaded<EtcdAccess>> {
+        let files = [&self.etcd_ca, &self.etcd_cert, &self.etcd_key, &self.etcd_password_file];
+        let args = self.clone();
+        auth::load_and_watch(files.into_iter().flatten().cloned().collect(), move || {
+            Ok(EtcdAccess { endpoints: args.endpoints()?, login: args.login()? })
+        })
+    }
+
+    fn login(&self) -> anyhow::Result<Option<AuthenticateRequest>> {
         let Some(user) = self.etcd_user.clone() else { return Ok(None) };
         Ok(Some(AuthenticateRequest { user, password: self.password()? }))
     }
 
-    /// Each member's URL, and how to dial it.
-    pub(super) fn endpoints(&self) -> anyhow::Result<Vec<(String, Endpoint)>> {
+    fn endpoints(&self) -> anyhow::Result<Vec<(String, Endpoint)>> {
         ensure!(
             self.etcd.iter().all(|url| url.starts_with("https://") == self.etcd_ca.is_some()),
             "give --etcd-ca and only https:// URLs to --etcd, or no --etcd-ca and only http:// URLs"

@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use auth::Reloaded;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Endpoint;
 
-use super::messages::{AuthenticateRequest, KeyRange, RangeResponse, TxnRequest, TxnResponse};
+use super::args::EtcdAccess;
+use super::messages::{KeyRange, RangeResponse, TxnRequest, TxnResponse};
 use super::session::EtcdSession;
 
 /// How long a read waits for the preferred member before the others are asked too.
@@ -28,23 +29,26 @@ pub struct EtcdClient {
 
 struct EtcdMember {
     url: String,
-    endpoint: Endpoint,
-    login: Option<AuthenticateRequest>,
+    /// The member's position among the endpoints of `access`.
+    index: usize,
+    access: Reloaded<EtcdAccess>,
     link: Mutex<Option<EtcdSession>>,
     /// Held while connecting.
     dialling: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl EtcdClient {
-    pub fn new(endpoints: Vec<(String, Endpoint)>, login: Option<AuthenticateRequest>) -> Self {
-        let member = |(url, endpoint)| EtcdMember {
+    pub fn new(access: Reloaded<EtcdAccess>) -> Self {
+        let urls = Vec::from_iter(access.borrow().endpoints.iter().map(|(url, _)| url.clone()));
+        let member = |(index, url)| EtcdMember {
             url,
-            endpoint,
-            login: login.clone(),
+            index,
+            access: access.clone(),
             link: Mutex::default(),
             dialling: Arc::default(),
         };
-        Self { members: endpoints.into_iter().map(member).map(Arc::new).collect(), preferred: 0 }
+        let members = urls.into_iter().enumerate().map(member).map(Arc::new).collect();
+        Self { members, preferred: 0 }
     }
 
     /// A linearizable read of one small key.
@@ -113,10 +117,15 @@ impl EtcdMember {
         if let Some(session) = self.link().clone() {
             return Ok(session);
         }
+        // A session that works is kept through a change of the credentials, since etcd may not know the new ones yet.
+        let (endpoint, login) = {
+            let access = self.access.borrow();
+            (access.endpoints[self.index].1.clone(), access.login.clone())
+        };
         let member = self.clone();
         let dial = tokio::spawn(async move {
             let _dialling = dialling;
-            let open = EtcdSession::open(&member.endpoint, member.login.clone());
+            let open = EtcdSession::open(&endpoint, login);
             let session = timeout(CONNECT_TIMEOUT, open).await??;
             *member.link() = Some(session.clone());
             Ok(session)

@@ -62,7 +62,7 @@ impl EtcdStore {
     /// Checks the settings. etcd need not be up yet.
     pub fn open(args: &EtcdArgs) -> anyhow::Result<Self> {
         Ok(Self {
-            client: EtcdClient::new(args.endpoints()?, args.login()?),
+            client: EtcdClient::new(args.load_and_watch()?),
             prefix: args.etcd_prefix.trim_end_matches('/').to_owned(),
             seen: None,
             backlog: ChangeBacklog::default(),

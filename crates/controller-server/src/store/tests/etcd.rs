@@ -161,6 +161,25 @@ async fn an_etcd_behind_tls_and_a_password_opens_only_to_the_keys() {
     ] {
         assert!(open_with(&flags).read().await.is_err(), "{flags}");
     }
+
+    // A running controller takes up a new password and a renewed certificate.
+    let stranger_key = stranger.signing_key.serialize_pem();
+    fs::write(path("stranger-key"), stranger_key).unwrap();
+    let (old_cert, old_key) = (path("stranger"), path("stranger-key"));
+    let outdated = format!("--etcd {url} --etcd-cert {old_cert} --etcd-key {old_key} --etcd-ca");
+    let mut stores = [
+        open_with(&format!("{tls} {cert} {}", login("wrong"))),
+        open_with(&format!("{outdated} {cert} {}", login("right"))),
+    ];
+    for store in &mut stores {
+        assert!(store.read().await.is_err());
+    }
+    for (new, old) in [(path("right"), path("wrong")), (key, old_key), (cert, old_cert)] {
+        fs::copy(new, old).unwrap();
+    }
+    for store in &mut stores {
+        read(store).await;
+    }
 }
 
 #[tokio::test]
