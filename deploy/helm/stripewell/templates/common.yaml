@@ -45,6 +45,9 @@ spec:
   podMetricsEndpoints:
     {{- range until (ternary (int $.Values.servers.nodes) 1 $isServer) }}
     - port: metrics-{{ . }}
+      # The alert rules find processes that are down by these names.
+      relabelings:
+        - {targetLabel: job, replacement: stripewell-{{ ternary "node" "controller" $isServer }}}
     {{- end }}
 {{- end }}
 {{- end }}

@@ -24,6 +24,13 @@ spec:
       {{- include "stripewell.pod" $it | nindent 6 }}
       nodeSelector: {{ toJson $controllers.nodeSelector }}
       tolerations: {{ toJson $controllers.tolerations }}
+      # Nothing is repaired while every controller is in a zone that is lost.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- include "stripewell.labels" $it | nindent 14 }}
       containers:
         - name: controller
           {{- include "stripewell.container" $it | nindent 10 }}

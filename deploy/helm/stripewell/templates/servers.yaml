@@ -8,6 +8,10 @@
 {{- if and $running (not $servers.areDrained) (lt (int $servers.count) (int (dig "spec" "replicas" 0 $running))) }}
 {{- fail "a lower servers.count stops servers that hold data. Drain the last ones first, and then set servers.areDrained=true for this upgrade" }}
 {{- end }}
+{{- $runningSettings := dig "data" "stripewell.toml" "" (lookup "v1" "ConfigMap" .Release.Namespace $name) }}
+{{- if and (dig "spec" "replicas" 0 $running) $runningSettings (ne (contains "tls-cert" $runningSettings) (not (empty .Values.tlsSecret))) }}
+{{- fail "servers with TLS cannot talk to servers without it, so this change cannot roll. Scale the controllers and then the servers to 0, and run this upgrade again" }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
